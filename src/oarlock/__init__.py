@@ -1,0 +1,1 @@
+"""One controller starts, drives and synchronizes many worker processes."""

@@ -1,0 +1,1 @@
+"""Frames, channels and handshakes: how any two Oarlock processes talk."""

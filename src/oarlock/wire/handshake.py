@@ -1,0 +1,248 @@
+"""How a TCP connection opens. Nothing is decoded or allocated until both ends have proved the secret.
+
+    listener: greeting (magic, versions, nonce)     dialler: greeting, proof
+    listener: proof                                 dialler: `Hello` frame
+    listener: `Answer` frame
+
+Each proof is an HMAC of its sender's role and both greetings.
+"""
+
+from __future__ import annotations
+
+import errno
+import hmac
+import os
+import select
+import socket
+import sys
+import time
+from collections.abc import Callable, Generator
+from typing import TypeAlias
+
+import msgspec
+
+from oarlock.errors import Cause, ChannelError, CorruptFrame, Refused
+from oarlock.version import VERSION
+from oarlock.wire.frames import MESSAGE, decoder_for, hangup, pack, unpack
+from oarlock.wire.loop import Loop
+from oarlock.wire.streams import Inbound, Stream, Watch, wait_ready, write_frame
+
+MAX_HELLO_BYTES = 1 << 16
+MAX_STRANGERS = 512
+"""Connections that may be waiting to authenticate. Past this the oldest is dropped."""
+HANDSHAKE_TIMEOUT_S = 10
+
+_MAGIC = b"OARLOCK\n"
+_GREETING_BYTES, _PROOF_BYTES = 96, 32
+SOFTWARE = f"Oarlock {VERSION} on Python {sys.version_info.major}.{sys.version_info.minor}"
+
+
+class Hello(msgspec.Struct):
+    """What a connection is for. `body` is a message that the route defines."""
+
+    route: str
+    generation: str = ""
+    rank: int = -1
+    body: bytes = b""
+
+
+class Answer(msgspec.Struct):
+    """Admits a connection, unless `refusal` or `ended` says why not."""
+
+    generation: str = ""
+    refusal: str = ""
+    ended: Cause | None = None
+
+
+HELLO, _ANSWER = decoder_for(Hello), decoder_for(Answer)
+Admission: TypeAlias = tuple[Answer, Callable[[Stream], None] | None]
+"""The answer to send, and who then takes the stream. Without a taker it is closed."""
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    if not host or not (port.isascii() and port.isdigit()) or int(port) > 65535:
+        raise ValueError(f"{address!r} is not an address of the form host:port")
+    return host.strip("[]"), int(port)
+
+
+def join_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def listen(host: str, port: int) -> socket.socket:
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    return socket.create_server((host, port), family=family, backlog=4096)
+
+
+def _greeting() -> bytes:
+    return _MAGIC + SOFTWARE.encode().ljust(56) + os.urandom(32)
+
+
+def _proof(secret: bytes, role: bytes, listener: bytes, dialler: bytes) -> bytes:
+    return hmac.digest(secret, role + listener + dialler, "sha256")
+
+
+def _read_exactly(stream: Stream, size_bytes: int) -> Generator[None, None, bytes]:
+    """Yields whenever it needs more input. Gives up as soon as a greeting's magic is wrong."""
+    view, at = memoryview(bytearray(size_bytes)), 0
+    while at < size_bytes:
+        count = stream.read_into((view[at:],))
+        if count is None:
+            yield
+        elif count == 0:
+            raise hangup(at)
+        else:
+            at += count
+            if size_bytes == _GREETING_BYTES and not _MAGIC.startswith(view[: min(at, len(_MAGIC))]):
+                raise CorruptFrame("the far end does not speak Oarlock's protocol")
+    return bytes(view)
+
+
+def _read_message(stream: Stream) -> Generator[None, None, memoryview]:
+    frame = Inbound(stream, limit_bytes=MAX_HELLO_BYTES)
+    while not frame.advance():
+        yield
+    return frame.payload
+
+
+def _write_small(stream: Stream, data: bytes) -> None:
+    if stream.write((data,)) != len(data):
+        raise ChannelError("a new connection had no room for its handshake")
+
+
+def _connect(address: str, watch: Watch) -> Stream:
+    problem = ""
+    try:
+        for family, kind, _, _, target in socket.getaddrinfo(
+            *split_address(address), type=socket.SOCK_STREAM
+        ):
+            with socket.socket(family, kind) as sock:
+                sock.setblocking(False)
+                status = sock.connect_ex(target)
+                if status == errno.EINPROGRESS:
+                    wait_ready(sock.fileno(), select.POLLOUT, watch)
+                    status = sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+                if not status:
+                    return Stream.of(sock)
+                problem = os.strerror(status)
+    except ChannelError:
+        raise
+    except (OSError, UnicodeError) as error:
+        problem = str(error)
+    raise ChannelError(problem)
+
+
+def _introduce(stream: Stream, secret: bytes, hello: Hello, watch: Watch) -> Generator[None, None, Answer]:
+    theirs, ours = (yield from _read_exactly(stream, _GREETING_BYTES)), _greeting()
+    _write_small(stream, ours + _proof(secret, b"dialler", theirs, ours))
+    proof = yield from _read_exactly(stream, _PROOF_BYTES)
+    if not hmac.compare_digest(proof, _proof(secret, b"listener", theirs, ours)):
+        raise Refused("the two ends have different secrets: give both the same OARLOCK_TOKEN or token file")
+    write_frame(stream, MESSAGE, 0, msgspec.msgpack.encode(hello), watch)
+    answer: Answer = unpack((yield from _read_message(stream)), _ANSWER)
+    if answer.ended:
+        raise answer.ended.error(answer.generation)
+    if answer.refusal:
+        raise Refused(answer.refusal)
+    return answer
+
+
+def dial(address: str, secret: bytes, hello: Hello, watch: Watch) -> tuple[Stream, Answer]:
+    """Connects once. Raises `ChannelError` or `Refused`, naming both ends, or `SessionEnded`."""
+    try:
+        stream = _connect(address, watch)
+        try:
+            steps = _introduce(stream, secret, hello, watch)
+            while True:
+                next(steps)
+                stream.wait_readable(watch)
+        except StopIteration as finished:
+            return stream, finished.value
+        except BaseException:
+            stream.close()
+            raise
+    except (ChannelError, Refused) as error:
+        raise type(error)(f"{socket.gethostname()} could not connect to {address}: {error}") from None
+
+
+class Gate:
+    """Accepts and authenticates connections on a loop. A bad one is dropped and affects no other."""
+
+    def __init__(
+        self, loop: Loop, listener: socket.socket, secret: bytes, admit: Callable[[Hello], Admission]
+    ) -> None:
+        self._loop, self._listener, self._secret, self._admit = loop, listener, secret, admit
+        self._strangers: dict[Stream, float] = {}
+        self.dropped = 0
+        listener.setblocking(False)
+        self._resume()
+        loop.every(1, self._drop_overdue)
+
+    def _resume(self) -> None:
+        self._loop.on_readable(self._listener.fileno(), self._accept)
+
+    def _accept(self) -> None:
+        try:
+            stream = Stream.of(self._listener.accept()[0])
+        except OSError as error:
+            if error.errno not in (errno.EMFILE, errno.ENFILE):
+                return
+            if self._strangers:
+                self._drop(next(iter(self._strangers)))
+            else:
+                self._loop.on_readable(self._listener.fileno(), None)
+                self._loop.after(0.1, self._resume)
+            return
+        if len(self._strangers) >= MAX_STRANGERS:
+            self._drop(next(iter(self._strangers)))
+        self._strangers[stream] = time.monotonic()
+        steps = self._examine(stream)
+        self._loop.on_readable(stream.read_fd, lambda: self._step(stream, steps))
+        self._step(stream, steps)
+
+    def _examine(self, stream: Stream) -> Generator[None, None, Callable[[Stream], None] | None]:
+        ours = _greeting()
+        _write_small(stream, ours)
+        theirs = yield from _read_exactly(stream, _GREETING_BYTES)
+        proof = yield from _read_exactly(stream, _PROOF_BYTES)
+        if not hmac.compare_digest(proof, _proof(self._secret, b"dialler", ours, theirs)):
+            _write_small(stream, bytes(_PROOF_BYTES))
+            return None
+        _write_small(stream, _proof(self._secret, b"listener", ours, theirs))
+        hello = unpack((yield from _read_message(stream)), HELLO)
+        software = theirs[len(_MAGIC) : 64].decode(errors="replace").strip()
+        if software == SOFTWARE:
+            answer, taker = self._admit(hello)
+        else:
+            answer, taker = Answer(refusal=f"it runs {SOFTWARE}, but this end runs {software}"), None
+        _write_small(stream, pack(answer))
+        return taker
+
+    def _step(self, stream: Stream, steps: Generator[None, None, Callable[[Stream], None] | None]) -> None:
+        try:
+            next(steps)
+            return
+        except StopIteration as finished:
+            taker = finished.value
+        except ChannelError:
+            taker = None
+        if taker:
+            self._forget(stream)
+            taker(stream)
+        else:
+            self._drop(stream)
+
+    def _forget(self, stream: Stream) -> None:
+        del self._strangers[stream]
+        self._loop.on_readable(stream.read_fd, None)
+
+    def _drop(self, stream: Stream) -> None:
+        self.dropped += 1
+        self._forget(stream)
+        stream.close()
+
+    def _drop_overdue(self) -> None:
+        oldest_allowed = time.monotonic() - HANDSHAKE_TIMEOUT_S
+        for stream in [s for s, since in self._strangers.items() if since < oldest_allowed]:
+            self._drop(stream)
