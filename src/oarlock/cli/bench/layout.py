@@ -1,0 +1,50 @@
+"""Where a benchmark runs, and how its report labels that."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from typing import Any
+
+import oarlock
+
+from .meters import Figures, boot_id
+
+
+@dataclass(frozen=True)
+class Layout:
+    workers: int
+    hosts: int | list[str] = 1
+    """Running agents, or how many hosts to simulate on this machine."""
+    transport: str = "auto"
+
+    @contextmanager
+    def agents(self) -> Iterator[list[str] | None]:
+        """What to pass to `Session` as `hosts`. Simulated hosts run until the block ends."""
+        if isinstance(self.hosts, list):
+            yield self.hosts
+        elif self.hosts == 1:
+            yield None
+        else:
+            with oarlock.local_fleet(self.hosts, -(-self.workers // self.hosts)) as fleet:
+                yield fleet.hosts
+
+    @contextmanager
+    def session(self, **options: Any) -> Iterator[oarlock.Session]:
+        with self.agents() as hosts, self.start(hosts, **options) as session:
+            yield session
+
+    def start(self, hosts: list[str] | None, **options: Any) -> oarlock.Session:
+        return oarlock.Session(self.workers, hosts=hosts, transport=self.transport, **options)
+
+    def labels(self, session: oarlock.Session) -> Figures:
+        """Hosts count as real if there are several, and each runs its own kernel."""
+        machines = len(set(session.call(boot_id).gather()))
+        hosts = len({member.host for member in session.members})
+        return {
+            "workers": self.workers,
+            "hosts": hosts,
+            "real_hosts": machines == hosts > 1,
+            "transport": self.transport,
+        }

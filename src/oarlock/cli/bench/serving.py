@@ -1,0 +1,155 @@
+"""The open-loop serving load, for any system that can play `Server`.
+
+A step's wait runs from when it was due, not from when it was sent, so a system that holds up the
+driver pays for that. A step that failed, or had not returned when the run ended, waited forever.
+"""
+
+from __future__ import annotations
+
+import math
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from itertools import cycle, islice
+from typing import Protocol
+
+from numpy.typing import DTypeLike
+
+from .meters import CpuSeconds, Figures, cores_used, percentile
+from .workload import Array, Steps, check_ledgers, require, same_bits, zipf_keys
+
+TICK_S = 0.0005
+"""The driver wakes this often to send the small commands that have come due."""
+GRACE_S = 10.0
+"""How far a system may fall behind before the steps that are left count as failed."""
+WARM_UP_STEPS = 5
+_POOL = 4096
+
+Done = Callable[[Array | None], None]
+
+
+class Server(Protocol):
+    """The controller's side of a system under test."""
+
+    workers: int
+    dtype: DTypeLike
+    errors: tuple[type[Exception], ...]
+    """What its methods raise once it can serve no more."""
+
+    def note(self, number: int, key: int) -> None:
+        """Has every worker run `Ledger.note`."""
+
+    def step(self, x: Array, done: Done) -> None:
+        """Starts a step. `done` gets the result, or None for a failure, on any thread."""
+
+    def wait(self, timeout_s: float) -> None:
+        """Lets time pass. May return early, and does once a step is done."""
+
+    def ledgers(self) -> list[tuple[int, int]]:
+        """Every worker's `Ledger.state`, after all earlier commands."""
+
+    def cpu_seconds(self) -> CpuSeconds:
+        """Of all the system's processes."""
+
+
+@dataclass(frozen=True)
+class Load:
+    duration_s: float
+    seed: int
+    rate: int = 20_000
+    step_ms: float = 40.0
+
+
+class Serving:
+    """One server under one load. Methods block, and raise `WrongAnswer` for any inexact result."""
+
+    def __init__(self, server: Server, load: Load) -> None:
+        self._server = server
+        self._load = load
+        self._steps = cycle(Steps(load.seed, server.workers, server.dtype).draw(_POOL))
+        self._keys = zipf_keys(load.seed, 16 * _POOL)
+        self._started = 0
+        self._wrong = 0
+        self._waits_s: list[float] = []
+        self.commands = 0
+        self.error: Exception | None = None
+
+    def _start_step(self, due: float) -> None:
+        x, expected = next(self._steps)
+        self._started += 1
+        self._server.step(x, partial(self._finish_step, self._waits_s, due, expected))
+
+    def _finish_step(self, waits_s: list[float], due: float, expected: Array, result: Array | None) -> None:
+        if result is not None and not same_bits(result, expected):
+            self._wrong += 1
+        waits_s.append(math.inf if result is None else time.perf_counter() - due)
+
+    def _drain(self, deadline: float) -> None:
+        while len(self._waits_s) < self._started and (left_s := deadline - time.perf_counter()) > 0:
+            self._server.wait(left_s)
+        require(not self._wrong, f"{self._wrong} steps returned a wrong result")
+
+    def back_to_back(self, duration_s: float, at_least: int = 1) -> float:
+        """Correct steps a second, each sent when the last has been checked, with no small commands."""
+        self._started, self._waits_s = 0, []
+        start = time.perf_counter()
+        while (now := time.perf_counter()) < start + duration_s or self._started < at_least:
+            self._start_step(now)
+            self._drain(now + 6 * GRACE_S)
+        return sum(map(math.isfinite, self._waits_s)) / (now - start)
+
+    def on_schedule(self) -> list[float]:
+        """Sends both streams in the order that they come due, and returns each step's wait in seconds."""
+        load, note, keys = self._load, self._server.note, self._keys
+        period_s = load.step_ms / 1000
+        steps = math.ceil(load.duration_s / period_s)
+        self._started, self._waits_s = 0, []
+        first = self.commands
+        start = time.perf_counter()
+        deadline = start + load.duration_s + GRACE_S
+        try:
+            while (now := time.perf_counter()) < deadline:
+                due_s = min(self._started * period_s, load.duration_s)
+                for number in range(self.commands, first + int(min(now - start, due_s) * load.rate)):
+                    note(number, keys[number % len(keys)])
+                    self.commands += 1
+                if now < start + due_s:
+                    self._server.wait(max(min(now + TICK_S, start + due_s) - time.perf_counter(), 0))
+                elif self._started < steps:
+                    self._start_step(start + due_s)
+                else:
+                    break
+        except self._server.errors as error:
+            self.error = error
+        self._drain(deadline if self.error is None else 0)
+        waits_s = list(self._waits_s)
+        return waits_s + [math.inf] * (steps - len(waits_s))
+
+    def run(self) -> Figures:
+        """Warms up, holds the load, checks the ledgers, then steps back to back for a quarter as long."""
+        server = self._server
+        self.back_to_back(0, WARM_UP_STEPS)
+        cpu_before, start = server.cpu_seconds(), time.perf_counter()
+        waits_s = self.on_schedule()
+        commands_per_s = cores = steps_per_s = None
+        try:
+            ledgers = server.ledgers()
+            elapsed_s = time.perf_counter() - start
+            cores = cores_used(cpu_before, server.cpu_seconds(), elapsed_s)
+            check_ledgers(ledgers, islice(cycle(self._keys), self.commands))
+            commands_per_s = self.commands / elapsed_s
+            steps_per_s = self.back_to_back(self._load.duration_s / 4)
+        except server.errors as error:
+            self.error = self.error or error
+        return {
+            "steps": len(waits_s),
+            "failed_steps": waits_s.count(math.inf),
+            "p50_ms": percentile(waits_s, 50) * 1000,
+            "p99_ms": percentile(waits_s, 99) * 1000,
+            "worst_ms": max(waits_s) * 1000,
+            "commands_per_s": commands_per_s,
+            "steps_per_s": steps_per_s,
+            "cpu_cores": cores,
+            "error": self.error and str(self.error),
+        }
