@@ -1,0 +1,128 @@
+"""One request at a time to a store, retried across connections until it is answered.
+
+- A write is sent again only under the id and number that it first had.
+- A connection on which anything went wrong, Ctrl-C included, is closed and never written to again.
+- Only time that this process spent running counts against the store.
+"""
+
+from __future__ import annotations
+
+import os
+import time
+
+import msgspec
+
+from oarlock.errors import ChannelError, ChannelTimeout, CorruptFrame, Refused
+from oarlock.store.protocol import FORGOTTEN, MAX_HOLD_S, ROUTE, WELCOME
+from oarlock.wire.channel import Channel
+from oarlock.wire.frames import MESSAGE, Frame, encode
+from oarlock.wire.handshake import Hello, dial
+from oarlock.wire.streams import SLICE_S, Watch
+
+_OVERDUE_S = MAX_HOLD_S + 1.5
+"""After this much silence, a new connection is tried."""
+_LONGEST_SLICE_S = 1.0
+_LONGEST_BACKOFF_S = 0.25
+
+
+class Unreachable(ChannelError):
+    """Every attempt failed for the whole of the time allowed."""
+
+
+class Lane:
+    """A client id and its connection. One thread uses it at a time."""
+
+    def __init__(self, address: str, secret: bytes, generation: str, timeout_s: float, watch: Watch) -> None:
+        self._channel: Channel | None = None
+        self._address, self._secret, self._timeout_s, self._watch = address, secret, timeout_s, watch
+        self.generation = generation
+        self._id = self._number = 0
+        self._silent_s = self._ticked = 0.0
+        self._overdue_s = _OVERDUE_S
+        self._most_moved_bytes = 0
+
+    def exchange(self, payload: bytes, is_write: bool) -> Frame:
+        """Returns the reply. Raises `Unreachable`, `Refused`, `SessionEnded` or what the watch raises."""
+        self._number += 1
+        request = encode(MESSAGE, 0, self._number, payload)
+        self._silent_s, self._ticked, self._most_moved_bytes = 0.0, time.monotonic(), 0
+        in_doubt, backoff_s = False, 0.002
+        while True:
+            self._overdue_s = self._silent_s + _OVERDUE_S
+            try:
+                channel = self._channel or self._connect(in_doubt)
+                in_doubt = is_write
+                return self._attempt(channel, request)
+            except ChannelError as error:
+                self.close()
+                self._back_off(backoff_s, error)
+                backoff_s = min(2 * backoff_s, _LONGEST_BACKOFF_S)
+            except BaseException:
+                self.close()
+                raise
+
+    def _connect(self, in_doubt: bool) -> Channel:
+        hello = Hello(ROUTE, self.generation, body=msgspec.msgpack.encode(self._id))
+        stream, answer = dial(self._address, self._secret, hello, self._check)
+        self._channel = channel = Channel(stream)
+        self.generation = answer.generation
+        kind, _, client, _ = channel.next(self._check)
+        if kind != WELCOME:
+            raise CorruptFrame("the store did not open with a welcome")
+        if in_doubt and client != self._id:
+            raise Refused(FORGOTTEN)
+        self._id = client
+        return channel
+
+    def _attempt(self, channel: Channel, request: bytes) -> Frame:
+        stream, start_bytes = channel.stream, channel.received_bytes
+        sent = channel.post(request)
+        while not sent:
+            self._progress(len(request) - len(channel.unsent))
+            stream.wait_writable(self._check)
+            sent = channel.flush()
+        stream.wait_readable(self._check)
+        while not (frames := channel.receive()):
+            self._progress(len(request) + channel.received_bytes - start_bytes)
+            stream.wait_readable(self._check)
+        if len(frames) > 1 or frames[0][2] != self._number:
+            raise CorruptFrame("the store answered a request that was not made")
+        return frames[0]
+
+    def _progress(self, moved_bytes: int) -> None:
+        """Bytes that an earlier attempt also moved do not count, or retries could go on for ever."""
+        if moved_bytes > self._most_moved_bytes:
+            self._most_moved_bytes, self._silent_s, self._ticked = moved_bytes, 0.0, time.monotonic()
+            self._overdue_s = _OVERDUE_S
+        self._watch()
+
+    def _tick(self) -> None:
+        self._watch()
+        now = time.monotonic()
+        self._silent_s += min(now - self._ticked, _LONGEST_SLICE_S)
+        self._ticked = now
+
+    def _check(self) -> None:
+        self._tick()
+        if self._silent_s >= min(self._overdue_s, self._timeout_s):
+            raise ChannelTimeout("it did not answer")
+
+    def _back_off(self, backoff_s: float, error: ChannelError) -> None:
+        # Not `random`, whose state belongs to the user and is often seeded alike in every worker.
+        until = time.monotonic() + backoff_s * (0.5 + os.urandom(1)[0] / 510)
+        while True:
+            self._tick()
+            if self._silent_s >= self._timeout_s:
+                raise Unreachable(
+                    f"the store at {self._address} was out of reach for {self._timeout_s:g} s ({error})"
+                ) from None
+            if (left_s := until - time.monotonic()) <= 0:
+                return
+            time.sleep(min(left_s, SLICE_S))
+
+    def close(self) -> None:
+        channel, self._channel = self._channel, None
+        if channel:
+            channel.close()
+
+    __del__ = close
