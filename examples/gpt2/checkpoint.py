@@ -1,0 +1,171 @@
+"""Finds a GPT-2 checkpoint, checks it, and cuts it into shards.
+
+- All that can be wrong with the files is found when the checkpoint is opened, before any worker starts.
+- Shards are read from the file one at a time, as contiguous float32 arrays that the caller owns.
+- Nothing here depends on the runtime that carries the shards.
+"""
+
+import math
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Annotated, Any, Literal, NamedTuple
+
+import huggingface_hub
+import ml_dtypes  # noqa: F401  (teaches NumPy, and so safetensors, to read bfloat16)
+import msgspec
+import numpy as np
+from safetensors import SafetensorError, safe_open
+from tokenizers import Tokenizer
+
+from .model import Shape, share
+
+DEFAULT_MODEL = "openai-community/gpt2"
+FILES = ("config.json", "model.safetensors", "tokenizer.json")
+
+Count = Annotated[int, msgspec.Meta(gt=0, le=2**24)]
+
+
+class BadInput(ValueError):
+    """The model or the prompt cannot be used. The message says why."""
+
+
+class Config(msgspec.Struct):
+    """What matters in config.json. Variants whose arithmetic differs from GPT-2's are refused."""
+
+    model_type: Literal["gpt2"]
+    n_layer: Count
+    n_head: Count
+    n_embd: Count
+    n_positions: Count
+    vocab_size: Count
+    n_inner: Count | None = None
+    eos_token_id: int | None = None
+    layer_norm_epsilon: float = 1e-5
+    activation_function: Literal["gelu_new"] = "gelu_new"
+    scale_attn_weights: bool = True
+    scale_attn_by_inverse_layer_idx: bool = False
+    tie_word_embeddings: bool = True
+
+    def __post_init__(self) -> None:
+        if self.n_embd % self.n_head:
+            raise ValueError("n_embd is not a multiple of n_head")
+        if not self.scale_attn_weights or self.scale_attn_by_inverse_layer_idx:
+            raise ValueError("attention is not scaled as in GPT-2")
+        if not self.tie_word_embeddings:
+            raise ValueError("tie_word_embeddings is off")
+
+
+class Split(NamedTuple):
+    """An axis that the members divide: `repeats` runs of `items` items, each `item_size` long."""
+
+    items: int
+    item_size: int = 1
+    repeats: int = 1
+
+    def spans(self, rank: int, size: int) -> list[slice]:
+        """One member's items in each run; nothing if it has none."""
+        mine = share(self.items, rank, size)
+        starts = [(run * self.items + mine.start) * self.item_size for run in range(self.repeats)]
+        return [slice(start, start + len(mine) * self.item_size) for start in starts if mine]
+
+
+class Checkpoint:
+    """A model in a folder, or else on the model hub. Blocks while it downloads. Raises `BadInput`."""
+
+    def __init__(self, source: str = DEFAULT_MODEL) -> None:
+        folder = Path(source) if Path(source).is_dir() else _download(source)
+        if missing := [name for name in FILES if not (folder / name).is_file()]:
+            raise BadInput(f"{source} has no {', '.join(missing)}")
+        config_path, self._weights_path, tokenizer_path = (folder / name for name in FILES)
+        try:
+            config = msgspec.json.decode(config_path.read_bytes(), type=Config)
+        except (OSError, msgspec.DecodeError) as error:
+            raise BadInput(f"{config_path} does not describe a GPT-2 model: {error}") from error
+        try:
+            tokenizer = Tokenizer.from_file(str(tokenizer_path))
+            # tokenizers 1 added this step, and transformers keeps its users on the versions before it.
+            self.tokenizer = tokenizer.compile() if hasattr(tokenizer, "compile") else tokenizer
+        except Exception as error:  # The library raises nothing more specific.
+            raise BadInput(f"cannot read {tokenizer_path}: {error}") from error
+        self.shape = Shape(
+            layers=config.n_layer,
+            heads=config.n_head,
+            head_size=config.n_embd // config.n_head,
+            vocabulary=config.vocab_size,
+            positions=config.n_positions,
+            epsilon=config.layer_norm_epsilon,
+        )
+        self.end_token = config.eos_token_id
+        self._inner = config.n_inner or 4 * config.n_embd
+        try:
+            self._stored_names = self._check_weights()
+        except (OSError, SafetensorError) as error:
+            raise BadInput(f"cannot read {self._weights_path}: {error}") from error
+
+    def shards(self, size: int) -> Iterator[dict[str, np.ndarray]]:
+        """The shards of a group of `size`, in rank order, each read when it is asked for."""
+        return (self.shard(rank, size) for rank in range(size))
+
+    def shard(self, rank: int, size: int) -> dict[str, np.ndarray]:
+        """The weights of member `rank` in a group of `size`."""
+        weights = {}
+        with safe_open(self._weights_path, "numpy") as file:
+            for name, axes in self._tensors().items():
+                stored = file.get_slice(self._stored_names[name])
+                weights[name] = _cut(stored, axes, rank, size)
+        return weights
+
+    def _tensors(self) -> dict[str, tuple[int | Split, ...]]:
+        """Every tensor's axes. A plain number is the length of an axis that each member holds whole."""
+        shape = self.shape
+        width = shape.heads * shape.head_size
+        heads = Split(shape.heads, shape.head_size)
+        query_key_value = heads._replace(repeats=3)
+        inner = Split(self._inner)
+        block = {
+            "ln_1": (width,),
+            "attn.c_attn": (width, query_key_value),
+            "attn.c_proj": (heads, width),
+            "ln_2": (width,),
+            "mlp.c_fc": (width, inner),
+            "mlp.c_proj": (inner, width),
+        }
+        with_bias = {f"h.{n}.{name}": axes for n in range(shape.layers) for name, axes in block.items()}
+        with_bias["ln_f"] = (width,)
+        return {
+            "wte.weight": (Split(shape.vocabulary), width),
+            "wpe.weight": (Split(shape.positions), width),
+            **{f"{name}.weight": axes for name, axes in with_bias.items()},
+            **{f"{name}.bias": axes[-1:] for name, axes in with_bias.items()},
+        }
+
+    def _check_weights(self) -> dict[str, str]:
+        """Checks each tensor's shape. Returns the names in the file, which some writers give a prefix."""
+        with safe_open(self._weights_path, "numpy") as file:
+            names = {name.removeprefix("transformer."): name for name in file.keys()}  # noqa: SIM118
+            for name, axes in self._tensors().items():
+                if name not in names:
+                    raise BadInput(f"{self._weights_path} has no tensor {name}")
+                found = file.get_slice(names[name]).get_shape()
+                wanted = [math.prod(axis) if isinstance(axis, Split) else axis for axis in axes]
+                if found != wanted:
+                    raise BadInput(f"{self._weights_path}: {name} is {found}, but config.json needs {wanted}")
+        return names
+
+
+def _cut(stored: Any, axes: tuple[int | Split, ...], rank: int, size: int) -> np.ndarray:
+    """Reads one member's part of a stored tensor, and no more of it."""
+    for index, axis in enumerate(axes):
+        if isinstance(axis, Split):
+            if not (spans := axis.spans(rank, size)):
+                return np.empty([0 if other is axis else other for other in axes], np.float32)
+            pieces = [stored[(slice(None),) * index + (span,)] for span in spans]
+            return np.concatenate(pieces, index, dtype=np.float32)
+    return stored[:].astype(np.float32)
+
+
+def _download(name: str) -> Path:
+    try:
+        return Path(huggingface_hub.snapshot_download(name, allow_patterns=list(FILES)))
+    except Exception as error:  # Its errors share no base: some come from its HTTP client.
+        raise BadInput(f"{name} is not a folder, and the model hub did not supply it: {error}") from error
