@@ -8,7 +8,6 @@
 from __future__ import annotations
 
 import os
-import select
 import time
 
 import msgspec
@@ -23,20 +22,11 @@ from oarlock.wire.streams import SLICE_S, Watch
 _OVERDUE_S = MAX_HOLD_S + 1.5
 """After this much silence, a new connection is tried."""
 _LONGEST_SLICE_S = 1.0
-_LINGER_S = 0.001
 _LONGEST_BACKOFF_S = 0.25
 
 
 class Unreachable(ChannelError):
     """Every attempt failed for the whole of the time allowed."""
-
-
-def _linger(fd: int) -> None:
-    """Waits briefly for input without sleeping, which spares the store the cost of waking a core."""
-    poller, until = select.poll(), time.monotonic() + _LINGER_S
-    poller.register(fd, select.POLLIN)
-    while not poller.poll(0) and time.monotonic() < until:
-        os.sched_yield()
 
 
 class Lane:
@@ -91,7 +81,6 @@ class Lane:
             self._progress(len(request) - len(channel.unsent))
             stream.wait_writable(self._check)
             sent = channel.flush()
-        _linger(stream.read_fd)
         stream.wait_readable(self._check)
         while not (frames := channel.receive()):
             self._progress(len(request) + channel.received_bytes - start_bytes)
