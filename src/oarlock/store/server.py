@@ -38,6 +38,11 @@ class _Client(Connection):
         if self.buffered_bytes or self in self._server._buffered:
             self._server._account(self)
 
+    def close(self) -> None:
+        super().close()
+        # Callbacks keep this object alive until the next collection, which is too long for its buffers.
+        self.channel = Channel(self.channel.stream)
+
     def _serve(self, frames: list[Frame]) -> None:
         if len(frames) > 1 or self.channel.unsent:
             raise CorruptFrame("a request came before the last reply was taken")

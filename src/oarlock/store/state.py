@@ -141,20 +141,22 @@ class State:
         record = self._records.get(client)
         if record is None or number < record.number:
             return _FORGOTTEN
-        if number > record.number:
-            record.number, record.reply = number, self._run(request)
-            self.saved_reply_bytes -= self._large_replies.pop(client, 0)
-            if len(record.reply[1]) > _SMALL_REPLY_BYTES:
-                self._charge_reply(client, len(record.reply[1]))
-        return record.reply
+        if number == record.number:
+            return record.reply
+        record.number = number
+        record.reply = reply = self._run(request)
+        self.saved_reply_bytes -= self._large_replies.pop(client, 0)
+        if len(reply[1]) > _SMALL_REPLY_BYTES:
+            self._charge_reply(client, len(reply[1]))
+        return reply
 
     def _charge_reply(self, client: int, size_bytes: int) -> None:
+        self._large_replies[client] = size_bytes
         self.saved_reply_bytes += size_bytes
-        while self.saved_reply_bytes > self._limits.saved_reply_bytes and self._large_replies:
+        while self.saved_reply_bytes > self._limits.saved_reply_bytes:
             oldest = next(iter(self._large_replies))
             self.saved_reply_bytes -= self._large_replies.pop(oldest)
             self._records[oldest].reply = _FORGOTTEN
-        self._large_replies[client] = size_bytes
 
     def _multi_get(self, request: p.MultiGet) -> list[bytes]:
         values = [self.values[key] for key in request.keys]
