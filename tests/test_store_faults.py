@@ -74,16 +74,23 @@ def test_an_add_whose_reply_silently_vanishes_counts_once(server, proxy):
     assert (store.add("n", 1), store.get("n"), proxy.on_reply) == (1, b"1", None)
 
 
-def test_a_request_that_arrives_late_on_an_old_connection_is_not_applied(server, proxy):
-    store, held = server.client(proxy.address), []
+@pytest.mark.parametrize("abandon", [False, True])
+def test_a_request_that_arrives_late_on_an_old_connection_is_not_applied(server, proxy, abandon):
+    held, interrupts = [], [KeyboardInterrupt] * abandon
+
+    def watch():
+        if held and interrupts:
+            raise interrupts.pop()
 
     def hold(piece, source, sink):
         held.extend((piece, sink))
         cut(piece, source)
         return "stop"
 
+    store = server.client(proxy.address, watch=watch)
     proxy.on_request = hold
-    store.set("k", b"old")
+    with pytest.raises(KeyboardInterrupt) if abandon else contextlib.nullcontext():
+        store.set("k", b"old")
     store.set("k", b"new")
     with contextlib.suppress(OSError):
         held[1].sendall(held[0])

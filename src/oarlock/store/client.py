@@ -170,6 +170,14 @@ class Store:
         _lanes.add(lane)
         return lane
 
+    def _put_back(self, lane: Lane) -> None:
+        if len(self._idle) < _MAX_IDLE_LANES:
+            self._idle.append(lane)
+        else:
+            lane.close()
+        if self._status.closed:
+            self.close()
+
     def _call(self, request: p.Request) -> Any:
         status = self._status
         status.check()
@@ -188,12 +196,9 @@ class Store:
             where = error.rank, error.host, error.command
             status.ended = status.ended or Cause(type(error).__name__, error.cause, *where)
             raise
-        if len(self._idle) < _MAX_IDLE_LANES:
-            self._idle.append(lane)
-        else:
-            lane.close()
-        if status.closed:
-            self.close()
+        finally:
+            # Even after Ctrl-C: the lane's next connection is what cancels the write that was abandoned.
+            self._put_back(lane)
         if kind == p.OK:
             return _decode(reply)
         if kind == p.ENDED:

@@ -37,12 +37,17 @@ class Lane:
         self._address, self._secret, self._timeout_s, self._watch = address, secret, timeout_s, watch
         self.generation = generation
         self._id = self._number = 0
+        self._unfinished = False
         self._silent_s = self._ticked = 0.0
         self._overdue_s = _OVERDUE_S
         self._most_moved_bytes = 0
 
     def exchange(self, payload: bytes, is_write: bool) -> Frame:
         """Returns the reply. Raises `Unreachable`, `Refused`, `SessionEnded` or what the watch raises."""
+        if self._unfinished:
+            # A second Ctrl-C can interrupt the clean-up after the first.
+            self.close()
+        self._unfinished = True
         self._number += 1
         request = encode(MESSAGE, 0, self._number, payload)
         self._silent_s, self._ticked, self._most_moved_bytes = 0.0, time.monotonic(), 0
@@ -87,6 +92,7 @@ class Lane:
             stream.wait_readable(self._check)
         if len(frames) > 1 or frames[0][2] != self._number:
             raise CorruptFrame("the store answered a request that was not made")
+        self._unfinished = False
         return frames[0]
 
     def _progress(self, moved_bytes: int) -> None:
