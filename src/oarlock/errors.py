@@ -114,6 +114,16 @@ class SessionClosed(SessionEnded):
 _ENDINGS = {kind.__name__: kind for kind in SessionEnded.__subclasses__()}
 
 
+MAX_TEXT_CHARS = 12_000
+
+
+def clip(text: str) -> str:
+    """Shortens a traceback from the middle so that it fits every message, and makes it valid UTF-8."""
+    half = MAX_TEXT_CHARS // 2
+    text = text.encode(errors="backslashreplace").decode()
+    return text if len(text) <= MAX_TEXT_CHARS else f"{text[:half]}\n[...]\n{text[-half:]}"
+
+
 class Cause(msgspec.Struct, frozen=True):
     """Why a generation ended, in the form that travels between processes."""
 
@@ -125,7 +135,7 @@ class Cause(msgspec.Struct, frozen=True):
 
     @classmethod
     def of(cls, kind: type[SessionEnded], text: str, **where: Any) -> Cause:
-        return cls(kind.__name__, text, **where)
+        return cls(kind.__name__, clip(text), **where)
 
     def error(self, generation: str) -> SessionEnded:
         kind = _ENDINGS.get(self.kind, SessionEnded)

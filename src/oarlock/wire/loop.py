@@ -142,3 +142,4 @@ class Connection:
             self._loop.on_writable(self.channel.stream.write_fd, None)
             self.open = False
             self.channel.close()
+            self.channel.unsent = bytearray()

@@ -6,6 +6,7 @@ Only relatives hold a mailbox, so what arrives in one needs no handshake.
 from __future__ import annotations
 
 import errno
+import os
 import socket
 import time
 from collections.abc import Callable, Sequence
@@ -66,6 +67,8 @@ class Mailbox:
             data = b""
         if not data:
             raise PeerClosed("the process has gone")
+        for fd in fds:
+            os.set_inheritable(fd, False)
         return unpack(Decoder().feed(data)[0][3], HELLO), fds
 
     def close(self) -> None:

@@ -17,7 +17,7 @@ from oarlock.errors import ChannelError, ChannelTimeout, CorruptFrame
 from oarlock.wire.frames import HEADER_BYTES, decode_header, encode_header, hangup, verify
 
 SLICE_S = 0.02
-_READ_BYTES = 1 << 18
+_SMALL_READ_BYTES, _LARGE_READ_BYTES = 1 << 15, 1 << 19
 
 Watch: TypeAlias = Callable[[], None]
 """Called after each slice of a wait in which nothing moved. It raises to give up."""
@@ -47,6 +47,7 @@ class Stream:
     def __init__(self, fds: Sequence[int]) -> None:
         self.fds = list(fds)
         self.read_fd, self.write_fd = fds[0], fds[-1]
+        self._read_bytes = _SMALL_READ_BYTES
         for fd in fds:
             os.set_blocking(fd, False)
 
@@ -58,11 +59,14 @@ class Stream:
 
     def read(self) -> bytes | None:
         try:
-            return os.read(self.read_fd, _READ_BYTES)
+            data = os.read(self.read_fd, self._read_bytes)
         except BlockingIOError:
             return None
         except OSError as error:
             raise _broken(error) from None
+        # Asking for a lot costs an mmap, so only a stream that is delivering a lot does it.
+        self._read_bytes = _SMALL_READ_BYTES if len(data) < _SMALL_READ_BYTES else _LARGE_READ_BYTES
+        return data
 
     def read_into(self, buffers: Sequence[memoryview]) -> int | None:
         """`buffers` must have room for at least one byte, or zero would not mean a hangup."""
