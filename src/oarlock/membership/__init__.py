@@ -1,0 +1,1 @@
+"""Who belongs to a generation, whether they are alive, and who is to blame when it ends."""

@@ -1,0 +1,239 @@
+"""Decides from workers' reports whether waiting has gone wrong, and whose fault that is. No I/O.
+
+Hosts report at different moments, so a verdict rests either on facts that stay true (counts only grow)
+or on a whole stall timeout without change.
+"""
+
+from __future__ import annotations
+
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from oarlock.errors import Cause, CollectiveMismatch, LinkFailed, SessionEnded, WorkerStuck
+from oarlock.membership.messages import Failure, MemberStatus, Spec, Wait, WorkerReport
+
+_KEPT_FAILURES = 64
+_MISMATCH_WAIT_S = 0.5
+"""How long a mismatch waits for the remaining members, so that its error can show them too."""
+
+
+@dataclass
+class _Worker:
+    report: WorkerReport
+    moved_at: float
+    hopeful_at: float
+    """When it, or someone it waits for, last moved or had a good reason not to."""
+    awaited_since: float | None = None
+    failures: dict[int, Failure] = field(default_factory=dict)
+
+    @property
+    def running(self) -> bool:
+        # A held GIL keeps an idle worker from its next command.
+        return not self.report.wait and (not self.report.idle or self.report.python_stalled)
+
+
+def _spans(ranks: list[int]) -> str:
+    runs: list[list[int]] = []
+    for rank in ranks:
+        if runs and runs[-1][-1] == rank - 1:
+            runs[-1].append(rank)
+        else:
+            runs.append([rank])
+    text = ", ".join(f"{run[0]}-{run[-1]}" if len(run) > 1 else str(run[0]) for run in runs)
+    return f"ranks {text}" if len(ranks) > 1 else f"rank {text}"
+
+
+class Blame:
+    def __init__(self, spec: Spec, now: float) -> None:
+        self._spec = spec
+        self._workers = [_Worker(WorkerReport(rank), now, now) for rank in range(spec.size)]
+        self._mismatch_since: float | None = None
+        self.blocking: list[int] = []
+
+    @property
+    def python_stalled(self) -> bool:
+        return any(worker.report.python_stalled for worker in self._workers)
+
+    def observe(self, report: WorkerReport, now: float) -> None:
+        worker = self._workers[report.rank]
+        old, worker.report = worker.report, report
+        # The last term starts the clock of a command that follows a long idle spell.
+        if (old.done, old.progress, old.entered, old.idle) != (
+            report.done,
+            report.progress,
+            report.entered,
+            report.idle,
+        ) or (report.idle and report.python_stalled > old.python_stalled):
+            worker.moved_at = worker.hopeful_at = now
+
+    def note(self, failure: Failure) -> None:
+        failures = self._workers[failure.rank].failures
+        failures[failure.command] = failure
+        if len(failures) > _KEPT_FAILURES:
+            del failures[next(iter(failures))]
+
+    def status(self, now: float) -> list[MemberStatus]:
+        return [self._status(worker, now) for worker in self._workers]
+
+    def _status(self, worker: _Worker, now: float) -> MemberStatus:
+        report, wait = worker.report, worker.report.wait
+        return MemberStatus(
+            report.rank,
+            self._spec.part_of(report.rank).host,
+            "waiting" if wait else "idle" if report.idle else "busy" if report.busy else "running",
+            report.done + (not report.idle),
+            round(now - worker.moved_at, 2),
+            wait.what if wait else "",
+            wait.peers if wait else [],
+        )
+
+    def verdict(self, now: float) -> Cause | None:
+        return self._disagreement(now) or self._straggler(now) or self._dead_end(now)
+
+    def _cause(self, kind: type[SessionEnded], rank: int, command: int, text: str) -> Cause:
+        host = self._spec.part_of(rank).host
+        return Cause.of(kind, f"{self._spec.name(rank)} {text}", rank=rank, host=host, command=command)
+
+    def _edges(self) -> Iterator[tuple[int, Wait, _Worker]]:
+        for rank, worker in enumerate(self._workers):
+            if wait := worker.report.wait:
+                for peer in wait.peers:
+                    yield rank, wait, self._workers[peer]
+
+    def _disagreement(self, now: float) -> Cause | None:
+        for rank, wait, peer in self._edges():
+            if not wait.entered:
+                continue
+            other, theirs = peer.report, peer.report.wait
+            due = wait.entered.total(other.rank)
+            if other.done >= wait.command and other.entered.total(rank) < due:
+                return self._skipped(peer, wait)
+            if theirs and theirs.entered and theirs.entered.total(rank) == due:
+                if theirs.command > wait.command:
+                    return self._skipped(peer, wait)
+                if theirs.command == wait.command and (theirs.what, theirs.group) != (wait.what, wait.group):
+                    return self._mismatch(wait, now)
+        return None
+
+    def _skipped(self, worker: _Worker, wait: Wait) -> Cause:
+        text = f"left command {wait.command} without entering its {wait.what}"
+        if failure := worker.failures.get(wait.command):
+            text += f", because it raised:\n{failure.traceback}"
+        return self._cause(CollectiveMismatch, worker.report.rank, wait.command, text)
+
+    def _mismatch(self, wait: Wait, now: float) -> Cause | None:
+        members = wait.group or range(self._spec.size)
+        passed = defaultdict(list)
+        for rank in members:
+            theirs = self._workers[rank].report.wait
+            if theirs and theirs.command == wait.command:
+                passed[theirs.what + (f" among {_spans(theirs.group)}" if theirs.group else "")].append(rank)
+        if self._mismatch_since is None:
+            self._mismatch_since = now
+        if sum(map(len, passed.values())) < len(members) and now - self._mismatch_since < _MISMATCH_WAIT_S:
+            return None
+        lines = "".join(f"\n  {_spans(ranks)}: {what}" for what, ranks in passed.items())
+        odd_one = min(reversed(passed.values()), key=len)[0]
+        text = f"differs from the others in a collective of command {wait.command}:{lines}"
+        return self._cause(CollectiveMismatch, odd_one, wait.command, text)
+
+    @staticmethod
+    def _has_passed(peer: WorkerReport, rank: int, wait: Wait) -> bool:
+        """Whether `peer` has sent all that `rank` needs, so that only the link between them is left."""
+        if not wait.entered:
+            return False
+        return peer.done >= wait.command or peer.entered.total(rank) > wait.entered.total(peer.rank)
+
+    def _awaited(self) -> dict[int, str]:
+        """Who holds others up, and how."""
+        awaited: dict[int, str] = {}
+        for rank, wait, peer in self._edges():
+            # An idle member of a collective only lacks its command, but nothing need ever come for a
+            # receive from an idle worker.
+            at_fault = peer.running or (not wait.entered and not peer.report.wait)
+            if at_fault and not self._has_passed(peer.report, rank, wait):
+                awaited.setdefault(peer.report.rank, f"rank {rank} waited for it in {wait.what}")
+        reports = [worker.report for worker in self._workers]
+        for worker in self._workers:
+            rank, command = worker.report.rank, worker.report.done + 1
+            if not worker.running or rank in awaited:
+                continue
+            ahead = [other for other in reports if other.done >= command]
+            if any(worker.report.entered_in.latest(other.rank) == command for other in ahead):
+                awaited[rank] = "the others had finished that command, which held a collective"
+            elif rank in self.blocking and any(other.idle for other in ahead):
+                awaited[rank] = "its full queue blocked the controller"
+        return awaited
+
+    def _straggler(self, now: float) -> Cause | None:
+        awaited, spec = self._awaited(), self._spec
+        for rank, worker in enumerate(self._workers):
+            command = worker.report.done + 1
+            if rank not in awaited:
+                worker.awaited_since = None
+            elif worker.awaited_since is None:
+                worker.awaited_since = now
+            if worker.report.busy:
+                continue
+            since = worker.awaited_since
+            if since is not None and now - max(since, worker.moved_at) >= spec.stall_timeout_s:
+                limit = f"stall_timeout_s={spec.stall_timeout_s:g}, while {awaited[rank]}"
+            elif self._works_alone(worker) and now - worker.moved_at >= spec.command_timeout_s:
+                limit = f"command_timeout_s={spec.command_timeout_s:g}"
+            else:
+                continue
+            text = (
+                f"made no progress in command {command} for {limit}. If the work is meant to be that long, "
+                "put it inside `with oarlock.busy(timeout_s):` or raise the setting"
+            )
+            return self._cause(WorkerStuck, rank, command, text)
+        return None
+
+    @staticmethod
+    def _works_alone(worker: _Worker) -> bool:
+        wait = worker.report.wait
+        return not wait.peers if wait else not worker.report.idle
+
+    def _dead_end(self, now: float) -> Cause | None:
+        """Finds waits that lead to no one who could end them: a cycle, or a link that has gone silent."""
+        waiters = []
+        for worker in self._workers:
+            if worker.report.wait and worker.report.wait.peers:
+                waiters.append(worker)
+            else:
+                worker.hopeful_at = now
+        edges = [
+            (self._workers[rank], peer)
+            for rank, wait, peer in self._edges()
+            if not self._has_passed(peer.report, rank, wait)
+        ]
+        while behind := [(worker, peer) for worker, peer in edges if peer.hopeful_at > worker.hopeful_at]:
+            for worker, peer in behind:
+                worker.hopeful_at = max(worker.hopeful_at, peer.hopeful_at)
+        lost = [worker for worker in waiters if now - worker.hopeful_at >= self._spec.stall_timeout_s]
+        return self._trace(lost[0].report.rank) if lost else None
+
+    def _trace(self, rank: int) -> Cause:
+        """Follows hopeless waits from `rank` to the link or the cycle at their root."""
+        path: list[tuple[int, Wait]] = []
+        limit = f"stall_timeout_s={self._spec.stall_timeout_s:g}"
+        while rank not in (seen := [step for step, _ in path]):
+            wait = self._workers[rank].report.wait
+            assert wait
+            path.append((rank, wait))
+            if self._has_passed(self._workers[wait.peers[0]].report, rank, wait):
+                return self._silent_link(rank, wait, limit)
+            rank = wait.peers[0]
+        cycle = path[seen.index(rank) :]
+        wait = cycle[0][1]
+        if wait.entered and all((w.what, w.group) == (wait.what, wait.group) for _, w in cycle):
+            # One collective cannot deadlock with itself, so bytes between these members are not arriving.
+            remote = (step for step in cycle if step[1].peers[0] not in self._spec.part_of(step[0]).ranks)
+            return self._silent_link(*next(remote, cycle[0]), limit)
+        steps = "".join(f"\n  rank {step} waits for rank {w.peers[0]} in {w.what}" for step, w in cycle)
+        return self._cause(WorkerStuck, rank, wait.command, f"was in a cycle of waits for {limit}:{steps}")
+
+    def _silent_link(self, rank: int, wait: Wait, limit: str) -> Cause:
+        text = f"moved no bytes on its link with {self._spec.name(wait.peers[0])} for {limit}, in {wait.what}"
+        return self._cause(LinkFailed, rank, wait.command, text)

@@ -1,0 +1,113 @@
+"""Shared memory on which a host's workers show their state, so that watching them needs no GIL.
+
+Every word has one writer: the relay for the head, and a worker for its own row. Anything longer than a
+word is written as a frame, so a reader that catches it half-written sees a bad checksum and ignores it.
+The memory has no name, and goes when its last process does.
+"""
+
+from __future__ import annotations
+
+import mmap
+import os
+from typing import Any
+
+import msgspec
+
+from oarlock.errors import Cause, CorruptFrame
+from oarlock.membership.messages import Part, Tally, Wait, WorkerReport
+from oarlock.membership.timing import now_ns
+from oarlock.wire.frames import HEADER_BYTES, decode_header, decoder_for, pack, unpack, verify
+
+# Words of the head.
+LEASE_NS, ENDED = 0, 1
+# Words of a row. Those that different threads write, or that others poll, have a cache line each.
+DONE = 0
+IDLE, PROGRESS, WAITING, BUSY_UNTIL_NS, ENTERED, ENTERED_IN, IN_GROUPS = range(8, 15)
+BEAT_NS, PYTHON_BEAT_NS = 16, 17
+_PAIRS = 24
+
+PYTHON_BEAT_S = 0.5
+_HEAD_BYTES, _CAUSE_BYTES = 128, 1 << 16
+_CAUSE, _WAIT = decoder_for(Cause), decoder_for(Wait)
+
+
+def _write_note(space: memoryview, message: object) -> None:
+    frame = pack(message)
+    space[: len(frame)] = frame
+
+
+def _read_note(space: memoryview, decoder: msgspec.msgpack.Decoder[Any]) -> Any:
+    try:
+        *_, length, expected = decode_header(space[:HEADER_BYTES], len(space))
+        payload = bytes(space[HEADER_BYTES : HEADER_BYTES + length])
+        verify(payload, expected)
+    except CorruptFrame:
+        return None
+    return unpack(payload, decoder)
+
+
+class Row:
+    def __init__(self, rank: int, memory: memoryview, size: int) -> None:
+        self.rank, self.memory = rank, memory
+        self.words = memory.cast("q")
+        self.pairs_entered = self.words[_PAIRS : _PAIRS + size]
+        self.pairs_entered_in = self.words[_PAIRS + size : _PAIRS + 2 * size]
+        self._wait = memory[8 * (_PAIRS + 2 * size) :]
+
+    def entered(self) -> Tally:
+        return Tally(self.words[ENTERED], self.pairs_entered.tolist() if self.words[IN_GROUPS] else [])
+
+    def show_wait(self, wait: Wait) -> None:
+        _write_note(self._wait, wait)
+        self.words[WAITING] = 1
+
+    def report(self) -> WorkerReport:
+        words, now = self.words, now_ns()
+        # `done` is read before the counts: a collective that they lack was then really skipped.
+        done = words[DONE]
+        return WorkerReport(
+            self.rank,
+            done,
+            bool(words[IDLE]),
+            words[PROGRESS],
+            (now - words[BEAT_NS]) / 1e9,
+            now - words[PYTHON_BEAT_NS] > 2e9 * PYTHON_BEAT_S,
+            words[BUSY_UNTIL_NS] > now,
+            self.entered(),
+            Tally(words[ENTERED_IN], self.pairs_entered_in.tolist() if words[IN_GROUPS] else []),
+            _read_note(self._wait, _WAIT) if words[WAITING] else None,
+        )
+
+
+class Board:
+    """Maps the board of `part` from `fd`, which stays the caller's."""
+
+    def __init__(self, fd: int, part: Part, size: int) -> None:
+        replied_bytes = -(-8 * part.count // 128) * 128
+        row_bytes = 4096 + -(-40 * size // 128) * 128
+        rows_at = _HEAD_BYTES + _CAUSE_BYTES + replied_bytes
+        total_bytes = rows_at + part.count * row_bytes
+        os.ftruncate(fd, total_bytes)
+        memory = memoryview(mmap.mmap(fd, total_bytes))
+        self.part = part
+        self.head = memory[:_HEAD_BYTES].cast("q")
+        self._cause = memory[_HEAD_BYTES : _HEAD_BYTES + _CAUSE_BYTES]
+        self.replied_bytes = memory[rows_at - replied_bytes : rows_at].cast("q")[: part.count]
+        """How much each worker has written to its reply stream."""
+        self.done = memory[rows_at:].cast("q")[DONE :: row_bytes // 8]
+        self.rows = [
+            Row(rank, memory[rows_at + index * row_bytes :][:row_bytes], size)
+            for index, rank in enumerate(part.ranks)
+        ]
+
+    def renew(self, until_ns: int) -> None:
+        if not self.head[ENDED]:
+            self.head[LEASE_NS] = max(self.head[LEASE_NS], until_ns)
+
+    def end(self, cause: Cause) -> None:
+        _write_note(self._cause, cause)
+        self.head[ENDED] = 1
+        self.head[LEASE_NS] = 0
+
+    def cause(self) -> Cause | None:
+        return _read_note(self._cause, _CAUSE) if self.head[ENDED] else None

@@ -1,0 +1,163 @@
+"""What the controller, the relays and the monitor tell each other about a generation."""
+
+from __future__ import annotations
+
+from typing import Literal, TypeAlias
+
+from msgspec import Struct
+
+from oarlock.errors import Cause, StoreLost
+from oarlock.wire.frames import decoder_for
+
+Transport: TypeAlias = Literal["auto", "pipe", "tcp"]
+
+
+class Part(Struct, frozen=True):
+    """A run of ranks under one relay. `host` is its name for people; peers dial `address`."""
+
+    host: str
+    address: str
+    first: int
+    count: int
+
+    @property
+    def ranks(self) -> range:
+        return range(self.first, self.first + self.count)
+
+
+class Spec(Struct):
+    """All that is fixed for a generation. `store` is empty until the first part has started it."""
+
+    generation: str
+    parts: list[Part]
+    transport: Transport
+    stall_timeout_s: float
+    command_timeout_s: float
+    directory: str = ""
+    path: list[str] = []
+    store: str = ""
+
+    @property
+    def size(self) -> int:
+        return self.parts[-1].ranks.stop
+
+    def part_of(self, rank: int) -> Part:
+        return next(part for part in self.parts if rank in part.ranks)
+
+    def name(self, rank: int) -> str:
+        return f"rank {rank} on {self.part_of(rank).host}"
+
+    def store_lost(self, how: str) -> Cause:
+        host = self.parts[0].host
+        return Cause.of(StoreLost, f"the store on {host} {how}", host=host)
+
+
+class Member(Struct, frozen=True):
+    rank: int
+    host: str
+    pid: int
+
+
+class Tally(Struct, frozen=True, array_like=True):
+    """A number for each peer: `world` from collectives of all workers, `pairs` from those of groups."""
+
+    world: int = 0
+    pairs: list[int] = []
+
+    def total(self, peer: int) -> int:
+        return self.world + (self.pairs[peer] if self.pairs else 0)
+
+    def latest(self, peer: int) -> int:
+        return max(self.world, self.pairs[peer] if self.pairs else 0)
+
+
+class Wait(Struct, frozen=True, array_like=True):
+    """A worker is blocked in the runtime: on `peers`, or with none, on the controller."""
+
+    command: int
+    what: str
+    peers: list[int] = []
+    entered: Tally | None = None
+    """Collectives entered, this one included. None when the wait is not part of a collective."""
+    group: list[int] = []
+    """The collective's members, when they are not all workers."""
+
+
+class WorkerReport(Struct, array_like=True):
+    rank: int
+    done: int = 0
+    idle: bool = True
+    progress: int = 0
+    silent_s: float = 0
+    python_stalled: bool = False
+    busy: bool = False
+    entered: Tally = Tally()
+    entered_in: Tally = Tally()
+    """The last command in which it entered a collective."""
+    wait: Wait | None = None
+
+
+class Failure(Struct, tag=True):
+    """User code raised, in `root` or in a later `command` that used its result."""
+
+    rank: int
+    command: int
+    root: int
+    traceback: str
+
+
+class Report(Struct, tag=True):
+    """A relay's ping."""
+
+    sent_ns: int
+    workers: list[WorkerReport]
+    failures: list[Failure] = []
+
+
+class Blocked(Struct, tag=True):
+    """The ranks whose full queues hold the controller up. Empty when it is free again."""
+
+    ranks: list[int]
+
+
+class Fault(Struct, tag=True):
+    """Asks the monitor to end the generation. The first cause to reach it wins."""
+
+    cause: Cause
+
+
+class Pong(Struct, tag=True):
+    """Renews a lease from `sent_ns`, less the time since the controller was last heard."""
+
+    sent_ns: int
+    controller_silent_s: float
+
+
+class Tick(Struct, tag=True):
+    """Tells the controller that the store lives, and whether some worker's GIL is being held."""
+
+    python_stalled: bool
+
+
+class Ended(Struct, tag=True):
+    cause: Cause
+
+
+class MemberStatus(Struct, frozen=True):
+    """What a worker was doing at its host's last report."""
+
+    rank: int
+    host: str
+    state: Literal["idle", "running", "busy", "waiting"]
+    command: int
+    """The command that it is in or, when idle, the last that it finished."""
+    quiet_s: float
+    """Time since its last progress."""
+    waiting_in: str = ""
+    waiting_for: list[int] = []
+
+
+TO_MONITOR = decoder_for(Report | Blocked | Fault)
+FROM_MONITOR = decoder_for(Pong | Tick | Ended)
+TO_RELAY = decoder_for(Failure | Fault)
+STATUS = decoder_for(list[MemberStatus])

@@ -1,0 +1,33 @@
+"""Gathers a host's replies, together with how far each worker has come.
+
+A worker writes its replies, then counts their bytes on the board, then marks its command done. Reading in
+the opposite order means that no acknowledgement overtakes an error.
+"""
+
+from __future__ import annotations
+
+from oarlock.membership.board import Board
+from oarlock.membership.timing import SILENCE_S
+from oarlock.wire.channel import Channel
+from oarlock.wire.frames import Frame
+from oarlock.wire.streams import deadline
+
+
+class Replies:
+    def __init__(self, board: Board, channels: list[Channel]) -> None:
+        self._board, self._channels = board, channels
+        self._counted = board.replied_bytes.tolist()
+
+    def collect(self) -> tuple[list[Frame], list[int]]:
+        """Returns new replies and each worker's last finished command. Raises `ChannelError`."""
+        done = self._board.done.tolist()
+        counted = self._board.replied_bytes.tolist()
+        frames: list[Frame] = []
+        if counted != self._counted:
+            self._counted = counted
+            for channel, due_bytes in zip(self._channels, counted, strict=True):
+                while (before := channel.received_bytes) < due_bytes:
+                    frames += channel.receive()
+                    if channel.received_bytes == before:
+                        channel.stream.wait_readable(deadline(SILENCE_S, "a reply within one host"))
+        return frames, done

@@ -1,0 +1,87 @@
+"""A worker's standing in its generation: its lease, and what it shows on the board."""
+
+from __future__ import annotations
+
+import contextlib
+import math
+import time
+from collections.abc import Iterator
+from typing import NoReturn
+
+import msgspec
+
+from oarlock.errors import Cause, ChannelError, HostLost, LinkFailed, SessionEnded
+from oarlock.membership.board import BUSY_UNTIL_NS, LEASE_NS, PROGRESS, WAITING, Board
+from oarlock.membership.messages import Failure, Fault, Spec, Wait
+from oarlock.membership.timing import SILENCE_S, VERDICT_WAIT_S, now_ns
+from oarlock.wire.handshake import Hello
+from oarlock.wire.mail import Mailbox
+from oarlock.wire.streams import SLICE_S
+
+
+class Standing:
+    def __init__(self, spec: Spec, rank: int, board: Board, relay: Mailbox) -> None:
+        self.spec, self.rank, self.board, self._relay = spec, rank, board, relay
+        self.size = spec.size
+        self.row = board.rows[rank - board.part.first]
+        self.words = self.row.words
+        self._head = board.head
+        self._cause: Cause | None = None
+        self.command = 0
+        self.targets: frozenset[int] | None = None
+        """Who got the current command, if not everybody."""
+
+    def check(self) -> None:
+        """Returns only while the lease holds. Raises `SessionEnded`."""
+        if self._head[LEASE_NS] <= now_ns() or self._cause:
+            self._await_verdict()
+
+    def _await_verdict(self) -> None:
+        while not (cause := self._cause or self.board.cause()):
+            lease_ns = self._head[LEASE_NS]
+            if lease_ns > now_ns():
+                return
+            if lease_ns and now_ns() > lease_ns + VERDICT_WAIT_S * 1e9:
+                part = self.board.part
+                text = f"the relay on {part.host} is frozen or cut off: no lease for {SILENCE_S:g} s"
+                self._cause = Cause.of(HostLost, text, rank=part.first, host=part.host)
+            time.sleep(0.002)
+        raise cause.error(self.spec.generation)
+
+    def stall(self, wait: Wait) -> None:
+        """Shows what this worker is blocked on, until `moved`, and checks the lease."""
+        self.row.show_wait(wait)
+        self.check()
+
+    def moved(self) -> None:
+        self.words[WAITING] = 0
+        self.words[PROGRESS] += 1
+
+    def tell(self, message: Failure | Fault) -> bool:
+        """Tries to pass a message to the monitor, without blocking."""
+        with contextlib.suppress(ChannelError):
+            return self._relay.offer(Hello("note", body=msgspec.msgpack.encode(message)))
+        return False
+
+    def fail(self, text: str, kind: type[SessionEnded] = LinkFailed) -> NoReturn:
+        """Ends the generation, and raises the first cause, which may be another."""
+        host, text = self.board.part.host, f"{self.spec.name(self.rank)} {text}"
+        fault, told = Fault(Cause.of(kind, text, rank=self.rank, host=host, command=self.command)), False
+        while True:
+            told = told or self.tell(fault)
+            self.check()
+            time.sleep(SLICE_S / 4)
+
+    @contextlib.contextmanager
+    def busy(self, timeout_s: float) -> Iterator[None]:
+        if not 0 < timeout_s < math.inf:
+            raise ValueError(f"busy needs a positive, finite number of seconds, not {timeout_s!r}")
+        self.check()
+        outer_ns = self.words[BUSY_UNTIL_NS]
+        self.words[BUSY_UNTIL_NS] = max(outer_ns, min(now_ns() + int(timeout_s * 1e9), 1 << 62))
+        try:
+            yield
+        finally:
+            self.words[PROGRESS] += 1
+            self.words[BUSY_UNTIL_NS] = outer_ns
+        self.check()
