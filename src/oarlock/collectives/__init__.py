@@ -1,0 +1,1 @@
+"""Operations that several workers perform together. Their data never passes through the controller."""

@@ -1,0 +1,124 @@
+"""One group of workers, and the collective that it is in.
+
+Every frame of a collective carries a tag made from its generation, command, index within the command and
+description. A worker that meets a wrong tag goes no further: it shows what it passed and waits for the
+monitor, which can see what everybody passed.
+"""
+
+from __future__ import annotations
+
+import select
+import time
+from collections.abc import Mapping
+from typing import NoReturn
+
+from xxhash import xxh3_64_intdigest
+
+from oarlock.collectives.links import Links
+from oarlock.errors import ChannelError
+from oarlock.membership.board import ENTERED, ENTERED_IN, IN_GROUPS
+from oarlock.membership.commands import CHUNK
+from oarlock.membership.messages import Wait
+from oarlock.membership.standing import Standing
+from oarlock.wire.frames import encode_header
+from oarlock.wire.streams import SLICE_S, Inbound, Outbound, Stream, UnexpectedFrame
+
+_MIX = 0x9E3779B97F4A7C15
+_MASK = (1 << 64) - 1
+
+
+class Meeting:
+    def __init__(self, standing: Standing, links: Links, ranks: tuple[int, ...]) -> None:
+        self.standing, self._links, self.ranks = standing, links, ranks
+        self._is_world = len(ranks) == standing.size
+        self._streams: dict[int, Stream] = {}
+        self._command = self._index = 0
+        self._what = ""
+        self.tag = 0
+
+    def fingerprint(self, what: str) -> int:
+        return xxh3_64_intdigest(f"{self.standing.spec.generation} {self.ranks} {what}".encode())
+
+    def enter(self, what: str, fingerprint: int) -> None:
+        standing = self.standing
+        standing.check()
+        command, words = standing.command, standing.words
+        if command == self._command:
+            self._index += 1
+        else:
+            if standing.targets is not None and (absent := sorted(set(self.ranks) - standing.targets)):
+                raise RuntimeError(f"{what} needs ranks {absent}, which did not get command {command}")
+            self._command, self._index = command, 0
+        self._what = what
+        self.tag = (fingerprint + command * _MIX + self._index) & _MASK
+        if self._is_world:
+            words[ENTERED] += 1
+            words[ENTERED_IN] = command
+        else:
+            words[IN_GROUPS] = 1
+            for rank in self.ranks:
+                standing.row.pairs_entered[rank] += 1
+                standing.row.pairs_entered_in[rank] = command
+
+    def stall(self, peers: list[int]) -> None:
+        group = [] if self._is_world else list(self.ranks)
+        self.standing.stall(Wait(self._command, self._what, peers, self.standing.row.entered(), group))
+
+    def disagree(self, peer: int) -> NoReturn:
+        while True:
+            self.stall([peer])
+            time.sleep(SLICE_S)
+
+    def _connect(self, peer: int) -> Stream:
+        stream = self._streams[peer] = self._links.to(peer, "collective", lambda: self.stall([peer]))
+        self.standing.moved()
+        return stream
+
+    def exchange(
+        self, sends: Mapping[int, memoryview], receives: Mapping[int, memoryview], flags: int = 0
+    ) -> int:
+        """Moves one frame to or from each peer, all at once. Returns everyone's `flags`, or-ed together."""
+        streams, tag = self._streams, self.tag
+        if not streams.keys() >= sends.keys() or not streams.keys() >= receives.keys():
+            # Higher ranks first: dialling them never waits, so no two workers wait for each other's call.
+            for peer in sorted((sends.keys() | receives.keys()) - streams.keys(), reverse=True):
+                self._connect(peer)
+        frames: list[tuple[int, Inbound | Outbound]] = []
+        header, described = b"", None
+        for peer, data in sends.items():
+            if data is not described:
+                header, described = encode_header(CHUNK, flags, tag, data), data
+            frames.append((peer, Outbound(streams[peer], header, data)))
+        arrivals = [(peer, Inbound(streams[peer], into, tag)) for peer, into in receives.items()]
+        self._complete(frames + arrivals)
+        for _, frame in arrivals:
+            flags |= frame.detail
+        return flags
+
+    def _complete(self, frames: list[tuple[int, Inbound | Outbound]]) -> None:
+        while frames := self._advance(frames):
+            poller, wanted = select.poll(), dict[int, int]()
+            for _, frame in frames:
+                if isinstance(frame, Inbound):
+                    wanted[frame.stream.read_fd] = wanted.get(frame.stream.read_fd, 0) | select.POLLIN
+                else:
+                    wanted[frame.stream.write_fd] = wanted.get(frame.stream.write_fd, 0) | select.POLLOUT
+            for fd, events in wanted.items():
+                poller.register(fd, events)
+            self.standing.check()
+            while not poller.poll(SLICE_S * 1000):
+                self.stall(sorted({peer for peer, _ in frames}))
+            self.standing.moved()
+
+    def _advance(self, frames: list[tuple[int, Inbound | Outbound]]) -> list[tuple[int, Inbound | Outbound]]:
+        unfinished = []
+        for entry in frames:
+            try:
+                if not entry[1].advance():
+                    unfinished.append(entry)
+            except UnexpectedFrame:
+                self.disagree(entry[0])
+            except ChannelError as error:
+                peer = self.standing.spec.name(entry[0])
+                self.standing.fail(f"lost its link with {peer} in {self._what}: {error}")
+        return unfinished

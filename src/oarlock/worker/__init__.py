@@ -1,0 +1,1 @@
+"""The worker process: runs commands in order, receives pushes and sends replies."""

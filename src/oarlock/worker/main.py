@@ -1,0 +1,101 @@
+"""Starts a worker in a freshly forked process, and runs it until its generation ends."""
+
+from __future__ import annotations
+
+import contextlib
+import faulthandler
+import importlib
+import os
+import select
+import sys
+import threading
+from dataclasses import dataclass
+
+from oarlock import _native
+from oarlock.collectives import api
+from oarlock.collectives.group import Group
+from oarlock.collectives.links import Links
+from oarlock.collectives.meeting import Meeting
+from oarlock.errors import ChannelError, SessionEnded
+from oarlock.membership.board import BEAT_NS, LEASE_NS, PYTHON_BEAT_NS, PYTHON_BEAT_S, Board
+from oarlock.membership.join import join
+from oarlock.membership.messages import Member, Spec
+from oarlock.membership.standing import Standing
+from oarlock.membership.timing import ORPHAN_S, PING_S, now_ns
+from oarlock.store.client import Store
+from oarlock.wire.channel import Channel
+from oarlock.wire.mail import Mailbox
+from oarlock.wire.streams import Stream
+from oarlock.worker.lanes import Lanes
+from oarlock.worker.replier import Replier
+from oarlock.worker.runner import Runner
+
+
+@dataclass
+class Berth:
+    """Everything that a worker inherits from its relay."""
+
+    spec: Spec
+    rank: int
+    secret: bytes
+    board: Board
+    commands: Stream
+    replies: Stream
+    doorbell: int
+    inbox: Mailbox
+    relay: Mailbox
+    neighbours: dict[int, Mailbox]
+
+    def fds(self) -> list[int]:
+        mailboxes = (self.inbox, self.relay, *self.neighbours.values())
+        return [*self.commands.fds, *self.replies.fds, self.doorbell, *(each.fd for each in mailboxes)]
+
+
+def run_worker(berth: Berth) -> None:
+    spec = berth.spec
+    standing = Standing(spec, berth.rank, berth.board, berth.relay)
+    beat = standing.words[BEAT_NS:], berth.board.head[LEASE_NS:], int(PING_S * 1000), int(ORPHAN_S * 1e9)
+    threading.Thread(target=_native.beat, args=beat, name="oarlock-heartbeat", daemon=True).start()
+    _adopt_surroundings(spec)
+    links = Links(standing, berth.secret, berth.neighbours)
+    lanes = Lanes(standing, links)
+    doorman = berth.inbox, standing, links, lanes
+    threading.Thread(target=_answer_mail, args=doorman, name="oarlock-mail", daemon=True).start()
+    with contextlib.suppress(SessionEnded):
+        try:
+            store = Store(spec.store, generation=spec.generation, secret=berth.secret, watch=standing.check)
+            members = join(store, Member(berth.rank, berth.board.part.host, os.getpid()), spec.size)
+            world = Group(Meeting(standing, links, tuple(member.rank for member in members)))
+            api.context = api.Context(standing, store, world)
+            replier = Replier(standing, berth.replies, berth.doorbell)
+            Runner(standing, Channel(berth.commands), replier, lanes).run()
+        except ChannelError as error:
+            standing.fail(f"lost its link with the controller: {error}")
+        except SessionEnded as error:
+            standing.check()
+            standing.fail(f"could not join: {error.cause}")
+
+
+def _adopt_surroundings(spec: Spec) -> None:
+    """Makes imports and relative paths work as they do in the controller, where this host allows it."""
+    with contextlib.suppress(OSError):
+        os.chdir(spec.directory)
+    sys.path[:] = dict.fromkeys([*filter(os.path.exists, spec.path), *sys.path])
+    importlib.invalidate_caches()
+    faulthandler.enable()
+
+
+def _answer_mail(inbox: Mailbox, standing: Standing, links: Links, lanes: Lanes) -> None:
+    poller = select.poll()
+    poller.register(inbox.fd, select.POLLIN)
+    while True:
+        standing.words[PYTHON_BEAT_NS] = now_ns()
+        if poller.poll(PYTHON_BEAT_S * 1000) and (letter := inbox.receive()):
+            hello, fds = letter
+            if not fds:
+                with contextlib.suppress(SessionEnded):
+                    standing.fail("has run out of file descriptors: raise its limit with ulimit -n")
+            elif hello.route == "link":
+                links.accept(hello, Stream(fds))
+            else:
+                lanes.accept(Stream(fds))

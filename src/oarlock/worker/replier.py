@@ -1,0 +1,62 @@
+"""Writes a worker's replies. A value has left before the next command runs, so none can alter it."""
+
+from __future__ import annotations
+
+import marshal
+import os
+
+import msgspec
+
+from oarlock.membership import commands
+from oarlock.membership.messages import Failure, Wait
+from oarlock.membership.standing import Standing
+from oarlock.wire.frames import HEADER_BYTES, encode_header
+from oarlock.wire.streams import Outbound, Stream
+from oarlock.wire.values import PLAIN, Parcel
+
+
+class Replier:
+    def __init__(self, standing: Standing, stream: Stream, doorbell: int) -> None:
+        self._standing, self._stream, self._doorbell = standing, stream, doorbell
+        self._replied_bytes = standing.board.replied_bytes
+        self._index = standing.rank - standing.board.part.first
+
+    def ring(self) -> None:
+        """Asks whoever gathers this host's replies to look now."""
+        os.eventfd_write(self._doorbell, 1)
+
+    def failure(self, kind: int, number: int, failure: Failure) -> None:
+        self._write(kind, number, msgspec.msgpack.encode(failure))
+        self.ring()
+
+    @staticmethod
+    def prepare(value: object) -> bytes | Parcel:
+        """The step that runs user code, and so may raise."""
+        if type(value) in PLAIN and len(plain := marshal.dumps(value)) <= commands.REPLY_CHUNK_BYTES:  # type: ignore[arg-type]
+            return plain
+        return Parcel(value)
+
+    def value(self, fetch: int, prepared: bytes | Parcel) -> None:
+        step = commands.REPLY_CHUNK_BYTES
+        if isinstance(prepared, bytes):
+            self._write(commands.PLAIN_VALUE, fetch, prepared)
+        elif (size_bytes := prepared.size_bytes) <= step:
+            self._write(commands.VALUE, fetch, prepared.whole())
+        else:
+            self._write(commands.VALUE_START, fetch, size_bytes.to_bytes(8, "little"))
+            for start in range(0, size_bytes, step):
+                self._write(commands.VALUE_CHUNK, fetch, prepared.read(start, min(start + step, size_bytes)))
+                self.ring()
+
+    def _write(self, kind: int, number: int, payload: bytes | memoryview) -> None:
+        standing, before = self._standing, self._replied_bytes[self._index]
+        standing.check()
+        frame = Outbound(
+            self._stream, encode_header(kind, standing.rank, number, payload), memoryview(payload)
+        )
+        while not frame.advance():
+            self._replied_bytes[self._index] = before + frame.moved
+            self.ring()
+            self._stream.wait_writable(lambda: standing.stall(Wait(standing.command, "a reply")))
+            standing.moved()
+        self._replied_bytes[self._index] = before + HEADER_BYTES + len(payload)

@@ -1,0 +1,162 @@
+"""Runs commands in the order of their numbers, each at most once, and only under a valid lease."""
+
+from __future__ import annotations
+
+import functools
+import marshal
+import os
+import traceback
+from collections.abc import Callable
+from typing import Any
+
+from oarlock.errors import SessionEnded, clip
+from oarlock.membership import commands
+from oarlock.membership.board import DONE, IDLE
+from oarlock.membership.commands import CALL, POSITIONAL, SEND, held, resolve, spoiled
+from oarlock.membership.messages import Failure
+from oarlock.membership.standing import Standing
+from oarlock.wire.channel import Channel
+from oarlock.wire.values import load
+from oarlock.worker.lanes import Lanes
+from oarlock.worker.replier import Replier
+
+_IMPORT_REMEDY = (
+    "Each host must be able to import that module. Install it there, or send it along with "
+    "cloudpickle.register_pickle_by_value(module).\n"
+)
+
+
+class Runner:
+    def __init__(self, standing: Standing, channel: Channel, replier: Replier, lanes: Lanes) -> None:
+        self._standing, self._channel, self._replier, self._lanes = standing, channel, replier, lanes
+        self._functions: dict[int, Callable[..., Any]] = {}
+        self._pid = os.getpid()
+        self._handlers: dict[int, Callable[[int, int, bytes], None]] = {
+            SEND: self._send,
+            CALL: self._call,
+            commands.DEFINE: self._define,
+            commands.SCATTER: self._scatter,
+            commands.FETCH: self._fetch,
+            commands.FREE: self._free,
+            commands.DISCARD: lambda _form, _number, payload: lanes.discard(marshal.loads(payload)),
+            commands.SYNC: lambda _form, number, _payload: self._acknowledge(number),
+            commands.SUBSET: self._subset,
+        }
+
+    def run(self) -> None:
+        """Raises `SessionEnded`, or `ChannelError` if the command stream fails."""
+        standing, words, handlers = self._standing, self._standing.words, self._handlers
+        while True:
+            words[IDLE] = 1
+            self._channel.stream.wait_readable(standing.check)
+            frames = self._channel.receive()
+            words[IDLE] = 0
+            for kind, form, number, payload in frames:
+                if number != standing.command + 1:
+                    standing.fail(f"got command {number} after command {standing.command}")
+                standing.check()
+                standing.command = number
+                handlers[kind](form, number, payload)
+                standing.check()
+                words[DONE] = number
+
+    def _block(self, form: int, payload: bytes) -> bytes | memoryview:
+        return payload if form == commands.PARCEL else self._lanes.take(marshal.loads(payload))
+
+    def _evaluate(self, form: int, payload: bytes) -> Any:
+        if form == POSITIONAL:
+            function, args = marshal.loads(payload)
+            return self._functions[function](*args)
+        if form == commands.WITH_REFS:
+            function, args, kwargs = marshal.loads(payload)
+            args = [resolve(arg[0]) if type(arg) is tuple else arg for arg in args]
+        else:
+            function, args, kwargs = load(self._block(form, payload))
+        return (self._functions[function] if type(function) is int else function)(*args, **kwargs)
+
+    def _send(self, form: int, number: int, payload: bytes) -> None:
+        try:
+            self._evaluate(form, payload)
+        except BaseException as error:
+            self._report(number, error)
+
+    def _call(self, form: int, number: int, payload: bytes) -> None:
+        try:
+            held[number] = self._evaluate(form, payload)
+        except BaseException as error:
+            spoiled[number] = self._report(number, error)
+
+    def _scatter(self, form: int, number: int, payload: bytes) -> None:
+        transfer, parcels = marshal.loads(payload)
+        try:
+            held[number] = load(parcels.get(self._standing.rank) or self._lanes.take(transfer))
+        except BaseException as error:
+            spoiled[number] = self._report(number, error)
+
+    def _define(self, form: int, number: int, payload: bytes) -> None:
+        block = self._block(form, payload)
+
+        def first_call(*args: Any, **kwargs: Any) -> Any:
+            # Loading late makes a failed import the error of the command that needed it.
+            function = self._functions[number] = load(block)
+            return function(*args, **kwargs)
+
+        self._functions[number] = first_call
+
+    def _free(self, form: int, number: int, payload: bytes) -> None:
+        for command in marshal.loads(payload):
+            held.pop(command, None)
+            spoiled.pop(command, None)
+            self._functions.pop(command, None)
+
+    def _fetch(self, form: int, number: int, payload: bytes) -> None:
+        fetch, command, rank = marshal.loads(payload)
+        if (rank is None or rank == self._standing.rank) and command in held:
+            try:
+                prepared = self._replier.prepare(held[command])
+            except BaseException as error:
+                self._replier.failure(commands.NO_VALUE, fetch, self._describe(command, error))
+            else:
+                self._replier.value(fetch, prepared)
+        self._acknowledge(number)
+
+    def _acknowledge(self, number: int) -> None:
+        self._standing.words[DONE] = number
+        self._replier.ring()
+
+    def _subset(self, form: int, number: int, payload: bytes) -> None:
+        standing = self._standing
+        width = (standing.size + 7) // 8
+        targets = _ranks_in(payload[:width])
+        if standing.rank in targets:
+            standing.targets = targets
+            self._handlers[payload[width]](form, number, payload[width + 1 :])
+            standing.targets = None
+
+    def _describe(self, number: int, error: BaseException) -> Failure:
+        if os.getpid() != self._pid:
+            # User code forked, and the child came back here. It must not answer for this worker.
+            os._exit(error.code if isinstance(error, SystemExit) and isinstance(error.code, int) else 1)
+        standing = self._standing
+        if isinstance(error, SessionEnded) and error.generation == standing.spec.generation:
+            standing.check()
+        if isinstance(error, commands.Poisoned):
+            return Failure(standing.rank, number, error.failure.root, error.failure.traceback)
+        frames = error.__traceback__
+        while frames and frames.tb_frame.f_code.co_filename == __file__:
+            frames = frames.tb_next
+        text = "".join(traceback.format_exception(type(error), error, frames))
+        if isinstance(error, ImportError) and frames and frames.tb_frame.f_code is load.__code__:
+            text += _IMPORT_REMEDY
+        return Failure(standing.rank, number, number, clip(text))
+
+    def _report(self, number: int, error: BaseException) -> Failure:
+        failure = self._describe(number, error)
+        self._standing.tell(failure)
+        self._replier.failure(commands.FAILURE, number, failure)
+        return failure
+
+
+@functools.lru_cache(1024)
+def _ranks_in(mask: bytes) -> frozenset[int]:
+    return frozenset(rank for rank in range(8 * len(mask)) if mask[rank >> 3] >> (rank & 7) & 1)
