@@ -1,1 +1,53 @@
 """One controller starts, drives and synchronizes many worker processes."""
+
+from oarlock.collectives.api import allreduce, busy, rank, size, store
+from oarlock.controller.refs import Ref
+from oarlock.controller.session import Session
+from oarlock.errors import (
+    ChannelError,
+    CollectiveMismatch,
+    CommandError,
+    ControllerLost,
+    FleetFull,
+    HostLost,
+    LinkFailed,
+    OarlockError,
+    Refused,
+    SessionClosed,
+    SessionEnded,
+    StoreLost,
+    WorkerFrozen,
+    WorkerLost,
+    WorkerStuck,
+)
+from oarlock.host.fleet import local_fleet
+from oarlock.store.client import Store
+from oarlock.version import VERSION as __version__
+
+__all__ = [
+    "ChannelError",
+    "CollectiveMismatch",
+    "CommandError",
+    "ControllerLost",
+    "FleetFull",
+    "HostLost",
+    "LinkFailed",
+    "OarlockError",
+    "Ref",
+    "Refused",
+    "Session",
+    "SessionClosed",
+    "SessionEnded",
+    "Store",
+    "StoreLost",
+    "WorkerFrozen",
+    "WorkerLost",
+    "WorkerStuck",
+    "__version__",
+    "allreduce",
+    "busy",
+    "local_fleet",
+    "rank",
+    "size",
+    "store",
+]

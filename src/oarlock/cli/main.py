@@ -1,0 +1,74 @@
+"""The `oarlock` command: agents, local fleets, a store, and benchmarks."""
+
+from __future__ import annotations
+
+import contextlib
+import os
+import signal
+import socket
+import sys
+from typing import Annotated
+
+import typer
+
+from oarlock.cli.bench.commands import app as bench
+from oarlock.controller.doors import agent_command, usable_cores
+from oarlock.errors import OarlockError
+from oarlock.host.fleet import local_fleet
+from oarlock.store.server import serve
+from oarlock.wire.handshake import join_address, listen, split_address
+from oarlock.wire.secret import load_secret
+
+app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False, help=__doc__)
+app.add_typer(bench, name="bench")
+
+
+def _listen(address: str, what: str) -> socket.socket:
+    load_secret()
+    listener = listen(*split_address(address))
+    print(f"{what} listening on {join_address(*listener.getsockname()[:2])}", flush=True)
+    return listener
+
+
+@app.command()
+def agent(
+    address: Annotated[
+        str, typer.Option("--listen", help="Where controllers and other hosts connect, as host:port.")
+    ] = "0.0.0.0:7420",
+    slots: Annotated[int | None, typer.Option(min=1, help="Workers to allow. Default: one a core.")] = None,
+) -> None:
+    """Offers this host to controllers that have the secret."""
+    slots = slots or usable_cores()
+    listener = _listen(address, f"agent with {slots} slots")
+    listener.set_inheritable(True)
+    command, environment = agent_command(listener, slots, slots)
+    os.execve(command[0], command, environment)
+
+
+@app.command()
+def up(
+    hosts: Annotated[int, typer.Option(min=1, help="Agents to start.")] = 2,
+    slots: Annotated[int, typer.Option(min=1, help="Workers to allow on each.")] = 8,
+) -> None:
+    """Runs a fleet on this machine until interrupted, and prints its hosts."""
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with contextlib.suppress(KeyboardInterrupt), local_fleet(hosts, slots) as fleet:
+        print(",".join(fleet.hosts), flush=True)
+        while True:
+            signal.pause()
+
+
+@app.command()
+def store(
+    address: Annotated[str, typer.Option("--listen", help="Where clients connect.")] = "127.0.0.1:7421",
+) -> None:
+    """Runs a store by itself, for programs that need only to rendezvous."""
+    with contextlib.suppress(KeyboardInterrupt):
+        serve(_listen(address, "store"), load_secret())
+
+
+def main() -> None:
+    try:
+        app(prog_name="oarlock")
+    except (OarlockError, OSError, ValueError) as error:
+        sys.exit(f"oarlock: {error}")

@@ -1,0 +1,1 @@
+"""The user's side of a session: leases hosts, numbers commands, and gathers results."""

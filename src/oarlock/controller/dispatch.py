@@ -1,0 +1,133 @@
+"""Turns calls and values into commands. Whatever the caller passed is captured before the call returns."""
+
+from __future__ import annotations
+
+import contextlib
+import marshal
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+from oarlock.controller.fetches import ErrorHandler, Fetches
+from oarlock.controller.functions import Guard, guards_for
+from oarlock.controller.generation import Generation
+from oarlock.controller.issuer import Issuer
+from oarlock.controller.push import Pusher
+from oarlock.controller.ranks import Ranks, RankSets
+from oarlock.controller.refs import Ref
+from oarlock.controller.results import Need
+from oarlock.errors import SessionEnded
+from oarlock.membership import commands
+from oarlock.membership.commands import INLINE_BYTES, POSITIONAL, SEND
+from oarlock.wire.values import PLAIN, Parcel
+
+_MAX_FUNCTIONS = 1024
+
+
+class Dispatcher:
+    def __init__(self, generation: Generation, on_error: ErrorHandler | None) -> None:
+        self._generation = generation
+        self.sets = RankSets(generation.spec.size)
+        self.issuer = Issuer(generation, self.sets)
+        self.fetches = Fetches(generation, self.issuer, self.sets, on_error)
+        self.pusher = Pusher(generation)
+        self._issue = self.issuer.issue
+        self._functions: dict[object, tuple[Ref, list[Guard]]] = {}
+        self._sightings: dict[int, bool] = {}
+
+    def ref(self, command: int, ranks: Ranks, sources: tuple[Need, ...] = ()) -> Ref:
+        return Ref(self.fetches, self.issuer.freed, command, ranks, sources)
+
+    def command(self, kind: int, ranks: Ranks, fn: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
+        """Issues a SEND, or a CALL and returns its ref."""
+        try:
+            # `known` stays referenced until the command is issued, so no other thread can free it first.
+            known, guards = self._functions[fn]
+            for getter, arguments, expected in guards:
+                if getter(*arguments) is not expected:
+                    raise KeyError
+        except (KeyError, TypeError, ValueError):
+            if not (defined := self._define(fn)):
+                return self._general(kind, ranks, (fn, args, kwargs))
+            known = defined
+        for arg in args:
+            if type(arg) not in PLAIN:
+                break
+        else:
+            if not kwargs and len(payload := marshal.dumps((known.command, args))) <= INLINE_BYTES:
+                number = self._issue(kind, POSITIONAL, payload, ranks)
+                return None if kind == SEND else Ref(self.fetches, self.issuer.freed, number, ranks, ())
+        return self._with_refs(kind, ranks, known.command, args, kwargs)
+
+    def _with_refs(
+        self, kind: int, ranks: Ranks, fn: int, args: tuple[Any, ...], kwargs: dict[str, Any]
+    ) -> Any:
+        encoded, sources = list(args), tuple[Need, ...]()
+        for index, arg in enumerate(args):
+            if type(arg) is Ref:
+                if arg.holders is not ranks or arg.sources:
+                    sources += self.sources([arg], ranks)
+                encoded[index] = (arg.command,)
+            elif type(arg) not in PLAIN:
+                break
+        else:
+            plain = not kwargs or PLAIN.issuperset(map(type, kwargs.values()))
+            if plain and len(payload := marshal.dumps((fn, encoded, kwargs))) <= INLINE_BYTES:
+                number = self._issue(kind, commands.WITH_REFS, payload, ranks)
+                return None if kind == SEND else self.ref(number, ranks, sources)
+        return self._general(kind, ranks, (fn, args, kwargs))
+
+    def _general(self, kind: int, ranks: Ranks, contents: object) -> Any:
+        parcel = Parcel(contents)
+        sources = self.sources(parcel.handles, ranks)
+        if parcel.size_bytes <= INLINE_BYTES:
+            number = self._issue(kind, commands.PARCEL, parcel.whole(), ranks)
+        else:
+            with self.transfer() as transfer:
+                self.pusher.push(transfer, [(parcel, ranks.order)])
+                number = self._issue(kind, commands.STAGED, marshal.dumps(transfer), ranks)
+        return None if kind == SEND else self.ref(number, ranks, sources)
+
+    @contextlib.contextmanager
+    def transfer(self) -> Iterator[int]:
+        self._generation.check()
+        transfer = next(self.pusher.transfers)
+        try:
+            yield transfer
+        except BaseException:
+            with contextlib.suppress(SessionEnded):
+                self._issue(commands.DISCARD, 0, marshal.dumps(transfer), self.sets.everyone)
+            raise
+
+    def _define(self, fn: Any) -> Ref | None:
+        """Gives the workers a function to keep, the second time that it is used, if that is safe."""
+        if not callable(fn) and not isinstance(fn, Ref):
+            raise TypeError(f"a command needs a function or a class, not {type(fn).__name__}")
+        if len(self._sightings) >= _MAX_FUNCTIONS:
+            self._sightings.clear()
+        # Kept by id so as to keep nothing alive. A reused id can only make this slower, never wrong.
+        if (worth_trying := self._sightings.get(id(fn))) is None:
+            self._sightings[id(fn)] = True
+        if not worth_trying:
+            return None
+        if (guards := guards_for(fn)) is None:
+            self._sightings[id(fn)] = False
+            return None
+        if len(self._functions) >= _MAX_FUNCTIONS:
+            self._functions.clear()
+        known: Ref = self._general(commands.DEFINE, self.sets.everyone, fn)
+        self._functions[fn] = known, guards
+        return known
+
+    def sources(self, refs: Iterable[Ref], ranks: Ranks) -> tuple[Need, ...]:
+        """Refuses refs that `ranks` cannot use. Returns those that could fail unnoticed by `ranks`."""
+        needs: set[Need] = set()
+        for ref in refs:
+            if ref.fetches is not self.fetches:
+                raise ValueError(f"{ref!r} belongs to another session or an earlier generation")
+            needs.update(ref.sources)
+            if ref.holders is not ranks:
+                if lacking := sorted(ranks.members - ref.holders.members):
+                    raise ValueError(f"ranks {lacking} do not hold the result of command {ref.command}")
+                needs.add((ref.command, ref.holders))
+        results = self._generation.results
+        return tuple(n for n in needs if n[1].lowest(results.done) < n[0] or n[0] in results.failed)

@@ -1,0 +1,101 @@
+"""The controller's ways in to an agent: over TCP, or through the mailbox of one that it started itself."""
+
+from __future__ import annotations
+
+import contextlib
+import math
+import os
+import secrets
+import socket
+import subprocess
+import sys
+from pathlib import Path
+
+from oarlock.errors import Refused
+from oarlock.wire.handshake import Hello, dial, join_address, listen
+from oarlock.wire.mail import Mailbox
+from oarlock.wire.secret import load_secret, token_path
+from oarlock.wire.streams import Stream, Watch, pipe_pair, socket_pair
+
+_THREAD_SETTINGS = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
+
+
+class Door:
+    """An agent, reached over TCP. `host` is its name for people."""
+
+    def __init__(self, address: str, secret: bytes, host: str = "") -> None:
+        self.address, self.secret, self.host = address, secret, host or address
+
+    def open(self, hello: Hello, watch: Watch) -> Stream:
+        return dial(self.address, self.secret, hello, watch)[0]
+
+
+class MailDoor(Door):
+    def __init__(self, agent: LocalAgent, secret: bytes, pipes: bool) -> None:
+        super().__init__(agent.address, secret, "localhost")
+        self.mailbox, self._make_pair = agent.mailbox, pipe_pair if pipes else socket_pair
+
+    def open(self, hello: Hello, watch: Watch) -> Stream:
+        return self.mailbox.dial(hello, self._make_pair, watch)
+
+
+def local_secret() -> bytes:
+    """The usual secret. With no home to keep one in, a new one that this process's children inherit."""
+    try:
+        return load_secret()
+    except Refused:
+        if os.path.exists(token_path()):
+            raise
+        os.environ["OARLOCK_TOKEN"] = secrets.token_hex(32)
+        return load_secret()
+
+
+def usable_cores() -> int:
+    cores = len(os.sched_getaffinity(0))
+    with contextlib.suppress(OSError, ValueError):
+        quota, period = map(int, Path("/sys/fs/cgroup/cpu.max").read_text().split())
+        cores = min(cores, math.ceil(quota / period))
+    return cores
+
+
+def agent_command(listener: socket.socket, slots: int, sharers: int) -> tuple[list[str], dict[str, str]]:
+    """The arguments and environment of an agent whose machine will run up to `sharers` workers.
+
+    Thread counts must be in the environment before NumPy loads, so an agent is always a new interpreter.
+    """
+    environment = dict(os.environ)
+    if not any(name in environment for name in _THREAD_SETTINGS):
+        environment |= dict.fromkeys(_THREAD_SETTINGS, str(max(1, usable_cores() // sharers)))
+    package = str(Path(__file__).parents[2])
+    start = "import sys; sys.path.append(sys.argv.pop(1)); from oarlock.host.agent import main; main()"
+    return [sys.executable, "-P", "-c", start, package, str(listener.fileno()), str(slots)], environment
+
+
+class LocalAgent:
+    """An agent on loopback that dies with this process. It can be dialled at once, while it loads."""
+
+    def __init__(self, slots: int, sharers: int) -> None:
+        self.mailbox, theirs = Mailbox.pair()
+        with listen("127.0.0.1", 0) as listener, contextlib.closing(theirs):
+            self.address = join_address(*listener.getsockname())
+            command, environment = agent_command(listener, slots, sharers)
+            self.process = subprocess.Popen(
+                [*command, str(theirs.fd)],
+                env=environment,
+                stdin=subprocess.DEVNULL,
+                pass_fds=(listener.fileno(), theirs.fd),
+                start_new_session=True,  # Ctrl-C is for the controller alone.
+            )
+
+    def dismiss(self) -> None:
+        with contextlib.suppress(OSError):
+            self.mailbox.sock.shutdown(socket.SHUT_RDWR)
+        self.mailbox.close()
+
+    def stop(self) -> None:
+        self.dismiss()
+        try:
+            self.process.wait(2)
+        except subprocess.TimeoutExpired:
+            self.process.kill()
+            self.process.wait()

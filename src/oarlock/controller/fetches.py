@@ -1,0 +1,186 @@
+"""Brings results and errors to the user. An error is never lost: some caller or callback gets each one.
+
+Future callbacks and `on_error` are user code, so they run on a thread that nothing else depends on.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import logging
+import marshal
+import queue
+import threading
+from collections.abc import Callable, Generator
+from concurrent.futures import Future
+from typing import Any, TypeAlias
+
+from oarlock.controller.generation import Generation
+from oarlock.controller.issuer import Issuer
+from oarlock.controller.ranks import Ranks, RankSets
+from oarlock.controller.results import Need, Request
+from oarlock.errors import CommandError, SessionEnded
+from oarlock.membership.commands import FETCH, PLAIN_VALUE, SYNC
+from oarlock.membership.timing import PING_S
+from oarlock.wire.values import load
+
+ErrorHandler: TypeAlias = Callable[[CommandError], object]
+_log = logging.getLogger("oarlock")
+
+
+class Fetch(Future[Any]):
+    """A value on its way. It can be awaited, but not cancelled, because its command has been issued."""
+
+    def __init__(self, on_seen: Callable[[BaseException | None], None]) -> None:
+        super().__init__()
+        self._on_seen = on_seen
+        self.set_running_or_notify_cancel()
+
+    def exception(self, timeout: float | None = None) -> BaseException | None:
+        error = super().exception(timeout)
+        if error:
+            self._on_seen(error)
+        return error
+
+    def result(self, timeout: float | None = None) -> Any:
+        self.exception(timeout)
+        return super().result()
+
+    def __await__(self) -> Generator[Any, None, Any]:
+        import asyncio  # Slow to import, and already loaded wherever something is awaited.
+
+        return asyncio.wrap_future(self).__await__()
+
+
+class Fetches:
+    def __init__(
+        self, generation: Generation, issuer: Issuer, sets: RankSets, on_error: ErrorHandler | None
+    ) -> None:
+        self._generation, self._issuer, self._sets = generation, issuer, sets
+        self._results = generation.results
+        self._on_error = on_error or (lambda error: _log.error("%s", error))
+        self._errands: queue.SimpleQueue[Callable[[], object] | None] = queue.SimpleQueue()
+        self._ripe: CommandError | None = None
+        self._courier = threading.Thread(target=self._run_errands, name="oarlock-callbacks", daemon=True)
+        self._courier.start()
+        generation.soon(lambda: generation.loop.every(PING_S / 2, self._report_ripe))
+
+    def _run_errands(self) -> None:
+        while errand := self._errands.get():
+            errand()
+            del errand
+
+    def _report_ripe(self) -> None:
+        """Reports errors a tick late, so that a fetch issued just after its command can claim one."""
+        unreported = self._results.unreported
+        with self._results.lock:
+            ripe = unreported.index(self._ripe) + 1 if self._ripe and self._ripe in unreported else 0
+            errors = self._take_unreported(ripe)
+            self._ripe = unreported[-1] if unreported else None
+        if errors:
+            self._errands.put(lambda: self._report(errors))
+
+    def _take_unreported(self, count: int) -> list[CommandError]:
+        if not count:
+            return []
+        awaited = self._results.is_awaited()
+        return [error for _ in range(count) if not awaited(error := self._results.unreported.popleft())]
+
+    def _report(self, errors: list[CommandError]) -> None:
+        for error in errors:
+            try:
+                self._on_error(error)
+            except Exception:
+                _log.exception("on_error raised")
+
+    def _mark_seen(self, error: BaseException | None) -> None:
+        self._generation.end_seen |= isinstance(error, SessionEnded)
+        with self._results.lock:
+            self._results.mark_seen(error)
+
+    def _submit(self, request: Request, rank: int | None) -> None:
+        """The last of a fetch's needs is the command whose result it wants."""
+        command, ranks = request.needs[-1]
+        if len(request.needs) > 1:
+            ranks = self._sets.of(frozenset().union(*(each.members for _, each in request.needs)))
+        with self._results.lock:
+            self._results.add(request)
+        if request.count:
+            self._issuer.issue(FETCH, 0, marshal.dumps((request.id, command, rank)), ranks)
+        else:
+            self._issuer.issue(SYNC, 0, b"", ranks)
+        self._generation.ports.flush()
+
+    def _await(self, needs: list[Need], count: int, rank: int | None, timeout_s: float | None) -> Request:
+        settled = threading.Lock()
+        settled.acquire()
+        request = Request(needs, count, settled.release)
+        try:
+            self._submit(request, rank)
+            if not settled.acquire(True, -1 if timeout_s is None else max(0, min(timeout_s, 1e9))):
+                raise TimeoutError(f"command {needs[-1][0]} did not finish within {timeout_s:g} s")
+        except BaseException:
+            with self._results.lock:
+                self._results.requests.pop(request.id, None)
+            raise
+        return request
+
+    def get(self, needs: list[Need], rank: int | None, timeout_s: float | None) -> list[Any]:
+        """The value of `rank`, or with None, of every rank that holds one."""
+        request = self._await(needs, len(needs[-1][1].order) if rank is None else 1, rank, timeout_s)
+        if request.error:
+            self._mark_seen(request.error)
+        return self._open(request)
+
+    def _open(self, request: Request) -> list[Any]:
+        if error := request.error:
+            with self._results.lock:
+                self._results.claim(error)
+            raise error.with_traceback(None)
+        parcels = (request.values[rank] for rank in sorted(request.values))
+        return [marshal.loads(data) if kind == PLAIN_VALUE else load(data) for kind, data in parcels]
+
+    def fetch(self, needs: list[Need], rank: int) -> Fetch:
+        future = Fetch(self._mark_seen)
+
+        def deliver(request: Request) -> None:
+            try:
+                (value,) = self._open(request)
+            except Exception as error:
+                future.set_exception(error)
+            else:
+                future.set_result(value)
+
+        def settle() -> None:
+            request.on_settled = bool  # Breaks the cycle that would keep a large value alive.
+            self._errands.put(lambda: deliver(request))
+
+        request = Request(needs, 1, settle)
+        self._generation.check()
+        with contextlib.suppress(SessionEnded):  # The future has it.
+            self._submit(request, rank)
+        return future
+
+    def sync(self, ranks: Ranks, timeout_s: float | None = None) -> None:
+        """Waits for all earlier commands. Their errors are left to `raise_unseen`."""
+        if isinstance(
+            error := self._await([(self._issuer.number, ranks)], 0, None, timeout_s).error, SessionEnded
+        ):
+            self._mark_seen(error)
+            raise error
+
+    def raise_unseen(self) -> None:
+        with self._results.lock:
+            errors = self._take_unreported(len(self._results.unreported))
+            unseen = self._results.unseen
+            first = unseen.pop(min(unseen)) if unseen else None
+        self._report(errors)
+        if first:
+            raise first.with_traceback(None)
+
+    def close(self, timeout_s: float) -> None:
+        with self._results.lock:
+            errors = self._take_unreported(len(self._results.unreported))
+        self._errands.put(lambda: self._report(errors))
+        self._errands.put(None)
+        if threading.current_thread() is not self._courier:
+            self._courier.join(timeout_s)

@@ -1,0 +1,250 @@
+"""The controller's life-support for one generation: starts it, watches it, and records its one ending.
+
+A thread runs the loop that reads every link. It never runs user code, and never blocks.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import os
+import socket
+import threading
+import time
+from collections import deque
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import NoReturn
+
+import msgspec
+
+from oarlock import _native
+from oarlock.controller.doors import Door
+from oarlock.controller.output import Output
+from oarlock.controller.placement import Lease, Placement
+from oarlock.controller.ports import Ports
+from oarlock.controller.results import Results
+from oarlock.errors import Cause, ChannelError, HostLost, Refused, SessionClosed, SessionEnded
+from oarlock.membership.commands import FROM_RELAY, Launch
+from oarlock.membership.join import wait_for_members
+from oarlock.membership.messages import FROM_MONITOR, STATUS, Ended, Fault, Member, MemberStatus, Part, Spec
+from oarlock.membership.timing import KILL_AFTER_S, LINK_SILENCE_S, PING_S, STORE_SILENCE_S, now_s
+from oarlock.store.client import Store
+from oarlock.wire.channel import Channel
+from oarlock.wire.frames import Frame, pack, unpack
+from oarlock.wire.handshake import Hello, dial, join_address, split_address
+from oarlock.wire.loop import Connection, Loop
+from oarlock.wire.streams import SLICE_S, Inbound, Stream, Watch, deadline, read_frame
+
+
+class Generation:
+    def __init__(self, spec: Spec, placement: Placement) -> None:
+        self.spec, self._secret, self._leases = spec, placement.secret, list(placement.leases)
+        self.loop, self.results = Loop(), Results(spec)
+        self.ports = Ports(self)
+        self.cause: Cause | None = None
+        self.end_seen = False
+        self.python_stalled = False
+        self.on_end: list[Callable[[], object]] = []
+        self._chores: deque[Callable[[], object]] = deque()
+        self._bell, self._bell_lock = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC), threading.RLock()
+        self._monitor: Connection | None = None
+        self._ticked_at, self._store_silent_s = now_s(), 0.0
+        self._outputs: list[Stream] = []
+        self._cleanup = contextlib.ExitStack()
+        self.loop.on_readable(self._bell, self._do_chores)
+        self._thread = threading.Thread(target=self._run, name="oarlock-io", daemon=True)
+        self._thread.start()
+
+    def start(self) -> tuple[Store, list[Member]]:
+        """Launches every part, and blocks until all workers have joined."""
+        spec = self.spec
+        store_port = self._launch(spec.parts[0], self._leases[0])
+        spec.store = join_address(split_address(spec.parts[0].address)[0], store_port)
+        self._attend_monitor()
+        with ThreadPoolExecutor(min(len(spec.parts), 32)) as pool:
+            try:
+                list(pool.map(self._launch, spec.parts[1:], self._leases[1:]))
+            except BaseException as error:
+                self.leave(f"the controller gave up starting the session: {error!r}")
+                raise
+        output, self._outputs = Output(self._outputs), []
+        self._cleanup.callback(output.close, KILL_AFTER_S)
+        self.soon(lambda: self.loop.every(PING_S, self._tick_ports))
+        store = Store(spec.store, generation=spec.generation, secret=self._secret, watch=self.check)
+        self._cleanup.callback(store.close)
+        return store, wait_for_members(store)
+
+    def _bounded(self, what: str) -> Watch:
+        overdue = deadline(LINK_SILENCE_S, what)
+
+        def watch() -> None:
+            self.check()
+            overdue()
+
+        return watch
+
+    def door_of(self, rank: int) -> Door:
+        return self._leases[self.spec.parts.index(self.spec.part_of(rank))].door
+
+    def _launch(self, part: Part, lease: Lease) -> int:
+        watch, generation = self._bounded("starting"), self.spec.generation
+        body = msgspec.msgpack.encode(Launch(lease.name, self.spec))
+        try:
+            stream = lease.door.open(Hello("launch", generation, part.first, body), watch)
+            try:
+                launched = unpack(read_frame(Inbound(stream, limit_bytes=1 << 16), watch), FROM_RELAY)
+                self._outputs.append(lease.door.open(Hello("output", generation, part.first), watch))
+            except BaseException:
+                stream.close()
+                raise
+        except (ChannelError, Refused) as error:
+            text = f"{part.host} could not start its workers: {error}"
+            self.fail(Cause.of(HostLost, text, rank=part.first, host=part.host))
+        self.ports.attach(part, Channel(stream))
+        return int(launched.store_port)
+
+    def _dial_store(self, route: str) -> Stream:
+        hello = Hello(route, self.spec.generation)
+        try:
+            return dial(self.spec.store, self._secret, hello, self._bounded("connecting"))[0]
+        except (ChannelError, Refused) as error:
+            self.fail(self.spec.store_lost(f"cannot be reached: {error}"))
+
+    def _attend_monitor(self) -> None:
+        heartbeat = socket.socket(fileno=self._dial_store("heartbeat").read_fd)
+        arguments = heartbeat.fileno(), pack(None), int(PING_S * 1000)
+        thread = threading.Thread(target=_native.ping, args=arguments, name="oarlock-heartbeat", daemon=True)
+        thread.start()
+
+        def stop_heartbeat() -> None:
+            with heartbeat:
+                with contextlib.suppress(OSError):
+                    heartbeat.shutdown(socket.SHUT_RDWR)
+                thread.join()
+
+        self._cleanup.callback(stop_heartbeat)
+        channel, attached = Channel(self._dial_store("controller")), threading.Event()
+
+        def attach() -> None:
+            lost = self.spec.store_lost("has died or been disconnected")
+            self._monitor = Connection(self.loop, channel, self._hear_monitor, lambda _: self.end(lost))
+            self.loop.every(PING_S, self._tick_store)
+            attached.set()
+
+        self.soon(attach)
+        attached.wait(LINK_SILENCE_S)
+
+    def _run(self) -> None:
+        try:
+            self.loop.run()
+        except BaseException as error:
+            self.end(Cause.of(SessionEnded, f"the controller could not go on: {error!r}"))
+            raise
+        finally:
+            if self._monitor:
+                self._monitor.close()
+
+    def soon(self, action: Callable[[], object]) -> None:
+        """Runs `action` on the loop's thread, unless the generation has been shut down."""
+        with self._bell_lock:
+            if self._bell >= 0:
+                self._chores.append(action)
+                os.eventfd_write(self._bell, 1)
+
+    def _do_chores(self) -> None:
+        os.eventfd_read(self._bell)
+        while self._chores:
+            self._chores.popleft()()
+
+    def _hear_monitor(self, frames: list[Frame]) -> None:
+        self._store_silent_s = 0
+        for frame in frames:
+            if isinstance(message := unpack(frame[3], FROM_MONITOR), Ended):
+                self.end(message.cause)
+            else:
+                self.python_stalled = message.python_stalled
+
+    def _tick_store(self) -> None:
+        # Time in which this thread could not run, as when the GIL is held, counts against nobody.
+        now = now_s()
+        self._store_silent_s += min(now - self._ticked_at, 2 * PING_S)
+        self._ticked_at = now
+        if self._store_silent_s >= STORE_SILENCE_S:
+            self.end(self.spec.store_lost("is frozen or cut off"))
+
+    def _tick_ports(self) -> None:
+        self.ports.tick(PING_S)
+
+    def tell_monitor(self, message: object) -> None:
+        self.soon(lambda: self._monitor.post(pack(message)) if self._monitor else None)
+
+    def fault(self, cause: Cause) -> None:
+        """Offers a cause to the monitor, whose verdict may be an earlier one."""
+        if not self._monitor:
+            self.end(cause)
+        elif not self.cause:
+            self.tell_monitor(Fault(cause))
+
+    def fail(self, cause: Cause) -> NoReturn:
+        """Ends the generation and raises the verdict, which comes in time even if the store is lost."""
+        self.fault(cause)
+        overdue = time.monotonic() + KILL_AFTER_S
+        while time.monotonic() < overdue:
+            self.check()
+            time.sleep(SLICE_S / 4)
+        self.end(cause)
+        self._raise()
+
+    def leave(self, text: str) -> None:
+        cause = Cause.of(SessionClosed, text)
+        self.fault(cause)
+        self.end(cause)
+
+    def end(self, cause: Cause) -> None:
+        with self.results.lock:
+            if self.cause:
+                return
+            self.cause = cause
+            for action in self.on_end:
+                action()
+            self.results.end(cause)
+        self.tell_monitor(Fault(cause))
+
+    def check(self) -> None:
+        if self.cause:
+            self._raise()
+
+    def _raise(self) -> NoReturn:
+        assert self.cause
+        self.end_seen = True
+        raise self.cause.error(self.spec.generation) from None
+
+    def status(self) -> list[MemberStatus]:
+        self.check()
+        with contextlib.closing(Channel(self._dial_store("status"))) as channel:
+            try:
+                status: list[MemberStatus] = unpack(channel.next(self._bounded("a status"))[3], STATUS)
+            except ChannelError as error:
+                self.fail(self.spec.store_lost(f"gave no status: {error}"))
+        return status
+
+    def await_exit(self) -> None:
+        """Gives the workers of an ended generation a moment to exit by themselves."""
+        overdue = time.monotonic() + KILL_AFTER_S + PING_S
+        while self.ports.open and time.monotonic() < overdue:
+            time.sleep(0.001)
+
+    def disconnect(self) -> None:
+        """Stops the loop, once it has passed the ending on, and closes the links that it read."""
+        self.soon(self.loop.stop)
+        self._thread.join()
+        with self._bell_lock:
+            os.close(self._bell)
+            self._bell = -1
+        self.ports.close()
+        self.loop.close()
+
+    def clean_up(self) -> None:
+        for stream in self._outputs:
+            stream.close()
+        self._cleanup.close()

@@ -1,0 +1,60 @@
+"""Prints workers' output on the controller, each line labelled with its rank."""
+
+from __future__ import annotations
+
+import contextlib
+import sys
+import threading
+
+from oarlock.wire.channel import Channel
+from oarlock.wire.frames import Frame
+from oarlock.wire.loop import Connection, Loop
+from oarlock.wire.streams import Stream
+
+_MAX_LINE_BYTES = 1 << 16
+
+
+class Output:
+    """Has a thread of its own, so that a blocked terminal can slow only workers that print."""
+
+    def __init__(self, streams: list[Stream]) -> None:
+        self._loop = Loop()
+        self._partial: dict[tuple[int, int], bytes] = {}
+        self._links = [Connection(self._loop, Channel(each), self._hear, self._lose) for each in streams]
+        self._thread = threading.Thread(target=self._run, name="oarlock-output", daemon=True)
+        self._thread.start()
+
+    def _run(self) -> None:
+        self._loop.run()
+        for (rank, fd), rest in self._partial.items():
+            _print(rank, fd, [rest] if rest else [])
+        for link in self._links:
+            link.close()
+        self._loop.close()
+
+    def _hear(self, frames: list[Frame]) -> None:
+        for _, rank, fd, data in frames:
+            *lines, rest = (self._partial.get((rank, fd), b"") + data).split(b"\n")
+            if len(rest) > _MAX_LINE_BYTES:
+                lines, rest = [*lines, rest], b""
+            self._partial[rank, fd] = rest
+            _print(rank, fd, lines)
+
+    def _lose(self, error: Exception) -> None:
+        if not any(link.open for link in self._links):
+            self._loop.stop()
+
+    def close(self, timeout_s: float) -> None:
+        """Waits for the last output, which ends when the relays exit."""
+        self._thread.join(timeout_s)
+        self._loop.stop()
+
+
+def _print(rank: int, fd: int, lines: list[bytes]) -> None:
+    file = sys.stdout if fd == 1 else sys.stderr
+    if lines and file:
+        text = "".join(f"[rank {rank}] {line.decode(errors='backslashreplace')}\n" for line in lines)
+        encoding = file.encoding or "utf-8"
+        with contextlib.suppress(OSError, ValueError):  # The user has closed the file.
+            file.write(text.encode(encoding, "backslashreplace").decode(encoding))
+            file.flush()

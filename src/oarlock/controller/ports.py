@@ -1,0 +1,154 @@
+"""How commands reach a generation's hosts and replies come back: one stream to each relay."""
+
+from __future__ import annotations
+
+import threading
+from collections import deque
+from collections.abc import Callable
+from typing import Protocol
+
+from oarlock.controller.results import Results
+from oarlock.errors import Cause, ChannelError, LinkFailed
+from oarlock.membership.commands import FROM_RELAY, Ack
+from oarlock.membership.messages import Ended, Part
+from oarlock.membership.timing import LINK_SILENCE_S
+from oarlock.wire.channel import Channel
+from oarlock.wire.frames import MESSAGE, unpack
+from oarlock.wire.loop import Loop
+
+_BATCH_S = 0.001
+"""How long a command that nobody waits for may be held back to share a packet with later ones."""
+
+
+class Owner(Protocol):
+    """The generation, as its ports see it."""
+
+    loop: Loop
+    results: Results
+
+    def soon(self, action: Callable[[], object]) -> None: ...
+    def fault(self, cause: Cause) -> None: ...
+    def end(self, cause: Cause) -> None: ...
+
+
+class _Host:
+    def __init__(self, part: Part, channel: Channel) -> None:
+        self.part, self.channel = part, channel
+        self.open = True
+        self.posted_bytes = self.acknowledged_bytes = 0
+        self.replied = False
+        self.deaf_s = self.unheard_s = 0.0
+
+
+class Ports:
+    """Any thread may write and flush. Everything else runs on the generation's loop."""
+
+    def __init__(self, owner: Owner) -> None:
+        self._owner = owner
+        self._hosts: list[_Host] = []
+        self._pending: deque[bytes] = deque()
+        self._lock = threading.Lock()
+        self.write = self._pending.append
+        self.batching = False
+        """While true, the loop flushes on a timer, and writers need not."""
+
+    @property
+    def open(self) -> bool:
+        return any(host.open for host in self._hosts)
+
+    def attach(self, part: Part, channel: Channel) -> None:
+        host = _Host(part, channel)
+        self._hosts.append(host)
+        self._owner.soon(
+            lambda: self._owner.loop.on_readable(channel.stream.read_fd, lambda: self._read(host))
+        )
+
+    def start_batching(self) -> None:
+        self.batching = True
+        self.flush()
+        self._owner.soon(lambda: self._owner.loop.after(_BATCH_S, self._flush_batch))
+
+    def _flush_batch(self) -> None:
+        # Cleared first: a writer then either sees it clear and flushes, or has its frame seen here.
+        self.batching = False
+        if self._pending:
+            self.batching = True
+            self.flush()
+            self._owner.loop.after(_BATCH_S, self._flush_batch)
+
+    def flush(self) -> None:
+        with self._lock:
+            try:
+                take = self._pending.popleft
+                if data := b"".join([take() for _ in range(len(self._pending))]):
+                    for host in self._hosts:
+                        self._post(host, data)
+            except BaseException as error:
+                # Such as Ctrl-C. Nobody knows how much was written, so nothing more may follow it.
+                for host in self._hosts:
+                    host.open = False
+                self._owner.fault(Cause.of(LinkFailed, f"sending commands was interrupted by {error!r}"))
+                raise
+
+    def _post(self, host: _Host, data: bytes) -> None:
+        try:
+            was_clear = not host.channel.unsent
+            host.posted_bytes += len(data)
+            if host.open and not host.channel.post(data) and was_clear:
+                loop, fd = self._owner.loop, host.channel.stream.write_fd
+                self._owner.soon(lambda: loop.on_writable(fd, lambda: self._drain(host)))
+        except ChannelError as error:
+            self._blame(host, str(error))
+
+    def _drain(self, host: _Host) -> None:
+        with self._lock:
+            try:
+                finished = not host.open or host.channel.flush()
+            except ChannelError as error:
+                self._blame(host, str(error))
+                finished = True
+            if finished:
+                self._owner.loop.on_writable(host.channel.stream.write_fd, None)
+
+    def _read(self, host: _Host) -> None:
+        results, before = self._owner.results, host.channel.received_bytes
+        try:
+            frames = host.channel.receive()
+            with results.lock:
+                for frame in frames:
+                    if frame[0] != MESSAGE:
+                        results.hear(frame)
+                    elif isinstance(message := unpack(frame[3], FROM_RELAY), Ack):
+                        results.acknowledge(host.part.first, message.done)
+                        if message.received_bytes > host.acknowledged_bytes:
+                            host.acknowledged_bytes, host.deaf_s = message.received_bytes, 0
+                    elif isinstance(message, Ended):
+                        self._owner.end(message.cause)
+        except ChannelError as error:
+            host.open = False
+            self._owner.loop.on_readable(host.channel.stream.read_fd, None)
+            return self._blame(host, str(error))
+        if host.channel.received_bytes > before:
+            host.unheard_s = 0
+            # Acknowledgements that queue behind replies are old, and say nothing of the way down.
+            host.replied |= not frames or any(frame[0] != MESSAGE for frame in frames)
+
+    def tick(self, elapsed_s: float) -> None:
+        """Notices a link that has gone silent in either direction."""
+        for host in self._hosts:
+            host.unheard_s += elapsed_s
+            if host.acknowledged_bytes < host.posted_bytes and not host.replied:
+                host.deaf_s += elapsed_s
+            host.replied = False
+            if max(host.unheard_s, host.deaf_s) >= LINK_SILENCE_S:
+                self._blame(host, f"no bytes got through for {LINK_SILENCE_S:g} s")
+
+    def _blame(self, host: _Host, problem: str) -> None:
+        text = f"the controller lost its link with {host.part.host}: {problem}"
+        self._owner.fault(Cause.of(LinkFailed, text, rank=host.part.first, host=host.part.host))
+
+    def close(self) -> None:
+        with self._lock:
+            for host in self._hosts:
+                host.open = False
+                host.channel.close()

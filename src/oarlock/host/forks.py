@@ -1,0 +1,106 @@
+"""Starting and reaping child processes from a single-threaded parent that has everything imported."""
+
+from __future__ import annotations
+
+import contextlib
+import ctypes
+import gc
+import os
+import signal
+import sys
+import traceback
+from collections import deque
+from collections.abc import Callable, Iterable
+
+from oarlock.errors import ChannelError
+from oarlock.wire.handshake import Hello
+from oarlock.wire.loop import Loop
+from oarlock.wire.mail import Mailbox
+from oarlock.wire.streams import Stream
+
+libc = ctypes.CDLL(None)
+_PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_SET_CHILD_SUBREAPER = 1, 15, 36
+
+
+def fork(
+    name: str, keep: Iterable[int], main: Callable[[], object], *, dies_with_parent: bool = False
+) -> int:
+    """Runs `main` in a child that holds no descriptor but `keep` and the standard three."""
+    parent = os.getpid()
+    if pid := os.fork():
+        return pid
+    status = 1
+    try:
+        # Inherited objects must never be finalized: the descriptors that they would close get reused.
+        gc.freeze()
+        libc.prctl(_PR_SET_NAME, name.encode())
+        if dies_with_parent:
+            libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+            if os.getppid() != parent:
+                os._exit(1)
+        signal.set_wakeup_fd(-1)
+        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        signal.signal(signal.SIGINT, signal.SIG_DFL)
+        start = 3
+        for fd in sorted({*keep, 1 << 30}):
+            os.closerange(start, fd)
+            start = max(start, fd + 1)
+        main()
+        status = 0
+    except BaseException:
+        traceback.print_exc()
+    finally:
+        for file in (sys.stdout, sys.stderr):
+            with contextlib.suppress(Exception):
+                file.flush()
+        os._exit(status)
+
+
+def adopt_orphans() -> None:
+    libc.prctl(_PR_SET_CHILD_SUBREAPER, 1)
+
+
+def on_child_exit(loop: Loop, action: Callable[[int, int], None]) -> None:
+    """Calls `action` on the loop with the pid and exit code, negative for a signal, of each reaped child."""
+    readable, writable = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+
+    def reap() -> None:
+        with contextlib.suppress(BlockingIOError):
+            os.read(readable, 4096)
+        with contextlib.suppress(ChildProcessError):
+            while (exited := os.waitpid(-1, os.WNOHANG))[0]:
+                action(exited[0], os.waitstatus_to_exitcode(exited[1]))
+
+    signal.signal(signal.SIGCHLD, lambda *_: None)
+    signal.set_wakeup_fd(writable, warn_on_full_buffer=False)
+    loop.on_readable(readable, reap)
+
+
+def describe_exit(code: int) -> str:
+    if code >= 0:
+        return f"exited with status {code}"
+    name = signal.Signals(-code).name if -code in list(signal.Signals) else f"signal {-code}"
+    return f"was killed by {name}" + (", perhaps for lack of memory" if -code == signal.SIGKILL else "")
+
+
+class Forwarder:
+    """Passes streams to a child's mailbox in order, without ever blocking the loop."""
+
+    def __init__(self, loop: Loop, mailbox: Mailbox) -> None:
+        self._loop, self.mailbox = loop, mailbox
+        self._queue: deque[tuple[Hello, Stream]] = deque()
+
+    def forward(self, hello: Hello, stream: Stream) -> None:
+        self._queue.append((hello, stream))
+        if len(self._queue) == 1:
+            self._drain()
+
+    def _drain(self) -> None:
+        while self._queue:
+            hello, stream = self._queue[0]
+            with contextlib.suppress(ChannelError):  # The child has gone, and the dialler sees a hangup.
+                if not self.mailbox.offer(hello, stream.fds):
+                    return self._loop.after(0.005, self._drain)
+            self._queue.popleft()
+            stream.close()

@@ -1,0 +1,246 @@
+"""One generation on one host: fans commands out, merges acknowledgements, and watches the workers.
+
+The relay runs no user code and never blocks, so its reports go out whatever the workers are doing. It
+renews the workers' lease only from pings that the monitor has answered.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import os
+import signal
+
+from oarlock.errors import Cause, ChannelError, HostLost, LinkFailed, Refused, SessionEnded, WorkerLost
+from oarlock.host.crew import Crew
+from oarlock.host.forks import describe_exit, fork, on_child_exit
+from oarlock.membership.board import Board
+from oarlock.membership.commands import WINDOW_BYTES, Ack, Launched
+from oarlock.membership.messages import FROM_MONITOR, TO_RELAY, Ended, Failure, Fault, Part, Report, Spec
+from oarlock.membership.replies import Replies
+from oarlock.membership.service import Service
+from oarlock.membership.timing import KILL_AFTER_S, PING_S, SILENCE_S, STORE_SILENCE_S, now_ns, now_s
+from oarlock.wire.channel import Channel
+from oarlock.wire.frames import Frame, encode, pack, unpack
+from oarlock.wire.handshake import Hello, dial, join_address, listen, split_address
+from oarlock.wire.loop import Connection, Loop
+from oarlock.wire.mail import Mailbox
+from oarlock.wire.streams import SLICE_S, Stream, deadline
+
+_MAX_FAILURES = 256
+"""In one report. Only a skipped collective's cause needs them; the controller gets them all."""
+_ALERT_S = 0.5
+"""After a failure, reports are frequent for this long, since it may have skipped a collective."""
+
+
+class Relay:
+    def __init__(
+        self, spec: Spec, part: Part, secret: bytes, interface: str, link: Stream, agent: Mailbox
+    ) -> None:
+        self._spec, self._part, self._secret, self._agent = spec, part, secret, agent
+        self._loop = loop = Loop()
+        on_child_exit(loop, self._reaped)
+        if not spec.store:
+            self._start_store(interface)
+        memory = os.memfd_create("oarlock-board")
+        self._board = Board(memory, part, spec.size)
+        os.close(memory)
+        self._doorbell = os.eventfd(0, os.EFD_NONBLOCK)
+        self._crew = Crew(loop, spec, self._board, secret, self._doorbell)
+        self._replies = Replies(self._board, self._crew.channels)
+        self._controller = Connection(loop, Channel(link), lambda _: None, self._lose_controller)
+        self._controller.on_drained = self._gather
+        self._controller.set_reading(False)
+        self._monitor: Connection | None = None
+        self._workers: list[Connection] = []
+        self._failures: list[Failure] = []
+        self._received_bytes = 0
+        self._answered_at, self._alert_until = now_s(), 0.0
+        self._started = self._ended = False
+
+    def _start_store(self, interface: str) -> None:
+        with listen(interface, 0) as listener:
+            fork(
+                "oarlock-store",
+                [listener.fileno()],
+                lambda: Service(self._spec, listener, self._secret).run(),
+            )
+            self._spec.store = join_address(split_address(self._part.address)[0], listener.getsockname()[1])
+
+    def run(self) -> None:
+        loop, spec = self._loop, self._spec
+        self._controller.post(pack(Launched(split_address(spec.store)[1])))
+        loop.on_readable(self._agent.fd, self._hear_agent)
+        loop.on_readable(self._crew.notes.fd, self._hear_workers)
+        try:
+            hello = Hello("relay", spec.generation, self._part.first)
+            stream, _ = dial(spec.store, self._secret, hello, deadline(STORE_SILENCE_S, "connecting"))
+        except (ChannelError, Refused, SessionEnded) as error:
+            self._end(spec.store_lost(f"cannot be reached: {error}"))
+        else:
+            lost = spec.store_lost("has died or been disconnected")
+            self._monitor = Connection(loop, Channel(stream), self._hear_monitor, lambda _: self._end(lost))
+            self._report()
+        loop.every(PING_S, self._tick)
+        loop.run()
+
+    def _start_workers(self) -> None:
+        """Forks one worker a turn, so that reports keep going out on a crowded host."""
+        if self._ended:
+            return
+        if len(self._crew.channels) < self._part.count:
+            try:
+                self._crew.start_next()
+            except OSError as error:
+                return self._fault(HostLost, f"could not start a worker: {error}")
+            return self._loop.after(0, self._start_workers)
+        for channel in self._crew.channels:
+            self._workers.append(Connection(self._loop, channel, lambda _: None, lambda _: None))
+            self._workers[-1].set_reading(False)
+        self._loop.on_readable(self._controller.channel.stream.read_fd, self._fan_out)
+        self._loop.on_readable(self._doorbell, self._answer_doorbell)
+
+    def _fan_out(self) -> None:
+        """Copies bytes without decoding them: each worker checks the controller's own checksums."""
+        try:
+            if (data := self._controller.channel.stream.read()) == b"":
+                raise ChannelError("the controller closed it")
+        except ChannelError as error:
+            self._controller.close()
+            return self._lose_controller(error)
+        if data and not self._ended:
+            self._received_bytes += len(data)
+            for worker in self._workers:
+                worker.post(data)
+
+    def _lose_controller(self, error: ChannelError) -> None:
+        self._fault(LinkFailed, f"lost its link with the controller: {error}")
+
+    def _answer_doorbell(self) -> None:
+        with contextlib.suppress(BlockingIOError):
+            os.eventfd_read(self._doorbell)
+        self._gather()
+
+    def _gather(self) -> None:
+        if self._ended or len(self._controller.channel.unsent) > WINDOW_BYTES:
+            return
+        try:
+            frames, done = self._replies.collect() if self._workers else ([], [0] * self._part.count)
+        except ChannelError as error:
+            return self._fault(LinkFailed, f"could not read a worker's reply: {error}")
+        self._controller.post(
+            b"".join([*(encode(*frame) for frame in frames), pack(Ack(done, self._received_bytes))])
+        )
+
+    def _tick(self) -> None:
+        with contextlib.suppress(ChannelError):
+            self._agent.offer(Hello("alive"))
+        if now_s() - self._answered_at > STORE_SILENCE_S:
+            self._end(self._spec.store_lost("is frozen or cut off"))
+        self._report()
+        self._gather()
+
+    def _report(self) -> None:
+        if self._monitor and not self._ended:
+            sent_ns, rows = now_ns(), self._board.rows[: len(self._crew.channels)]
+            workers = [row.report() for row in rows]
+            # After the board, so that a command reported as done has its failure in the same report.
+            self._hear_workers()
+            self._monitor.post(pack(Report(sent_ns, workers, self._failures)))
+            self._failures = []
+
+    def _report_while_alert(self) -> None:
+        self._report()
+        if now_s() < self._alert_until:
+            self._loop.after(SLICE_S, self._report_while_alert)
+        else:
+            self._alert_until = 0
+
+    def _hear_workers(self) -> None:
+        for _ in range(_MAX_FAILURES * 2):
+            if not (letter := self._crew.notes.receive()):
+                return
+            if isinstance(note := unpack(letter[0].body, TO_RELAY), Fault):
+                self._tell_monitor(note)
+            elif len(self._failures) < _MAX_FAILURES:
+                self._failures.append(note)
+                if not self._alert_until:
+                    self._loop.after(SLICE_S, self._report_while_alert)
+                self._alert_until = now_s() + _ALERT_S
+
+    def _hear_monitor(self, frames: list[Frame]) -> None:
+        for frame in frames:
+            if isinstance(message := unpack(frame[3], FROM_MONITOR), Ended):
+                return self._end(message.cause)
+            self._answered_at = max(self._answered_at, message.sent_ns / 1e9)
+            self._board.renew(message.sent_ns + int((SILENCE_S - message.controller_silent_s) * 1e9))
+        if not self._started:
+            self._started = True
+            self._start_workers()
+
+    def _hear_agent(self) -> None:
+        try:
+            letter = self._agent.receive()
+        except ChannelError:
+            self._loop.on_readable(self._agent.fd, None)
+            return self._fault(HostLost, "lost its agent, which has died")
+        if letter and letter[1]:
+            hello, stream = letter[0], Stream(letter[1])
+            if hello.route == "output":
+                self._crew.printer.attach(stream)
+            else:
+                self._crew.mail[hello.rank].forward(hello, stream)
+
+    def _reaped(self, pid: int, code: int) -> None:
+        rank = self._crew.ranks.pop(pid, None)
+        if self._ended:
+            self._leave_when_empty()
+        elif rank is not None:
+            report = self._board.rows[rank - self._part.first].report()
+            command = report.done + (not report.idle)
+            when = f"{'after' if report.idle else 'during'} command {command}"
+            text = f"{self._spec.name(rank)} {describe_exit(code)} {when}"
+            self._tell_monitor(
+                Fault(Cause.of(WorkerLost, text, rank=rank, host=self._part.host, command=command))
+            )
+
+    def _tell_monitor(self, fault: Fault) -> None:
+        if self._monitor and not self._ended:
+            self._monitor.post(pack(fault))
+
+    def _fault(self, kind: type[SessionEnded], text: str) -> None:
+        host = self._part.host
+        self._tell_monitor(Fault(Cause.of(kind, f"host {host} {text}", rank=self._part.first, host=host)))
+
+    def _end(self, cause: Cause) -> None:
+        if self._ended:
+            return
+        self._tell_monitor(Fault(cause))
+        self._ended = True
+        self._board.end(cause)
+        self._controller.post(pack(Ended(cause)))
+        self._loop.after(KILL_AFTER_S, self._crew.kill)
+        self._loop.after(2 * KILL_AFTER_S, self._exit)
+        self._loop.after(0, self._leave_when_empty)
+
+    def _leave_when_empty(self) -> None:
+        if self._crew.ranks:
+            return
+        self._crew.printer.drain()
+        if self._crew.printer.backlog_bytes:
+            self._loop.after(SLICE_S, self._leave_when_empty)
+        else:
+            self._exit()
+
+    def _exit(self) -> None:
+        if not self._agent_lives():
+            # Nobody else is left to kill what user code started.
+            self._loop.after(PING_S, lambda: os.killpg(0, signal.SIGKILL))
+        else:
+            self._loop.stop()
+
+    def _agent_lives(self) -> bool:
+        try:
+            self._agent.offer(Hello("alive"))
+        except ChannelError:
+            return False
+        return True
