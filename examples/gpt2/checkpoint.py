@@ -6,6 +6,7 @@
 """
 
 import math
+import os
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated, Any, Literal, NamedTuple
@@ -73,7 +74,9 @@ class Checkpoint:
     """A model in a folder, or else on the model hub. Blocks while it downloads. Raises `BadInput`."""
 
     def __init__(self, source: str = DEFAULT_MODEL) -> None:
-        folder = Path(source) if Path(source).is_dir() else _download(source)
+        folder = Path(source) if os.path.exists(source) else _download(source)
+        if not folder.is_dir():
+            raise BadInput(f"{source} is not a folder")
         if missing := [name for name in FILES if not (folder / name).is_file()]:
             raise BadInput(f"{source} has no {', '.join(missing)}")
         config_path, self._weights_path, tokenizer_path = (folder / name for name in FILES)

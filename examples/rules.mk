@@ -1,0 +1,4 @@
+.PHONY: demo
+
+demo: install
+	$(BIN)/python -m examples.gpt2
