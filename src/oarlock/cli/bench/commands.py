@@ -2,21 +2,26 @@
 
 from __future__ import annotations
 
+import re
 import secrets
 from collections.abc import Iterator
 from contextlib import contextmanager
 from enum import StrEnum
+from functools import partial
 from typing import Annotated
 
 import msgspec
+import numpy as np
 import typer
 
 import oarlock
 
+from . import links, measures, variants
 from .layout import Layout
 from .meters import Figures
 from .serve import serve as run_serve
 from .serving import Load
+from .system import SessionSystem
 from .workload import WrongAnswer
 
 app = typer.Typer(
@@ -24,10 +29,11 @@ app = typer.Typer(
 )
 
 
-class Transport(StrEnum):
-    AUTO = "auto"
-    PIPE = "pipe"
-    TCP = "tcp"
+Transport = StrEnum("Transport", "auto pipe tcp")
+Op = StrEnum("Op", "sum max avg min")
+Target = StrEnum("Target", "one each all named")
+Dtype = StrEnum("Dtype", "float16 bfloat16 float32 float64 int8 int16 int32 int64 uint8 uint16 uint32 uint64")
+_UNITS = {None: 1, "KiB": 1 << 10, "MiB": 1 << 20, "GiB": 1 << 30}
 
 
 Workers = Annotated[int, typer.Option(min=1, help="Worker processes.")]
@@ -36,6 +42,10 @@ Hosts = Annotated[
 ]
 Via = Annotated[Transport, typer.Option(help="How processes on one host reach each other.")]
 Duration = Annotated[float, typer.Option(min=0.01, max=86_400, help="Seconds to measure for.")]
+Each = Annotated[float, typer.Option(min=0.01, max=300, help="Seconds to measure each figure for.")]
+Link = Annotated[
+    bool, typer.Option("--link", help="Also measure the network with plain sockets, and compare.")
+]
 Seed = Annotated[int | None, typer.Option(min=0, help="Fixes the data. By default, new each run.")]
 Json = Annotated[bool, typer.Option("--json", help="Print one JSON object. An infinite wait is null.")]
 
@@ -46,6 +56,12 @@ def _layout(workers: int, hosts: str, transport: Transport) -> Layout:
     if not 1 <= int(hosts) <= workers:
         raise typer.BadParameter(f"{workers} workers can fill 1 to {workers} hosts", param_hint="--hosts")
     return Layout(workers, int(hosts), transport.value)
+
+
+def _size_bytes(text: str, option: str) -> int:
+    if not (match := re.fullmatch(r"([1-9][0-9]*)([KMG]iB)?", text.strip())):
+        raise typer.BadParameter(f"{text!r} is not a size such as 4096, 16KiB or 2GiB", param_hint=option)
+    return int(match[1]) * _UNITS[match[2]]
 
 
 def _seed(given: int | None) -> int:
@@ -64,7 +80,7 @@ def _report(as_json: bool, **settings: object) -> Iterator[Figures]:
     figures: Figures = dict(settings)
     try:
         yield figures
-    except (oarlock.OarlockError, WrongAnswer, ValueError, OSError) as error:
+    except (oarlock.OarlockError, WrongAnswer, ValueError, OSError, MemoryError) as error:
         figures["error"] = f"{type(error).__name__}: {error}"
     error_text = figures.pop("error", None)
     if as_json:
@@ -79,11 +95,18 @@ def _report(as_json: bool, **settings: object) -> Iterator[Figures]:
         raise typer.Exit(1)
 
 
+@contextmanager
+def _measuring(layout: Layout, as_json: bool, **settings: object) -> Iterator[tuple[SessionSystem, Figures]]:
+    with _report(as_json, **settings) as figures, layout.system() as system:
+        figures |= layout.labels(system.session)
+        yield system, figures
+
+
 @app.command()
 def serve(
     workers: Workers = 8,
     hosts: Hosts = "1",
-    transport: Via = Transport.AUTO,
+    transport: Via = Transport.auto,
     duration: Duration = 10,
     seed: Seed = None,
     as_json: Json = False,
@@ -93,14 +116,134 @@ def serve(
 ) -> None:
     """Serve steps of 64 chained sums beside a stream of small commands, and report how long steps waited."""
     layout, load = _layout(workers, hosts, transport), Load(duration, _seed(seed), rate, step_ms)
-    with (
-        _report(as_json, benchmark="serve", push_mib=push_mib, **vars(load)) as figures,
-        layout.session() as session,
-    ):
-        figures |= layout.labels(session)
-        figures |= run_serve(session, load, given_agents=isinstance(layout.hosts, list), push_mib=push_mib)
+    with _measuring(layout, as_json, benchmark="serve", push_mib=push_mib, **vars(load)) as (system, figures):
+        figures |= run_serve(system, load, push_mib)
 
 
-@app.callback()
-def _group() -> None:
-    """Keeps `serve` a subcommand."""
+@app.command()
+def commands(
+    workers: Workers = 8,
+    hosts: Hosts = "1",
+    transport: Via = Transport.auto,
+    duration: Each = 1,
+    seed: Seed = None,
+    as_json: Json = False,
+) -> None:
+    """Pipelined commands a second (sent, chained on refs, and to half the workers), and the round trip."""
+    layout, seed = _layout(workers, hosts, transport), _seed(seed)
+    with _measuring(layout, as_json, benchmark="commands", seed=seed) as (system, figures):
+        figures |= measures.commands(system, duration, seed)
+        figures |= variants.calls(system, duration)
+        figures |= variants.subset(system, duration, seed)
+
+
+@app.command()
+def allreduce(
+    workers: Workers = 8,
+    hosts: Hosts = "1",
+    transport: Via = Transport.auto,
+    duration: Each = 1,
+    seed: Seed = None,
+    as_json: Json = False,
+    sizes: Annotated[str, typer.Option(help="Array sizes in bytes, KiB, MiB or GiB.")] = "16KiB,1MiB,16MiB",
+    dtype: Annotated[Dtype, typer.Option(help="The element type.")] = Dtype.float32,
+    op: Annotated[Op, typer.Option(help="The reduction.")] = Op.sum,
+    ordered: Annotated[bool, typer.Option("--ordered", help="Order each one from the controller.")] = False,
+    link: Link = False,
+) -> None:
+    """The median time of an allreduce at each size: in place inside a command, unless --ordered."""
+    layout, seed = _layout(workers, hosts, transport), _seed(seed)
+    sizes_bytes = {size.strip(): _size_bytes(size, "--sizes") for size in sizes.split(",")}
+    if any(size_bytes % np.dtype(dtype.value).itemsize for size_bytes in sizes_bytes.values()):
+        raise typer.BadParameter(
+            f"each size must be a whole number of {dtype} elements", param_hint="--sizes"
+        )
+    measure = variants.ordered_allreduce_s if ordered else measures.allreduce_s
+    settings = {"seed": seed, "dtype": dtype.value, "op": op.value, "ordered": ordered}
+    with _measuring(layout, as_json, benchmark="allreduce", **settings) as (system, figures):
+        if link:
+            figures["link_gb_per_s"] = links.between_hosts_gb_per_s(system.session)
+        for name, size_bytes in sizes_bytes.items():
+            elapsed_s = measure(system, size_bytes, dtype.value, op.value, duration, seed)
+            figures[f"{name}_us"] = elapsed_s * 1e6
+            if link:
+                # The least that any allreduce must send from each host.
+                least_gb = 2 * (1 - 1 / figures["hosts"]) * size_bytes / 1e9
+                figures[f"{name}_of_link"] = least_gb / elapsed_s / figures["link_gb_per_s"]
+
+
+@app.command()
+def push(
+    workers: Workers = 8,
+    hosts: Hosts = "1",
+    transport: Via = Transport.auto,
+    duration: Each = 1,
+    seed: Seed = None,
+    as_json: Json = False,
+    size: Annotated[str, typer.Option(help="Of one shard, in bytes, KiB, MiB or GiB.")] = "256MiB",
+    to: Annotated[
+        list[Target] | None,
+        typer.Option(
+            help="One worker, a shard each, one shard to all, or named arrays to one. Default: every way."
+        ),
+    ] = None,
+    arrays: Annotated[int, typer.Option(min=1, help="How many named arrays a shard is cut into.")] = 37_000,
+    link: Link = False,
+) -> None:
+    """Gigabytes a second from the controller into workers' memory, after one push that is not timed."""
+    layout, seed, size_bytes = _layout(workers, hosts, transport), _seed(seed), _size_bytes(size, "--size")
+    with _measuring(layout, as_json, benchmark="push", seed=seed, size_bytes=size_bytes) as (system, figures):
+        ways = {
+            Target.one: partial(measures.push_gb_per_s, system, 1),
+            Target.each: partial(measures.push_gb_per_s, system, workers),
+            Target.all: partial(variants.put_gb_per_s, system),
+            Target.named: partial(variants.named_gb_per_s, system, arrays),
+        }
+        if link:
+            figures["link_gb_per_s"] = links.to_last_worker_gb_per_s(system.session)
+        for way in to or Target:
+            figures[f"{way}_gb_per_s"] = ways[way](size_bytes, duration, seed)
+        if link and "one_gb_per_s" in figures:
+            figures["one_of_link"] = figures["one_gb_per_s"] / figures["link_gb_per_s"]
+
+
+@app.command()
+def store(
+    workers: Workers = 8,
+    hosts: Hosts = "1",
+    transport: Via = Transport.auto,
+    duration: Each = 1,
+    seed: Seed = None,
+    as_json: Json = False,
+) -> None:
+    """Gets and adds a second on the session's store, with every worker as a client."""
+    layout, seed = _layout(workers, hosts, transport), _seed(seed)
+    with _measuring(layout, as_json, benchmark="store", seed=seed) as (system, figures):
+        figures |= measures.store(system, duration, seed)
+
+
+@app.command()
+def start(
+    workers: Workers = 8,
+    hosts: Hosts = "1",
+    transport: Via = Transport.auto,
+    duration: Each = 1,
+    as_json: Json = False,
+) -> None:
+    """The median time from `Session(...)` to every worker's first answer."""
+    layout = _layout(workers, hosts, transport)
+    with _report(as_json, benchmark="start") as figures:
+        figures |= variants.start(layout, duration)
+
+
+@app.command()
+def idle(
+    workers: Workers = 8,
+    hosts: Hosts = "1",
+    transport: Via = Transport.auto,
+    duration: Duration = 3,
+    as_json: Json = False,
+) -> None:
+    """The CPU and resident memory of the costliest worker, while no commands arrive."""
+    with _measuring(_layout(workers, hosts, transport), as_json, benchmark="idle") as (system, figures):
+        figures |= measures.idle(system, duration)

@@ -5,11 +5,11 @@ from __future__ import annotations
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
-from typing import Any
 
 import oarlock
 
 from .meters import Figures, boot_id
+from .system import SessionSystem
 
 
 @dataclass(frozen=True)
@@ -31,12 +31,12 @@ class Layout:
                 yield fleet.hosts
 
     @contextmanager
-    def session(self, **options: Any) -> Iterator[oarlock.Session]:
-        with self.agents() as hosts, self.start(hosts, **options) as session:
-            yield session
+    def system(self) -> Iterator[SessionSystem]:
+        with self.agents() as hosts, self.start(hosts) as session:
+            yield SessionSystem(session, given_agents=isinstance(self.hosts, list))
 
-    def start(self, hosts: list[str] | None, **options: Any) -> oarlock.Session:
-        return oarlock.Session(self.workers, hosts=hosts, transport=self.transport, **options)
+    def start(self, hosts: list[str] | None) -> oarlock.Session:
+        return oarlock.Session(self.workers, hosts=hosts, transport=self.transport)
 
     def labels(self, session: oarlock.Session) -> Figures:
         """Hosts count as real if there are several, and each runs its own kernel."""

@@ -4,11 +4,14 @@ from __future__ import annotations
 
 import math
 import os
-from collections.abc import Sequence
+import time
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
+from itertools import count, takewhile
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
+T = TypeVar("T")
 Figures = dict[str, Any]
 CpuSeconds = dict[str, float]
 """By machine and process, so that readings taken in several places merge without counting twice."""
@@ -58,3 +61,22 @@ def eldest_python() -> int:
         while os.path.samefile(f"/proc/{(parent := int(_stat(pid)[1]))}/exe", "/proc/self/exe"):
             pid = parent
     return pid
+
+
+def memory_mib(pid: int, field: str = "VmRSS") -> float:
+    """A line of the process's `status` file: resident memory by default, "VmHWM" for its peak."""
+    status = Path(f"/proc/{pid}/status").read_text(errors="replace")
+    return int(status.partition(f"\n{field}:")[2].split()[0]) / 1024
+
+
+def rounds(duration_s: float, at_least: int = 1) -> Iterator[int]:
+    """Counts from 0 until the time is up."""
+    end = time.perf_counter() + duration_s
+    return takewhile(lambda done: done < at_least or time.perf_counter() < end, count())
+
+
+def timed(action: Callable[..., T], *args: object) -> tuple[float, T]:
+    """The seconds that a call took, and its result."""
+    start = time.perf_counter()
+    result = action(*args)
+    return time.perf_counter() - start, result

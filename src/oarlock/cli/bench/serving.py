@@ -21,8 +21,7 @@ from .workload import Array, Steps, check_ledgers, require, same_bits, zipf_keys
 
 TICK_S = 0.0005
 """The driver wakes this often to send the small commands that have come due."""
-GRACE_S = 10.0
-"""How far a system may fall behind before the steps that are left count as failed."""
+STEP_TIMEOUT_S = 60.0
 WARM_UP_STEPS = 5
 _POOL = 4096
 
@@ -47,7 +46,7 @@ class Server(Protocol):
         """Lets time pass. May return early, and does once a step is done."""
 
     def ledgers(self) -> list[tuple[int, int]]:
-        """Every worker's `Ledger.state`, after all earlier commands."""
+        """Every worker's `Ledger.state` after all earlier commands. Resets them."""
 
     def cpu_seconds(self) -> CpuSeconds:
         """Of all the system's processes."""
@@ -59,6 +58,8 @@ class Load:
     seed: int
     rate: int = 20_000
     step_ms: float = 40.0
+    grace_s: float = 10.0
+    """How long after the end of the schedule a step may still return."""
 
 
 class Serving:
@@ -96,7 +97,7 @@ class Serving:
         start = time.perf_counter()
         while (now := time.perf_counter()) < start + duration_s or self._started < at_least:
             self._start_step(now)
-            self._drain(now + 6 * GRACE_S)
+            self._drain(now + STEP_TIMEOUT_S)
         return sum(map(math.isfinite, self._waits_s)) / (now - start)
 
     def on_schedule(self) -> list[float]:
@@ -107,7 +108,7 @@ class Serving:
         self._started, self._waits_s = 0, []
         first = self.commands
         start = time.perf_counter()
-        deadline = start + load.duration_s + GRACE_S
+        deadline = start + load.duration_s + load.grace_s
         try:
             while (now := time.perf_counter()) < deadline:
                 due_s = min(self._started * period_s, load.duration_s)

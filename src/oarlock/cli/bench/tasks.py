@@ -1,13 +1,29 @@
-"""What Oarlock's workers run in the benchmarks. Workers import this, so it stays light."""
+"""What workers run in the benchmarks, on any system. Workers import this, so it stays light."""
 
 from __future__ import annotations
 
-import ml_dtypes
+import os
+import time
+from typing import Any, Protocol
 
-import oarlock
+import numpy as np
 
-from . import meters
-from .workload import Array, Chain, Ledger
+from .meters import memory_mib, rounds
+from .workload import MIB, Ledger, Reduction, Sum, require
+
+
+class World(Protocol):
+    """A worker's side of a system under test."""
+
+    rank: int
+    workers: int
+
+    def reducer(self, op: str) -> Sum:
+        """An allreduce. Its two arguments may be one array."""
+
+    def store(self) -> Any:
+        """A client with `set`, `get` and `add`."""
+
 
 _ledger = Ledger()
 
@@ -16,23 +32,72 @@ def note(number: int, key: int) -> None:
     _ledger.note(number, key)
 
 
-def take_ledger() -> tuple[int, int]:
+def take_ledger(world: World) -> tuple[int, int]:
     state = _ledger.state()
     _ledger.reset()
     return state
 
 
-def make_chain() -> Chain:
-    return Chain(oarlock.rank(), oarlock.size(), ml_dtypes.bfloat16)
+def successor(number: int) -> int:
+    return number + 1
 
 
-def _add_up(x: Array, out: Array) -> None:
-    oarlock.allreduce(x, "sum", out=out)
+def usage(world: World) -> tuple[float, float]:
+    """CPU seconds so far, and resident MiB."""
+    return time.process_time(), memory_mib(os.getpid())
 
 
-def step(chain: Chain, x: Array) -> Array:
-    return chain.step(x, _add_up)
+def _meet(world: World, flag: bool = False) -> bool:
+    """Waits for all workers, and says whether any raised the flag."""
+    flags = np.array([flag], "float32")
+    world.reducer("max")(flags, flags)
+    return bool(flags[0])
 
 
-def host_cpu_seconds() -> meters.CpuSeconds:
-    return meters.cpu_seconds(meters.eldest_python())
+def block_length(size_bytes: int) -> int:
+    """Small reductions are timed in blocks that fit in cache, so that checks stay outside the timing."""
+    return min(max(MIB // size_bytes, 1), 32)
+
+
+def time_allreduces(
+    world: World, size_bytes: int, dtype: str, op: str, duration_s: float, seed: int
+) -> list[float]:
+    """Seconds per allreduce in each block, after one block that is not timed."""
+    reduction, reduce = Reduction(world.rank, world.workers, dtype, op, seed), world.reducer(op)
+    inputs = list(np.empty((block_length(size_bytes), size_bytes // np.dtype(dtype).itemsize), dtype))
+    result_dtype = reduction.result.dtype
+    pairs = [(x, x if x.dtype == result_dtype else np.empty(len(x), result_dtype)) for x in inputs]
+    times_s: list[float] = []
+    end = time.perf_counter() + duration_s
+    while not _meet(world, len(times_s) > 1 and time.perf_counter() > end):
+        for x in inputs:
+            reduction.fill(x)
+        _meet(world)
+        start = time.perf_counter()
+        for x, out in pairs:
+            reduce(x, out)
+        times_s.append((time.perf_counter() - start) / len(pairs))
+        # Or the first to finish would take a core, for its checks, from those still being timed.
+        _meet(world)
+        for _, out in pairs:
+            reduction.check(out)
+    return times_s[1:]
+
+
+def store_gets(world: World, duration_s: float, seed: int) -> tuple[int, float]:
+    """How many gets this worker made, and the seconds that they took."""
+    store, key, value = world.store(), f"bench/{seed}/{world.rank}", b"%064d" % (seed + world.rank)
+    store.set(key, value)
+    _meet(world)
+    start = time.perf_counter()
+    answers = [store.get(key) == value for _ in rounds(duration_s)]
+    require(all(answers), "the store returned a wrong value")
+    return len(answers), time.perf_counter() - start
+
+
+def store_adds(world: World, duration_s: float, seed: int) -> tuple[list[int], float]:
+    """What each add to one shared counter returned, and the seconds that they took."""
+    store, key = world.store(), f"bench/{seed}/counter"
+    _meet(world)
+    start = time.perf_counter()
+    return [store.add(key, 1) for _ in rounds(duration_s)], time.perf_counter() - start

@@ -1,7 +1,7 @@
 """The work that every system under test does, and its exact answers.
 
-Needs only NumPy. This package imports its own modules relatively, so the programs in benchmarks/
-can load it beside MPI or gloo without loading Oarlock, or beside another version of Oarlock.
+This package imports its own modules relatively, and few of them import Oarlock, so benchmarks/
+can load it beside MPI or gloo, or beside another version of Oarlock.
 """
 
 from __future__ import annotations
@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable
 from typing import Any
 
 import numpy as np
+import xxhash
 from numpy.typing import DTypeLike, NDArray
 
 Array = NDArray[Any]
@@ -137,3 +138,43 @@ def shard(size_bytes: int, seed: int) -> Array:
 def sample(data: Array) -> bytes:
     """About 1,000 bytes from all over a shard, for when reading it all would disturb the measurement."""
     return data[:: len(data) // 1024 | 1].tobytes()
+
+
+def digest(data: Array | dict[str, Array]) -> int:
+    """Of all the bytes. Named arrays count as their bytes end to end."""
+    state = xxhash.xxh3_64()
+    for part in data.values() if isinstance(data, dict) else [data]:
+        state.update(part.data)
+    return state.intdigest()
+
+
+class Reduction:
+    """One worker's term in an allreduce, and the exact result, as a pattern that repeats.
+
+    The period is prime, so a chunk that lands in the wrong place shows, and small, so arrays of any
+    size are filled and checked without a second copy.
+    """
+
+    _PERIOD = 8191
+
+    def __init__(self, rank: int, workers: int, dtype: DTypeLike, op: str, seed: int) -> None:
+        random = np.random.default_rng(seed)
+        # Sums stay within int8 for up to 127 workers.
+        top = max(127 // workers, 1) if op == "sum" else 100
+        terms = random.integers(0, top + 1, (workers, self._PERIOD))
+        if op == "avg":  # Differences cancel, so the average is a whole number however it is divided.
+            terms = terms[0] + 10 + terms % 10 - np.roll(terms, 1, axis=0) % 10
+        result = getattr(np, "mean" if op == "avg" else op)(terms, axis=0)
+        integer_average = op == "avg" and np.issubdtype(dtype, np.integer)
+        self._term = np.tile(terms[rank].astype(dtype), 16)
+        self.result: Array = np.tile(result.astype("float64" if integer_average else dtype), 16)
+
+    def fill(self, x: Array) -> Array:
+        for start in range(0, len(x), len(self._term)):
+            x[start : start + len(self._term)] = self._term[: len(x) - start]
+        return x
+
+    def check(self, y: Array) -> None:
+        for start in range(0, len(y), len(self.result)):
+            exact = same_bits(y[start : start + len(self.result)], self.result[: len(y) - start])
+            require(exact, f"an allreduce was wrong at or after element {start}")

@@ -1,0 +1,80 @@
+"""One process of a trial on Open MPI or MPICH. Start one more process than there are workers."""
+
+import os
+import time
+from collections import deque
+
+import peer
+from mpi4py import MPI
+from trials import read_spec
+
+_OPS = {"sum": MPI.SUM, "max": MPI.MAX}
+
+
+class Link:
+    def __init__(self):
+        self._all = MPI.COMM_WORLD
+        self.rank = self._all.rank - 1
+        self.workers = self._all.size - 1
+        self._workers = self._all.Split(self.rank >= 0)
+        self.root_pid = os.getppid()
+        self.expected = deque()
+        self.broadcast = self._all.Bcast
+
+    def workers_per_host(self):
+        """As MPI itself divides them. Only the controller gets the answer."""
+        host = self._all.Split_type(MPI.COMM_TYPE_SHARED)
+        leaders = self._all.gather(host.bcast(self.rank))
+        return leaders and [leaders[1:].count(leader) for leader in sorted(set(leaders))]
+
+    def reducer(self, op):
+        allreduce, mpi_op, in_place = self._workers.Allreduce, _OPS[op], MPI.IN_PLACE
+        return lambda x, out: allreduce(in_place if x is out else x, out, mpi_op)
+
+    def max_at_controller(self, value):
+        if self.rank < 0:
+            self._all.Reduce(MPI.IN_PLACE, value, MPI.MAX)
+        else:
+            self._all.Reduce(value, None, MPI.MAX)
+
+    def gather(self, value):
+        # The controller sleeps through a long task, so that it takes no core from the workers.
+        everyone = self._all.Ibarrier()
+        while self.rank < 0 and not everyone.Test():
+            time.sleep(0.0002)
+        everyone.Wait()
+        return self._all.gather(value)
+
+    def send_each(self, shards, first):
+        # As 8-byte words, since a count is a 32-bit integer.
+        MPI.Request.Waitall([self._all.Isend(s.view("u8"), first + i) for i, s in enumerate(shards)])
+
+    def receive(self, shard):
+        self._all.Recv(shard.view("u8"), 0)
+
+    def send_to_controller(self, result):
+        self._all.Send(result, 0)
+
+    def expect(self, result, arrived):
+        self.expected.append((self._all.Irecv(result, 1), arrived))
+
+    def poll(self):
+        if not self.expected:
+            self._all.Iprobe()  # MPI moves queued commands only while it is called.
+        elif self.expected[0][0].Test():
+            self.expected.popleft()[1]()
+            return True
+        return False
+
+    def wait(self, timeout_s):
+        end = time.perf_counter() + timeout_s
+        while not self.poll() and time.perf_counter() < end:
+            os.sched_yield()
+
+
+if __name__ == "__main__":
+    spec, link = read_spec(), Link()
+    split = link.workers_per_host()
+    if split and spec.hosts > 1 and len(split) > 1 and split != [spec.workers // spec.hosts] * spec.hosts:
+        raise RuntimeError(f"MPI put {split} workers on its hosts")
+    peer.main(link, spec)

@@ -1,0 +1,43 @@
+"""The trials that every system runs, by name. `bench` is `oarlock.cli.bench`, loaded on its own."""
+
+import json
+import sys
+from types import SimpleNamespace
+
+from bench import measures
+from bench.serving import Load, Serving
+
+GRACE_S = 2
+
+
+def read_spec():
+    """What `contenders.run` asked for: the trial's name, the layout, `duration_s`, `seed` and sizes."""
+    return SimpleNamespace(**json.loads(sys.argv[1]))
+
+
+def load(spec):
+    return Load(spec.duration_s, spec.seed, grace_s=GRACE_S)
+
+
+def allreduce(system, spec):
+    return {
+        name: measures.allreduce_s(system, size_bytes, "float32", "sum", spec.duration_s, spec.seed) * 1000
+        for name, size_bytes in spec.sizes.items()
+    }
+
+
+def push(system, spec):
+    return {
+        name: measures.push_gb_per_s(system, targets, spec.sizes[name], spec.duration_s, spec.seed)
+        for name, targets in [("one", 1), ("each", spec.workers)]
+    }
+
+
+TRIALS = {
+    "serve": lambda system, spec: Serving(system, load(spec)).run(),
+    "commands": lambda system, spec: measures.commands(system, spec.duration_s, spec.seed),
+    "allreduce": allreduce,
+    "push": push,
+    "store": lambda system, spec: measures.store(system, spec.duration_s, spec.seed),
+    "idle": lambda system, spec: measures.idle(system, spec.duration_s),
+}

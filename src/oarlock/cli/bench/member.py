@@ -1,0 +1,49 @@
+"""What only Oarlock's workers run in the benchmarks. Workers import this, so it stays light."""
+
+from __future__ import annotations
+
+from functools import cached_property
+
+import ml_dtypes
+import numpy as np
+
+import oarlock
+
+from . import meters
+from .workload import Array, Chain, Reduction, Sum
+
+STEP_DTYPE = ml_dtypes.bfloat16
+
+
+class Member:
+    """An Oarlock worker as a `tasks.World`."""
+
+    def __init__(self) -> None:
+        self.rank = oarlock.rank()
+        self.workers = oarlock.size()
+
+    @cached_property
+    def chain(self) -> Chain:
+        return Chain(self.rank, self.workers, STEP_DTYPE)
+
+    def reducer(self, op: str) -> Sum:
+        return lambda x, out: oarlock.allreduce(x, op, out=out)
+
+    def store(self) -> oarlock.Store:
+        return oarlock.store()
+
+
+def step(member: Member, x: Array) -> Array:
+    return member.chain.step(x, member.reducer("sum"))
+
+
+def reduction(dtype: str, op: str, seed: int) -> Reduction:
+    return Reduction(oarlock.rank(), oarlock.size(), dtype, op, seed)
+
+
+def term(reduction: Reduction, size_bytes: int, dtype: str) -> Array:
+    return reduction.fill(np.empty(size_bytes // np.dtype(dtype).itemsize, dtype))
+
+
+def host_cpu_seconds() -> meters.CpuSeconds:
+    return meters.cpu_seconds(meters.eldest_python())
