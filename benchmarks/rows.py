@@ -81,7 +81,8 @@ def _push(row, peers, transport, one, each):
         Line(row, f"Push 2 GiB to one worker{where}", "one", "GB/s", one),
         Line(row, f"Push 512 MiB each to 8 workers{where}", "each", "GB/s", each),
     ]
-    return Case("push", 8, lines, peers, transport=transport, sizes={"one": 2 * GIB, "each": 512 * MIB})
+    sizes = {"one": 2 * GIB, "each": 512 * MIB}
+    return Case("push", 8, lines, peers, transport=transport, sizes=sizes, timeout_s=60)
 
 
 _SIZES = {"16 KiB": 16 * KIB, "1 MiB": MIB, "16 MiB": 16 * MIB, "512 MiB": 512 * MIB}

@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
+from typing import Literal
 
 import oarlock
 
@@ -17,7 +18,7 @@ class Layout:
     workers: int
     hosts: int | list[str] = 1
     """Running agents, or how many hosts to simulate on this machine."""
-    transport: str = "auto"
+    transport: Literal["auto", "pipe", "tcp"] = "auto"
 
     @contextmanager
     def agents(self) -> Iterator[list[str] | None]:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import Future
 from functools import partial
@@ -67,8 +68,10 @@ class SessionSystem:
     ) -> tuple[float, list[int]]:
         """Times `send(value)` until the last `targets` workers can use it, then takes their digests."""
         self.session.sync()  # Lets the workers drop the previous value first.
-        elapsed_s, (ref, _) = meters.timed(lambda: (send(value), self.session.sync()))
-        return elapsed_s, self.last(targets).call(digest, ref).gather()
+        start = time.perf_counter()
+        ref = send(value)
+        self.session.sync()
+        return time.perf_counter() - start, self.last(targets).call(digest, ref).gather()
 
     def cpu_seconds(self) -> meters.CpuSeconds:
         seconds = meters.cpu_seconds(os.getpid())
