@@ -21,6 +21,7 @@ from dataclasses import dataclass
 from oarlock.errors import ChannelError
 from oarlock.host.forks import Forwarder, adopt_orphans, fork, libc, on_child_exit
 from oarlock.host.relay import Relay
+from oarlock.host.shelf import Shelf
 from oarlock.membership.commands import LAUNCH
 from oarlock.membership.leases import TO_AGENT, Held, Take
 from oarlock.membership.messages import Part, Spec
@@ -67,6 +68,7 @@ class Agent:
         self._loop, self._parent = Loop(), os.getppid()
         self._leases: dict[str, _Lease] = {}
         self._quitting = False
+        self._shelf = Shelf(self._loop)
 
     def run(self) -> None:
         adopt_orphans()
@@ -149,11 +151,11 @@ class Agent:
 
         def main() -> None:
             os.setpgid(0, 0)
-            Relay(spec, part, self._secret, interface, stream, theirs).run()
+            Relay(spec, part, self._secret, interface, stream, theirs, self._shelf.mailbox).run()
 
         with contextlib.closing(stream), contextlib.closing(theirs):
             try:
-                group = fork("oarlock-relay", [*stream.fds, theirs.fd], main)
+                group = fork("oarlock-relay", [*stream.fds, theirs.fd, self._shelf.mailbox.fd], main)
             except OSError as error:
                 print(f"oarlock agent: cannot start a relay: {error}", file=sys.stderr)
                 return ours.close()

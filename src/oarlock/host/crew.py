@@ -30,7 +30,9 @@ def _text_file(fd: int) -> TextIO:
 
 
 class Crew:
-    def __init__(self, loop: Loop, spec: Spec, board: Board, secret: bytes, doorbell: int) -> None:
+    def __init__(
+        self, loop: Loop, spec: Spec, board: Board, secret: bytes, doorbell: int, shelf: Mailbox
+    ) -> None:
         self._loop, self._spec, self._board, self._secret, self._doorbell = (
             loop,
             spec,
@@ -38,6 +40,7 @@ class Crew:
             secret,
             doorbell,
         )
+        self._shelf = shelf
         self.notes, self._notes_in = Mailbox.pair()
         pairs = {rank: Mailbox.pair() for rank in board.part.ranks}
         self._inboxes = {rank: pair[0] for rank, pair in pairs.items()}
@@ -62,6 +65,7 @@ class Crew:
             self._doorbell,
             inbox,
             self._notes_in,
+            self._shelf,
             neighbours,
         )
         (out, out_end), (err, err_end) = os.pipe(), os.pipe()

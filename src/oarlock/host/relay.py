@@ -34,7 +34,14 @@ _ALERT_S = 0.5
 
 class Relay:
     def __init__(
-        self, spec: Spec, part: Part, secret: bytes, interface: str, link: Stream, agent: Mailbox
+        self,
+        spec: Spec,
+        part: Part,
+        secret: bytes,
+        interface: str,
+        link: Stream,
+        agent: Mailbox,
+        shelf: Mailbox,
     ) -> None:
         self._spec, self._part, self._secret, self._agent = spec, part, secret, agent
         self._loop = loop = Loop()
@@ -45,7 +52,7 @@ class Relay:
         self._board = Board(memory, part, spec.size)
         os.close(memory)
         self._doorbell = os.eventfd(0, os.EFD_NONBLOCK)
-        self._crew = Crew(loop, spec, self._board, secret, self._doorbell)
+        self._crew = Crew(loop, spec, self._board, secret, self._doorbell, shelf)
         self._replies = Replies(self._board, self._crew.channels)
         self._controller = Connection(loop, Channel(link), lambda _: None, self._lose_controller)
         self._controller.on_drained = self._gather

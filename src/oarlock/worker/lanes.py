@@ -19,13 +19,14 @@ from oarlock.membership.commands import CHUNK, LANE_CHUNK_BYTES, OFFER, WHOLE, O
 from oarlock.membership.standing import Standing
 from oarlock.membership.timing import PING_S
 from oarlock.wire.frames import MESSAGE, unpack
+from oarlock.wire.mail import Mailbox
 from oarlock.wire.streams import Inbound, Outbound, Stream, read_frame, write_frame
 from oarlock.wire.values import allocate
 
 
 class Lanes:
-    def __init__(self, standing: Standing, links: Links) -> None:
-        self._standing, self._links = standing, links
+    def __init__(self, standing: Standing, links: Links, shelf: Mailbox) -> None:
+        self._standing, self._links, self._shelf = standing, links, shelf
         self._lock = threading.Lock()
         self._blocks: dict[int, memoryview] = {}
         self._discarded: set[int] = set()

@@ -44,10 +44,11 @@ class Berth:
     doorbell: int
     inbox: Mailbox
     relay: Mailbox
+    shelf: Mailbox
     neighbours: dict[int, Mailbox]
 
     def fds(self) -> list[int]:
-        mailboxes = (self.inbox, self.relay, *self.neighbours.values())
+        mailboxes = (self.inbox, self.relay, self.shelf, *self.neighbours.values())
         return [*self.commands.fds, *self.replies.fds, self.doorbell, *(each.fd for each in mailboxes)]
 
 
@@ -58,7 +59,7 @@ def run_worker(berth: Berth) -> None:
     threading.Thread(target=_native.beat, args=beat, name="oarlock-heartbeat", daemon=True).start()
     _adopt_surroundings(spec)
     links = Links(standing, berth.secret, berth.neighbours)
-    lanes = Lanes(standing, links)
+    lanes = Lanes(standing, links, berth.shelf)
     doorman = berth.inbox, standing, links, lanes
     threading.Thread(target=_answer_mail, args=doorman, name="oarlock-mail", daemon=True).start()
     with contextlib.suppress(SessionEnded):
