@@ -58,27 +58,32 @@ def usable_cores() -> int:
     return cores
 
 
-def agent_command(listener: socket.socket, slots: int, sharers: int) -> tuple[list[str], dict[str, str]]:
+def agent_command(
+    listener: socket.socket, slots: int, sharers: int, *, lean: bool = False
+) -> tuple[list[str], dict[str, str]]:
     """The arguments and environment of an agent whose machine will run up to `sharers` workers.
 
     Thread counts must be in the environment before NumPy loads, so an agent is always a new interpreter.
+    It imports the slow `ml_dtypes` once, for all its workers. A `lean` one does so only if this process has.
     """
     environment = dict(os.environ)
     if not any(name in environment for name in _THREAD_SETTINGS):
         environment |= dict.fromkeys(_THREAD_SETTINGS, str(max(1, usable_cores() // sharers)))
     package = str(Path(__file__).parents[2])
     start = "import sys; sys.path.append(sys.argv.pop(1)); from oarlock.host.agent import main; main()"
+    if not lean or "ml_dtypes" in sys.modules:
+        start = f"import ml_dtypes; {start}"
     return [sys.executable, "-P", "-c", start, package, str(listener.fileno()), str(slots)], environment
 
 
 class LocalAgent:
     """An agent on loopback that dies with this process. It can be dialled at once, while it loads."""
 
-    def __init__(self, slots: int, sharers: int) -> None:
+    def __init__(self, slots: int, sharers: int, *, lean: bool = False) -> None:
         self.mailbox, theirs = Mailbox.pair()
         with listen("127.0.0.1", 0) as listener, contextlib.closing(theirs):
             self.address = join_address(*listener.getsockname())
-            command, environment = agent_command(listener, slots, sharers)
+            command, environment = agent_command(listener, slots, sharers, lean=lean)
             self.process = subprocess.Popen(
                 [*command, str(theirs.fd)],
                 env=environment,

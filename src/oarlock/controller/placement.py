@@ -92,7 +92,7 @@ class LocalPlacement:
         if self.stop():
             return
         self.release()
-        agent = self._agent = LocalAgent(self._workers, self._workers)
+        agent = self._agent = LocalAgent(self._workers, self._workers, lean=True)
         if self._transport == "tcp":
             door = Door(agent.address, self.secret, "localhost")
         else:
