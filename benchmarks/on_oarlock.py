@@ -25,7 +25,10 @@ NOTICE_TIMEOUT_S = 12
 def serve_pushing(system, spec):
     quiet = serve(system, load(spec))
     pushing = serve(system, load(spec), spec.sizes["shard"] // MIB)
-    return pushing | {"quiet_p99_ms": quiet["p99_ms"], "slowdown": pushing["p99_ms"] / quiet["p99_ms"]}
+    # Against a quiet run that fell behind, the ratio would say nothing.
+    held = quiet["p50_ms"] <= load(spec).step_ms and not quiet["failed_steps"]
+    slowdown = pushing["p99_ms"] / quiet["p99_ms"] if held else math.inf
+    return pushing | {"quiet": quiet, "slowdown": slowdown, "error": quiet["error"] or pushing["error"]}
 
 
 def _growth_mib(action):

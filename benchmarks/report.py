@@ -78,7 +78,12 @@ def outcomes(results):
         for position, line in enumerate(CASES[name].lines):
             peer_case, metric = line.against or (name, line.metric)
             peer_runs = results.get(peer_case, {}).get("runs", {})
-            peer = best_peer(peer_runs, line, metric)
+            # A line with no target adds detail to the case's first line, so it shows the same peer.
+            peer = (
+                best_peer(peer_runs, line, metric)
+                if line.has_target
+                else best_peer(runs, CASES[name].lines[0])
+            )
             theirs = values(peer_runs.get(peer, []), line, metric)
             outcome = Outcome(
                 line, values(runs[OARLOCK], line), peer, theirs, values(runs.get(BASELINE, []), line)

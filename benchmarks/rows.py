@@ -22,6 +22,10 @@ class Line:
     """The case and metric that hold the peers' figures, where those are not this line's own."""
 
     @property
+    def has_target(self):
+        return bool(self.times or self.limit)
+
+    @property
     def more_is_better(self):
         return self.unit in _RATES
 

@@ -80,7 +80,7 @@ def measure(name, case, repeats, baseline, hosts):
             )
             print(f"{name}, {contender.name} ({time.monotonic() - start:.1f} s): {shown}", file=sys.stderr)
         if len(runs[OARLOCK]) == 1:
-            targets = [line for line in case.lines if line.times or line.limit]
+            targets = [line for line in case.lines if line.has_target]
             finalists = {OARLOCK} | {report.best_peer(runs, line) for line in targets}
             field = [contender for contender in field if contender.name in finalists]
         field.reverse()

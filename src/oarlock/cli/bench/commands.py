@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from enum import StrEnum
 from functools import partial
-from typing import Annotated
+from typing import Annotated, cast
 
 import msgspec
 import numpy as np
@@ -17,7 +17,7 @@ import typer
 import oarlock
 
 from . import links, measures, variants
-from .layout import Layout
+from .layout import Layout, TransportName
 from .meters import Figures
 from .serve import serve as run_serve
 from .serving import Load
@@ -51,11 +51,12 @@ Json = Annotated[bool, typer.Option("--json", help="Print one JSON object. An in
 
 
 def _layout(workers: int, hosts: str, transport: Transport) -> Layout:
+    name = cast(TransportName, transport.value)
     if not hosts.isdecimal():
-        return Layout(workers, [host.strip() for host in hosts.split(",")], transport.value)
+        return Layout(workers, [host.strip() for host in hosts.split(",")], name)
     if not 1 <= int(hosts) <= workers:
         raise typer.BadParameter(f"{workers} workers can fill 1 to {workers} hosts", param_hint="--hosts")
-    return Layout(workers, int(hosts), transport.value)
+    return Layout(workers, int(hosts), name)
 
 
 def _size_bytes(text: str, option: str) -> int:

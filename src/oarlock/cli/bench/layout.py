@@ -12,13 +12,15 @@ import oarlock
 from .meters import Figures, boot_id
 from .system import SessionSystem
 
+TransportName = Literal["auto", "pipe", "tcp"]
+
 
 @dataclass(frozen=True)
 class Layout:
     workers: int
     hosts: int | list[str] = 1
     """Running agents, or how many hosts to simulate on this machine."""
-    transport: Literal["auto", "pipe", "tcp"] = "auto"
+    transport: TransportName = "auto"
 
     @contextmanager
     def agents(self) -> Iterator[list[str] | None]:
