@@ -1,6 +1,7 @@
 """The demo's greedy tokens equal those of the transformers library."""
 
 import pytest
+import torch
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from examples.gpt2 import text
@@ -21,6 +22,7 @@ PROMPTS = [
 
 @pytest.fixture(scope="module")
 def expected():
+    torch.set_num_threads(1)  # Its threads spin, which is far slower than one thread on a busy machine.
     tokenizer = AutoTokenizer.from_pretrained(DEFAULT_MODEL)
     model = AutoModelForCausalLM.from_pretrained(DEFAULT_MODEL)
     answers = {}
