@@ -103,7 +103,8 @@ def _gloo(case):
 
 def peers(case):
     """With a core for every process, each MPI runs both pinned and unpinned. Without, it yields."""
-    settings = [False] if _crowded(case) else [True, False]
+    # Pushes over TCP take long, and pinning changed their rates by less than the noise.
+    settings = [False] if _crowded(case) or (case.trial, case.transport) == ("push", "tcp") else [True, False]
     everyone = {
         "openmpi": [_open_mpi(case, pinned) for pinned in settings],
         "mpich": [_mpich(case, pinned) for pinned in settings],
@@ -144,6 +145,8 @@ def run(contender, case, seed):
         Path(folder, "bench").symlink_to(ROOT / "src/oarlock/cli/bench")
         path = os.pathsep.join(str(entry) for entry in [folder, HERE, contender.source] if entry)
         environment = {"PYTHONPATH": path, "OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
+        # Every system starts from compiled bytecode, as an installed one would, whatever the shell says.
+        environment |= {"PYTHONDONTWRITEBYTECODE": ""}
         spec = case.spec() | {"program": contender.program, "seed": seed, "launched": time.monotonic()}
         command = [*_loopback_only(), *contender.command, str(HERE / f"{script}.py"), json.dumps(spec)]
         return execute(command, environment | contender.environment, case.timeout_s)

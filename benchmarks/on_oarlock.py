@@ -60,12 +60,12 @@ def memory(system, spec):
 
 
 def _reduce_until_ended(folder):
-    x = np.zeros(4096, "float32")
+    x, note = np.zeros(4096, "float32"), Path(folder, str(oarlock.rank()))
     try:
         while True:
             oarlock.allreduce(x)
     except oarlock.SessionEnded:
-        Path(folder, str(oarlock.rank())).write_text(str(time.monotonic()))
+        note.write_text(str(time.monotonic()))
         raise
 
 

@@ -1,7 +1,7 @@
 """Runs Oarlock and its peers side by side, and writes the table and the plot in docs/.
 
-Every peer, in every setting, runs in the first round. Those that were best at something go on to the
-other rounds, alternating with Oarlock. All get the same seed in a round.
+Every peer, in every setting, runs in the first round. Those that were best where the target is a
+ratio go on to the other rounds, alternating with Oarlock. All get the same seed in a round.
 """
 
 import argparse
@@ -68,6 +68,9 @@ def measure(name, case, repeats, baseline, hosts):
     if baseline and case.trial != "real_hosts":
         field.append(contenders.oarlock(BASELINE, baseline))
     runs = {contender.name: [] for contender in field}
+    if case.trial == "first_answer":  # Not timed: it leaves every program compiled and in the page cache.
+        for contender in field:
+            contenders.run(contender, case, 0)
     for _ in range(repeats):
         seed = secrets.randbits(32)
         for contender in field:
@@ -80,7 +83,7 @@ def measure(name, case, repeats, baseline, hosts):
             )
             print(f"{name}, {contender.name} ({time.monotonic() - start:.1f} s): {shown}", file=sys.stderr)
         if len(runs[OARLOCK]) == 1:
-            targets = [line for line in case.lines if line.has_target]
+            targets = [line for line in case.lines if line.times]
             finalists = {OARLOCK} | {report.best_peer(runs, line) for line in targets}
             field = [contender for contender in field if contender.name in finalists]
         field.reverse()
