@@ -85,6 +85,11 @@ def measure(name, case, repeats, baseline, hosts):
         if len(runs[OARLOCK]) == 1:
             targets = [line for line in case.lines if line.times]
             finalists = {OARLOCK} | {report.best_peer(runs, line) for line in targets}
+            if targets and len(contenders.peers(case)) <= 2:
+                # These are the crowded cases, in which one noisy round could drop the better peer.
+                finalists |= {
+                    peer.name for peer in contenders.peers(case) if not runs[peer.name][0].get("error")
+                }
             field = [contender for contender in field if contender.name in finalists]
         field.reverse()
     return runs
