@@ -156,7 +156,7 @@ def _plot(path, results):
     axes = figure.subplots()
     for y, outcome in enumerate(shown):
         # A system that fell behind has a ratio of 0 or infinity, which is drawn at the edge.
-        low, middle, high = (min(max(f(outcome.ratios), 1 / 32), 32) for f in (min, median, max))
+        low, middle, high = (min(max(f(outcome.ratios), 1 / 256), 256) for f in (min, median, max))
         colour = "tab:blue" if outcome.verdict == "met" else "tab:orange"
         axes.errorbar(middle, y, xerr=[[middle - low], [high - middle]], fmt="o", color=colour)
         axes.plot(outcome.line.times, y, "k|", markersize=12)
