@@ -1,8 +1,10 @@
 """One controller starts, drives and synchronizes many worker processes."""
 
 from oarlock.collectives.api import allreduce, busy, rank, size, store
+from oarlock.controller.hosts import hosts_from_env
 from oarlock.controller.refs import Ref
 from oarlock.controller.session import Session
+from oarlock.controller.supervisor import Supervisor
 from oarlock.errors import (
     ChannelError,
     CollectiveMismatch,
@@ -40,12 +42,14 @@ __all__ = [
     "SessionEnded",
     "Store",
     "StoreLost",
+    "Supervisor",
     "WorkerFrozen",
     "WorkerLost",
     "WorkerStuck",
     "__version__",
     "allreduce",
     "busy",
+    "hosts_from_env",
     "local_fleet",
     "rank",
     "size",

@@ -1,4 +1,4 @@
-"""The `oarlock` command: agents, local fleets, a store, and benchmarks."""
+"""The `oarlock` command: agents, local fleets, their status, a store, and benchmarks."""
 
 from __future__ import annotations
 
@@ -12,20 +12,27 @@ from typing import Annotated
 import typer
 
 from oarlock.cli.bench.commands import app as bench
+from oarlock.cli.status import drain, status
 from oarlock.controller.doors import agent_command, usable_cores
 from oarlock.errors import OarlockError
 from oarlock.host.fleet import local_fleet
+from oarlock.membership.leases import DEFAULT_PORT
 from oarlock.store.server import serve
 from oarlock.wire.handshake import join_address, listen, split_address
 from oarlock.wire.secret import load_secret
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False, help=__doc__)
 app.add_typer(bench, name="bench")
+app.command()(status)
+app.command()(drain)
 
 
 def _listen(address: str, what: str) -> socket.socket:
     load_secret()
-    listener = listen(*split_address(address))
+    try:
+        listener = listen(*split_address(address))
+    except OSError as error:
+        raise OSError(f"cannot listen on {address}: {error.strerror}") from None
     print(f"{what} listening on {join_address(*listener.getsockname()[:2])}", flush=True)
     return listener
 
@@ -34,14 +41,23 @@ def _listen(address: str, what: str) -> socket.socket:
 def agent(
     address: Annotated[
         str, typer.Option("--listen", help="Where controllers and other hosts connect, as host:port.")
-    ] = "0.0.0.0:7420",
+    ] = f"0.0.0.0:{DEFAULT_PORT}",
     slots: Annotated[int | None, typer.Option(min=1, help="Workers to allow. Default: one a core.")] = None,
+    keep_mib: Annotated[int | None, typer.Option(min=0, help="Memory for kept shards, in MiB.")] = None,
+    http: Annotated[
+        str | None, typer.Option(help="Serve /metrics, /healthz and /readyz here, as host:port.")
+    ] = None,
 ) -> None:
     """Offers this host to controllers that have the secret."""
     slots = slots or usable_cores()
     listener = _listen(address, f"agent with {slots} slots")
     listener.set_inheritable(True)
-    command, environment = agent_command(listener, slots, slots)
+    http_fd = _listen(http, "metrics").detach() if http else -1
+    if http:
+        os.set_inheritable(http_fd, True)
+    command, environment = agent_command(listener, slots, slots, http_fd=http_fd)
+    if keep_mib is not None:
+        environment["OARLOCK_KEEP_MIB"] = str(keep_mib)
     os.execve(command[0], command, environment)
 
 

@@ -10,13 +10,19 @@ import socket
 import subprocess
 import sys
 from pathlib import Path
+from typing import TypeVar
+
+import msgspec
 
 from oarlock.errors import Refused
+from oarlock.wire.channel import Channel
+from oarlock.wire.frames import unpack
 from oarlock.wire.handshake import Hello, dial, join_address, listen
 from oarlock.wire.mail import Mailbox
 from oarlock.wire.secret import load_secret, token_path
-from oarlock.wire.streams import Stream, Watch, pipe_pair, socket_pair
+from oarlock.wire.streams import Stream, Watch, deadline, pipe_pair, socket_pair
 
+_T = TypeVar("_T")
 _THREAD_SETTINGS = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
 
 
@@ -29,6 +35,17 @@ class Door:
     def open(self, hello: Hello, watch: Watch) -> Stream:
         return dial(self.address, self.secret, hello, watch)[0]
 
+    def ends(self, stream: Stream) -> tuple[str, str]:
+        """This end's IP address and the agent's, on a stream that `open` gave."""
+        with socket.socket(fileno=os.dup(stream.read_fd)) as sock:
+            return sock.getsockname()[0], sock.getpeername()[0]
+
+    def query(self, hello: Hello, decoder: msgspec.msgpack.Decoder[_T], timeout_s: float) -> _T:
+        """Opens a connection whose far end sends one message, and returns that."""
+        watch = deadline(timeout_s, "its answer")
+        with contextlib.closing(Channel(self.open(hello, watch))) as channel:
+            return unpack(channel.next(watch)[3], decoder)
+
 
 class MailDoor(Door):
     def __init__(self, agent: LocalAgent, secret: bytes, pipes: bool) -> None:
@@ -37,6 +54,9 @@ class MailDoor(Door):
 
     def open(self, hello: Hello, watch: Watch) -> Stream:
         return self.mailbox.dial(hello, self._make_pair, watch)
+
+    def ends(self, stream: Stream) -> tuple[str, str]:
+        return "127.0.0.1", "127.0.0.1"
 
 
 def local_secret() -> bytes:
@@ -59,7 +79,13 @@ def usable_cores() -> int:
 
 
 def agent_command(
-    listener: socket.socket, slots: int, sharers: int, *, lean: bool = False
+    listener: socket.socket,
+    slots: int,
+    sharers: int,
+    *,
+    lean: bool = False,
+    owner_fd: int = -1,
+    http_fd: int = -1,
 ) -> tuple[list[str], dict[str, str]]:
     """The arguments and environment of an agent whose machine will run up to `sharers` workers.
 
@@ -73,7 +99,8 @@ def agent_command(
     start = "import sys; sys.path.append(sys.argv.pop(1)); from oarlock.host.agent import main; main()"
     if not lean or "ml_dtypes" in sys.modules:
         start = f"import ml_dtypes; {start}"
-    return [sys.executable, "-P", "-c", start, package, str(listener.fileno()), str(slots)], environment
+    numbers = map(str, (listener.fileno(), slots, owner_fd, http_fd))
+    return [sys.executable, "-P", "-c", start, package, *numbers], environment
 
 
 class LocalAgent:
@@ -83,9 +110,9 @@ class LocalAgent:
         self.mailbox, theirs = Mailbox.pair()
         with listen("127.0.0.1", 0) as listener, contextlib.closing(theirs):
             self.address = join_address(*listener.getsockname())
-            command, environment = agent_command(listener, slots, sharers, lean=lean)
+            command, environment = agent_command(listener, slots, sharers, lean=lean, owner_fd=theirs.fd)
             self.process = subprocess.Popen(
-                [*command, str(theirs.fd)],
+                command,
                 env=environment,
                 stdin=subprocess.DEVNULL,
                 pass_fds=(listener.fileno(), theirs.fd),

@@ -11,7 +11,7 @@ import os
 import secrets
 import sys
 import threading
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 from types import TracebackType
 from typing import Any, Self, get_args
 
@@ -21,9 +21,10 @@ from oarlock.controller import shards
 from oarlock.controller.dispatch import Dispatcher
 from oarlock.controller.fetches import ErrorHandler
 from oarlock.controller.generation import Generation
+from oarlock.controller.hosts import Hosts
 from oarlock.controller.placement import FleetPlacement, LocalPlacement, Placement
 from oarlock.controller.refs import Ref
-from oarlock.errors import SessionEnded
+from oarlock.errors import HostLost, SessionEnded
 from oarlock.membership.commands import CALL, SEND
 from oarlock.membership.messages import MemberStatus, Spec, Transport
 from oarlock.membership.timing import DEFAULT_STALL_S, KILL_AFTER_S
@@ -63,27 +64,37 @@ class Workers:
 class Session(Workers):
     """Starts `workers` processes, on this machine or on the agents in `hosts`. Thread-safe.
 
-    Blocks until all have joined. Raises `FleetFull`, `Refused` or `SessionEnded`.
+    `hosts` is a list of addresses, or the path of a hosts file. A full fleet is waited for during
+    `placement_timeout_s`. Blocks until all have joined. Raises `FleetFull`, `Refused` or `SessionEnded`.
     """
 
     def __init__(
         self,
         workers: int,
         *,
-        hosts: Sequence[str] | None = None,
+        hosts: Hosts | None = None,
         transport: Transport = "auto",
         stall_timeout_s: float = DEFAULT_STALL_S,
         command_timeout_s: float = 600,
         on_error: ErrorHandler | None = None,
+        placement_timeout_s: float = 5,
     ) -> None:
         if not 1 <= (workers := operator.index(workers)) <= MAX_WORKERS:
             raise ValueError(f"workers must be from 1 to {MAX_WORKERS}, not {workers}")
         if transport not in get_args(Transport):
             raise ValueError(f"transport must be one of {', '.join(get_args(Transport))}, not {transport!r}")
-        for name, seconds in (("stall_timeout_s", stall_timeout_s), ("command_timeout_s", command_timeout_s)):
+        for name, seconds in (
+            ("stall_timeout_s", stall_timeout_s),
+            ("command_timeout_s", command_timeout_s),
+            ("placement_timeout_s", placement_timeout_s),
+        ):
             if not 0 < seconds < math.inf:
                 raise ValueError(f"{name} must be a positive, finite number of seconds, not {seconds!r}")
-        placement = LocalPlacement(workers, transport) if hosts is None else FleetPlacement(workers, hosts)
+        placement: Placement
+        if hosts is None:
+            placement = LocalPlacement(workers, transport)
+        else:
+            placement = FleetPlacement(workers, hosts, placement_timeout_s)
         settings = Spec("", [], transport, float(stall_timeout_s), float(command_timeout_s))
         self._begin(placement, settings, on_error, 1)
 
@@ -100,7 +111,11 @@ class Session(Workers):
             undo.callback(placement.release)
             undo.callback(generation.disconnect)
             undo.callback(generation.leave, "the controller gave up starting the session")
-            self.store, self.members = generation.start()
+            try:
+                self.store, self.members = generation.start()
+            except HostLost as error:
+                placement.doubted.add(error.host or "")
+                raise
             undo.pop_all()
         self.generation = self._spec.generation
         super().__init__(Dispatcher(generation, on_error), list(range(self._spec.size)))
@@ -124,6 +139,12 @@ class Session(Workers):
         """Blocks until all earlier commands have finished. Raises the first error that nobody has seen."""
         self._dispatcher.fetches.sync(self._ranks, timeout_s)
         self._dispatcher.fetches.raise_unseen()
+
+    @property
+    def ending(self) -> SessionEnded | None:
+        """The error that ended this generation, or None while it lives."""
+        cause = self._generation.cause
+        return cause.error(self.generation) if cause else None
 
     def status(self) -> list[MemberStatus]:
         """What each worker was doing within the last quarter of a second."""
@@ -165,11 +186,18 @@ class Session(Workers):
             _log.warning("%s, and killed their workers", text)
 
     def restart(self) -> Session:
-        """Kills this generation at once and returns the next: the same layout, with new processes."""
+        """Kills this generation at once and returns the next: the same layout, with new processes.
+
+        Lost hosts are replaced, and the others keep their ranks. Raises what `Session` does; it then
+        holds no slots, and can be called again.
+        """
         with self._closing:
             if self._replaced:
                 raise RuntimeError("this session was restarted already: use the session that that returned")
-            self._shut_down("the controller restarted the session", keep_slots=True)
+            with contextlib.ExitStack() as undo:
+                undo.callback(self._placement.release)
+                self._shut_down("the controller restarted the session", keep_slots=True)
+                undo.pop_all()
             successor = object.__new__(type(self))
             successor._begin(self._placement, self._spec, self._on_error, self._count + 1)
             self._replaced = True

@@ -7,8 +7,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from oarlock.controller.doors import Door, LocalAgent, local_secret
+from oarlock.membership.leases import HOST_STATUS
 from oarlock.wire.handshake import Hello
-from oarlock.wire.streams import deadline
 
 
 @dataclass(frozen=True)
@@ -27,9 +27,8 @@ def local_fleet(hosts: int, slots: int) -> Iterator[Fleet]:
     agents: list[LocalAgent] = []
     try:
         agents.extend(LocalAgent(slots, hosts * slots) for _ in range(hosts))
-        watch = deadline(60 + hosts, "starting an agent")
         for agent in agents:
-            Door(agent.address, secret).open(Hello("lease"), watch).close()
+            Door(agent.address, secret).query(Hello("status"), HOST_STATUS, 60 + hosts)
         yield Fleet([agent.address for agent in agents], [agent.process.pid for agent in agents])
     finally:
         for agent in agents:

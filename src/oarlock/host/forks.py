@@ -57,6 +57,25 @@ def fork(
         os._exit(status)
 
 
+def fork_group(name: str, keep: Iterable[int], main: Callable[[Mailbox], object]) -> tuple[int, Mailbox]:
+    """Like `fork`, but the child leads a new process group, and the two are joined by a mailbox."""
+    ours, theirs = Mailbox.pair()
+
+    def lead() -> None:
+        os.setpgid(0, 0)
+        main(theirs)
+
+    with contextlib.closing(theirs):
+        try:
+            group = fork(name, [*keep, theirs.fd], lead)
+        except OSError:
+            ours.close()
+            raise
+    with contextlib.suppress(OSError):  # Both ends do it, so that neither has to wait for the other.
+        os.setpgid(group, group)
+    return group, ours
+
+
 def adopt_orphans() -> None:
     libc.prctl(_PR_SET_CHILD_SUBREAPER, 1)
 

@@ -1,0 +1,130 @@
+"""The controller's end of a lease, and the thread that renews leases.
+
+Renewals are answered, so by the time a generation ends it is already known which agents are silent.
+Silence alone never closes a lease, because that would end workers that a paused agent does not harm.
+"""
+
+from __future__ import annotations
+
+import os
+import select
+import socket
+import threading
+from collections.abc import Iterable
+
+from oarlock.controller.doors import Door
+from oarlock.errors import ChannelError
+from oarlock.membership.leases import FROM_AGENT, RENEW_S, Held, Renew, Stop, Take
+from oarlock.membership.timing import now_s
+from oarlock.wire.channel import Channel
+from oarlock.wire.frames import pack, unpack
+from oarlock.wire.handshake import Hello
+from oarlock.wire.streams import SLICE_S, Inbound, Watch, read_frame
+
+ANSWER_S = 3.0
+"""An agent that has not answered for this long is passed over."""
+_CARRY_OUT_S = 10.0
+"""How long an agent that does answer may take to be rid of killed processes."""
+
+
+class Lease:
+    """A connection to an agent, holding no slots at first. Thread-safe. Only creating one blocks."""
+
+    def __init__(self, door: Door, watch: Watch) -> None:
+        controller = f"{socket.gethostname()}:{os.getpid()}".encode(errors="replace")
+        stream = door.open(Hello("lease", body=controller), watch)
+        try:
+            held: Held = unpack(read_frame(Inbound(stream, limit_bytes=1 << 16), watch), FROM_AGENT)
+            self.ends = door.ends(stream)
+        except BaseException:
+            stream.close()
+            raise
+        self.door, self.name, self.capacity = door, held.lease, held.capacity
+        self.slots, self.free = 0, held.free
+        self.open, self.went_silent = True, False
+        self._channel, self._lock = Channel(stream, 1 << 16), threading.RLock()
+        self._asked = self._carried_out = 0
+        self._sent_at = now_s()
+        self._unanswered_since: float | None = None
+
+    @property
+    def room(self) -> int:
+        """The most that it could hold, when the agent last spoke."""
+        return self.slots + self.free
+
+    def ask(self, request: Take | Stop) -> None:
+        with self._lock:
+            self._asked += 1
+            self._post(request)
+
+    def _post(self, message: Take | Stop | Renew) -> None:
+        self._sent_at = now_s()
+        self._unanswered_since = self._unanswered_since or self._sent_at
+        try:
+            if self.open:
+                self._channel.post(pack(message, self._asked))
+        except ChannelError:
+            self.close()
+
+    def tend(self) -> None:
+        """Reads what the agent has said, and renews the lease if that is due."""
+        with self._lock:
+            try:
+                for _, _, number, payload in self._channel.receive() if self.open else ():
+                    held = unpack(payload, FROM_AGENT)
+                    self.slots, self.free = held.slots, held.free
+                    self._carried_out, self._unanswered_since = number, None
+            except ChannelError:
+                self.close()
+            if now_s() - self._sent_at >= RENEW_S and not self._channel.unsent:
+                self._post(Renew())
+
+    def awaited_fd(self, overdue: float) -> int | None:
+        """What to wait on while a request is outstanding. Closes the lease if its time is up."""
+        with self._lock:
+            now = now_s()  # Before reading, so that a pause of this process is not held against the agent.
+            self.tend()
+            if not self.open or self._carried_out == self._asked:
+                return None
+            if now < min(overdue, (self._unanswered_since or now) + ANSWER_S):
+                return self._channel.stream.read_fd
+            self.went_silent = True
+            self.close()
+            return None
+
+    def close(self) -> None:
+        """The agent then kills what runs under the lease, and frees its slots."""
+        with self._lock:
+            self.open, self.slots, self.free = False, 0, 0
+            self._channel.close()
+
+
+def ask_all(requests: Iterable[tuple[Lease, Take | Stop]]) -> None:
+    """Blocks until each request has been carried out or its lease closed. All wait at the same time."""
+    overdue, leases = now_s() + _CARRY_OUT_S, []
+    for lease, request in requests:
+        lease.ask(request)
+        leases.append(lease)
+    while fds := [fd for lease in leases if (fd := lease.awaited_fd(overdue)) is not None]:
+        poller = select.poll()
+        for fd in fds:
+            poller.register(fd, select.POLLIN)
+        poller.poll(SLICE_S * 1000)
+
+
+class Renewer:
+    """Keeps the leases in a list alive, as that list changes, until `stop`."""
+
+    def __init__(self, leases: list[Lease]) -> None:
+        self._leases, self._stopped = leases, threading.Event()
+        self._thread = threading.Thread(target=self._run, name="oarlock-leases", daemon=True)
+        self._thread.start()
+
+    def _run(self) -> None:
+        while not self._stopped.wait(RENEW_S):
+            for lease in list(self._leases):
+                lease.tend()
+
+    def stop(self) -> None:
+        self._stopped.set()
+        self._thread.join()
