@@ -1,7 +1,92 @@
-from typing import NoReturn
+"""The native module. A buffer is anything contiguous, including an array of any dtype."""
+
+from typing import NoReturn, TypeAlias
+
+import numpy as np
+from typing_extensions import Buffer
+
+_Bytes: TypeAlias = Buffer | np.ndarray
+
+def checksum(data: _Bytes, /) -> int:
+    """CRC32C. Like the functions below, it releases the GIL from 512 KiB up."""
+
+def copy(to: _Bytes, source: _Bytes, /) -> int:
+    """Copies between buffers of one length, and returns the checksum of what it copied."""
+
+def verify(payload: _Bytes, expected: int, /) -> None:
+    """Raises `CorruptFrame` unless the checksum is as expected."""
+
+def encode(kind: int, detail: int, number: int, payload: _Bytes, /) -> bytes: ...
+def encode_header(kind: int, detail: int, number: int, payload: _Bytes, /) -> bytes: ...
+def decode_header(header: _Bytes, limit_bytes: int, /) -> tuple[int, int, int, int, int]:
+    """Returns kind, detail, number, payload length and payload checksum. Raises `CorruptFrame`."""
+
+def split(data: _Bytes, limit_bytes: int, /) -> tuple[list[tuple[int, int, int, bytes]], int]:
+    """Returns the whole frames at the start of `data`, verified, and how many bytes they took."""
+
+def fold(recipe: int, out: _Bytes, sources: list[memoryview], /) -> bool:
+    """Folds contiguous sources in order. Returns whether an integer did not fit. `out` may be a source."""
+
+def width(recipe: int, of_output: bool, /) -> int:
+    """Bytes in one element of a recipe's input or output."""
+
+def relax(since_ns: int, /) -> bool:
+    """Yields the processor once, unless a wait that began at `since_ns` should now sleep instead."""
 
 def beat(stamp: memoryview, lease: memoryview, period_ms: int, grace_ns: int, /) -> NoReturn:
     """Without the GIL, keeps writing the time to `stamp`. Ends the process `grace_ns` after `lease`."""
 
 def ping(fd: int, frame: bytes, period_ms: int, /) -> None:
     """Without the GIL, keeps sending `frame` until the socket fails or is shut down."""
+
+class Counters:
+    """`count` growing numbers, `stride` bytes apart. `lease` holds the time until which `index` may write."""
+
+    def __new__(
+        cls, memory: memoryview, stride: int, count: int, index: int, lease: memoryview, /
+    ) -> Counters: ...
+    def leased(self) -> bool: ...
+    def finish(self, value: int, /) -> bool:
+        """Sets this process's counter, if the lease holds. Returns whether it did."""
+
+    def reached(self, value: int, yield_ns: int, /) -> bool:
+        """Whether all have reached `value`, after waiting for at most `yield_ns`."""
+
+    def values(self) -> list[int]:
+        """Ordered after this thread's earlier writes, and before its later reads."""
+
+class Ring:
+    """Bytes from one writer. With `count` 2 its one reader bounds it; with 1 it has any number."""
+
+    def __new__(cls, memory: memoryview, stride: int, count: int, index: int, /) -> Ring: ...
+    def write(self, data: _Bytes, /) -> int:
+        """Takes what fits, and wakes readers who are asleep but not those who doze."""
+
+    def wake(self) -> None: ...
+    def read(self, limit_bytes: int, /) -> bytes | None: ...
+    def wait(self, for_room: bool, yield_ns: int, doze_ns: int, sleep_ns: int, /) -> bool:
+        """Yields, then dozes, then sleeps. Returns whether there is something to read, or room to write."""
+
+class Island:
+    """Each method that reads a round first waits one slice for it, and returns a status.
+
+    That is -1 when done, and -2 when done with some member's flag or an overflow. Otherwise nothing has
+    happened: it is the index of a member that lags, or `count` plus that of one whose tag differs.
+    """
+
+    def __new__(cls, memory: memoryview, stride: int, count: int, index: int, /) -> Island: ...
+    def post(self, data: _Bytes, start: int, stop: int, piece_bytes: int, tag: int, flag: int, /) -> None:
+        """Starts a round with `data[start:stop]`, cut into pieces. Offsets are in bytes."""
+
+    def fold_into(
+        self, recipe: int, piece: int, piece_bytes: int, items: int, out: _Bytes, at: int, /
+    ) -> int:
+        """Folds the first `items` of every member's piece number `piece` into `out[at:]`."""
+
+    def fold_and_post(self, recipe: int, piece: int, piece_bytes: int, items: int, /) -> int:
+        """The same, starting the next round with the result as its only piece."""
+
+    def collect(
+        self, out: _Bytes, start: int, stop: int, piece_bytes: int, piece: int, first: int, step: int, /
+    ) -> int:
+        """Copies piece `piece` of members `first` onward into `out[start:stop]`, `step` bytes apart."""

@@ -32,16 +32,12 @@ def _here() -> Context:
 
 def rank() -> int:
     """This worker's number, from 0 to `size() - 1`."""
-    standing = _here().standing
-    standing.check()
-    return standing.rank
+    return _here().standing.rank
 
 
 def size() -> int:
     """How many workers the session has."""
-    standing = _here().standing
-    standing.check()
-    return standing.size
+    return _here().standing.size
 
 
 def store() -> Store:

@@ -1,14 +1,17 @@
-"""The arithmetic of reductions: which types and operations exist, and the order in which they fold."""
+"""Which types and operations can be reduced, and the recipes that tell the native kernels how.
+
+Elements fold in a wide type: float32 for 16-bit floats, and an integer that no sum can overflow. A partial
+result stays wide, so that there is one rounding however many hosts take part.
+"""
 
 from __future__ import annotations
 
-from collections.abc import Sequence
-
-import ml_dtypes
 import numpy as np
 
-OPERATIONS = {"sum": np.add, "avg": np.add, "max": np.maximum, "min": np.minimum}
-_FLOATS = {np.dtype(t) for t in (np.float16, ml_dtypes.bfloat16, np.float32, np.float64)}
+OPERATIONS = ("sum", "avg", "max", "min", "prod")
+_REALS = ("float16", "bfloat16", "float32", "float64")
+_TYPES = (*_REALS, "int8", "int16", "int32", "int64", "uint8", "uint16", "uint32", "uint64")
+WIDE_IN, WIDE_OUT = 1 << 8, 1 << 9
 
 
 def check_operation(op: str) -> None:
@@ -16,31 +19,12 @@ def check_operation(op: str) -> None:
         raise ValueError(f"op must be one of {', '.join(OPERATIONS)}, not {op!r}")
 
 
-class Fold:
-    """Combines members' elements from first to last, in a wide type, and rounds once."""
+def recipe_for(op: str, dtype: np.dtype, members: int) -> int:
+    check_operation(op)
+    if dtype.name not in _TYPES:
+        raise TypeError(f"cannot reduce {dtype}: use {', '.join(_REALS)} or an integer type")
+    return _TYPES.index(dtype.name) | OPERATIONS.index(op) << 4 | members << 16
 
-    def __init__(self, op: str, dtype: np.dtype, members: int) -> None:
-        check_operation(op)
-        if dtype not in _FLOATS and dtype.kind not in "iu":
-            raise TypeError(f"cannot reduce {dtype}: use float16, bfloat16, float32, float64 or integers")
-        self._op, self._dtype, self._members = op, dtype, members
-        self.result = np.dtype(np.float64) if op == "avg" and dtype.kind in "iu" else dtype
-        if dtype.kind in "iu":
-            self._wide = np.dtype(object if dtype.itemsize == 8 else np.int64)
-        else:
-            self._wide = np.dtype(np.float64 if dtype.itemsize == 8 else np.float32)
 
-    def __call__(self, out: memoryview, sources: Sequence[memoryview]) -> bool:
-        """Returns whether an integer did not fit."""
-        with np.errstate(all="ignore"):
-            total = np.frombuffer(sources[0], self._dtype).astype(self._wide)
-            for source in sources[1:]:
-                OPERATIONS[self._op](total, np.frombuffer(source, self._dtype).astype(self._wide), out=total)
-            if self._op == "avg":
-                total = total / self._members
-            elif self._dtype.kind in "iu" and total.size:
-                limits = np.iinfo(self._dtype)
-                if total.min() < limits.min or total.max() > limits.max:
-                    return True
-            np.frombuffer(out, self.result)[:] = total
-        return False
+def result_type(op: str, dtype: np.dtype) -> np.dtype:
+    return np.dtype(np.float64) if op == "avg" and dtype.name not in _REALS else dtype

@@ -10,7 +10,7 @@ import numpy as np
 
 from oarlock.collectives.meeting import Meeting
 from oarlock.collectives.reduce import Reduction
-from oarlock.errors import CollectiveMismatch, SessionEnded
+from oarlock.errors import CollectiveMismatch, CorruptFrame, SessionEnded
 
 _MAX_PLANS = 512
 _in_collective = threading.Lock()
@@ -45,6 +45,8 @@ class Group:
                 overflowed = plan.run(source, result)
             except SessionEnded:
                 raise
+            except CorruptFrame as error:
+                meeting.standing.fail(f"got damaged data in {plan.what}: {error}")
             except BaseException:
                 # The others are part-way through, and this worker's streams are out of step with theirs.
                 meeting.standing.fail(f"broke off {plan.what}:\n{traceback.format_exc()}", CollectiveMismatch)

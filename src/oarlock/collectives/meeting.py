@@ -7,19 +7,23 @@ monitor, which can see what everybody passed.
 
 from __future__ import annotations
 
+import itertools
 import select
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import NoReturn
 
 from xxhash import xxh3_64_intdigest
 
+from oarlock._native import relax
+from oarlock.collectives.arena import Arena
 from oarlock.collectives.links import Links
 from oarlock.errors import ChannelError
 from oarlock.membership.board import ENTERED, ENTERED_IN, IN_GROUPS
 from oarlock.membership.commands import CHUNK
 from oarlock.membership.messages import Wait
 from oarlock.membership.standing import Standing
+from oarlock.membership.timing import now_ns
 from oarlock.wire.frames import encode_header
 from oarlock.wire.streams import SLICE_S, Inbound, Outbound, Stream, UnexpectedFrame
 
@@ -28,20 +32,29 @@ _MASK = (1 << 64) - 1
 
 
 class Meeting:
-    def __init__(self, standing: Standing, links: Links, ranks: tuple[int, ...]) -> None:
+    def __init__(self, standing: Standing, links: Links, arena: Arena, ranks: tuple[int, ...]) -> None:
         self.standing, self._links, self.ranks = standing, links, ranks
         self._is_world = len(ranks) == standing.size
         self._streams: dict[int, Stream] = {}
         self._command = self._index = 0
         self._what = ""
         self.tag = 0
+        spec = standing.spec
+        self.islands: list[list[int]] = (
+            [list(run) for _, run in itertools.groupby(ranks, spec.part_of)]
+            if spec.transport == "auto"
+            else [[rank] for rank in ranks]
+        )
+        """The members that share memory, in the order in which they fold. `ranks` is ascending."""
+        self.neighbours = next(island for island in self.islands if standing.rank in island)
+        self.place = self.neighbours.index(standing.rank)
+        self.island, self._rounds = arena.island(ranks, self.neighbours)
 
     def fingerprint(self, what: str) -> int:
         return xxh3_64_intdigest(f"{self.standing.spec.generation} {self.ranks} {what}".encode())
 
     def enter(self, what: str, fingerprint: int) -> None:
         standing = self.standing
-        standing.check()
         command, words = standing.command, standing.words
         if command == self._command:
             self._index += 1
@@ -50,7 +63,7 @@ class Meeting:
                 raise RuntimeError(f"{what} needs ranks {absent}, which did not get command {command}")
             self._command, self._index = command, 0
         self._what = what
-        self.tag = (fingerprint + command * _MIX + self._index) & _MASK
+        self.tag = (fingerprint + command * _MIX + 2 * self._index) & _MASK
         if self._is_world:
             words[ENTERED] += 1
             words[ENTERED_IN] = command
@@ -68,6 +81,18 @@ class Meeting:
         while True:
             self.stall([peer])
             time.sleep(SLICE_S)
+
+    def persist(self, status: int, step: Callable[..., int], *args: object) -> int:
+        """Repeats an island's `step`, whose first try gave `status`, until it is done."""
+        while status >= 0:
+            if status >= len(self.neighbours):
+                self.disagree(self.neighbours[status - len(self.neighbours)])
+            due = self._rounds[self.place]
+            if late := [rank for rank, done in zip(self.neighbours, self._rounds, strict=True) if done < due]:
+                self.stall(late)
+            status = step(*args)
+        self.standing.moved()
+        return status
 
     def _connect(self, peer: int) -> Stream:
         stream = self._streams[peer] = self._links.to(peer, "collective", lambda: self.stall([peer]))
@@ -96,7 +121,10 @@ class Meeting:
         return flags
 
     def _complete(self, frames: list[tuple[int, Inbound | Outbound]]) -> None:
+        since_ns = now_ns()
         while frames := self._advance(frames):
+            if relax(since_ns):
+                continue
             poller, wanted = select.poll(), dict[int, int]()
             for _, frame in frames:
                 if isinstance(frame, Inbound):
@@ -109,6 +137,7 @@ class Meeting:
             while not poller.poll(SLICE_S * 1000):
                 self.stall(sorted({peer for peer, _ in frames}))
             self.standing.moved()
+            since_ns = now_ns()
 
     def _advance(self, frames: list[tuple[int, Inbound | Outbound]]) -> list[tuple[int, Inbound | Outbound]]:
         unfinished = []

@@ -97,7 +97,7 @@ class Fetches:
         with self._results.lock:
             self._results.mark_seen(error)
 
-    def _submit(self, request: Request, rank: int | None) -> None:
+    def _submit(self, request: Request, rank: int | None) -> int:
         """The last of a fetch's needs is the command whose result it wants."""
         command, ranks = request.needs[-1]
         if len(request.needs) > 1:
@@ -105,17 +105,15 @@ class Fetches:
         with self._results.lock:
             self._results.add(request)
         if request.count:
-            self._issuer.issue(FETCH, 0, marshal.dumps((request.id, command, rank)), ranks)
-        else:
-            self._issuer.issue(SYNC, 0, b"", ranks)
-        self._generation.ports.flush()
+            return self._issuer.issue(FETCH, 0, marshal.dumps((request.id, command, rank)), ranks)
+        return self._issuer.issue(SYNC, 0, b"", ranks)
 
     def _await(self, needs: list[Need], count: int, rank: int | None, timeout_s: float | None) -> Request:
         settled = threading.Lock()
         settled.acquire()
         request = Request(needs, count, settled.release)
         try:
-            self._submit(request, rank)
+            self._generation.ports.hurry(self._submit(request, rank))
             if not settled.acquire(True, -1 if timeout_s is None else max(0, min(timeout_s, 1e9))):
                 raise TimeoutError(f"command {needs[-1][0]} did not finish within {timeout_s:g} s")
         except BaseException:
@@ -158,6 +156,7 @@ class Fetches:
         self._generation.check()
         with contextlib.suppress(SessionEnded):  # The future has it.
             self._submit(request, rank)
+            self._generation.ports.flush()
         return future
 
     def sync(self, ranks: Ranks, timeout_s: float | None = None) -> None:

@@ -18,13 +18,14 @@ from typing import NoReturn
 import msgspec
 
 from oarlock import _native
-from oarlock.controller.doors import Door
+from oarlock.controller.direct import DirectPort
+from oarlock.controller.doors import Door, MailDoor
 from oarlock.controller.output import Output
 from oarlock.controller.placement import Lease, Placement
 from oarlock.controller.ports import Ports
 from oarlock.controller.results import Results
 from oarlock.errors import Cause, ChannelError, HostLost, Refused, SessionClosed, SessionEnded
-from oarlock.membership.commands import FROM_RELAY, Launch
+from oarlock.membership.commands import Launch
 from oarlock.membership.join import wait_for_members
 from oarlock.membership.messages import FROM_MONITOR, STATUS, Ended, Fault, Member, MemberStatus, Part, Spec
 from oarlock.membership.timing import KILL_AFTER_S, LINK_SILENCE_S, PING_S, STORE_SILENCE_S, now_s
@@ -33,14 +34,15 @@ from oarlock.wire.channel import Channel
 from oarlock.wire.frames import Frame, pack, unpack
 from oarlock.wire.handshake import Hello, dial, join_address, split_address
 from oarlock.wire.loop import Connection, Loop
-from oarlock.wire.streams import SLICE_S, Inbound, Stream, Watch, deadline, read_frame
+from oarlock.wire.streams import SLICE_S, Stream, Watch, deadline
 
 
 class Generation:
     def __init__(self, spec: Spec, placement: Placement) -> None:
+        spec.direct = spec.transport == "auto" and isinstance(placement.leases[0].door, MailDoor)
         self.spec, self._secret, self._leases = spec, placement.secret, list(placement.leases)
         self.loop, self.results = Loop(), Results(spec)
-        self.ports = Ports(self)
+        self.ports = (DirectPort if spec.direct else Ports)(self)
         self.cause: Cause | None = None
         self.end_seen = False
         self.python_stalled = False
@@ -92,7 +94,7 @@ class Generation:
         try:
             stream = lease.door.open(Hello("launch", generation, part.first, body), watch)
             try:
-                launched = unpack(read_frame(Inbound(stream, limit_bytes=1 << 16), watch), FROM_RELAY)
+                store_port = self.ports.greet(stream, watch)
                 self._outputs.append(lease.door.open(Hello("output", generation, part.first), watch))
             except BaseException:
                 stream.close()
@@ -101,7 +103,7 @@ class Generation:
             text = f"{part.host} could not start its workers: {error}"
             self.fail(Cause.of(HostLost, text, rank=part.first, host=part.host))
         self.ports.attach(part, Channel(stream))
-        return int(launched.store_port)
+        return store_port
 
     def _dial_store(self, route: str) -> Stream:
         hello = Hello(route, self.spec.generation)

@@ -32,7 +32,6 @@ _SMALL_BYTES = MIN_COST_BYTES - HEADER_BYTES
 class Issuer:
     def __init__(self, generation: Generation, sets: RankSets) -> None:
         self._generation, self._sets, self._ports = generation, sets, generation.ports
-        self._write = self._ports.write
         self._lock = threading.Lock()
         self._pid = os.getpid()
         self.number = 0
@@ -66,7 +65,7 @@ class Issuer:
             # No signal handler can run between these statements and the write, which is native.
             self._spent += cost
             self.number = ranks.last = number
-            self._write(frame)
+            self._ports.write(frame)
         if not self._ports.batching:
             self._ports.start_batching()
         return number
@@ -76,7 +75,7 @@ class Issuer:
         frame = encode(kind, 0, self.number + 1, payload)
         self._spent += max(MIN_COST_BYTES, len(frame))
         self.number += 1
-        self._write(frame)
+        self._ports.write(frame)
 
     def _free(self) -> None:
         count = min(len(self.freed), _FREE_AT_ONCE)

@@ -10,11 +10,12 @@ from typing import Protocol
 from oarlock.controller.results import Results
 from oarlock.errors import Cause, ChannelError, LinkFailed
 from oarlock.membership.commands import FROM_RELAY, Ack
-from oarlock.membership.messages import Ended, Part
+from oarlock.membership.messages import Ended, Part, Spec
 from oarlock.membership.timing import LINK_SILENCE_S
 from oarlock.wire.channel import Channel
 from oarlock.wire.frames import MESSAGE, unpack
 from oarlock.wire.loop import Loop
+from oarlock.wire.streams import Inbound, Stream, Watch, read_frame
 
 _BATCH_S = 0.001
 """How long a command that nobody waits for may be held back to share a packet with later ones."""
@@ -25,6 +26,7 @@ class Owner(Protocol):
 
     loop: Loop
     results: Results
+    spec: Spec
 
     def soon(self, action: Callable[[], object]) -> None: ...
     def fault(self, cause: Cause) -> None: ...
@@ -48,13 +50,21 @@ class Ports:
         self._hosts: list[_Host] = []
         self._pending: deque[bytes] = deque()
         self._lock = threading.Lock()
-        self.write = self._pending.append
+        self.write: Callable[[bytes], object] = self._pending.append
         self.batching = False
         """While true, the loop flushes on a timer, and writers need not."""
 
     @property
     def open(self) -> bool:
         return any(host.open for host in self._hosts)
+
+    def greet(self, stream: Stream, watch: Watch) -> int:
+        """Reads a new relay's first message, and returns the store's port."""
+        return int(unpack(read_frame(Inbound(stream, limit_bytes=1 << 16), watch), FROM_RELAY).store_port)
+
+    def hurry(self, command: int) -> None:
+        """Sends what is held back, for a caller who is about to wait for `command` on all workers."""
+        self.flush()
 
     def attach(self, part: Part, channel: Channel) -> None:
         host = _Host(part, channel)

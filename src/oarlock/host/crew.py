@@ -6,23 +6,27 @@ import contextlib
 import os
 import signal
 import sys
+from collections import deque
 from collections.abc import Callable
 from functools import partial
 from typing import TextIO
 
+from oarlock.collectives.arena import create_arena
+from oarlock.errors import ChannelError
 from oarlock.host.forks import Forwarder, fork
-from oarlock.membership.board import BEAT_NS, IDLE, PYTHON_BEAT_NS, Board
+from oarlock.membership.board import BEAT_NS, IDLE, JOINED, PYTHON_BEAT_NS, Board
 from oarlock.membership.commands import OUTPUT
 from oarlock.membership.messages import Spec
 from oarlock.membership.timing import now_ns
 from oarlock.wire.channel import Channel
-from oarlock.wire.frames import encode
+from oarlock.wire.frames import encode, pack
 from oarlock.wire.loop import Connection, Loop
 from oarlock.wire.mail import Mailbox
 from oarlock.wire.streams import Stream, pipe_pair, tcp_pair
-from oarlock.worker.main import Berth, run_worker
+from oarlock.worker.main import STACK_SIGNAL, Berth, run_worker
 
 _MAX_OUTPUT_BYTES = 1 << 20
+_STACK_S = 0.2
 
 
 def _text_file(fd: int) -> TextIO:
@@ -41,6 +45,7 @@ class Crew:
             doorbell,
         )
         self._shelf = shelf
+        self._arena = create_arena(board.part.count)
         self.notes, self._notes_in = Mailbox.pair()
         pairs = {rank: Mailbox.pair() for rank in board.part.ranks}
         self._inboxes = {rank: pair[0] for rank, pair in pairs.items()}
@@ -49,10 +54,19 @@ class Crew:
         """Of the living workers, by pid."""
         self.channels: list[Channel] = []
         self.printer = Printer(loop)
+        readable, self._stacks_in = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+        self._stacks, self._askers = Stream([readable]), deque[tuple[int, Stream]]()
+
+    def _streams(self, index: int) -> tuple[Stream, Stream, Stream]:
+        """The relay's end, and a worker's ends for commands and for replies."""
+        if self._spec.transport == "auto":
+            return self._board.reply_ring(index), self._board.command_ring(), self._board.reply_ring(index)
+        ours, theirs = (tcp_pair if self._spec.transport == "tcp" else pipe_pair)()
+        return ours, theirs, theirs
 
     def start_next(self) -> None:
         row = self._board.rows[len(self.channels)]
-        ours, theirs = (tcp_pair if self._spec.transport == "tcp" else pipe_pair)()
+        ours, commands, replies = self._streams(len(self.channels))
         neighbours = {rank: forwarder.mailbox for rank, forwarder in self.mail.items()}
         inbox = self._inboxes.pop(row.rank)
         berth = Berth(
@@ -60,9 +74,11 @@ class Crew:
             row.rank,
             self._secret,
             self._board,
-            theirs,
-            theirs,
+            commands,
+            replies,
+            self._arena,
             self._doorbell,
+            self._stacks_in,
             inbox,
             self._notes_in,
             self._shelf,
@@ -82,11 +98,32 @@ class Crew:
         pid = fork(f"oarlock-rank{row.rank}", [*berth.fds(), out_end, err_end], main, dies_with_parent=True)
         self.ranks[pid] = row.rank
         self.channels.append(Channel(ours))
-        theirs.close()
+        commands.close()
         inbox.close()
         for fd, source, end in ((1, out, out_end), (2, err, err_end)):
             os.close(end)
             self.printer.add(row.rank, fd, Stream([source]))
+
+    def send_stack(self, rank: int, asker: Stream) -> None:
+        """Answers with a worker's Python stacks. A signal handler writes them, so no GIL is needed."""
+        self._askers.append((rank, asker))
+        if len(self._askers) == 1:
+            self._ask_for_stack()
+
+    def _ask_for_stack(self) -> None:
+        self._stacks.read()
+        for pid, rank in self.ranks.items():
+            # Before it has a handler, the signal would kill the worker.
+            if rank == self._askers[0][0] and self._board.rows[rank - self._board.part.first].words[JOINED]:
+                os.kill(pid, STACK_SIGNAL)
+        self._loop.after(_STACK_S, self._answer_with_stack)
+
+    def _answer_with_stack(self) -> None:
+        text = (self._stacks.read() or b"The worker is frozen, or has not started.").decode(errors="replace")
+        with contextlib.closing(self._askers.popleft()[1]) as asker, contextlib.suppress(ChannelError):
+            asker.write([pack(text)])
+        if self._askers:
+            self._ask_for_stack()
 
     def kill(self) -> None:
         for pid in self.ranks:

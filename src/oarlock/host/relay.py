@@ -9,6 +9,7 @@ from __future__ import annotations
 import contextlib
 import os
 import signal
+import socket
 
 from oarlock.errors import Cause, ChannelError, HostLost, LinkFailed, Refused, SessionEnded, WorkerLost
 from oarlock.host.crew import Crew
@@ -50,8 +51,15 @@ class Relay:
             self._start_store(interface)
         memory = os.memfd_create("oarlock-board")
         self._board = Board(memory, part, spec.size)
-        os.close(memory)
         self._doorbell = os.eventfd(0, os.EFD_NONBLOCK)
+        launched = pack(Launched(split_address(spec.store)[1]))
+        if spec.direct:
+            with socket.socket(fileno=os.dup(link.write_fd)) as sock:
+                socket.send_fds(sock, [launched], [memory, self._doorbell])
+        else:
+            link.write([launched])
+        os.close(memory)
+        self._ring = self._board.command_ring().ring
         self._crew = Crew(loop, spec, self._board, secret, self._doorbell, shelf)
         self._replies = Replies(self._board, self._crew.channels)
         self._controller = Connection(loop, Channel(link), lambda _: None, self._lose_controller)
@@ -62,7 +70,7 @@ class Relay:
         self._failures: list[Failure] = []
         self._received_bytes = 0
         self._answered_at, self._alert_until = now_s(), 0.0
-        self._started = self._ended = False
+        self._started = self._gathering = self._ended = False
 
     def _start_store(self, interface: str) -> None:
         with listen(interface, 0) as listener:
@@ -75,7 +83,6 @@ class Relay:
 
     def run(self) -> None:
         loop, spec = self._loop, self._spec
-        self._controller.post(pack(Launched(split_address(spec.store)[1])))
         loop.on_readable(self._agent.fd, self._hear_agent)
         loop.on_readable(self._crew.notes.fd, self._hear_workers)
         try:
@@ -87,6 +94,7 @@ class Relay:
             lost = spec.store_lost("has died or been disconnected")
             self._monitor = Connection(loop, Channel(stream), self._hear_monitor, lambda _: self._end(lost))
             self._report()
+        self._agent_lives()
         loop.every(PING_S, self._tick)
         loop.run()
 
@@ -100,11 +108,14 @@ class Relay:
             except OSError as error:
                 return self._fault(HostLost, f"could not start a worker: {error}")
             return self._loop.after(0, self._start_workers)
-        for channel in self._crew.channels:
-            self._workers.append(Connection(self._loop, channel, lambda _: None, lambda _: None))
-            self._workers[-1].set_reading(False)
+        if self._spec.transport != "auto":
+            for channel in self._crew.channels:
+                self._workers.append(Connection(self._loop, channel, lambda _: None, lambda _: None))
+                self._workers[-1].set_reading(False)
         self._loop.on_readable(self._controller.channel.stream.read_fd, self._fan_out)
-        self._loop.on_readable(self._doorbell, self._answer_doorbell)
+        if not self._spec.direct:
+            self._gathering = True
+            self._loop.on_readable(self._doorbell, self._answer_doorbell)
 
     def _fan_out(self) -> None:
         """Copies bytes without decoding them: each worker checks the controller's own checksums."""
@@ -118,6 +129,9 @@ class Relay:
             self._received_bytes += len(data)
             for worker in self._workers:
                 worker.post(data)
+            if not self._workers:
+                self._ring.write(data)
+                self._ring.wake()
 
     def _lose_controller(self, error: ChannelError) -> None:
         self._fault(LinkFailed, f"lost its link with the controller: {error}")
@@ -128,10 +142,10 @@ class Relay:
         self._gather()
 
     def _gather(self) -> None:
-        if self._ended or len(self._controller.channel.unsent) > WINDOW_BYTES:
+        if self._ended or self._spec.direct or len(self._controller.channel.unsent) > WINDOW_BYTES:
             return
         try:
-            frames, done = self._replies.collect() if self._workers else ([], [0] * self._part.count)
+            frames, done = self._replies.collect() if self._gathering else ([], [0] * self._part.count)
         except ChannelError as error:
             return self._fault(LinkFailed, f"could not read a worker's reply: {error}")
         self._controller.post(
@@ -139,8 +153,7 @@ class Relay:
         )
 
     def _tick(self) -> None:
-        with contextlib.suppress(ChannelError):
-            self._agent.offer(Hello("alive"))
+        self._agent_lives()
         if now_s() - self._answered_at > STORE_SILENCE_S:
             self._end(self._spec.store_lost("is frozen or cut off"))
         self._report()
@@ -194,6 +207,8 @@ class Relay:
             hello, stream = letter[0], Stream(letter[1])
             if hello.route == "output":
                 self._crew.printer.attach(stream)
+            elif hello.route == "stack":
+                self._crew.send_stack(hello.rank, stream)
             else:
                 self._crew.mail[hello.rank].forward(hello, stream)
 
@@ -247,7 +262,7 @@ class Relay:
 
     def _agent_lives(self) -> bool:
         try:
-            self._agent.offer(Hello("alive"))
+            self._agent.offer(Hello("alive", body=self._spec.store.encode()))
         except ChannelError:
             return False
         return True

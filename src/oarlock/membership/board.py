@@ -1,6 +1,6 @@
 """Shared memory on which a host's workers show their state, so that watching them needs no GIL.
 
-Every word has one writer: the relay for the head, and a worker for its own row. Anything longer than a
+Every word has one writer: the relay for the lease, and a worker for its own row. Anything longer than a
 word is written as a frame, so a reader that catches it half-written sees a bad checksum and ignores it.
 The memory has no name, and goes when its last process does.
 """
@@ -13,21 +13,27 @@ from typing import Any
 
 import msgspec
 
+from oarlock._native import Counters
 from oarlock.errors import Cause, CorruptFrame
+from oarlock.membership.commands import WINDOW_BYTES
 from oarlock.membership.messages import Part, Tally, Wait, WorkerReport
 from oarlock.membership.timing import now_ns
 from oarlock.wire.frames import HEADER_BYTES, decode_header, decoder_for, pack, unpack, verify
+from oarlock.wire.rings import RingStream
 
 # Words of the head.
 LEASE_NS, ENDED = 0, 1
+WATCHED = 8
+"""Set while the controller is itself watching `done`, so that workers need not ring for it."""
 # Words of a row. Those that different threads write, or that others poll, have a cache line each.
-DONE = 0
-IDLE, PROGRESS, WAITING, BUSY_UNTIL_NS, ENTERED, ENTERED_IN, IN_GROUPS = range(8, 15)
+DONE = 0  # A native counter, which fills the line.
+IDLE, PROGRESS, WAITING, BUSY_UNTIL_NS, ENTERED, ENTERED_IN, IN_GROUPS, JOINED = range(8, 16)
 BEAT_NS, PYTHON_BEAT_NS = 16, 17
 _PAIRS = 24
 
 PYTHON_BEAT_S = 0.5
 _HEAD_BYTES, _CAUSE_BYTES = 128, 1 << 16
+_COMMAND_RING_BYTES, _REPLY_RING_BYTES = WINDOW_BYTES + 4096, 1 << 20
 _CAUSE, _WAIT = decoder_for(Cause), decoder_for(Wait)
 
 
@@ -80,13 +86,14 @@ class Row:
 
 
 class Board:
-    """Maps the board of `part` from `fd`, which stays the caller's."""
+    """Maps the board of `part` from `fd`, which stays the caller's. Unused pages cost nothing."""
 
     def __init__(self, fd: int, part: Part, size: int) -> None:
         replied_bytes = -(-8 * part.count // 128) * 128
-        row_bytes = 4096 + -(-40 * size // 128) * 128
+        self._row_bytes = row_bytes = 4096 + -(-40 * size // 128) * 128
         rows_at = _HEAD_BYTES + _CAUSE_BYTES + replied_bytes
-        total_bytes = rows_at + part.count * row_bytes
+        rings_at = rows_at + part.count * row_bytes
+        total_bytes = rings_at + _COMMAND_RING_BYTES + part.count * _REPLY_RING_BYTES
         os.ftruncate(fd, total_bytes)
         memory = memoryview(mmap.mmap(fd, total_bytes))
         self.part = part
@@ -94,11 +101,23 @@ class Board:
         self._cause = memory[_HEAD_BYTES : _HEAD_BYTES + _CAUSE_BYTES]
         self.replied_bytes = memory[rows_at - replied_bytes : rows_at].cast("q")[: part.count]
         """How much each worker has written to its reply stream."""
-        self.done = memory[rows_at:].cast("q")[DONE :: row_bytes // 8]
+        self._rows, self._rings = memory[rows_at:rings_at], memory[rings_at:]
         self.rows = [
-            Row(rank, memory[rows_at + index * row_bytes :][:row_bytes], size)
+            Row(rank, self._rows[index * row_bytes :][:row_bytes], size)
             for index, rank in enumerate(part.ranks)
         ]
+
+    def done(self, index: int = 0) -> Counters:
+        """Each worker's last finished command, as seen by the worker at `index`."""
+        return Counters(self._rows, self._row_bytes, self.part.count, index, self.head[LEASE_NS:])
+
+    def command_ring(self) -> RingStream:
+        """Read by every worker. The controller's window, which is no larger, keeps it from overflowing."""
+        return RingStream(self._rings[:_COMMAND_RING_BYTES], bounded=False)
+
+    def reply_ring(self, index: int) -> RingStream:
+        start = _COMMAND_RING_BYTES + index * _REPLY_RING_BYTES
+        return RingStream(self._rings[start : start + _REPLY_RING_BYTES], bounded=True)
 
     def renew(self, until_ns: int) -> None:
         if not self.head[ENDED]:

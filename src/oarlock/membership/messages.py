@@ -36,6 +36,8 @@ class Spec(Struct):
     directory: str = ""
     path: list[str] = []
     store: str = ""
+    direct: bool = False
+    """The controller shares memory with the only part, and writes its command ring itself."""
 
     @property
     def size(self) -> int:

@@ -16,11 +16,12 @@ from oarlock.wire.streams import deadline
 class Replies:
     def __init__(self, board: Board, channels: list[Channel]) -> None:
         self._board, self._channels = board, channels
+        self.done = board.done()
         self._counted = board.replied_bytes.tolist()
 
     def collect(self) -> tuple[list[Frame], list[int]]:
         """Returns new replies and each worker's last finished command. Raises `ChannelError`."""
-        done = self._board.done.tolist()
+        done = self.done.values()
         counted = self._board.replied_bytes.tolist()
         frames: list[Frame] = []
         if counted != self._counted:

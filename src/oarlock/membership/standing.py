@@ -27,13 +27,19 @@ class Standing:
         self.words = self.row.words
         self._head = board.head
         self._cause: Cause | None = None
+        self.done = board.done(rank - board.part.first)
         self.command = 0
         self.targets: frozenset[int] | None = None
         """Who got the current command, if not everybody."""
 
     def check(self) -> None:
         """Returns only while the lease holds. Raises `SessionEnded`."""
-        if self._head[LEASE_NS] <= now_ns() or self._cause:
+        if not self.done.leased() or self._cause:
+            self._await_verdict()
+
+    def finish(self, command: int) -> None:
+        """Shows a command as done, which is what lets its result count. That too needs the lease."""
+        while self._cause or not self.done.finish(command):
             self._await_verdict()
 
     def _await_verdict(self) -> None:
@@ -45,6 +51,8 @@ class Standing:
                 part = self.board.part
                 text = f"the relay on {part.host} is frozen or cut off: no lease for {SILENCE_S:g} s"
                 self._cause = Cause.of(HostLost, text, rank=part.first, host=part.host)
+                # A relay that wakes now must not revive a worker that has already raised this.
+                self.tell(Fault(self._cause))
             time.sleep(0.002)
         raise cause.error(self.spec.generation)
 

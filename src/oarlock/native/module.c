@@ -1,43 +1,60 @@
-/* The parts of Oarlock that cannot be Python. _native.pyi documents each function. */
-#define PY_SSIZE_T_CLEAN
-#include <Python.h>
-#include <poll.h>
-#include <sys/socket.h>
-#include <time.h>
+/* Binds the native functions and types into the module oarlock._native. */
+#include "native.h"
 
-static int64_t now_ns(void) {
-    struct timespec now;
-    clock_gettime(CLOCK_BOOTTIME, &now);
-    return now.tv_sec * 1000000000LL + now.tv_nsec;
-}
+PyObject *CorruptFrame;
 
-static PyObject *beat(PyObject *module, PyObject *args) {
-    Py_buffer stamp, lease;
-    int period_ms;
-    long long grace_ns;
-    if (!PyArg_ParseTuple(args, "w*y*iL", &stamp, &lease, &period_ms, &grace_ns)) return NULL;
-    PyEval_SaveThread();
-    for (int64_t held_until = now_ns(); now_ns() < held_until + grace_ns; poll(NULL, 0, period_ms)) {
-        __atomic_store_n((int64_t *)stamp.buf, now_ns(), __ATOMIC_RELAXED);
-        int64_t until = __atomic_load_n((int64_t *)lease.buf, __ATOMIC_RELAXED);
-        if (until > held_until) held_until = until;
+PyObject *invoke(Body *body, const char *format, PyObject *self, PyObject *const *args, Py_ssize_t count) {
+    if ((size_t)count != strlen(format)) return PyErr_Format(PyExc_TypeError, "expected %zu arguments", strlen(format));
+    Py_buffer buffers[2], *buffer = buffers;
+    uint64_t numbers[8], *number = numbers;
+    PyObject *object = NULL;
+    bool parsed = true;
+    for (; parsed && *format; format++, args++) {
+        if (*format == 'o') object = *args;
+        else if (*format == 'n') parsed = (*number++ = PyLong_AsUnsignedLongLong(*args)) != UINT64_MAX || !PyErr_Occurred();
+        else buffer += parsed = !PyObject_GetBuffer(*args, buffer, *format == 'w' ? PyBUF_WRITABLE : PyBUF_SIMPLE);
     }
-    _exit(1);
+    PyObject *result = parsed ? body((Shared *)self, buffers, numbers, object) : NULL;
+    while (buffer > buffers) PyBuffer_Release(--buffer);
+    return result;
 }
 
-static PyObject *ping(PyObject *module, PyObject *args) {
-    struct pollfd link = {.events = POLLIN};
-    const char *frame;
-    Py_ssize_t size;
-    int period_ms;
-    if (!PyArg_ParseTuple(args, "iy#i", &link.fd, &frame, &size, &period_ms)) return NULL;
-    Py_BEGIN_ALLOW_THREADS
-    while (send(link.fd, frame, size, MSG_NOSIGNAL) == size && poll(&link, 1, period_ms) <= 0) {}
-    Py_END_ALLOW_THREADS
-    Py_RETURN_NONE;
+static PyObject *create(PyTypeObject *type, PyObject *args, PyObject *keywords) {
+    Shared *self = (Shared *)type->tp_alloc(type, 0);
+    if (self && PyArg_ParseTuple(args, "w*nnn|y*", &self->memory, &self->stride, &self->count, &self->index, &self->lease)) {
+        bool fits = self->stride % 64 == 0 && self->stride && self->stride * self->count <= (size_t)self->memory.len;
+        if (fits && self->index < self->count && self->count <= MAX_SOURCES) return (PyObject *)self;
+        PyErr_SetString(PyExc_ValueError, "the counters do not fit their memory");
+    }
+    Py_XDECREF(self);
+    return NULL;
 }
 
-static PyMethodDef functions[] = {{"beat", beat, METH_VARARGS}, {"ping", ping, METH_VARARGS}, {NULL}};
-static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "oarlock._native", NULL, -1, functions};
+static void destroy(Shared *self) {
+    PyTypeObject *type = Py_TYPE(self);
+    PyBuffer_Release(&self->memory);
+    PyBuffer_Release(&self->lease);
+    type->tp_free(self);
+    Py_DECREF(type);
+}
 
-PyMODINIT_FUNC PyInit__native(void) { return PyModule_Create(&definition); }
+static int add_type(PyObject *module, const char *name, PyMethodDef *methods) {
+    PyType_Slot slots[] = {{Py_tp_new, create}, {Py_tp_dealloc, destroy}, {Py_tp_methods, methods}, {0}};
+    PyObject *type = PyType_FromSpec(&(PyType_Spec){name, sizeof(Shared), 0, Py_TPFLAGS_DEFAULT, slots});
+    return !type || PyModule_AddObject(module, strrchr(name, '.') + 1, type);
+}
+
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "oarlock._native", NULL, -1, frame_functions};
+
+PyMODINIT_FUNC PyInit__native(void) {
+    crc_init();
+    PyObject *errors = PyImport_ImportModule("oarlock.errors");
+    CorruptFrame = errors ? PyObject_GetAttrString(errors, "CorruptFrame") : NULL;
+    Py_XDECREF(errors);
+    PyObject *module = CorruptFrame ? PyModule_Create(&definition) : NULL;
+    if (!module || PyModule_AddFunctions(module, fold_functions) || PyModule_AddFunctions(module, wait_functions) ||
+        add_type(module, "oarlock._native.Counters", counters_methods) ||
+        add_type(module, "oarlock._native.Ring", ring_methods) || add_type(module, "oarlock._native.Island", island_methods))
+        Py_CLEAR(module);
+    return module;
+}

@@ -7,12 +7,16 @@ failed stays failed.
 
 from __future__ import annotations
 
-import struct
 from typing import TYPE_CHECKING, Any, TypeAlias, TypeVar
 
 import msgspec
-from xxhash import xxh3_64_intdigest
 
+from oarlock._native import checksum as checksum
+from oarlock._native import decode_header as decode_header
+from oarlock._native import encode as encode
+from oarlock._native import encode_header as encode_header
+from oarlock._native import split as split
+from oarlock._native import verify as verify
 from oarlock.errors import ChannelError, CorruptFrame, PeerClosed, TruncatedFrame
 
 if TYPE_CHECKING:
@@ -27,53 +31,6 @@ Frame: TypeAlias = tuple[int, int, int, bytes]
 """Kind (8 bits), detail (32 bits), number (64 bits) and payload."""
 
 _T = TypeVar("_T")
-_MAGIC = b"OL\x01"
-_FIELDS = struct.Struct("<3sBIQQI")
-
-
-def checksum(data: Buffer) -> int:
-    return xxh3_64_intdigest(data) & 0xFFFFFFFF
-
-
-def encode_header(kind: int, detail: int, number: int, payload: Buffer) -> bytes:
-    fields = _FIELDS.pack(_MAGIC, kind, detail, number, memoryview(payload).nbytes, checksum(payload))
-    return fields + checksum(fields).to_bytes(4, "little")
-
-
-def encode(kind: int, detail: int, number: int, payload: Buffer) -> bytes:
-    return encode_header(kind, detail, number, payload) + payload
-
-
-def decode_header(header: Buffer, limit_bytes: int) -> tuple[int, int, int, int, int]:
-    """Returns kind, detail, number, payload length and payload checksum."""
-    header = bytes(header)
-    magic, kind, detail, number, length, expected = _FIELDS.unpack_from(header)
-    if magic != _MAGIC or checksum(header[:28]) != int.from_bytes(header[28:], "little"):
-        raise CorruptFrame("a frame's header fails its checksum")
-    if length > limit_bytes:
-        raise CorruptFrame(f"a frame of {length} bytes is over the limit of {limit_bytes}")
-    return kind, detail, number, length, expected
-
-
-def verify(payload: Buffer, expected: int) -> None:
-    if checksum(payload) != expected:
-        raise CorruptFrame("a frame's payload fails its checksum")
-
-
-def split(data: Buffer, limit_bytes: int) -> tuple[list[Frame], int]:
-    """Returns the whole frames at the start of `data`, and how many bytes they took."""
-    frames, at = [], 0
-    with memoryview(data) as view:
-        while len(view) - at >= HEADER_BYTES:
-            start = at + HEADER_BYTES
-            kind, detail, number, length, expected = decode_header(bytes(view[at:start]), limit_bytes)
-            if start + length > len(view):
-                break
-            at = start + length
-            payload = bytes(view[start:at])
-            verify(payload, expected)
-            frames.append((kind, detail, number, payload))
-    return frames, at
 
 
 def hangup(received_bytes: int) -> ChannelError:

@@ -46,7 +46,7 @@ class Stream:
 
     def __init__(self, fds: Sequence[int]) -> None:
         self.fds = list(fds)
-        self.read_fd, self.write_fd = fds[0], fds[-1]
+        self.read_fd, self.write_fd = (fds[0], fds[-1]) if fds else (-1, -1)
         self._read_bytes = _SMALL_READ_BYTES
         for fd in fds:
             os.set_blocking(fd, False)
@@ -86,7 +86,8 @@ class Stream:
         except OSError as error:
             raise _broken(error) from None
 
-    def wait_readable(self, watch: Watch) -> None:
+    def wait_readable(self, watch: Watch, eager: bool = False) -> None:
+        """`eager` says that more is likely within microseconds, which a ring can make use of."""
         wait_ready(self.read_fd, select.POLLIN, watch)
 
     def wait_writable(self, watch: Watch) -> None:

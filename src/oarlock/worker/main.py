@@ -7,17 +7,19 @@ import faulthandler
 import importlib
 import os
 import select
+import signal
 import sys
 import threading
 from dataclasses import dataclass
 
 from oarlock import _native
 from oarlock.collectives import api
+from oarlock.collectives.arena import Arena
 from oarlock.collectives.group import Group
 from oarlock.collectives.links import Links
 from oarlock.collectives.meeting import Meeting
 from oarlock.errors import ChannelError, SessionEnded
-from oarlock.membership.board import BEAT_NS, LEASE_NS, PYTHON_BEAT_NS, PYTHON_BEAT_S, Board
+from oarlock.membership.board import BEAT_NS, JOINED, LEASE_NS, PYTHON_BEAT_NS, PYTHON_BEAT_S, Board
 from oarlock.membership.join import join
 from oarlock.membership.messages import Member, Spec
 from oarlock.membership.standing import Standing
@@ -30,6 +32,8 @@ from oarlock.worker.lanes import Lanes
 from oarlock.worker.replier import Replier
 from oarlock.worker.runner import Runner
 
+STACK_SIGNAL = signal.SIGRTMIN + 7
+
 
 @dataclass
 class Berth:
@@ -41,7 +45,10 @@ class Berth:
     board: Board
     commands: Stream
     replies: Stream
+    arena: int
     doorbell: int
+    stacks: int
+    """Where to write this process's Python stacks on `STACK_SIGNAL`."""
     inbox: Mailbox
     relay: Mailbox
     shelf: Mailbox
@@ -49,7 +56,14 @@ class Berth:
 
     def fds(self) -> list[int]:
         mailboxes = (self.inbox, self.relay, self.shelf, *self.neighbours.values())
-        return [*self.commands.fds, *self.replies.fds, self.doorbell, *(each.fd for each in mailboxes)]
+        return [
+            *self.commands.fds,
+            *self.replies.fds,
+            self.arena,
+            self.doorbell,
+            self.stacks,
+            *(each.fd for each in mailboxes),
+        ]
 
 
 def run_worker(berth: Berth) -> None:
@@ -58,6 +72,7 @@ def run_worker(berth: Berth) -> None:
     beat = standing.words[BEAT_NS:], berth.board.head[LEASE_NS:], int(PING_S * 1000), int(ORPHAN_S * 1e9)
     threading.Thread(target=_native.beat, args=beat, name="oarlock-heartbeat", daemon=True).start()
     _adopt_surroundings(spec)
+    faulthandler.register(STACK_SIGNAL, berth.stacks, chain=False)
     links = Links(standing, berth.secret, berth.neighbours)
     lanes = Lanes(standing, links, berth.shelf)
     doorman = berth.inbox, standing, links, lanes
@@ -66,8 +81,16 @@ def run_worker(berth: Berth) -> None:
         try:
             store = Store(spec.store, generation=spec.generation, secret=berth.secret, watch=standing.check)
             members = join(store, Member(berth.rank, berth.board.part.host, os.getpid()), spec.size)
-            world = Group(Meeting(standing, links, tuple(member.rank for member in members)))
+            world = Group(
+                Meeting(
+                    standing,
+                    links,
+                    Arena(berth.arena, standing, store),
+                    tuple(member.rank for member in members),
+                )
+            )
             api.context = api.Context(standing, store, world)
+            standing.words[JOINED] = 1
             replier = Replier(standing, berth.replies, berth.doorbell)
             Runner(standing, Channel(berth.commands), replier, lanes).run()
         except ChannelError as error:

@@ -11,7 +11,7 @@ from typing import Any
 
 from oarlock.errors import SessionEnded, clip
 from oarlock.membership import commands
-from oarlock.membership.board import DONE, IDLE
+from oarlock.membership.board import IDLE, WATCHED
 from oarlock.membership.commands import CALL, POSITIONAL, SEND, held, resolve, spoiled
 from oarlock.membership.messages import Failure
 from oarlock.membership.standing import Standing
@@ -45,20 +45,37 @@ class Runner:
 
     def run(self) -> None:
         """Raises `SessionEnded`, or `ChannelError` if the command stream fails."""
-        standing, words, handlers = self._standing, self._standing.words, self._handlers
+        standing, words, handlers, functions = (
+            self._standing,
+            self._standing.words,
+            self._handlers,
+            self._functions,
+        )
+        wait, receive, check = self._channel.stream.wait_readable, self._channel.receive, standing.check
+        finish, loads, kind, done = standing.done.finish, marshal.loads, SEND, 0
         while True:
             words[IDLE] = 1
-            self._channel.stream.wait_readable(standing.check)
-            frames = self._channel.receive()
+            # A controller that has just had an answer is likely to ask again at once.
+            wait(check, kind != SEND)
+            frames = receive()
             words[IDLE] = 0
+            check()
             for kind, form, number, payload in frames:
-                if number != standing.command + 1:
-                    standing.fail(f"got command {number} after command {standing.command}")
-                standing.check()
-                standing.command = number
-                handlers[kind](form, number, payload)
-                standing.check()
-                words[DONE] = number
+                if number != done + 1:
+                    standing.fail(f"got command {number} after command {done}")
+                standing.command = done = number
+                if kind == SEND and form == POSITIONAL:
+                    # The commonest command, spared two calls.
+                    try:
+                        function, args = loads(payload)
+                        functions[function](*args)
+                    except BaseException as error:
+                        self._report(number, error)
+                else:
+                    handlers[kind](form, number, payload)
+                # Each check of the lease covers one command's result and the next one's start.
+                if not finish(number):
+                    standing.finish(number)
 
     def _block(self, form: int, payload: bytes) -> bytes | memoryview:
         return payload if form == commands.PARCEL else self._lanes.take(marshal.loads(payload))
@@ -121,8 +138,11 @@ class Runner:
         self._acknowledge(number)
 
     def _acknowledge(self, number: int) -> None:
-        self._standing.words[DONE] = number
-        self._replier.ring()
+        """The last worker to get here rings, so that a host answers once. A subset has no known last."""
+        standing = self._standing
+        standing.finish(number)
+        if not standing.board.head[WATCHED] and (standing.targets or standing.done.reached(number, 0)):
+            self._replier.ring()
 
     def _subset(self, form: int, number: int, payload: bytes) -> None:
         standing = self._standing

@@ -1,0 +1,103 @@
+"""The port of a session on this machine: the controller shares the rings, and the relay is off the path."""
+
+from __future__ import annotations
+
+import contextlib
+import os
+import socket
+import threading
+
+from oarlock.controller.ports import Owner, Ports
+from oarlock.errors import Cause, ChannelError, LinkFailed, PeerClosed
+from oarlock.membership.board import WATCHED, Board
+from oarlock.membership.commands import FROM_RELAY
+from oarlock.membership.replies import Replies
+from oarlock.wire.channel import Channel
+from oarlock.wire.frames import Decoder, unpack
+from oarlock.wire.streams import Stream, Watch
+
+_WATCH_NS = 300_000
+"""How long a caller watches for its own answer before it leaves that to the loop's thread and sleeps."""
+
+
+class DirectPort(Ports):
+    def __init__(self, owner: Owner) -> None:
+        super().__init__(owner)
+        self.batching = True  # Workers that have had a command lately look for more by themselves.
+        self._doorbell = -1
+        self._replies: Replies | None = None
+        self._watching = threading.Lock()
+
+    def greet(self, stream: Stream, watch: Watch) -> int:
+        stream.wait_readable(watch)
+        with socket.socket(fileno=os.dup(stream.read_fd)) as sock:
+            data, fds, _, _ = socket.recv_fds(sock, 1 << 16, 2)
+        if len(fds) != 2:
+            raise PeerClosed("its relay exited, or this process has run out of file descriptors")
+        (memory, self._doorbell), spec = fds, self._owner.spec
+        os.set_inheritable(self._doorbell, False)
+        try:
+            board = Board(memory, spec.parts[0], spec.size)
+        finally:
+            os.close(memory)
+        ring = board.command_ring().ring
+        self.write, self._wake, self._head = ring.write, ring.wake, board.head
+        self._replies = Replies(board, [Channel(board.reply_ring(index)) for index in range(spec.size)])
+        self._owner.soon(lambda: self._owner.loop.on_readable(self._doorbell, self._answer_doorbell))
+        return int(unpack(Decoder().feed(data)[0][3], FROM_RELAY).store_port)
+
+    def flush(self) -> None:
+        self._wake()
+
+    def hurry(self, command: int) -> None:
+        """Watches for a moment, since waking the loop's thread and then this one takes far longer."""
+        replies, head = self._replies, self._head
+        if not replies or not self._watching.acquire(False):
+            return self._wake()
+        try:
+            head[WATCHED] = 1
+            self._wake()
+            replies.done.reached(command, _WATCH_NS)
+        finally:
+            head[WATCHED] = 0
+            self._watching.release()
+        # Covers every ring that workers left out meanwhile, whoever it was for.
+        self._collect()
+
+    def _answer_doorbell(self) -> None:
+        with contextlib.suppress(BlockingIOError):
+            os.eventfd_read(self._doorbell)
+        self._collect()
+
+    def _collect(self) -> None:
+        results = self._owner.results
+        with results.lock:
+            if not self._replies:
+                return
+            try:
+                frames, done = self._replies.collect()
+                for frame in frames:
+                    results.hear(frame)
+                results.acknowledge(0, done)
+            except BaseException as error:
+                # Even Ctrl-C: an error that was read and dropped here would let a failed command pass.
+                self._replies = None
+                self._owner.fault(Cause.of(LinkFailed, f"the controller could not read replies: {error!r}"))
+                if not isinstance(error, ChannelError):
+                    raise
+
+    def tick(self, elapsed_s: float) -> None:
+        self._collect()
+
+    def close(self) -> None:
+        super().close()
+        with self._owner.results.lock:
+            self._replies = None
+        # A closed session may be kept for a long time, and must not keep the shared memory with it.
+        self.write, self._wake, self._head = len, _nothing, memoryview(bytearray(128)).cast("q")
+        if self._doorbell >= 0:
+            os.close(self._doorbell)
+
+
+def _nothing() -> None:
+    pass

@@ -1,0 +1,71 @@
+/* CRC32C. Long inputs are folded by carry-less multiplication, at the widest width this processor has. */
+#include "native.h"
+
+static uint32_t table[256];
+
+static uint32_t by_table(uint32_t state, const uint8_t *from, size_t size, uint8_t *to) {
+    if (to) from = memcpy(to, from, size);
+    while (size--) state = table[(state ^ *from++) & 255] ^ state >> 8;
+    return state;
+}
+
+static uint32_t (*best)(uint32_t, const uint8_t *, size_t, uint8_t *) = by_table;
+
+#if defined(__x86_64__)
+#include <immintrin.h>
+#define WORDS __attribute__((target("sse4.2")))
+#define CRC_WORD _mm_crc32_u64
+#elif defined(__ARM_FEATURE_CRC32)
+#include <arm_acle.h>
+#define WORDS
+#define CRC_WORD __crc32cd
+#endif
+
+#ifdef WORDS
+WORDS static uint32_t by_words(uint32_t state, const uint8_t *from, size_t size, uint8_t *to) {
+    if (to) from = memcpy(to, from, size);
+    for (uint64_t word; size >= 8; from += 8, size -= 8) state = CRC_WORD(state, *(uint64_t *)memcpy(&word, from, 8));
+    return by_table(state, from, size, NULL);
+}
+#endif
+
+#if defined(__x86_64__)
+/* For each distance d in bytes, x^(8d+31) and x^(8d-33) modulo the polynomial: they move a lane d bytes on. */
+static const uint64_t by16[] = {0xf20c0dfe, 0x493c7d27}, by64[] = {0x740eef02, 0x9e4addf8}, by256[] = {0xdcb17aa4, 0xb9e02b86};
+
+#define FOLDER(name, features, Vector, multiply, spread, by_one, by_four)                                        \
+    __attribute__((target(features))) static uint32_t name(uint32_t state, const uint8_t *from, size_t size, uint8_t *to) { \
+        if (size < 4 * sizeof(Vector)) return by_words(state, from, size, to);                                   \
+        Vector lanes[4] = {{state}}, k = spread(_mm_loadu_si128((void *)by_four)), carried[4] = {{state}};       \
+        for (; size >= sizeof lanes; from += sizeof lanes, size -= sizeof lanes, to = to ? to + sizeof lanes : NULL) \
+            _Pragma("GCC unroll 4") for (int i = 0; i < 4; i++) {                                                \
+                Vector next = ((const Vector##_u *)from)[i];                                                     \
+                if (to) ((Vector##_u *)to)[i] = next;                                                            \
+                lanes[i] = carried[i] ^ next;                                                                    \
+                carried[i] = multiply(lanes[i], k, 0x00) ^ multiply(lanes[i], k, 0x11);                          \
+            }                                                                                                    \
+        Vector last = lanes[0];                                                                                  \
+        k = spread(_mm_loadu_si128((void *)by_one));                                                             \
+        for (int i = 1; i < 4; i++) last = lanes[i] ^ multiply(last, k, 0x00) ^ multiply(last, k, 0x11);         \
+        return by_words(by_words(0, (uint8_t *)&last, sizeof last, NULL), from, size, to);                       \
+    }
+FOLDER(by_128_bits, "sse4.2,pclmul", __m128i, _mm_clmulepi64_si128, , by16, by64)
+FOLDER(by_512_bits, "avx512f,vpclmulqdq", __m512i, _mm512_clmulepi64_epi128, _mm512_broadcast_i32x4, by64, by256)
+#endif
+
+void crc_init(void) {
+    for (uint32_t byte = 0; byte < 256; byte++) {
+        table[byte] = byte;
+        for (int bit = 0; bit < 8; bit++) table[byte] = table[byte] >> 1 ^ (table[byte] & 1 ? 0x82f63b78 : 0);
+    }
+    /* OARLOCK_CRC_BITS caps the width, so that one machine can test every version. All give the same sums. */
+    __attribute__((unused)) int bits = getenv("OARLOCK_CRC_BITS") ? atoi(getenv("OARLOCK_CRC_BITS")) : 512;
+#if defined(__x86_64__)
+    if (bits >= 128 && __builtin_cpu_supports("sse4.2") && __builtin_cpu_supports("pclmul")) best = by_128_bits;
+    if (bits >= 512 && __builtin_cpu_supports("avx512f") && __builtin_cpu_supports("vpclmulqdq")) best = by_512_bits;
+#elif defined(WORDS)
+    if (bits >= 64) best = by_words;
+#endif
+}
+
+uint32_t crc(uint32_t seed, const void *from, size_t size, void *to) { return size ? ~best(~seed, from, size, to) : seed; }

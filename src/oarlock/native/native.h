@@ -1,0 +1,54 @@
+/* The measured hot spots: checksums, frames, folds and waiting. _native.pyi documents what Python sees. */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#define MIN(a, b) ((a) < (b) ? (a) : (b))
+#define MAX_SOURCES 512
+
+/* A value that only grows, with one writer, and the futex on which its readers sleep. */
+typedef struct {
+    _Atomic int64_t value;
+    _Atomic uint32_t bell;
+    uint64_t tags[2];
+} Counter;
+enum { ASLEEP = 1, DOZING = 2, LINE_BYTES = 128 };
+
+/* `count` counters in shared memory, `stride` bytes apart, of which this process writes number `index`. */
+typedef struct {
+    PyObject_HEAD
+    Py_buffer memory, lease;
+    size_t stride, count, index;
+    int64_t position;
+} Shared;
+
+static inline Counter *counter(Shared *self, size_t i) { return (Counter *)((char *)self->memory.buf + i * self->stride); }
+
+/* Defines a function whose arguments arrive as buffers (r, w), integers (n) and an object (o). */
+typedef PyObject *Body(Shared *self, Py_buffer *buffer, uint64_t *n, PyObject *object);
+PyObject *invoke(Body *body, const char *format, PyObject *self, PyObject *const *args, Py_ssize_t count);
+#define FUNCTION(name, format)                                                           \
+    static Body name##_body;                                                             \
+    static PyObject *py_##name(PyObject *self, PyObject *const *args, Py_ssize_t count) { \
+        return invoke(name##_body, format, self, args, count);                           \
+    }                                                                                    \
+    static PyObject *name##_body(Shared *self, Py_buffer *buffer, uint64_t *n, PyObject *object)
+#define EXPORT(name) {#name, (PyCFunction)py_##name, METH_FASTCALL}
+#define REQUIRE(condition) \
+    if (!(condition)) return PyErr_Format(PyExc_ValueError, "out of range: " #condition)
+
+extern PyObject *CorruptFrame;
+extern PyMethodDef frame_functions[], fold_functions[], wait_functions[];
+extern PyMethodDef counters_methods[], ring_methods[], island_methods[];
+
+void crc_init(void);
+/* CRC32C of `from`, continuing from `seed`. Also copies it, in the same pass, unless `to` is NULL. */
+uint32_t crc(uint32_t seed, const void *from, size_t size, void *to);
+/* Returns whether an integer did not fit. folds.py makes the recipe. */
+bool fold_sources(uint64_t recipe, char *out, const char **sources, size_t source_count, size_t items);
+size_t item_bytes(uint64_t recipe, bool of_output);
+void publish(Counter *counter, int64_t value);
+/* Waits for one slice, without the GIL. Returns the first counter that is short of `target`, or -1. */
+long await_all(Shared *self, int64_t target);

@@ -1,0 +1,168 @@
+/* Counters in shared memory, the command ring on top of them, and heartbeats that need no GIL.
+
+   Memory order. A writer fills memory and then stores its counter; a reader loads the counter and then
+   reads that memory. A sleeper marks the bell and then loads the counter; a writer stores the counter and
+   then loads the bell. The first pair needs release and acquire. The second needs a store to stay ahead of
+   a later load, which neither x86 nor ARM gives by default. So every access here is sequentially
+   consistent: xchg and mov on x86, stlr and ldar on ARM. One side then always sees the other. */
+#include "native.h"
+#include <linux/futex.h>
+#include <poll.h>
+#include <stdatomic.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+
+enum { YIELD_NS = 1000000, CROWDED_NS = 1500000, SHY_NS = 20000000, SLICE_NS = 20000000 };
+
+static int64_t now_ns(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_BOOTTIME, &now);
+    return now.tv_sec * 1000000000LL + now.tv_nsec;
+}
+
+/* Yields once and returns true, or returns false when it is time to sleep. Yielding to a process that
+   never yields back costs its whole time slice, so after that has happened, sleep at once for a while. */
+static bool linger(int64_t until_ns) {
+    static _Atomic int64_t shy_until_ns;
+    int64_t before = now_ns();
+    if (before >= until_ns || before < shy_until_ns) return false;
+    sched_yield();
+    if (now_ns() - before > CROWDED_NS) shy_until_ns = now_ns() + SHY_NS;
+    return true;
+}
+
+/* The bell's low bits say who sleeps, and the rest count rings, so that none is missed. */
+static void ring_bell(Counter *c, uint32_t whom) {
+    for (uint32_t bell = c->bell; bell & whom;)
+        if (atomic_compare_exchange_weak(&c->bell, &bell, (bell | ASLEEP | DOZING) + 1))
+            return (void)syscall(SYS_futex, &c->bell, FUTEX_WAKE, INT_MAX);
+}
+
+void publish(Counter *c, int64_t value) {
+    c->value = value;
+    ring_bell(c, ASLEEP);
+}
+
+static bool await_one(Counter *c, int64_t target, int64_t yield_until_ns, uint32_t how, int64_t until_ns) {
+    while (c->value < target && linger(yield_until_ns)) {}
+    for (int64_t left; c->value < target;) {
+        if ((left = until_ns - now_ns()) <= 0) return false;
+        uint32_t bell = atomic_fetch_or(&c->bell, how) | how;
+        if (c->value < target) syscall(SYS_futex, &c->bell, FUTEX_WAIT, bell, &(struct timespec){0, left});
+    }
+    return true;
+}
+
+static long await_for(Shared *self, int64_t target, int64_t yield_ns, int64_t limit_ns) {
+    size_t i = 0;
+    /* Loading every counter, rather than stopping at the first that lags, overlaps the cache misses. */
+    for (size_t j = 0; j < self->count; j++) i += (counter(self, j)->value >= target) & (i == j);
+    if (i < self->count && limit_ns) {
+        Py_BEGIN_ALLOW_THREADS
+        int64_t start = now_ns();
+        while (i < self->count && await_one(counter(self, i), target, start + yield_ns, ASLEEP, start + limit_ns)) i++;
+        Py_END_ALLOW_THREADS
+    }
+    return i < self->count ? (long)i : -1;
+}
+
+long await_all(Shared *self, int64_t target) { return await_for(self, target, YIELD_NS, SLICE_NS); }
+
+FUNCTION(reached, "nn") {
+    REQUIRE(n[1] <= SLICE_NS);
+    return PyBool_FromLong(await_for(self, n[0], n[1], n[1]) < 0);
+}
+
+static bool holds(Py_buffer *lease) { return *(_Atomic int64_t *)lease->buf > now_ns(); }
+
+FUNCTION(finish, "n") {
+    if (!holds(&self->lease)) Py_RETURN_FALSE;
+    publish(counter(self, self->index), n[0]);
+    Py_RETURN_TRUE;
+}
+
+FUNCTION(leased, "") { return PyBool_FromLong(holds(&self->lease)); }
+
+FUNCTION(values, "") {
+    atomic_thread_fence(memory_order_seq_cst);
+    PyObject *list = PyList_New(self->count);
+    for (size_t i = 0; list && i < self->count; i++) PyList_SET_ITEM(list, i, PyLong_FromLongLong(counter(self, i)->value));
+    return list;
+}
+
+PyMethodDef counters_methods[] = {EXPORT(reached), EXPORT(finish), EXPORT(leased), EXPORT(values), {NULL}};
+
+/* A ring is its counters and then its bytes. Counter 0 is the writer's position. If there is a counter 1,
+   it is the one reader's, and bounds the writer; otherwise the writer must know that there is room. */
+static void ring_copy(Shared *self, char *outside, size_t size, bool inward) {
+    char *data = (char *)counter(self, self->count);
+    size_t capacity = self->memory.len - self->count * self->stride;
+    for (size_t part; size; size -= part, outside += part, self->position += part) {
+        size_t at = self->position % capacity;
+        part = MIN(size, capacity - at);
+        memcpy(inward ? data + at : outside, inward ? outside : data + at, part);
+    }
+}
+
+FUNCTION(write, "r") {
+    size_t room = self->memory.len - self->count * self->stride;
+    if (self->count > 1) room -= self->position - counter(self, 1)->value;
+    size_t size = MIN((size_t)buffer->len, room);
+    ring_copy(self, buffer->buf, size, true);
+    publish(counter(self, 0), self->position);
+    return PyLong_FromSize_t(size);
+}
+
+FUNCTION(read, "n") {
+    size_t waiting = counter(self, 0)->value - self->position, size = MIN(waiting, n[0]);
+    PyObject *bytes = size ? PyBytes_FromStringAndSize(NULL, size) : Py_NewRef(Py_None);
+    if (size && bytes) ring_copy(self, PyBytes_AS_STRING(bytes), size, false);
+    if (size && self->count > 1) publish(counter(self, 1), self->position);
+    return bytes;
+}
+
+FUNCTION(wait, "nnnn") {
+    REQUIRE(n[0] < self->count && n[2] + n[3] < 1000000000);
+    Counter *c = counter(self, n[0]);
+    int64_t target = self->position + 1 - (n[0] ? self->memory.len - self->count * self->stride : 0);
+    if (c->value >= target) Py_RETURN_TRUE;
+    PyThreadState *thread = PyEval_SaveThread();
+    int64_t start = now_ns();
+    bool ready = await_one(c, target, start + n[1], DOZING, start + n[2]) || await_one(c, target, 0, ASLEEP, now_ns() + n[3]);
+    PyEval_RestoreThread(thread);
+    return PyBool_FromLong(ready);
+}
+
+FUNCTION(wake, "") {
+    ring_bell(counter(self, 0), ASLEEP | DOZING);
+    Py_RETURN_NONE;
+}
+
+PyMethodDef ring_methods[] = {EXPORT(write), EXPORT(read), EXPORT(wait), EXPORT(wake), {NULL}};
+
+FUNCTION(relax, "n") {
+    PyThreadState *thread = PyEval_SaveThread();
+    bool yielded = linger(n[0] + YIELD_NS);
+    PyEval_RestoreThread(thread);
+    return PyBool_FromLong(yielded);
+}
+
+FUNCTION(beat, "wrnn") {
+    PyEval_SaveThread();
+    for (int64_t held_until = now_ns(); now_ns() < held_until + (int64_t)n[1]; poll(NULL, 0, n[0])) {
+        *(_Atomic int64_t *)buffer[0].buf = now_ns();
+        int64_t until = *(_Atomic int64_t *)buffer[1].buf;
+        if (until > held_until) held_until = until;
+    }
+    _exit(1);
+}
+
+FUNCTION(ping, "nrn") {
+    struct pollfd link = {.fd = n[0], .events = POLLIN};
+    Py_BEGIN_ALLOW_THREADS
+    while (send(link.fd, buffer->buf, buffer->len, MSG_NOSIGNAL) == buffer->len && poll(&link, 1, n[1]) <= 0) {}
+    Py_END_ALLOW_THREADS
+    Py_RETURN_NONE;
+}
+
+PyMethodDef wait_functions[] = {EXPORT(relax), EXPORT(beat), EXPORT(ping), {NULL}};

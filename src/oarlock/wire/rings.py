@@ -1,0 +1,43 @@
+"""One direction of a stream, in shared memory. It carries the same frames as a pipe or a socket.
+
+A ring never reports a hangup, because nothing tells it of one. Whoever waits on it must be watching.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+
+from oarlock._native import Ring
+from oarlock.wire.streams import Stream, Watch
+
+_LINE_BYTES = 128
+_READ_BYTES = 1 << 19
+_YIELD_NS, _DOZE_NS, _SLICE_NS = 200_000, 1_000_000, 20_000_000
+
+
+class RingStream(Stream):
+    def __init__(self, memory: memoryview, *, bounded: bool) -> None:
+        super().__init__([])
+        self.ring = Ring(memory, _LINE_BYTES, 1 + bounded, 0)
+
+    def read(self) -> bytes | None:
+        return self.ring.read(_READ_BYTES)
+
+    def write(self, buffers: Sequence[bytes | bytearray | memoryview]) -> int:
+        total = 0
+        for buffer in buffers:
+            total += (count := self.ring.write(buffer))
+            if count < len(buffer):
+                break
+        return total
+
+    def wait_readable(self, watch: Watch, eager: bool = False) -> None:
+        """A reader that has just had something dozes first: a writer need not wake it, and may add more."""
+        ready = self.ring.wait(False, eager * _YIELD_NS, _DOZE_NS, _SLICE_NS)
+        while not ready:
+            watch()
+            ready = self.ring.wait(False, 0, 0, _SLICE_NS)
+
+    def wait_writable(self, watch: Watch) -> None:
+        while not self.ring.wait(True, _YIELD_NS, 0, _SLICE_NS):
+            watch()
