@@ -13,7 +13,8 @@ $(VENV)/installed: pyproject.toml setup.py $(NATIVE)
 	touch $@
 
 test: install
-	$(BIN)/pytest -q
+	$(BIN)/pytest -q -m alone
+	$(BIN)/pytest -q -m 'not alone' --numprocesses auto --dist loadgroup
 
 lint: install
 	$(BIN)/ruff check .

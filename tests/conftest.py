@@ -1,0 +1,89 @@
+"""Fixtures for the whole suite, and how it shares the machine under pytest-xdist."""
+
+import contextlib
+import os
+import secrets
+from pathlib import Path
+
+import pytest
+import rig
+from rig_processes import adopt_orphans, descendants, reap, survivors
+from rig_work import Gate
+
+_HEAVY_BYTES = 16 << 30
+_CORES = len(os.sched_getaffinity(0))
+
+
+def pytest_configure():
+    # The suite neither reads nor makes the user's own secret.
+    os.environ["OARLOCK_TOKEN"] = secrets.token_hex(16)
+    adopt_orphans()
+
+
+@pytest.hookimpl(optionalhook=True)
+def pytest_xdist_auto_num_workers():
+    """More than one a core on a small machine, because the long tests mostly sleep."""
+    return min(4 + _CORES // 2, 20)
+
+
+def _memory_bytes():
+    size = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    with contextlib.suppress(OSError, ValueError):
+        size = min(size, int(Path("/sys/fs/cgroup/memory.max").read_text()))
+    return size
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """Starts the long tests first, and queues the heavy ones in as many lanes as the machine can bear."""
+    items.sort(key=lambda item: not item.get_closest_marker("long"))
+    lanes = max(1, min(_CORES // 8, _memory_bytes() // _HEAVY_BYTES))
+    for index, item in enumerate(item for item in items if item.get_closest_marker("heavy")):
+        item.add_marker(pytest.mark.xdist_group(f"heavy{index % lanes}"))
+
+
+@pytest.fixture(autouse=True)
+def no_process_is_leaked():
+    """Fails a test that leaves a process behind. Those of wider fixtures were there before, and may stay."""
+    before = {process.pid for process in descendants()}
+
+    def new():
+        return [process for process in descendants() if process.pid not in before]
+
+    yield
+    leaked = survivors(new, 10)
+    for process in leaked:
+        process.kill()
+    survivors(new, 10)
+    reap(new())
+    assert not leaked, f"left running: {leaked}"
+
+
+@pytest.fixture(params=rig.LAYOUTS)
+def layout(request):
+    return request.param
+
+
+@pytest.fixture
+def errors():
+    """What the `session` fixture's `on_error` has been given."""
+    return []
+
+
+@pytest.fixture
+def session(layout, errors):
+    """Four workers, once in each layout."""
+    with rig.open_session(4, layout, on_error=errors.append) as opened:
+        yield opened
+
+
+@pytest.fixture
+def local(errors):
+    """Four workers with default settings, for behaviour that no transport touches."""
+    with rig.open_session(4, "auto", on_error=errors.append) as opened:
+        yield opened
+
+
+@pytest.fixture
+def gate(tmp_path):
+    return Gate(tmp_path / "gate")

@@ -1,0 +1,116 @@
+"""Property tests of how values become bytes, with no processes involved."""
+
+import ml_dtypes
+import numpy as np
+import pytest
+import rig
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from hypothesis.extra import numpy as arrays
+
+from oarlock.wire.values import Parcel, allocate, load
+
+thorough = settings(max_examples=len(rig.seeds(300)), deadline=None, database=None, print_blob=True)
+
+ML_DTYPES = [
+    np.dtype(kind)
+    for kind in vars(ml_dtypes).values()
+    if isinstance(kind, type) and issubclass(kind, np.generic)
+]
+PADDED = [
+    np.dtype([("a", "u1"), ("b", "f8")], align=True),
+    np.dtype({"names": ["a"], "formats": ["i2"], "offsets": [3], "itemsize": 9}),
+    np.dtype([("a", ml_dtypes.bfloat16, (2,)), ("b", "M8[ns]")]),
+]
+DTYPES = st.one_of(
+    arrays.scalar_dtypes(),
+    arrays.byte_string_dtypes(),
+    arrays.array_dtypes(allow_subarrays=True),
+    st.sampled_from([*ML_DTYPES, *PADDED, np.dtype("V5")]),
+)
+
+
+@st.composite
+def any_array(draw):
+    """Arbitrary bits, perhaps unaligned, then perhaps sliced, transposed, broadcast or made read-only."""
+    dtype, shape = draw(DTYPES), draw(arrays.array_shapes(min_dims=0, max_dims=4, min_side=0, max_side=5))
+    offset = draw(st.integers(0, 1))
+    noise = np.random.default_rng(draw(st.integers(0, 99))).bytes(
+        offset + int(np.prod(shape)) * dtype.itemsize
+    )
+    array = np.ndarray(shape, dtype, bytearray(noise + b"\0"), offset, order=draw(st.sampled_from("CF")))
+    if draw(st.booleans()):
+        array = array[(*(draw(st.slices(side)) for side in shape), ...)]
+    array = array.transpose(draw(st.permutations(range(array.ndim))))
+    if draw(st.booleans()):
+        array = np.broadcast_to(array, (2, *array.shape))
+    elif draw(st.booleans()):
+        array.flags.writeable = False
+    return array
+
+
+def bits(array):
+    """Without the padding between fields, which means nothing."""
+    return [bits(array[name]) for name in array.dtype.names] if array.dtype.names else array.tobytes()
+
+
+def assert_same(copy, original):
+    assert (type(copy), copy.dtype, copy.shape) == (type(original), original.dtype, original.shape)
+    assert bits(copy) == bits(original)
+
+
+@thorough
+@given(any_array())
+def test_any_array_comes_back_with_the_same_bits_as_a_writable_copy(array):
+    writable, before = array.flags.writeable, bits(array)
+    copy = load(Parcel(array).whole())
+    assert_same(copy, array)
+    assert copy.flags.writeable or not copy.size
+    assert copy.flags.aligned
+    assert not np.may_share_memory(copy, array)
+    assert (array.flags.writeable, bits(array)) == (writable, before)
+
+
+@thorough
+@given(st.dictionaries(st.text(max_size=5), any_array(), max_size=4), st.integers(1, 700))
+def test_named_arrays_survive_being_sent_in_pieces_of_any_size(named, step):
+    parcel = Parcel(named)
+    block = allocate(parcel.size_bytes)
+    for start in range(0, parcel.size_bytes, step):
+        stop = min(start + step, parcel.size_bytes)
+        block[start:stop] = parcel.read(start, stop)
+    assert block == parcel.whole()
+    copies = load(block)
+    assert list(copies) == list(named)
+    for name, array in named.items():
+        assert_same(copies[name], array)
+
+
+@pytest.mark.filterwarnings("ignore::PendingDeprecationWarning")
+def test_arrays_that_are_more_than_bytes_keep_their_meaning(tmp_path):
+    def sent(value):
+        return load(Parcel(value).whole())
+
+    for array in (
+        np.array([{"a": 1}, None], object),
+        np.array(["é", "x" * 100], np.dtypes.StringDType()),
+        np.array(["é", "xyz"]),
+        np.array([(1, [2])], [("a", "i4"), ("b", object)]),
+        np.ma.array([1, 2], mask=[0, 1]),
+        np.rec.array([(1, 2.0)], names="a,b"),
+        np.matrix([[1, 2]]),
+        ml_dtypes.bfloat16(1.5),
+    ):
+        copy = sent(array)
+        assert (type(copy), copy.dtype, copy.tolist()) == (type(array), array.dtype, array.tolist())
+    np.save(tmp_path / "a.npy", np.arange(5))
+    assert sent(np.load(tmp_path / "a.npy", mmap_mode="r")).tolist() == [0, 1, 2, 3, 4]
+    first, second = sent([twice := np.arange(3), twice])
+    assert first is second
+
+
+def test_contiguous_memory_is_not_copied_before_it_is_sent():
+    for order in "CF":
+        array = np.zeros((500, 500), order=order)
+        parcel = Parcel(array)
+        assert np.shares_memory(np.frombuffer(parcel.read(4096, 8192), np.uint8), array)

@@ -1,0 +1,381 @@
+"""When something dies, freezes or sticks, everyone gets the same error in time, and the end is one-way."""
+
+import ctypes
+import itertools
+import json
+import os
+import resource
+import signal
+import threading
+import time
+
+import numpy as np
+import pytest
+import rig
+import rig_work as work
+from rig import MB, PROMISE_S
+from rig_processes import Process, descendants, part_of, survivors, until
+
+import oarlock
+
+AT_ONCE_S = 3
+"""Well short of any timeout, with room for a crowded machine."""
+
+
+def start_summing(session, folder, gate, count):
+    """Returns once all but the last rank are inside an allreduce. Opening the gate lets that one in."""
+    last = len(session.members) - 1
+    session.call(lambda: work.sum_once(count).size).get()
+    ref = session.call(work.witness, folder, work.sum_forever, count, gate, [last])
+    rig.waiting_in_a_collective(session, range(last))
+    return ref
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize("layout", [*rig.TRANSPORTS, (8,) * 8], ids=str)
+def test_one_of_64_killed_inside_an_allreduce_fails_everyone(layout, gate, tmp_path):
+    with rig.open_session(64, layout) as session:
+        ref, victim = start_summing(session, tmp_path, gate, 100_000), part_of(session, "worker", 17)
+        began = time.monotonic()
+        victim.kill()
+        gate.open()
+        with rig.raises_within(PROMISE_S, oarlock.WorkerLost, began) as caught:
+            ref.get()
+        error = caught.value
+        assert (error.rank, error.host, error.command) == (17, session.members[17].host, ref.command)
+        rig.assert_all_saw(error, tmp_path, set(range(64)) - {17}, began)
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize("layout", [*rig.TRANSPORTS, (8,) * 8], ids=str)
+def test_one_of_64_stopped_for_30_s_inside_an_allreduce_fails_everyone(layout, gate, tmp_path):
+    with rig.open_session(64, layout) as session:
+        ref, victim = start_summing(session, tmp_path, gate, 100_000), part_of(session, "worker", 17)
+        began = time.monotonic()
+        victim.pause()
+        gate.open()
+        with rig.raises_within(PROMISE_S, oarlock.WorkerFrozen, began) as caught:
+            ref.get()
+        assert (caught.value.rank, caught.value.command) == (17, ref.command)
+        rig.assert_all_saw(caught.value, tmp_path, set(range(64)) - {17}, began)
+        # The pause lasts its 30 s unless the runtime kills the process first, which it must.
+        assert not survivors(lambda: [victim], began + 30 - time.monotonic())
+        with pytest.raises(oarlock.WorkerFrozen):
+            session.sync()
+
+
+@pytest.mark.parametrize(
+    ("part", "fault", "kind"),
+    [
+        ("worker", "kill", oarlock.WorkerLost),
+        ("relay", "kill", oarlock.HostLost),
+        ("agent", "kill", oarlock.HostLost),
+        ("store", "kill", oarlock.StoreLost),
+        pytest.param("worker", "pause", oarlock.WorkerFrozen, marks=pytest.mark.long),
+        pytest.param("relay", "pause", oarlock.HostLost, marks=pytest.mark.long),
+        pytest.param("store", "pause", oarlock.StoreLost, marks=pytest.mark.long),
+    ],
+)
+def test_losing_any_part_ends_the_generation_for_good(session, part, fault, kind, gate, tmp_path):
+    kept, victim = session.put(1), part_of(session, part, 3)
+    workers = [Process(member.pid) for member in session.members]
+    ref = start_summing(session, tmp_path, gate, 1000)
+    pending = session.call(oarlock.rank).fetch()
+    gate.open()
+    time.sleep(0.1)
+    began = time.monotonic()
+    getattr(victim, fault)()
+    with rig.raises_within(AT_ONCE_S if fault == "kill" else 8, kind, began) as caught:
+        ref.get()
+    error = caught.value
+    assert error.generation == session.generation
+    assert error.host == session.members[0 if part == "store" else 3].host
+    # Workers die with their relay, and a host that has lost its relay can only guess at the cause.
+    neighbours = [m.rank for m in session.members if m.host == session.members[3].host]
+    rig.assert_all_saw(
+        error, tmp_path, set(range(4)) - set({"worker": [3], "relay": neighbours}.get(part, [])), began
+    )
+    assert not survivors(lambda: workers, began + 9 - time.monotonic())
+
+    victim.resume()
+    for refused in (
+        pending.result,
+        kept.get,
+        session.sync,
+        session.status,
+        lambda: session.send(abs, 1),
+        lambda: session.put(np.zeros(MB)),
+        lambda: session.store.add("count", 1),
+    ):
+        with rig.raises_within(AT_ONCE_S, kind) as again:
+            refused()
+        assert again.value.cause == error.cause
+
+
+@pytest.mark.parametrize("fault", ["kill", pytest.param("pause", marks=pytest.mark.long)])
+def test_losing_the_controller_ends_the_generation(layout, fault, tmp_path):
+    source = """
+        import json, sys, oarlock, rig_work
+        with oarlock.Session(3, **json.loads(sys.argv[1])) as session:
+            session.call(rig_work.sum_once, 1).get()
+            ref = session.call(rig_work.witness, sys.argv[2], rig_work.sum_forever, 1000)
+            while any(each.command != ref.command for each in session.status()):
+                pass
+            print(*(member.pid for member in session.members))
+            try:
+                ref.get()
+            except oarlock.SessionEnded as error:
+                print(type(error).__name__)
+    """
+    with (
+        rig.settings_for(3, layout) as settings,
+        rig.python(source, json.dumps(settings), tmp_path) as program,
+    ):
+        workers = [Process(int(pid)) for pid in program.line().split()]
+        controller, began = Process(program.pid), time.monotonic()
+        getattr(controller, fault)()
+        assert not survivors(lambda: workers, 9)
+        if fault == "pause" or layout == "hosts":  # A local agent takes its workers with it at once.
+            for rank in range(3):
+                kind, _, at = json.loads((tmp_path / f"saw{rank}").read_text())
+                assert (kind, at - began < 8) == ("ControllerLost", True)
+        if fault == "pause":
+            controller.resume()
+            assert program.output(PROMISE_S) == "ControllerLost\n"
+
+
+@pytest.mark.parametrize(
+    ("crash", "shown"),
+    [
+        (lambda: ctypes.string_at(0), "SIGSEGV"),
+        (lambda: os.kill(os.getpid(), signal.SIGKILL), "SIGKILL"),
+        (lambda: os._exit(0), "status 0"),
+    ],
+    ids=["native crash", "killed for memory", "silent exit"],
+)
+def test_a_death_names_the_rank_host_command_and_signal(session, crash, shown):
+    session.call(resource.setrlimit, resource.RLIMIT_CORE, (0, 0)).get()
+    ref = session.on(3).call(crash)
+    with rig.raises_within(AT_ONCE_S, oarlock.WorkerLost) as caught:
+        ref.get()
+    error, host = caught.value, session.members[3].host
+    assert (error.rank, error.host, error.command) == (3, host, ref.command)
+    assert all(text in str(error) for text in ("rank 3", host, f"command {ref.command}", shown))
+
+
+def stuck_before_a_sum(session):
+    session.call(lambda: (work.block_forever([2]), oarlock.allreduce(1.0))).get(0)
+
+
+def stuck_holding_the_gil(session):
+    session.call(lambda: (work.hold_the_gil(600 * (oarlock.rank() == 2)), oarlock.allreduce(1.0))).get(0)
+
+
+def stuck_after_the_last_sum(session):
+    session.call(lambda: (oarlock.allreduce(1.0), work.block_forever([2]))).get(0)
+
+
+def stuck_in_a_stream(session):
+    session.send(work.block_forever, [2])
+    for number in itertools.count():
+        session.send(abs, number)
+
+
+def stuck_in_an_earlier_command(session):
+    session.on(2).send(work.block_forever)
+    session.call(oarlock.allreduce, 1.0).get(0)
+
+
+def stuck_while_shards_stream_to_it(session):
+    session.send(lambda: (work.block_forever([2]), oarlock.allreduce(1.0)))
+    while True:
+        session.on(2).put(np.zeros(2 * MB, np.uint8))
+        time.sleep(0.1)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(
+    "drive",
+    [
+        stuck_before_a_sum,
+        stuck_holding_the_gil,
+        stuck_after_the_last_sum,
+        stuck_in_a_stream,
+        stuck_in_an_earlier_command,
+        stuck_while_shards_stream_to_it,
+    ],
+)
+@pytest.mark.timeout(60)
+def test_a_stuck_worker_is_named_within_10_s(session, drive):
+    rig.works(session)
+    stuck, began = part_of(session, "worker", 2), time.monotonic()
+    with rig.raises_within(PROMISE_S, oarlock.WorkerStuck) as caught:
+        drive(session)
+    assert time.monotonic() - began > 6.5
+    assert (caught.value.rank, caught.value.host) == (2, session.members[2].host)
+    assert all(text in str(caught.value) for text in ("rank 2", "busy", "stall_timeout_s"))
+    assert not survivors(lambda: [stuck], 2)
+
+
+def test_busy_protects_only_for_its_time_and_only_inside_its_block(layout):
+    def step(inside):
+        if oarlock.rank() == 1:
+            with oarlock.busy(3 if inside else 600):
+                work.block_forever([1] if inside else [])
+            work.block_forever()
+        oarlock.allreduce(1.0)
+
+    for inside in (True, False):
+        with rig.open_session(3, layout, stall_timeout_s=1.5) as session:
+            began = time.monotonic()
+            with rig.raises_within(6.9, oarlock.WorkerStuck) as caught:
+                session.call(step, inside).get()
+            assert time.monotonic() - began > (3 if inside else 1.5)
+            assert caught.value.rank == 1
+
+
+def test_a_command_that_nobody_waits_for_has_the_command_timeout(layout):
+    with rig.open_session(3, layout, stall_timeout_s=1, command_timeout_s=3) as session:
+        began, ref = time.monotonic(), session.on(2).call(work.block_forever)
+        with rig.raises_within(PROMISE_S, oarlock.WorkerStuck) as caught:
+            ref.get()
+        assert time.monotonic() - began > 3
+        assert (caught.value.rank, caught.value.command) == (2, ref.command)
+        assert "command_timeout_s=3" in caught.value.cause
+
+
+def test_a_survivor_in_user_code_gets_the_error_at_its_next_call_or_is_killed(session, tmp_path):
+    def step():
+        rank, store = oarlock.rank(), oarlock.store()
+        store.add("ready", 1)
+        if rank == 0:
+            store.wait(["never"], 600)
+        while rank == 1:
+            with oarlock.busy(1):
+                time.sleep(0.01)
+        signal.signal(signal.SIGTERM, signal.SIG_IGN)
+        work.hold_the_gil(600)
+
+    workers, future = (
+        [Process(m.pid) for m in session.members],
+        session.call(work.witness, tmp_path, step).fetch(),
+    )
+    until(lambda: session.store.add("ready", 0) == 4)
+    began = time.monotonic()
+    workers[3].kill()
+    error = future.exception(PROMISE_S)
+    rig.assert_all_saw(error, tmp_path, [0, 1], began, AT_ONCE_S)
+    assert not survivors(lambda: workers, AT_ONCE_S)
+
+
+def test_the_end_wakes_every_blocked_thread_of_the_controller(session):
+    def fill():
+        while True:
+            session.send(len, bytes(100_000))
+
+    def attempt(block):
+        try:
+            block()
+        except oarlock.SessionEnded as error:
+            seen.append((type(error), error.rank))
+
+    ref, seen, victim = session.call(work.block_forever), [], part_of(session, "worker", 1)
+    blocks = [ref.get, ref.gather, session.sync, fill, fill, lambda: session.store.wait(["never"], 600)]
+    threads = [threading.Thread(target=attempt, args=(block,), daemon=True) for block in blocks]
+    for thread in threads:
+        thread.start()
+    time.sleep(0.5)
+    victim.kill()
+    until(lambda: len(seen) == len(blocks), AT_ONCE_S)
+    assert set(seen) == {(oarlock.WorkerLost, 1)}
+
+
+def test_a_worker_that_swallows_the_error_runs_and_reports_nothing_more(session, tmp_path):
+    def step():
+        try:
+            if oarlock.rank() == 3:
+                os._exit(1)
+            oarlock.allreduce(1.0)
+        except oarlock.SessionEnded:
+            return "all is well"
+
+    with pytest.raises(oarlock.WorkerLost):
+        future = session.call(step).fetch(0)
+        session.send((tmp_path / "ran").touch)
+        future.result(60)
+    assert not survivors(lambda: [each for each in descendants() if "rank" in each.name], AT_ONCE_S)
+    assert not (tmp_path / "ran").exists()
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("transport", rig.TRANSPORTS)
+def test_a_host_that_wakes_after_its_generation_runs_nothing_more(transport, gate, tmp_path):
+    """The whole host sleeps, so nothing is there to kill its worker. Only the lease can stop it."""
+    with rig.fleet_of(1, 1) as (first, second), rig.fleet_of(1) as (spare,):
+        old = oarlock.Session(2, hosts=[first, second], transport=transport)
+        old.store.set("old", b"key")
+        asleep = [part_of(old, kind, 1) for kind in ("worker", "relay", "agent")]
+        old.on(1).send(gate.wait)
+        old.on(1).send((tmp_path / "ran").touch)
+        until(lambda: gate.reached)
+        time.sleep(0.3)
+        for process in asleep:
+            process.pause()
+        try:
+            with pytest.raises(oarlock.HostLost):
+                old.sync()
+            old.close()
+            with oarlock.Session(2, hosts=[first, spare], transport=transport) as new:
+                gate.open()
+                asleep[0].resume()
+                assert not survivors(lambda: asleep[:1], PROMISE_S)
+                asleep[1].resume()
+                assert not survivors(lambda: asleep[:2], PROMISE_S)
+                assert not (tmp_path / "ran").exists()
+                assert new.generation != old.generation
+                with pytest.raises(KeyError):
+                    new.store.get("old")
+                rig.works(new)
+        finally:
+            for process in asleep:
+                process.resume()
+
+
+def test_a_paused_worker_is_gone_before_the_next_generation_starts(session, gate, tmp_path):
+    session.store.set("old", b"key")
+    session.send(gate.wait)
+    session.send((tmp_path / "ran").touch)
+    paused = part_of(session, "worker", 3)
+    paused.pause()
+    with session.restart() as new:
+        gate.open()
+        assert not paused.alive
+        with pytest.raises(KeyError):
+            new.store.get("old")
+        with pytest.raises(oarlock.OarlockError):
+            oarlock.Store(new.store.address, generation=session.generation).get("old")
+        rig.works(new)
+    assert not (tmp_path / "ran").exists()
+
+
+def test_a_fault_reaches_only_the_sessions_that_it_touches():
+    with (
+        rig.fleet_of(4, 4) as (a, b),
+        oarlock.Session(2, hosts=[a]) as struck,
+        oarlock.Session(2, hosts=[a]) as neighbour,
+        oarlock.Session(2, hosts=[b]) as distant,
+    ):
+        part_of(struck, "relay").kill()
+        with pytest.raises(oarlock.HostLost):
+            struck.sync()
+        rig.works(neighbour)
+        part_of(neighbour, "agent").kill()
+        with rig.raises_within(AT_ONCE_S, oarlock.HostLost):
+            neighbour.call(work.block_forever).get()
+        rig.works(distant)
+
+
+def test_a_death_that_nobody_saw_is_raised_by_close_if_it_lost_commands(local):
+    local.on(1).send(os._exit, 1)
+    with pytest.raises(oarlock.WorkerLost):
+        local.close()
