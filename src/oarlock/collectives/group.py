@@ -2,18 +2,14 @@
 
 from __future__ import annotations
 
-import threading
-import traceback
 from typing import Any
 
 import numpy as np
 
 from oarlock.collectives.meeting import Meeting
 from oarlock.collectives.reduce import Reduction
-from oarlock.errors import CollectiveMismatch, CorruptFrame, SessionEnded
 
 _MAX_PLANS = 512
-_in_collective = threading.Lock()
 
 
 class Group:
@@ -36,23 +32,7 @@ class Group:
             result = out
         else:
             result = np.empty(source.shape, plan.result)
-        meeting = self._meeting
-        if not _in_collective.acquire(False):
-            raise RuntimeError("another thread of this worker is already in a collective")
-        try:
-            meeting.enter(plan.what, plan.fingerprint)
-            try:
-                overflowed = plan.run(source, result)
-            except SessionEnded:
-                raise
-            except CorruptFrame as error:
-                meeting.standing.fail(f"got damaged data in {plan.what}: {error}")
-            except BaseException:
-                # The others are part-way through, and this worker's streams are out of step with theirs.
-                meeting.standing.fail(f"broke off {plan.what}:\n{traceback.format_exc()}", CollectiveMismatch)
-        finally:
-            _in_collective.release()
-        meeting.standing.check()
+        overflowed = self._meeting.attend(plan.what, plan.fingerprint, plan.run, source, result)
         if overflowed:
             raise OverflowError(f"the result of {plan.what} does not fit its type: pass a wider one")
         if out is None or out is result:
@@ -70,4 +50,6 @@ def _is_usable(out: np.ndarray, source: np.ndarray, dtype: np.dtype) -> bool:
         raise ValueError("out is read-only")
     if out.dtype != dtype or out.shape != source.shape:
         raise ValueError(f"out is {out.dtype} {out.shape}, but the result is {dtype} {source.shape}")
-    return out is source or (flags.c_contiguous and not np.may_share_memory(out, source))
+    if out is source or (out.base is None and source.base is None):
+        return flags.c_contiguous
+    return flags.c_contiguous and not np.may_share_memory(out, source)

@@ -9,16 +9,19 @@ from __future__ import annotations
 
 import itertools
 import select
+import threading
 import time
+import traceback
 from collections.abc import Callable, Mapping
-from typing import NoReturn
+from typing import Any, NoReturn, TypeVar
 
+import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from oarlock._native import relax
 from oarlock.collectives.arena import Arena
 from oarlock.collectives.links import Links
-from oarlock.errors import ChannelError
+from oarlock.errors import ChannelError, CollectiveMismatch, CorruptFrame, SessionEnded
 from oarlock.membership.board import ENTERED, ENTERED_IN, IN_GROUPS
 from oarlock.membership.commands import CHUNK
 from oarlock.membership.messages import Wait
@@ -28,7 +31,9 @@ from oarlock.wire.frames import encode_header
 from oarlock.wire.streams import SLICE_S, Inbound, Outbound, Stream, UnexpectedFrame
 
 _MIX = 0x9E3779B97F4A7C15
-_MASK = (1 << 64) - 1
+_MASK = (1 << 62) - 1
+_T = TypeVar("_T")
+_in_collective = threading.Lock()
 
 
 class Meeting:
@@ -36,7 +41,8 @@ class Meeting:
         self.standing, self._links, self.ranks = standing, links, ranks
         self._is_world = len(ranks) == standing.size
         self._streams: dict[int, Stream] = {}
-        self._command = self._index = 0
+        self._members, self._pairs_entered = np.array(ranks), np.asarray(standing.row.pairs_entered)
+        self._command, self._base = -1, 0
         self._what = ""
         self.tag = 0
         spec = standing.spec
@@ -53,25 +59,46 @@ class Meeting:
     def fingerprint(self, what: str) -> int:
         return xxh3_64_intdigest(f"{self.standing.spec.generation} {self.ranks} {what}".encode())
 
-    def enter(self, what: str, fingerprint: int) -> None:
+    def attend(
+        self, what: str, fingerprint: int, run: Callable[[Any, Any], _T], first: Any, second: Any
+    ) -> _T:
+        """Enters a collective and returns `run(first, second)`. Nothing is returned without a lease."""
+        if not _in_collective.acquire(False):
+            raise RuntimeError("another thread of this worker is already in a collective")
         standing = self.standing
-        command, words = standing.command, standing.words
-        if command == self._command:
-            self._index += 1
-        else:
-            if standing.targets is not None and (absent := sorted(set(self.ranks) - standing.targets)):
-                raise RuntimeError(f"{what} needs ranks {absent}, which did not get command {command}")
-            self._command, self._index = command, 0
-        self._what = what
-        self.tag = (fingerprint + command * _MIX + 2 * self._index) & _MASK
+        try:
+            if standing.command != self._command:
+                self._begin_command(what)
+            self._base = base = self._base + 2  # An island keeps a flag in the tag's lowest bit.
+            self._what, self.tag = what, fingerprint ^ base
+            if self._is_world:
+                standing.words[ENTERED] += 1
+            else:
+                self._pairs_entered[self._members] += 1
+            try:
+                result = run(first, second)
+            except SessionEnded:
+                raise
+            except CorruptFrame as error:
+                standing.fail(f"got damaged data in {what}: {error}")
+            except BaseException:
+                # The others are part-way through, and this worker's streams are out of step with theirs.
+                standing.fail(f"broke off {what}:\n{traceback.format_exc()}", CollectiveMismatch)
+        finally:
+            _in_collective.release()
+        standing.check()
+        return result
+
+    def _begin_command(self, what: str) -> None:
+        standing, command = self.standing, self.standing.command
+        if standing.targets is not None and (absent := sorted(set(self.ranks) - standing.targets)):
+            raise RuntimeError(f"{what} needs ranks {absent}, which did not get command {command}")
+        self._command, self._base = command, command * _MIX & _MASK
         if self._is_world:
-            words[ENTERED] += 1
-            words[ENTERED_IN] = command
+            standing.words[ENTERED_IN] = command
         else:
-            words[IN_GROUPS] = 1
-            for rank in self.ranks:
-                standing.row.pairs_entered[rank] += 1
-                standing.row.pairs_entered_in[rank] = command
+            standing.words[IN_GROUPS] = 1
+            np.asarray(standing.row.pairs_entered_in)[self._members] = command
 
     def stall(self, peers: list[int]) -> None:
         group = [] if self._is_world else list(self.ranks)
