@@ -12,6 +12,7 @@ from typing import Annotated
 import typer
 
 from oarlock.cli.bench.commands import app as bench
+from oarlock.cli.bench.fleet import fleet
 from oarlock.cli.status import drain, status
 from oarlock.controller.doors import agent_command, usable_cores
 from oarlock.errors import OarlockError
@@ -22,6 +23,7 @@ from oarlock.wire.handshake import join_address, listen, split_address
 from oarlock.wire.secret import load_secret
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False, help=__doc__)
+bench.command()(fleet)
 app.add_typer(bench, name="bench")
 app.command()(status)
 app.command()(drain)

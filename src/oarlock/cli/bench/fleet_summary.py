@@ -1,0 +1,115 @@
+"""Merges the records of `oarlock bench fleet`, from one machine or many, and judges the run."""
+
+from __future__ import annotations
+
+import statistics
+from collections.abc import Callable, Sequence
+
+from msgspec import Struct
+
+from .fleet_driver import Load, Record
+from .meters import Figures
+
+
+class Fault(Struct, frozen=True):
+    at: float
+    hosts: list[str]
+
+
+class Results(Struct):
+    """What one machine prints. `sizes` has every session of the run, and `records` this machine's."""
+
+    load: Load
+    hosts: int
+    slots: int
+    sizes: list[int]
+    records: list[Record]
+    fault: Fault | None = None
+
+
+def _spread(name: str, values: Sequence[float], worst: Callable[[Sequence[float]], float] = max) -> Figures:
+    return {f"{name}_median": statistics.median(values), f"{name}_worst": worst(values)} if values else {}
+
+
+def _answers_from(record: Record, moment: float) -> float | None:
+    """When a generation first answered, at or after `moment`."""
+    times = (generation.first_answer_at for generation in record.generations)
+    return next((at for at in times if at and at >= moment), None)
+
+
+def _was_hit(record: Record, fault: Fault) -> bool:
+    """Whether a generation that was live at or after the fault was on a lost host, or was starting on one."""
+    ended_at = {failure.generation: failure.at for failure in record.failures}
+    return any(
+        ended_at.get(number, fault.at) >= fault.at and set(generation.hosts) & set(fault.hosts)
+        for number, generation in enumerate(record.generations)
+    ) or any(
+        failure.generation is None and failure.at >= fault.at and failure.host in fault.hosts
+        for failure in record.failures
+    )
+
+
+def _recovery(hit: list[Record], fault: Fault) -> Figures:
+    errors_s, recoveries_s = [], []
+    for record in hit:
+        if times := [failure.at for failure in record.failures if failure.at >= fault.at]:
+            errors_s.append(times[0] - fault.at)
+            if again := _answers_from(record, times[-1]):
+                recoveries_s.append(again - fault.at)
+    return {
+        "lost_hosts": len(fault.hosts),
+        "sessions_on_lost_hosts": len(hit),
+        "of_those_without_an_error": len(hit) - len(errors_s),
+        "of_those_not_serving_again": len(hit) - len(recoveries_s),
+        **_spread("fault_to_error_s", errors_s),
+        **_spread("fault_to_serving_s", recoveries_s),
+    }
+
+
+def summarize(parts: Sequence[Results], fault: Fault | None) -> Figures:
+    """`passed` is about errors and answers. The rates and times are for the reader to judge."""
+    run = parts[0]
+    if any((part.load, part.sizes) != (run.load, run.sizes) for part in parts):
+        raise ValueError("the results are from different runs: their seeds, start times or settings differ")
+    fault = fault or run.fault
+    records = list({record.index: record for part in parts for record in part.records}.values())
+    hit = [record for record in records if fault and _was_hit(record, fault)]
+    unexplained = [
+        f"session {record.index}, {failure.at - run.load.start_at:.1f} s: {failure.kind}: {failure.cause}"
+        for record in records
+        for failure in record.failures
+        if not (fault and record in hit and failure.at >= fault.at)
+    ]
+    unexplained += [
+        f"session {record.index}: {record.failed_steps} steps failed, though no generation ended"
+        for record in records
+        if record.failed_steps and not record.failures
+    ]
+    firsts_s = [at - run.load.start_at for record in records if (at := _answers_from(record, 0))]
+    machines = {name: usage for record in records for name, usage in record.machines.items()}
+    figures: Figures = {
+        "benchmark": "fleet",
+        "seed": run.load.seed,
+        "hosts": run.hosts,
+        "machines_measured": len(machines),
+        "sessions": len(run.sizes),
+        "workers": sum(run.sizes),
+        "filled": sum(run.sizes) / run.slots,
+        "sessions_missing": sorted(set(range(len(run.sizes))) - {record.index for record in records}),
+        "sessions_never_serving": len(records) - len(firsts_s),
+        **_spread("first_serve_s", firsts_s),
+        "rate": run.load.rate,
+        **_spread("commands_per_s", [record.commands_per_s for record in records], min),
+        **_spread("step_p50_ms", [record.step_ms["p50"] for record in records if record.step_ms]),
+        **_spread("step_p99_ms", [record.step_ms["p99"] for record in records if record.step_ms]),
+        "steps": sum(record.steps for record in records),
+        "steps_lost_to_errors": sum(record.failed_steps for record in records),
+        "wrong_answers": sum(record.wrong_answers for record in records),
+        **_spread("machine_cpu_cores", [usage.cpu_cores for usage in machines.values()]),
+        **_spread("machine_memory_mib", [usage.memory_mib for usage in machines.values()]),
+        **_spread("controller_cores", [record.controller_cores for record in records]),
+        **(_recovery(hit, fault) if fault else {}),
+        "unexplained_errors": unexplained,
+    }
+    faults = "sessions_missing", "sessions_never_serving", "wrong_answers", "of_those_not_serving_again"
+    return figures | {"passed": not unexplained and not any(map(figures.get, faults))}
