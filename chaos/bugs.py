@@ -1,0 +1,142 @@
+"""Bugs planted in a real run, by patching the public API in each of its processes, to prove each check.
+
+`python -m chaos --plant NAME` must fail, and under the promise named here.
+"""
+
+import contextlib
+import copy
+import itertools
+import os
+import subprocess
+import time
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+
+import oarlock
+from chaos.plan import fault, plan
+
+BUGS = {}
+
+
+class Bug(NamedTuple):
+    promise: str
+    evidence: str
+    faults: list
+    plant: Callable
+
+
+def bug(promise, evidence, owner, name, *faults):
+    """Declares a function that takes the place of `owner.name`, and is passed the real one first."""
+
+    def declare(wrong):
+        def plant():
+            real = getattr(owner, name)
+            setattr(owner, name, lambda *args, **kwargs: wrong(real, *args, **kwargs))
+
+        BUGS[wrong.__name__] = Bug(promise, evidence, list(faults), plant)
+        return wrong
+
+    return declare
+
+
+def planted(name):
+    return plan(0, 0, 3, "pipe", BUGS[name].faults, bug=name, duration_s=1)
+
+
+_calls = itertools.count(1)
+_memory = {}
+KILL_IN_A_SUM = fault("kill", "worker", "phase", rank=2, place="small", fraction=0, after_s=0.1)
+PAUSE = fault("pause", "worker", "user", place="before-sum", length_s=3, expect="survives")
+
+
+@bug("arrays", "was sent", oarlock.Session, "put")
+def torn_array(put, session, value):
+    return put(session, np.concatenate([value[:-100], np.zeros_like(value[-100:])]))
+
+
+@bug("store", "outside", oarlock.Store, "add")
+def add_counted_twice(add, store, key, amount):
+    if key.startswith("chaos/") and next(_calls) % 5 == 0:
+        add(store, key, amount)
+    return add(store, key, amount)
+
+
+@bug("store", "register", oarlock.Store, "set")
+def lost_write(write, store, key, value):
+    if not key.startswith("chaos/register") or next(_calls) % 3:
+        write(store, key, value)
+
+
+@bug("order", "ran command", oarlock.Session, "send")
+def command_run_twice(send, session, *args):
+    for _ in range(1 + (next(_calls) == 5)):
+        send(session, *args)
+
+
+@bug("order", "ran command", oarlock.Session, "send")
+def commands_swapped(send, session, *args):
+    if next(_calls) == 5:
+        _memory["held"] = args
+        return
+    send(session, *args)
+    if "held" in _memory:
+        send(session, *_memory.pop("held"))
+
+
+@bug("reductions", "wrong result", oarlock, "allreduce")
+def one_wrong_bit(allreduce, x, op, out=None):
+    result = allreduce(x, op, out=out)
+    if oarlock.rank() == 1 and next(_calls) == 3:
+        result.view(np.uint8)[-2] ^= 1
+    return result
+
+
+@bug("reductions", "wrong result", oarlock, "allreduce", KILL_IN_A_SUM)
+def partial_result(allreduce, x, op, out=None):
+    with contextlib.suppress(oarlock.SessionEnded):
+        return allreduce(x, op, out=out)
+    return x
+
+
+@bug("bound", "0-controller", oarlock.Ref, "get", KILL_IN_A_SUM)
+def late_error(get, ref, *args):
+    try:
+        return get(ref, *args)
+    except oarlock.SessionEnded:
+        time.sleep(10.2)
+        raise
+
+
+@bug("cause", "different first causes", oarlock.Ref, "get", KILL_IN_A_SUM)
+def wrong_blame(get, ref, *args):
+    try:
+        return get(ref, *args)
+    except oarlock.SessionEnded as error:
+        wrong = copy.copy(error)
+        wrong.rank = 0
+        raise wrong from None
+
+
+@bug("fencing", "was not refused", oarlock.Session, "send", KILL_IN_A_SUM)
+def command_after_the_end(send, session, *args):
+    with contextlib.suppress(oarlock.SessionEnded):
+        send(session, *args)
+
+
+@bug("alarms", "WorkerStuck", oarlock.Session, "__init__", PAUSE)
+def impatience(start, session, *args, **kwargs):
+    start(session, *args, stall_timeout_s=1, **kwargs)
+
+
+@bug("leftovers", "process sleep", oarlock.Session, "close")
+def leaked_process(close, session):
+    subprocess.Popen(["sleep", "60"], start_new_session=True)
+    close(session)
+
+
+@bug("leftovers", "file", oarlock.Session, "close")
+def leaked_file(close, session):
+    os.mknod(f"{os.environ['TMPDIR']}/{session.generation}")
+    close(session)

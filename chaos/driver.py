@@ -1,0 +1,79 @@
+"""The controller of a seeded run: a generation that meets the faults, then one that must be healthy."""
+
+import functools
+import itertools
+import sys
+import threading
+import time
+
+import oarlock
+from chaos.line import tell
+from chaos.record import Recorder
+from chaos.traffic import Traffic, start
+
+RECOVER_S = 20
+
+
+def meet_faults(plan, folder, fresh):
+    recorder = Recorder(folder, "0-controller")
+    session = start(recorder, fresh, plan["transport"])
+    if session is None:
+        return None
+    tell("started", pids=[member.pid for member in session.members])
+    traffic = Traffic(session, recorder, plan["load"], plan["seed"], lambda: tell("push"))
+
+    def await_orders():
+        if tell("running") == "restart":
+            with traffic.attempt(), recorder.call("restart"):
+                session.restart().close()
+        traffic.stop.set()
+
+    orders = threading.Thread(target=await_orders, daemon=True)
+    traffic.begin(folder, 0, [fault for fault in plan["faults"] if fault["place"]], False)
+    orders.start()
+    traffic.stop.wait()
+    traffic.finish()
+    if not traffic.failed:
+        tell("closing")
+        traffic.close()
+    traffic.probe()
+    if any(fault["kind"] == "restart" for fault in plan["faults"]):
+        orders.join()
+    return traffic
+
+
+def recover(plan, folder, fresh, old):
+    deadline = time.monotonic() + RECOVER_S
+    for epoch in itertools.count(1):
+        recorder = Recorder(folder, f"{epoch}-controller")
+        reuse = old and old.failed and epoch == 1 and plan["by_restart"]
+        if old and old.failed and not reuse and epoch <= 2:
+            old.close()
+        if session := start(recorder, old.session.restart if reuse else fresh, plan["transport"]):
+            break
+        if time.monotonic() > deadline:
+            return
+        time.sleep(0.5)
+    tell("recovered")
+    traffic = Traffic(session, recorder, plan["load"], plan["seed"] + 1)
+    traffic.begin(folder, epoch, [], False)
+    if old:
+        old.probe_from(session)
+    traffic.stop.wait(0.1)
+    traffic.finish()
+    traffic.close()
+
+
+def main(folder, first):
+    orders = tell("plan")
+    plan = orders["plan"]
+    fresh = functools.partial(
+        oarlock.Session, plan["workers"], hosts=orders["hosts"] or None, transport=plan["transport"]
+    )
+    old = meet_faults(plan, folder, fresh) if first else None
+    tell("over")
+    recover(plan, folder, fresh, old)
+
+
+if __name__ == "__main__":
+    main(sys.argv[1], sys.argv[2] == "first")

@@ -1,0 +1,139 @@
+"""A proxy on every TCP connection of a run, which knows both ends and can damage what passes.
+
+A black hole holds bytes and hang-ups, as TCP does, so old traffic arrives late when it heals.
+"""
+
+import asyncio
+import contextlib
+import random
+import socket
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+CONTROLLER = -1  # The controller's host.
+SLOW_BYTES_PER_S = 1 << 20
+SLOW_DELAY_S = 0.01
+
+
+@dataclass(eq=False)
+class Link:
+    """`kind` is "command" (controller to agent), "peer" (to an agent), "store" or "store-client"."""
+
+    kind: str
+    source: int
+    destination: int
+    pid: int
+    sockets: list = field(default_factory=list)
+    flip: set = field(default_factory=set)
+
+    def sender(self, upstream):
+        return self.source if upstream else self.destination
+
+    def crosses(self, host):
+        return (self.source == host) != (self.destination == host)
+
+    def cut(self):
+        for end in self.sockets:
+            with contextlib.suppress(OSError):
+                end.shutdown(socket.SHUT_RDWR)
+
+
+@dataclass(eq=False)
+class Tripwire:
+    """Calls `trip(link)` when exactly `left` more bytes have passed on links of one kind."""
+
+    kind: str
+    upstream: bool
+    left: int
+    trip: Callable
+
+
+class Network:
+    def __init__(self, address, seed):
+        self.address = address
+        self.links = []
+        self.tripwires = []
+        self._rules = {}
+        self._changed = asyncio.Event()
+        self._rng = random.Random(seed)
+        self._tasks = set()
+
+    def impose(self, index, effect, applies):
+        """`effect` is "hold", "slow" or "flaky", wherever `applies(link, upstream)`."""
+        self._rules[index] = (effect, applies)
+
+    def lift(self, index):
+        self._rules.pop(index, None)
+        self._changed.set()
+        self._changed = asyncio.Event()
+
+    async def route(self, link, address):
+        """Where to connect instead. A refusal stays a refusal."""
+        far = socket.socket()
+        far.setblocking(False)
+        far.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 18)
+        try:
+            await asyncio.get_running_loop().sock_connect(far, address)
+        except OSError:
+            far.close()
+            return address
+        door = socket.create_server((self.address, 0))
+        door.setblocking(False)
+        door.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 18)
+        self._tasks.add(asyncio.create_task(self._carry(link, door, far)))
+        return door.getsockname()
+
+    async def _carry(self, link, door, far):
+        with far, contextlib.suppress(TimeoutError):
+            with door:
+                near, _ = await asyncio.wait_for(asyncio.get_running_loop().sock_accept(door), 20)
+            with near:
+                link.sockets = [near, far]
+                for end in link.sockets:
+                    end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                self.links.append(link)
+                await asyncio.gather(self._pump(link, near, far, True), self._pump(link, far, near, False))
+                self.links.remove(link)
+
+    def _under(self, effect, link, upstream):
+        return any(e == effect and applies(link, upstream) for e, applies in self._rules.values())
+
+    async def _pump(self, link, source, sink, upstream):
+        loop = asyncio.get_running_loop()
+        try:
+            while data := await loop.sock_recv(source, 1 << 17):
+                for wire in [w for w in self.tripwires if (w.kind, w.upstream) == (link.kind, upstream)]:
+                    if len(data) <= wire.left:
+                        wire.left -= len(data)
+                    elif wire in self.tripwires:
+                        self.tripwires.remove(wire)
+                        await self._forward(link, sink, upstream, data[: wire.left])
+                        data = data[wire.left :]
+                        wire.trip(link)
+                await self._forward(link, sink, upstream, data)
+                await asyncio.sleep(0)  # A busy link must not starve the others.
+            await self._held(link, upstream)
+            sink.shutdown(socket.SHUT_WR)
+        except OSError:
+            await self._held(link, upstream)
+            link.cut()
+
+    async def _held(self, link, upstream):
+        while self._under("hold", link, upstream):
+            await self._changed.wait()
+
+    async def _forward(self, link, sink, upstream, data):
+        loop = asyncio.get_running_loop()
+        await self._held(link, upstream)
+        if data and upstream in link.flip:
+            link.flip.remove(upstream)
+            data = bytes([data[0] ^ 1 << self._rng.randrange(8)]) + data[1:]
+        if self._under("flaky", link, upstream) and self._rng.random() < 0.1:
+            await loop.sock_sendall(sink, data[: self._rng.randrange(len(data) + 1)])
+            raise ConnectionResetError
+        while data and self._under("slow", link, upstream):
+            count = min(self._rng.randint(1, 1 << 16), len(data))
+            await asyncio.sleep(SLOW_DELAY_S + count / SLOW_BYTES_PER_S)
+            await loop.sock_sendall(sink, data[:count])
+            data = data[count:]
+        await loop.sock_sendall(sink, data)

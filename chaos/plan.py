@@ -1,0 +1,137 @@
+"""What a seed means: a layout, a load and up to two faults, each with the outcome that the docs promise.
+
+`expect` is "ends" (the generation must end), "survives" (it must not) or "either". The seed fixes the
+plan, but not the scheduler, so a replay strikes near the same moment and not always at it.
+"""
+
+import random
+
+from chaos.traps import BUSY_S
+
+SURVIVABLE_S = 4.0
+PROCESSES = ["worker", "worker", "rank0", "relay", "agent", "store", "controller", "host"]
+# (hosts, workers on each) and their odds. No hosts is a session that brings its own agent.
+LAYOUTS = {
+    (0, 2): 4, (0, 4): 8, (0, 8): 8, (1, 3): 10, (1, 8): 5, (2, 1): 8, (2, 2): 24, (2, 4): 10,
+    (3, 1): 5, (3, 2): 10, (4, 2): 3, (2, 8): 3, (0, 64): 0.5, (8, 8): 1.5,
+}  # fmt: skip
+KINDS = {
+    "kill": 28, "freeze": 16, "pause": 10, "long-pause": 4, "stuck": 8, "raise": 2, "busy": 1, "restart": 2,
+    "cut": 6, "blackhole": 6, "oneway": 5, "corrupt": 7, "slow": 3, "stall": 3, "flaky": 3,
+}  # fmt: skip
+LINK_KINDS = ("cut", "blackhole", "oneway", "corrupt", "slow", "stall", "flaky")
+STOPS = ("freeze", "pause", "long-pause")
+USER_PLACES = ["command", "before-sum", "after-sum"]
+OWN_POINTS = ("timer", "torn-input", "torn-output")  # The worker strikes itself.
+
+
+def fault(kind, target, point="random", **fields):
+    defaults = dict(index=0, rank=0, host=0, after_s=0.3, fraction=0.5, length_s=None, place=None)
+    defaults.update(link="command", upstream=True, count=0, expect="ends")
+    return {**defaults, "kind": kind, "target": target, "point": point, **fields}
+
+
+def plan(seed, hosts, each, transport, faults, **fields):
+    workers = max(hosts, 1) * each
+    load = dict(rounds=4, commands_per_s=1000, large_bytes=(2 << 20) if workers <= 16 else (1 << 20))
+    layout = dict(hosts=hosts, each=each, workers=workers, transport=transport)
+    rest = dict(load=load, by_restart=True, eager=False, duration_s=0.5, hogs=0, bug="")
+    return {"seed": seed, **layout, "faults": faults, **rest, **fields}
+
+
+def _aim(rng, kind, hosts):
+    """The target, and the points at which it can be struck."""
+    anywhere = ["random", "phase", "phase", "push", "join", "close", *(["bytes", "push-bytes"] * bool(hosts))]
+    if kind in ("kill", *STOPS):
+        target = rng.choice([name for name in PROCESSES if hosts or name != "host"])
+        if target not in ("worker", "rank0"):
+            return target, anywhere
+        torn = ["torn-input", "torn-input", "torn-output"] if kind == "kill" else []
+        return target, [*anywhere, "timer", "timer", *torn]
+    if kind == "stuck":
+        return "worker", ["user", "user", "user", "phase", "torn-input"]
+    if kind in ("raise", "busy"):
+        return "worker", ["user"]
+    if kind == "restart":
+        return "controller", ["random", "phase", "push"]
+    if kind == "flaky":
+        return "store-client", ["random"]
+    if kind == "corrupt" or (kind != "slow" and rng.random() < 0.6):
+        return "link", ["bytes", "bytes", "push-bytes", "join-bytes"]
+    return "host-links", anywhere
+
+
+def _expect(kind, target, point):
+    if kind in ("pause", "busy", "slow", "stall", "flaky"):
+        return "survives"
+    optional = kind in ("long-pause", "cut") or target == "link" or (kind, target) == ("freeze", "agent")
+    return "either" if optional or point in ("join", "close") else "ends"
+
+
+def _draw_fault(rng, index, hosts, each):
+    kinds = {kind: odds for kind, odds in KINDS.items() if hosts or kind not in LINK_KINDS}
+    if index:
+        del kinds["restart"]
+    kind = rng.choices(list(kinds), list(kinds.values()))[0]
+    target, points = _aim(rng, kind, hosts)
+    point = rng.choice(points)
+    if index and point in ("join", "join-bytes", "close"):
+        point = "bytes" if target == "link" else "random"
+    workers = max(hosts, 1) * each
+    drawn = fault(kind, target, point, index=index, expect=_expect(kind, target, point))
+    drawn.update(
+        rank=0 if target == "rank0" else rng.randrange(workers),
+        host=rng.randrange(max(hosts, 1)),
+        fraction=rng.random(),
+        upstream=rng.random() < 0.5,
+        link=rng.choice(["command", "store", "peer", "peer"] if hosts > 1 else ["command", "store"]),
+        count=int(2 ** rng.uniform(0, 13)),
+    )
+    if point == "push-bytes":
+        drawn.update(link="command", upstream=True, count=rng.randrange(1 << 20))
+    elif point == "join-bytes":
+        drawn["count"] = rng.randrange(600)
+    elif point == "join":
+        drawn["count"] = rng.randrange(workers + 2 * hosts + 1)
+    elif point == "user":
+        drawn["place"] = "before-sum" if kind == "raise" else rng.choice(USER_PLACES)
+    elif point in ("phase", *OWN_POINTS):
+        drawn["place"] = rng.choice(["small", "large"])
+    drawn["length_s"] = {
+        "pause": rng.choice([rng.uniform(0.2, 3.9), 3.9]),
+        "stall": rng.uniform(0.2, 3.9),
+        "long-pause": rng.uniform(4.2, 7.5),
+        "slow": rng.uniform(2, 9),
+        "flaky": 1.0,
+        "busy": BUSY_S,
+    }.get(kind)
+    return drawn
+
+
+def draw(seed):
+    rng = random.Random(seed)
+    hosts, each = rng.choices(list(LAYOUTS), list(LAYOUTS.values()))[0]
+    transport = rng.choice(["auto", "auto", "pipe", "tcp"])
+    faults = [_draw_fault(rng, 0, hosts, each)]
+    first = faults[0]
+    first["after_s"] = rng.uniform(0, 0.6)
+    alone = first["point"] in ("join", "join-bytes", "close") or first["kind"] == "restart"
+    if not alone and rng.random() < 0.2:
+        second = _draw_fault(rng, 1, hosts, each)
+        second["after_s"] = first["after_s"] + rng.choice([0, rng.uniform(0, 0.3)])
+        faults.append(second)
+    eager = len(faults) == 1 and first["target"] in ("worker", "rank0", "store") and rng.random() < 0.25
+    by_restart = first["kind"] != "restart" and rng.random() < 0.7
+    return plan(seed, hosts, each, transport, faults, eager=eager, by_restart=by_restart)
+
+
+def label(fault):
+    return f"{fault['kind']} {fault['target']}"
+
+
+def summary(plan):
+    faults = " + ".join(
+        f"{label(f)} at {f['point']}" + (f" ({f['place']})" if f["place"] else "") for f in plan["faults"]
+    )
+    where = f"{plan['hosts']} hosts" if plan["hosts"] else "a local session"
+    return f"{plan['workers']} workers on {where}, {plan['transport']}: {faults or 'no faults'}"

@@ -1,0 +1,145 @@
+"""The processes of one seeded run: agents, controllers and hogs, and what they leave behind.
+
+Each run has loopback addresses and a secret of its own, so runs side by side cannot reach each other.
+Signals go through pidfds, so a reused process id is never hit.
+"""
+
+import asyncio
+import contextlib
+import os
+import resource
+import secrets
+import signal
+import sys
+import time
+from pathlib import Path
+
+import oarlock
+from chaos import processes
+from chaos.network import CONTROLLER
+
+ROOT = Path(__file__).resolve().parent.parent
+LINGER_S = 10
+
+
+class Rig:
+    def __init__(self, plan, folder, recorder):
+        self.plan, self.folder, self.recorder = plan, folder, recorder
+        self.line = f"oarlock-chaos-{secrets.token_hex(8)}"
+        self.subnet = f"127.{os.getpid() // 256 % 250 + 1}.{os.getpid() % 256}"
+        self.addresses = [f"{self.subnet}.{host + 1}" for host in range(plan["hosts"])]
+        self.hosts = [f"{address}:0" for address in self.addresses]
+        self.agents = [None] * plan["hosts"]
+        self.controller = None
+        self.exited = set()
+        self.shared_files = set()
+        self._pidfds = {}
+        self._temporary = folder / "tmp"
+        self._temporary.mkdir()
+        paths = [ROOT / "chaos" / "site", ROOT, Path(oarlock.__file__).parent.parent]
+        self._environment = os.environ | {
+            "PYTHONPATH": os.pathsep.join(map(str, paths)),
+            "OARLOCK_TOKEN": secrets.token_hex(16),
+            "OPENBLAS_NUM_THREADS": "1",
+            "TMPDIR": str(self._temporary),
+            "CHAOS_LINE": self.line,
+            "CHAOS_BUG": plan["bug"],
+        }
+        processes.adopt_orphans()
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+
+    async def spawn(self, host, *arguments, stdout=None):
+        environment = self._environment | {"CHAOS_HOST": str(host)}
+        child = await asyncio.create_subprocess_exec(
+            sys.executable, *arguments, env=environment, stdout=stdout, cwd=ROOT
+        )
+        self.watch(child.pid)
+        return child
+
+    async def start_agents(self):
+        """Starts those that are not running, on the ports that they had."""
+        await asyncio.gather(*map(self._start_agent, range(len(self.agents))))
+
+    async def _start_agent(self, host):
+        if self.agents[host] and self.agents[host].pid not in self.exited:
+            return
+        options = ["--listen", self.hosts[host], "--slots", str(self.plan["each"])]
+        self.agents[host] = await self.spawn(host, "-m", "oarlock", "agent", *options, stdout=-1)
+        banner = (await self.agents[host].stdout.readline()).decode()
+        self.hosts[host] = next(word for word in banner.split() if word.startswith(self.subnet)).rstrip(",.")
+
+    async def start_controller(self, role):
+        self.controller = await self.spawn(CONTROLLER, "-m", "chaos.driver", str(self.folder), role)
+
+    def watch(self, pid):
+        """Records when the process ends."""
+        if pid in self._pidfds:
+            return
+        loop = asyncio.get_running_loop()
+
+        def ended():
+            self.exited.add(pid)
+            self.recorder.write("exit", pid=pid)
+
+        try:
+            self._pidfds[pid] = pidfd = os.pidfd_open(pid)
+        except ProcessLookupError:
+            self._pidfds[pid] = None
+            ended()
+        else:
+            loop.add_reader(pidfd, lambda: (loop.remove_reader(pidfd), ended()))
+
+    def signal(self, pids, number):
+        for pid in pids:
+            self.watch(pid)
+            if pid not in self.exited:
+                with contextlib.suppress(ProcessLookupError):
+                    signal.pidfd_send_signal(self._pidfds[pid], number)
+
+    def census(self):
+        """Each host's processes, its agent first."""
+        everyone = processes.alive()
+        if not self.agents:
+            return [processes.descendants(self.controller.pid, everyone)]
+        return [
+            [p for p in everyone if p.pid == agent.pid] + processes.descendants(agent.pid, everyone)
+            for agent in self.agents
+        ]
+
+    def note_shared_files(self, pids):
+        for pid in pids:
+            self.shared_files.update(p for p in processes.holdings(pid) if p.startswith("/dev/shm/"))
+
+    def _beside_agents(self):
+        agents = {agent.pid for agent in self.agents}
+        left = [f"process {p.name}" for p in processes.descendants(os.getpid()) if p.of_a_generation]
+        left += [f"port {port}" for port in processes.listening(self.addresses) - set(self.hosts)]
+        held = {path for pid in agents for path in processes.holdings(pid) if path.startswith("/memfd:")}
+        return left + [f"memory {path} in an agent" for path in held]
+
+    def _anything(self):
+        left = [f"process {process.name}" for process in processes.descendants(os.getpid())]
+        files = [*self._temporary.iterdir(), *filter(os.path.exists, self.shared_files)]
+        return left + [f"file {path}" for path in files]
+
+    async def _record_leftovers(self, find):
+        deadline = time.monotonic() + LINGER_S
+        while (left := find()) and time.monotonic() < deadline:
+            await asyncio.sleep(0.25)
+        for what in left:
+            self.recorder.write("leftover", what=what)
+        return left
+
+    async def audit(self):
+        """With the controller gone only agents may remain, and once they are killed, nothing."""
+        if not await self._record_leftovers(self._beside_agents):
+            self.signal([agent.pid for agent in self.agents], signal.SIGKILL)
+            await self._record_leftovers(self._anything)
+
+    async def clear(self):
+        while left := processes.descendants(os.getpid()):
+            self.signal([process.pid for process in left], signal.SIGKILL)
+            await asyncio.sleep(0.05)
+        for child in filter(None, [*self.agents, self.controller]):
+            await child.wait()

@@ -1,0 +1,90 @@
+"""Ways for user code to meet a fault at a chosen point inside a reduction. Each trap springs once."""
+
+import ctypes
+import mmap
+import signal
+import sys
+import threading
+import time
+
+import numpy as np
+
+import oarlock
+from chaos.line import tell
+
+BUSY_S = 8
+
+
+def stand(fault):
+    """Stands still while the conductor strikes, then suffers the fault if it is one of user code."""
+    if not tell("point", index=fault["index"]):
+        return
+    if fault["kind"] == "stuck":
+        threading.Event().wait()
+    elif fault["kind"] == "raise":
+        raise ArithmeticError("planned")
+    elif fault["kind"] == "busy":
+        with oarlock.busy(BUSY_S + 5):
+            ctypes.PyDLL(None).sleep(BUSY_S)  # PyDLL keeps the GIL.
+
+
+def reduce_with(fault, x, op):
+    """Measures one reduction, so that `fault["fraction"]` of the next one can be found."""
+    if fault["point"] == "phase":
+        return _at_call(fault, x, op)
+    if fault["point"] == "timer":
+        return _on_timer(fault, x, op)
+    return _at_torn_page(fault, x, op)
+
+
+def _at_call(fault, x, op):
+    """Stops at one of the calls and returns that the runtime makes, in Python or into C."""
+    events = 0
+    wanted = int(fault["fraction"] * fault["events"]) if "events" in fault else None
+
+    def profile(frame, event, argument):
+        nonlocal events
+        events += 1
+        if events - 1 == wanted:
+            fault["sprung"] = True
+            stand(fault)
+
+    sys.setprofile(profile)
+    try:
+        return oarlock.allreduce(x, op)
+    finally:
+        sys.setprofile(None)
+        fault["events"] = events
+
+
+def _on_timer(fault, x, op):
+    """Has the kernel send SIGKILL or SIGSTOP, which also finds the points inside native code."""
+    if "took_s" in fault:
+        fault["sprung"] = True
+        delay_s = max(fault["fraction"] * min(fault["took_s"], 0.05), 1e-6)
+        if tell("point", index=fault["index"], delay_s=delay_s):
+            number = signal.SIGKILL if fault["kind"] == "kill" else signal.SIGSTOP
+            libc, timer = ctypes.CDLL(None), ctypes.c_void_p()
+            libc.timer_create(time.CLOCK_MONOTONIC, (ctypes.c_int * 16)(0, 0, number), ctypes.byref(timer))
+            libc.timer_settime(timer, 0, (ctypes.c_long * 4)(0, 0, 0, int(delay_s * 1e9)), None)
+    began = time.monotonic()
+    result = oarlock.allreduce(x, op)
+    fault["took_s"] = time.monotonic() - began
+    return result
+
+
+def _at_torn_page(fault, x, op):
+    """Takes away a page of the input or the output, so the process dies or hangs halfway through a copy."""
+    fault["sprung"] = True
+    if not tell("point", index=fault["index"]):
+        return oarlock.allreduce(x, op)
+    libc = ctypes.CDLL(None)
+    torn = np.frombuffer(mmap.mmap(-1, x.nbytes), x.dtype)
+    torn[:] = x
+    page = int(fault["fraction"] * x.nbytes) // mmap.PAGESIZE * mmap.PAGESIZE
+    if fault["kind"] == "stuck":
+        libc.signal(signal.SIGSEGV, libc.pause)
+    libc.mprotect(ctypes.c_void_p(torn.ctypes.data + page), ctypes.c_size_t(mmap.PAGESIZE), 0)
+    if fault["point"] == "torn-input":
+        return oarlock.allreduce(torn, op)
+    return oarlock.allreduce(x, op, out=torn)

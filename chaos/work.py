@@ -1,0 +1,89 @@
+"""What workers are asked to do, and what must come of it, as pure functions of a few numbers.
+
+A reduction's arrays repeat with a prime period. So the reference is cheap, and yet a piece that is stale,
+missing or out of place changes the digest. Magnitudes vary widely, so the order of the fold does too.
+"""
+
+import random
+
+import ml_dtypes
+import numpy as np
+import xxhash
+
+from chaos.record import digest
+
+PERIOD = 251
+DTYPES = {"bfloat16": ml_dtypes.bfloat16, **{n: n for n in ("float16", "float32", "float64", "int64")}}
+FOLDS = {"sum": np.add, "avg": np.add, "max": np.maximum, "min": np.minimum}
+
+
+def tile(base, length):
+    return np.frombuffer(bytearray(base.tobytes()) * (length // PERIOD + 1), base.dtype)[:length]
+
+
+def noise(job, rank):
+    rng = np.random.default_rng([job["salt"], rank + 1])
+    count = PERIOD + job["rounds"]
+    return np.ldexp(rng.integers(-999, 999, count), rng.integers(-24, -1, count)).astype(np.float32)
+
+
+def opening(job):
+    """The array that the command carries."""
+    base = noise(job, -1)[:PERIOD].astype(DTYPES[job["dtype"]])
+    return tile(base, job["batch"] * 4096).reshape(job["batch"], 4096)
+
+
+def contribution(previous, noises, turn, size):
+    """One period of the input to a turn, which depends on the result of the turn before."""
+    carried = previous.reshape(-1)[:PERIOD].astype(np.float32) * np.float32(0.5 / size)
+    return (noises[..., turn : turn + PERIOD] + carried).astype(previous.dtype)
+
+
+def extend(trail, array):
+    """A digest of all the arrays so far."""
+    return xxhash.xxh3_64_hexdigest((trail + digest(array)).encode())
+
+
+def fold(rows, op, islands):
+    """The promised result: in rank order within each island, then the islands, rounding once."""
+    wide = rows.astype(np.float32) if rows.itemsize == 2 else rows
+    partials = np.stack([FOLDS[op].accumulate(wide[ranks])[-1] for ranks in islands])
+    total = FOLDS[op].accumulate(partials)[-1]
+    return (total / len(rows) if op == "avg" else total).astype(rows.dtype)
+
+
+def reference(job, islands):
+    """The trail after each number of turns, and the digest of the last result."""
+    size = sum(map(len, islands))
+    noises = np.stack([noise(job, rank) for rank in range(size)])
+    result = opening(job)
+    trails = [extend("", result)]
+    for turn in range(job["rounds"]):
+        result = tile(fold(contribution(result, noises, turn, size), job["op"], islands), job["length"])
+        trails.append(extend(trails[-1], result))
+    return trails, digest(result)
+
+
+def store_script(label):
+    """A few store requests, as (verb, key, value). No value is ever written twice."""
+    rng = random.Random(label)
+    script = []
+    for index in range(3):
+        verb = rng.choice(["add", "add", "count", "set", "get"])
+        key = f"chaos/{'counter' if verb in ('add', 'count') else 'register'}{rng.randrange(2)}"
+        script.append((verb, key, f"{label}/{index}"))
+    return script
+
+
+def ask_store(recorder, store, label, **fields):
+    for verb, key, value in store_script(label):
+        with recorder.call("store", verb=verb, key=key, value=value, **fields) as outcome:
+            if verb == "add":
+                outcome["got"] = store.add(key, 1)
+            elif verb == "set":
+                store.set(key, value.encode())
+            else:
+                try:
+                    outcome["got"] = store.get(key).decode()
+                except KeyError:
+                    outcome["got"] = None
