@@ -6,123 +6,87 @@ once, and the workers there pass it on. A push returns only when every target ha
 
 from __future__ import annotations
 
+import contextlib
+import ipaddress
 import itertools
+import os
 import threading
-from collections import defaultdict
-from collections.abc import Iterable
-from concurrent.futures import ThreadPoolExecutor
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
+from dataclasses import dataclass, replace
+from functools import partial
 
-import msgspec
+import numpy as np
 
+from oarlock.controller.doors import MailDoor, usable_cores
 from oarlock.controller.generation import Generation
-from oarlock.errors import Cause, ChannelError, ChannelTimeout, LinkFailed, Refused
-from oarlock.membership.commands import CHUNK, LANE_CHUNK_BYTES, WHOLE, Offer
-from oarlock.membership.timing import LINK_SILENCE_S, now_s
-from oarlock.wire.frames import MESSAGE
-from oarlock.wire.handshake import Hello
-from oarlock.wire.streams import SLICE_S, Inbound, Stream, write_frame
+from oarlock.controller.stripes import Bays, Exchange
+from oarlock.errors import Cause, ChannelError, LinkFailed, Refused
+from oarlock.membership.cargo import BAYS, MISSING, WHOLE, Claim, Offer, Peek, Request, Seal, names_of
+from oarlock.wire.handshake import Hello, split_address
+from oarlock.wire.pages import HUGE_BYTES
+from oarlock.wire.streams import Stream
 from oarlock.wire.values import Parcel
 
-_LANES = 16
-_IDLE_LANES = 32
-_MIN_STRIPE_BYTES = 16 << 20
+Progress = Callable[[int, int], object]
+"""Gets the bytes that have reached workers, and the total."""
+
+_LANES = int(os.environ.get("OARLOCK_TRY_LANES", 16))
+_IDLE_LANES = 80
+_THREADS = 1024
+_NEAR_STRIPE_BYTES, _FAR_STRIPE_BYTES = int(os.environ.get("OARLOCK_TRY_NEAR", 4 << 20)), 256 << 10
+"""The shortest stripe worth a thread. A real link limits each stream, so there more of them pay sooner."""
+_BAY_STRIPE_BYTES = int(os.environ.get("OARLOCK_TRY_MINBAY", 512 << 10))
+_PROGRESS_S = 0.1
+_PEEKED = np.frombuffer(WHOLE, np.uint8)
 
 
 class _Abandoned(Exception):
-    """The push that this stripe belongs to has been given up."""
+    """The push that this job belongs to has been given up."""
 
 
-class _Stripe:
-    """Sends one stripe. Time in which either end could not run Python is not held against the link."""
+@dataclass
+class _Route:
+    """A parcel and ranks on one host that need it."""
 
-    def __init__(self, generation: Generation, abandoned: threading.Event) -> None:
-        self._generation, self._abandoned = generation, abandoned
-        self._answer: Inbound | None = None
-        self._moved()
-
-    def send(self, lane: Stream, parcel: Parcel, offer: Offer) -> None:
-        self._answer = Inbound(lane, limit_bytes=len(WHOLE))
-        write_frame(lane, MESSAGE, 0, msgspec.msgpack.encode(offer), self.watch)
-        for start in range(offer.start, offer.stop, LANE_CHUNK_BYTES):
-            self.check()
-            chunk = parcel.read(start, min(start + LANE_CHUNK_BYTES, offer.stop))
-            write_frame(lane, CHUNK, start, chunk, self.watch)
-            self._moved()
-        while self._answer:
-            lane.wait_readable(self._judge)
-            self._listen()
-
-    def _listen(self) -> None:
-        """Reads the receiver's signs of progress, which show that a slow link is not a silent one."""
-        while self._answer and self._answer.advance():
-            whole = self._answer.payload == WHOLE
-            self._answer = None if whole else Inbound(self._answer.stream, limit_bytes=len(WHOLE))
-            self._moved()
-
-    def check(self) -> None:
-        self._generation.check()
-        if self._abandoned.is_set():
-            raise _Abandoned
-
-    def _moved(self) -> None:
-        self._silent_s = 0.0
-        self._moved_at = self._looked_at = now_s()
-
-    def watch(self) -> None:
-        self._listen()
-        self._judge()
-
-    def _judge(self) -> None:
-        self.check()
-        now = now_s()
-        if not self._generation.python_stalled:
-            self._silent_s += min(now - self._looked_at, 5 * SLICE_S)
-        self._looked_at = now
-        if self._silent_s >= LINK_SILENCE_S or now - self._moved_at > self._generation.spec.command_timeout_s:
-            raise ChannelTimeout(f"no bytes got through for {now - self._moved_at:.1f} s")
+    parcel: Parcel
+    ranks: list[int]
+    name: str = ""
 
 
 class Pusher:
+    """What a generation's pushes share: threads, open lanes and bays."""
+
     def __init__(self, generation: Generation) -> None:
-        self._generation = generation
+        self.generation, self.bays, self.cores = generation, Bays(), usable_cores()
+        self.threads = ThreadPoolExecutor(_THREADS, "oarlock-push")
+        self.transfers = itertools.count(1)
+        self.way = os.environ.get("OARLOCK_PUSH", "staged")
+        self.readable: bool | None = None
         self._idle: list[tuple[int, Stream]] = []
         self._lock = threading.Lock()
-        self.transfers = itertools.count(1)
 
-    def push(self, transfer: int, parcels: Iterable[tuple[Parcel, list[int]]]) -> None:
+    def push(
+        self,
+        transfer: int,
+        parcels: Iterable[tuple[Parcel, list[int]]],
+        keep: bool = False,
+        progress: Progress | None = None,
+    ) -> None:
         """Stages each parcel on its ranks. Raises `SessionEnded` if any byte cannot be delivered."""
-        routes = []
-        for parcel, ranks in parcels:
-            by_host = defaultdict(list)
-            for rank in ranks:
-                by_host[self._generation.spec.part_of(rank)].append(rank)
-            routes += [(parcel, local) for local in by_host.values()]
-        stripes = []
-        for parcel, (rank, *forward) in routes:
-            size_bytes = parcel.size_bytes
-            count = max(1, min(_LANES // len(routes), size_bytes // _MIN_STRIPE_BYTES))
-            step = -(-size_bytes // count // LANE_CHUNK_BYTES) * LANE_CHUNK_BYTES
-            for start in range(0, size_bytes, step):
-                stripes.append(
-                    (parcel, rank, Offer(transfer, size_bytes, start, min(start + step, size_bytes), forward))
-                )
-        abandoned = threading.Event()
-        with ThreadPoolExecutor(_LANES, "oarlock-push") as pool:
-            try:
-                for sent in [pool.submit(self._send, *stripe, abandoned) for stripe in stripes]:
-                    sent.result()
-            finally:
-                abandoned.set()
+        if parcels := list(parcels):
+            _Push(self, transfer, progress).deliver(parcels, keep)
 
-    def _send(self, parcel: Parcel, rank: int, offer: Offer, abandoned: threading.Event) -> None:
-        generation, stripe, lane = self._generation, _Stripe(self._generation, abandoned), None
+    @contextlib.contextmanager
+    def lane(self, rank: int, exchange: Exchange) -> Iterator[Stream]:
+        generation, lane = self.generation, None
         try:
-            stripe.check()
             hello = Hello("lane", generation.spec.generation, rank)
-            lane = self._reuse(rank) or generation.door_of(rank).open(hello, stripe.watch)
-            stripe.send(lane, parcel, offer)
-            self._keep(rank, lane)
-            lane = None
+            lane = self._reuse(rank) or generation.door_of(rank).open(hello, exchange.watch)
+            yield lane
+            finished, lane = lane, None
+            self._keep(rank, finished)
         except (ChannelError, Refused) as error:
             text = f"a push to {generation.spec.name(rank)} failed: {error}"
             generation.fail(Cause.of(LinkFailed, text, rank=rank, host=generation.spec.part_of(rank).host))
@@ -139,10 +103,162 @@ class Pusher:
     def _keep(self, rank: int, lane: Stream) -> None:
         with self._lock:
             self._idle.append((rank, lane))
-            if len(self._idle) > _IDLE_LANES or self._generation.cause:
+            if len(self._idle) > _IDLE_LANES or self.generation.cause:
                 self._idle.pop(0)[1].close()
 
     def close(self) -> None:
+        """The generation must have ended, so that pushes under way stop."""
+        self.threads.shutdown()
+        self.bays.close()
         with self._lock:
             while self._idle:
                 self._idle.pop()[1].close()
+
+
+class _Push:
+    def __init__(self, pusher: Pusher, transfer: int, progress: Progress | None) -> None:
+        self._pusher, self._transfer, self._progress = pusher, transfer, progress
+        self._generation = generation = pusher.generation
+        self._abandoned = False
+        self._lock = threading.Lock()
+        self._sent_bytes = self._total_bytes = 0
+        local = generation.spec.transport == "auto" and isinstance(generation.door_of(0), MailDoor)
+        self._shares_memory = local and pusher.way != "socket"
+
+    def deliver(self, parcels: list[tuple[Parcel, list[int]]], keep: bool) -> None:
+        self._total_bytes = sum(parcel.size_bytes * len(ranks) for parcel, ranks in parcels)
+        names = [""] * len(parcels)
+        if keep:
+            shards = [(parcel.size_bytes, parcel.spans) for parcel, _ in parcels]
+            names = names_of(shards, min(self._pusher.cores, _LANES), self._check)
+        routes = []
+        for (parcel, ranks), name in zip(parcels, names, strict=True):
+            by_host = defaultdict(list)
+            for rank in ranks:
+                by_host[self._generation.spec.part_of(rank).address].append(rank)
+            routes += [_Route(parcel, local, name) for local in by_host.values()]
+        self._send(self._through_shelves(routes) if keep else routes)
+        self._report()
+
+    def _through_shelves(self, routes: list[_Route]) -> list[_Route]:
+        """Sends each host what its shelf lacks, once. Returns what is still owed, for want of room there."""
+        firsts = self._claim([(route, route.ranks[0]) for route in routes])
+        absent = [replace(r, ranks=r.ranks[:1]) for r in routes if firsts[r.ranks[0]] == MISSING]
+        self._send(absent)
+        self._run([partial(self._ask, r.ranks[0], Seal(self._transfer)) for r in absent], _LANES)
+        shelved = [route for route in routes if firsts[route.ranks[0]] in (WHOLE, MISSING)]
+        others = self._claim([(route, rank) for route in shelved for rank in route.ranks[1:]])
+        served = {route.ranks[0] for route in shelved} | {r for r, said in others.items() if said == WHOLE}
+        owed = [_Route(r.parcel, [rank for rank in r.ranks if rank not in served]) for r in routes]
+        return [route for route in owed if route.ranks]
+
+    def _claim(self, claims: list[tuple[_Route, int]]) -> dict[int, bytes]:
+        verdicts = {}
+
+        def claim(route: _Route, rank: int) -> None:
+            verdicts[rank] = self._ask(rank, Claim(self._transfer, route.parcel.size_bytes, route.name))
+            if verdicts[rank] == WHOLE:
+                self._count(1, route.parcel.size_bytes)
+
+        # The work is on the workers' side, so all of them may do it at once.
+        self._run([partial(claim, *each) for each in claims], 4 * _LANES)
+        return verdicts
+
+    def _ask(self, rank: int, request: Request) -> bytes:
+        exchange = Exchange(self._generation, self._check)
+        with self._pusher.lane(rank, exchange) as lane:
+            exchange.ask(lane, request)
+            return exchange.verdict(lane)
+
+    def _send(self, routes: list[_Route]) -> None:
+        pusher, lanes = self._pusher, _LANES
+        if routes and self._shares_memory:
+            lanes = min(BAYS, max(pusher.cores // 2, 2))
+            routes = [replace(route, ranks=[rank]) for route in routes for rank in route.ranks]
+            if pusher.way == "direct" and pusher.readable is None:
+                pusher.readable = self._ask(0, Peek(os.getpid(), _PEEKED.ctypes.data)) == WHOLE
+        jobs = []
+        for route in routes:
+            size_bytes, (rank, *forward) = route.parcel.size_bytes, route.ranks
+            least_bytes = _FAR_STRIPE_BYTES if self._is_far(rank) else _NEAR_STRIPE_BYTES
+            count = max(1, min(lanes // len(routes), size_bytes // least_bytes))
+            # Whole huge pages, so that two threads never fault in the same one.
+            unit = HUGE_BYTES if size_bytes >= 2 * count * HUGE_BYTES else 4096
+            step = -(-size_bytes // (count * unit)) * unit
+            for start in range(0, size_bytes, step):
+                offer = Offer(
+                    self._transfer, size_bytes, start, min(start + step, size_bytes), forward, route.name
+                )
+                jobs.append(partial(self._send_stripe, route.parcel, rank, offer))
+        self._run(jobs, lanes)
+
+    def _is_far(self, rank: int) -> bool:
+        return not ipaddress.ip_address(
+            split_address(self._generation.spec.part_of(rank).address)[0]
+        ).is_loopback
+
+    def _send_stripe(self, parcel: Parcel, rank: int, offer: Offer) -> None:
+        pusher, exchange = self._pusher, Exchange(self._generation, self._check)
+        sent, finished = partial(self._count, 1 + len(offer.forward)), False
+        local = self._shares_memory and offer.stop - offer.start >= _BAY_STRIPE_BYTES
+        offer.pid = os.getpid() if local and pusher.readable else 0
+        bay = pusher.bays.take() if local and not offer.pid else None
+        try:
+            offer.bay = bay.number if bay else 0
+            with pusher.lane(rank, exchange) as lane:
+                exchange.ask(lane, offer)
+                if bay:
+                    exchange.ferry(lane, parcel, offer, bay, sent)
+                elif offer.pid:
+                    exchange.point(lane, parcel, offer, sent)
+                else:
+                    exchange.stream(lane, parcel, offer, sent)
+                finished = exchange.verdict(lane) == WHOLE
+        finally:
+            if bay:
+                pusher.bays.give_back(bay, finished)
+
+    def _count(self, copies: int, size_bytes: int) -> None:
+        with self._lock:
+            self._sent_bytes += copies * size_bytes
+
+    def _report(self) -> None:
+        if self._progress:
+            self._progress(self._sent_bytes, self._total_bytes)
+
+    def _check(self) -> None:
+        self._generation.check()
+        if self._abandoned:
+            raise _Abandoned
+
+    def _run(self, jobs: Iterable[Callable[[], object]], lanes: int) -> None:
+        """Runs `lanes` jobs at a time. However it ends, no job is still reading the caller's memory."""
+        waiting = deque(jobs)
+
+        def work() -> None:
+            while True:
+                self._check()
+                try:
+                    job = waiting.popleft()
+                except IndexError:
+                    return
+                job()
+
+        if len(waiting) <= 1 and not self._progress:
+            return work()
+        threads = []
+        try:
+            for _ in range(min(lanes, len(waiting))):
+                threads.append(self._pusher.threads.submit(work))
+            while threads:
+                done, running = wait(threads, _PROGRESS_S, FIRST_EXCEPTION)
+                for each in done:
+                    each.result()
+                threads = list(running)
+                self._report()
+        except BaseException as error:
+            self._abandoned = True
+            wait(threads)
+            if isinstance(error, RuntimeError):  # Closing the session also closes its threads to new work.
+                self._generation.check()
+            raise

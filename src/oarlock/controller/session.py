@@ -17,12 +17,13 @@ from typing import Any, Self, get_args
 
 from oarlock.collectives import api
 from oarlock.collectives.folds import check_operation
-from oarlock.controller import shards
+from oarlock.controller import checkpoints, shards
 from oarlock.controller.dispatch import Dispatcher
 from oarlock.controller.fetches import ErrorHandler
 from oarlock.controller.generation import Generation
 from oarlock.controller.hosts import Hosts
 from oarlock.controller.placement import FleetPlacement, LocalPlacement, Placement
+from oarlock.controller.push import Progress
 from oarlock.controller.refs import Ref
 from oarlock.errors import HostLost, SessionEnded
 from oarlock.membership.commands import CALL, SEND
@@ -52,13 +53,32 @@ class Workers:
         """Like `call`, but keeps no result."""
         self._command(SEND, self._ranks, fn, args, kwargs)
 
-    def put(self, value: Any) -> Ref:
-        """Gives each worker a copy of `value`. The caller may reuse its buffers once this returns."""
-        return shards.put(self._dispatcher, self._ranks, value)
+    def put(self, value: Any, *, keep: bool = False) -> Ref:
+        """Gives each worker a copy of `value`. The caller may reuse its buffers once this returns.
 
-    def scatter(self, values: Iterable[Any]) -> Ref:
-        """Gives each worker one of `values`, in order. An iterator is read one value at a time."""
-        return shards.scatter(self._dispatcher, self._ranks, self._order, values)
+        With `keep`, hosts cache the bytes, and those that have them already are sent nothing.
+        """
+        return shards.put(self._dispatcher, self._ranks, value, keep)
+
+    def scatter(self, values: Iterable[Any], *, keep: bool = False) -> Ref:
+        """Like `put`, with one of `values` for each worker, in order. An iterator is read lazily."""
+        return shards.scatter(self._dispatcher, self._ranks, self._order, values, keep)
+
+    def load_checkpoint(
+        self,
+        path: str | os.PathLike[str],
+        rule: checkpoints.Rule | None = None,
+        *,
+        keep: bool = False,
+        progress: Progress | None = None,
+    ) -> Ref:
+        """Streams a safetensors file or folder to the workers, as a dict of arrays on each.
+
+        `rule` gives the axis along which to split a tensor; others are replicated. Blocks, calling
+        `progress(sent_bytes, total_bytes)`. A bad file or rule raises `ValueError`, and nothing takes effect.
+        """
+        shares = checkpoints.shares_of(path, rule, self._order)
+        return shards.place(self._dispatcher, self._ranks, shares, keep, progress)
 
 
 class Session(Workers):

@@ -45,3 +45,28 @@ def to_tensor(array: np.ndarray) -> Any:
     if not _is_extension(array.dtype.name):
         return torch.from_numpy(array)
     return torch.from_numpy(array.view(f"i{array.itemsize}")).view(getattr(torch, array.dtype.name))
+
+
+def reduce_tensor(tensor: Any) -> tuple[Any, ...] | None:
+    """Has pickle carry a tensor as an array. None leaves subclasses and other kinds to their own pickling."""
+    import torch
+
+    if type(tensor) not in (torch.Tensor, torch.nn.Parameter) or tensor.is_nested:
+        return None
+    try:
+        array = to_array(tensor)
+    except TypeError:
+        return None
+    arguments = array, tensor.requires_grad, type(tensor) is torch.nn.Parameter
+    return _rebuild, arguments, vars(tensor) or None, None, None, _set_attributes
+
+
+def _rebuild(array: np.ndarray, requires_grad: bool, parameter: bool) -> Any:
+    import torch
+
+    tensor = to_tensor(array)
+    return torch.nn.Parameter(tensor, requires_grad) if parameter else tensor.requires_grad_(requires_grad)
+
+
+def _set_attributes(tensor: Any, attributes: dict[str, Any]) -> None:
+    vars(tensor).update(attributes)

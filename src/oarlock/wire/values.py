@@ -8,19 +8,30 @@ from __future__ import annotations
 
 import bisect
 import io
+import itertools
+import math
+import operator
 import pickle
 import struct
-from collections.abc import Callable
+import types
+from collections.abc import Callable, Iterator
 from typing import Any, Literal
 
 import cloudpickle
 import numpy as np
 
+from oarlock.wire.tensors import is_tensor, reduce_tensor
+
 PLAIN = frozenset({int, float, str, bytes, bool, type(None)})
 """Exact types that `marshal` carries faithfully."""
 
 _ALIGN = 64
-_PADDING = memoryview(bytes(_ALIGN))
+_PADDINGS = [bytes(count) for count in range(_ALIGN)]
+_SPAN_BYTES = 1 << 20
+_BUNDLE_ARRAYS = 64
+_CONTIGUOUS, _DTYPE, _NBYTES, _SHAPE = map(
+    operator.attrgetter, ("flags.c_contiguous", "dtype", "nbytes", "shape")
+)
 
 
 def bytes_of(array: np.ndarray) -> memoryview:
@@ -49,74 +60,207 @@ class Handle:
         raise NotImplementedError
 
 
+class LazyArray:
+    """Arrives as an array, but its bytes are produced only while it is sent, a range at a time."""
+
+    def __init__(self, dtype: np.dtype, shape: tuple[int, ...]) -> None:
+        self.dtype, self.shape, self.nbytes = dtype, shape, dtype.itemsize * math.prod(shape)
+
+    def read(self, start: int, stop: int) -> memoryview:
+        """Those bytes of the array in C order. Several threads may call this at once."""
+        raise NotImplementedError
+
+
+class _Strided(LazyArray):
+    def __init__(self, array: np.ndarray) -> None:
+        super().__init__(array.dtype, array.shape)
+        self._array = array
+
+    def read(self, start: int, stop: int) -> memoryview:
+        array = self._array
+        row_bytes = self.nbytes // len(array)
+        first, last = start // row_bytes, -(-stop // row_bytes)
+        if array.ndim == 1 or row_bytes <= stop - start:
+            rows = bytes_of(np.ascontiguousarray(array[first:last]))
+            return rows[start - first * row_bytes : stop - first * row_bytes]
+        pieces = (
+            _Strided(array[row]).read(max(start - row * row_bytes, 0), min(stop - row * row_bytes, row_bytes))
+            for row in range(first, last)
+        )
+        return memoryview(b"".join(pieces))
+
+
+class _Bundle:
+    """A dict of many arrays, pickled by columns, because pickling each array takes several microseconds."""
+
+    def __init__(self, names: list[Any], arrays: list[np.ndarray]) -> None:
+        self.parts: list[Any] = arrays
+        self.lengths = list(map(_NBYTES, arrays))
+        sizes = np.array(self.lengths, np.int64)
+        gaps = -sizes % _ALIGN
+        offsets = np.cumsum(sizes + gaps) - sizes - gaps
+        if gaps.any():
+            self.parts = _interleave(arrays, [_PADDINGS[gap] for gap in gaps.tolist()])
+            self.lengths = _interleave(self.lengths, gaps.tolist())
+        self.columns = names, *_code(map(_SHAPE, arrays)), *_code(map(_DTYPE, arrays)), offsets.tolist()
+
+
+def _interleave(even: list[Any], odd: list[Any]) -> list[Any]:
+    both = even + odd
+    both[0::2], both[1::2] = even, odd
+    return both
+
+
+def _code(column: Iterator[Any]) -> tuple[list[Any], list[int]]:
+    """The distinct values, and each row's index among them."""
+    rows = list(column)
+    index = {value: at for at, value in enumerate(dict.fromkeys(rows))}
+    return list(index), list(map(index.__getitem__, rows))
+
+
+def _unbundle(data: memoryview, names: list[Any], *columns: list[Any]) -> dict[Any, np.ndarray]:
+    shapes, dtypes = (map(columns[at].__getitem__, columns[at + 1]) for at in (0, 2))
+    block = itertools.repeat(np.frombuffer(data, np.uint8))
+    view: Callable[..., np.ndarray] = np.ndarray
+    return dict(zip(names, map(view, shapes, dtypes, block, columns[4]), strict=True))
+
+
+def bundled(value: Any) -> Any:
+    """Something that arrives equal to `value`, and is quicker to send if that is a dict of many arrays."""
+    if type(value) is not dict or len(value) < _BUNDLE_ARRAYS:
+        return value
+    arrays = list(value.values())
+    if set(map(type, arrays)) != {np.ndarray} or not all(map(_CONTIGUOUS, arrays)):
+        return value
+    dtypes = list(map(_DTYPE, arrays))
+    distinct = dict(zip(map(id, dtypes), dtypes, strict=True)).values()
+    if len(set(map(id, arrays))) < len(arrays) or any(d.hasobject or d.metadata for d in distinct):
+        return value
+    return _Bundle(list(value), arrays)
+
+
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     handles: list[Any]
+    bodies: dict[pickle.PickleBuffer, tuple[list[Any], list[int]]]
+
+    def _stand_in(self, parts: list[Any], lengths: list[int]) -> pickle.PickleBuffer:
+        """A buffer for the pickle, in whose place the receiver finds `parts`, joined and writable."""
+        buffer = pickle.PickleBuffer(bytearray())
+        self.bodies[buffer] = parts, lengths
+        return buffer
 
     def reducer_override(self, value: Any) -> Any:
         if type(value) in (np.ndarray, np.memmap) and value.nbytes and not value.dtype.hasobject:
             order = "F" if value.flags.fnc else "C"
-            flat = np.ascontiguousarray(value.T if order == "F" else value)
-            data = bytes_of(flat)
-            if data.readonly:
-                # Pickle would make the receiver's own copy read-only too. Nothing writes through this.
-                data = np.asarray(_Writable(flat)).data
-            return _array, (pickle.PickleBuffer(data), value.dtype, value.shape, order)
+            flat = value.T if order == "F" else value
+            data = self._stand_in([flat if flat.flags.c_contiguous else _Strided(flat)], [value.nbytes])
+            return _array, (data, value.dtype, value.shape, order)
+        if value is _array:
+            return NotImplemented
         if isinstance(value, Handle):
             self.handles.append(value)
             return value.recipe()
-        if value is _array:
-            return NotImplemented
-        return super().reducer_override(value)
+        if isinstance(value, LazyArray):
+            return _array, (self._stand_in([value], [value.nbytes]), value.dtype, value.shape, "C")
+        if type(value) is _Bundle:
+            return _unbundle, (self._stand_in(value.parts, value.lengths), *value.columns)
+        return (is_tensor(value) and reduce_tensor(value)) or super().reducer_override(value)
 
 
-class _Writable:
-    def __init__(self, array: np.ndarray) -> None:
-        self.array = array
-        address = array.ctypes.data
-        self.__array_interface__ = {"data": (address, False), "shape": (array.nbytes,), "typestr": "|u1"}
+class _CanonicalPickler(_Pickler):
+    """Pickle writes a back-reference for an object that it has seen, so its output depends on which equal
+    strings, dtypes and tuples happen to be one object. A persistent id stands in for each, to hide that."""
+
+    def __init__(self, *arguments: Any) -> None:
+        super().__init__(*arguments)
+        self._seen: dict[Any, Any] = {}
+
+    def persistent_id(self, value: Any) -> Any:
+        if type(value) in (str, bytes) or (isinstance(value, np.dtype) and not value.metadata):
+            return self._seen.setdefault((type(value), value), value)
+        return (*value,) if type(value) is tuple and value else None
+
+
+class _CanonicalUnpickler(pickle.Unpickler):
+    def persistent_load(self, value: Any) -> Any:
+        return value
 
 
 class Parcel:
-    """A value ready to send. Its arrays must not change until it has gone."""
+    """A value ready to send. Its arrays must not change until it has gone.
 
-    def __init__(self, value: object) -> None:
+    With `canonical`, equal values give equal bytes, in any process, unless they hold sets or code.
+    """
+
+    def __init__(self, value: object, canonical: bool = False) -> None:
         buffers: list[pickle.PickleBuffer] = []
-        file = io.BytesIO()
-        pickler = _Pickler(file, 5, buffers.append)
+        text: list[Any] = []
+        # Pickle hands a large `bytes` to `write` as it is, so collecting the writes copies nothing.
+        file = types.SimpleNamespace(write=text.append)
+        pickler = (_CanonicalPickler if canonical else _Pickler)(file, 5, buffers.append)
         pickler.handles = self.handles = list[Any]()
-        pickler.dump(value)
-        bodies = [file.getbuffer(), *(buffer.raw() for buffer in buffers)]
-        table = struct.pack(f"<{len(bodies) + 1}Q", len(bodies), *map(len, bodies))
-        self._parts, self._starts, at = [memoryview(table)], [0], len(table)
-        for body in bodies:
+        pickler.bodies = {}
+        pickler.dump(bundled(value))
+        bodies = [(text, list(map(len, text)))]
+        bodies += [pickler.bodies.get(each) or ([each.raw()], [each.raw().nbytes]) for each in buffers]
+        sizes = [sum(lengths) for _, lengths in bodies]
+        table = struct.pack(f"<II{len(sizes)}Q", len(sizes), canonical, *sizes)
+        self._parts: list[Any] = [table]
+        self._lengths, at = [len(table)], len(table)
+        for (parts, lengths), size_bytes in zip(bodies, sizes, strict=True):
             if padding := -at % _ALIGN:
-                self._parts.append(_PADDING[:padding])
-                self._starts.append(at)
-            self._parts.append(body)
-            self._starts.append(at + padding)
-            at += padding + len(body)
+                self._parts.append(_PADDINGS[padding])
+                self._lengths.append(padding)
+            self._parts += parts
+            self._lengths += lengths
+            at += padding + size_bytes
+        self._starts = [0, *itertools.accumulate(self._lengths)]
+        self._lazy = any(isinstance(parts[0], LazyArray) for parts, _ in bodies)
         self.size_bytes = at
 
     def whole(self) -> bytes:
-        return b"".join(self._parts)
+        return b"".join(self.pieces(0, self.size_bytes) if self._lazy else self._parts)
 
-    def read(self, start: int, stop: int) -> memoryview:
-        """Copies only where the range spans several parts."""
+    def _cut(self, index: int, start: int, stop: int) -> memoryview:
+        part, at = self._parts[index], self._starts[index]
+        start, stop = max(start - at, 0), min(stop - at, self._lengths[index])
+        if isinstance(part, LazyArray):
+            return part.read(start, stop) if start < stop else memoryview(b"")
+        return (bytes_of(part) if isinstance(part, np.ndarray) else memoryview(part))[start:stop]
+
+    def pieces(self, start: int, stop: int) -> list[Any]:
+        """Contiguous buffers that make up a range, which must not be empty. The first is a byte view."""
         first = bisect.bisect_right(self._starts, start) - 1
         last = bisect.bisect_left(self._starts, stop) - 1
-        parts = self._parts[first : last + 1]
-        parts[-1] = parts[-1][: stop - self._starts[last]]
-        parts[0] = parts[0][start - self._starts[first] :]
-        return parts[0] if first == last else memoryview(b"".join(parts))
+        pieces = self._parts[first : last + 1]
+        for index in range(first, last + 1) if self._lazy else {first, last}:
+            pieces[index - first] = self._cut(index, start, stop)
+        return pieces
+
+    def read(self, start: int, stop: int) -> memoryview:
+        """Copies only where the range spans several parts, or a lazy one."""
+        pieces = self.pieces(start, stop)
+        return memoryview(pieces[0] if len(pieces) == 1 else b"".join(pieces))
+
+    def spans(self, start: int, stop: int) -> Iterator[memoryview]:
+        """A range in order, in views that are long where they cost no memory, and short elsewhere."""
+        while start < stop:
+            index = bisect.bisect_right(self._starts, start) - 1
+            free_until = start if isinstance(self._parts[index], LazyArray) else self._starts[index + 1]
+            end = min(stop, free_until if free_until - start > _SPAN_BYTES // 4 else start + _SPAN_BYTES)
+            yield self.read(start, end)
+            start = end
 
 
 def load(parcel: bytes | memoryview) -> Any:
     """Rebuilds a value from a verified parcel. It takes over a memoryview and copies `bytes`."""
     block = memoryview(bytearray(parcel)) if isinstance(parcel, bytes) else parcel
-    (count,) = struct.unpack_from("<Q", block)
+    count, canonical = struct.unpack_from("<II", block)
     bodies, at = [], 8 * (count + 1)
     for length in struct.unpack_from(f"<{count}Q", block, 8):
         at += -at % _ALIGN
         bodies.append(block[at : at + length])
         at += length
+    if canonical:
+        return _CanonicalUnpickler(io.BytesIO(bodies[0]), buffers=bodies[1:]).load()
     return pickle.loads(bodies[0], buffers=bodies[1:])

@@ -7,29 +7,91 @@ only after every stripe has been verified and acknowledged.
 from __future__ import annotations
 
 import contextlib
+import ctypes
+import os
 import select
+import socket
 import threading
 import time
+from collections.abc import Iterator
 
 import msgspec
 
+from oarlock import _native
 from oarlock.collectives.links import Links
-from oarlock.errors import ChannelError, CorruptFrame, SessionEnded
-from oarlock.membership.commands import CHUNK, LANE_CHUNK_BYTES, OFFER, WHOLE, Offer
+from oarlock.errors import ChannelError, CorruptFrame, PeerClosed, SessionEnded
+from oarlock.membership import cargo
+from oarlock.membership.cargo import CHUNK_BYTES, NOTE, SLOT_BYTES, WHOLE, Claim, Offer, Peek, Seal
+from oarlock.membership.commands import CHUNK
 from oarlock.membership.standing import Standing
 from oarlock.membership.timing import PING_S
-from oarlock.wire.frames import MESSAGE, unpack
+from oarlock.wire.frames import MESSAGE, unpack, verify
 from oarlock.wire.mail import Mailbox
-from oarlock.wire.streams import Inbound, Outbound, Stream, read_frame, write_frame
-from oarlock.wire.values import allocate
+from oarlock.wire.pages import Pages
+from oarlock.wire.streams import Inbound, Outbound, Stream, Watch, read_frame, write_frame
+from oarlock.worker.kept import Draft, Keeper
+
+_ENLARGE_BYTES = 16 << 20
+_libc = ctypes.CDLL(None)
+
+
+def _read_from(pid: int, address: int, into: memoryview) -> bool:
+    span = ctypes.c_size_t * 2
+    ours = span(ctypes.addressof(ctypes.c_char.from_buffer(into)), len(into))
+    return bool(_libc.process_vm_readv(pid, ours, 1, span(address, len(into)), 1, 0) == len(into))
+
+
+class _Lane:
+    """The receiving end of one lane, and the lanes over which it passes stripes on."""
+
+    def __init__(self, stream: Stream, check: Watch) -> None:
+        self.stream, self._check = stream, check
+        self.onward: dict[int, Stream] = {}
+        self._answered_at = 0.0
+
+    def answer(self, verdict: bytes = b"") -> None:
+        self._answered_at = time.monotonic()
+        write_frame(self.stream, CHUNK, 0, verdict, self._check)
+
+    def reassure(self) -> None:
+        """Tells the sender now and then that this end is getting on, so that slow is not taken for silent."""
+        if time.monotonic() > self._answered_at + PING_S:
+            self.answer()
+
+    def next_request(self) -> cargo.Request:
+        idle = select.poll()
+        idle.register(self.stream.read_fd, select.POLLIN)
+        idle.poll()
+        request: cargo.Request = unpack(
+            read_frame(Inbound(self.stream, limit_bytes=1 << 16), self._check), cargo.REQUEST
+        )
+        self._answered_at = time.monotonic()
+        return request
+
+    def descriptor(self) -> int:
+        self.stream.wait_readable(self._check)
+        with socket.socket(fileno=os.dup(self.stream.read_fd)) as sock:
+            try:
+                data, fds, _, _ = socket.recv_fds(sock, 1, 1)
+            except ConnectionError:
+                data = b""
+        if not data:
+            raise PeerClosed("the push was given up")
+        if not fds:
+            raise OSError("no file descriptor is free: raise the limit with ulimit -n")
+        return fds[0]
 
 
 class Lanes:
     def __init__(self, standing: Standing, links: Links, shelf: Mailbox) -> None:
-        self._standing, self._links, self._shelf = standing, links, shelf
+        self._standing, self._links = standing, links
+        threads = len(os.sched_getaffinity(0)) // standing.board.part.count
+        self._keeper = Keeper(shelf, min(max(threads, 1), 8))
         self._lock = threading.Lock()
         self._blocks: dict[int, memoryview] = {}
+        self._drafts: dict[int, Draft] = {}
         self._discarded: set[int] = set()
+        self._bays: dict[int, memoryview] = {}
 
     def take(self, transfer: int) -> memoryview:
         return self._blocks.pop(transfer)
@@ -38,34 +100,96 @@ class Lanes:
         with self._lock:
             self._discarded.add(transfer)
             self._blocks.pop(transfer, None)
+            self._drafts.pop(transfer, None)
 
     def accept(self, stream: Stream) -> None:
         threading.Thread(target=self._serve, args=(stream,), name="oarlock-lane", daemon=True).start()
 
     def _serve(self, stream: Stream) -> None:
-        onward: dict[int, Stream] = {}
-        idle = select.poll()
-        idle.register(stream.read_fd, select.POLLIN)
+        lane = _Lane(stream, self._standing.check)
         with contextlib.suppress(SessionEnded):
             try:
-                while idle.poll():
-                    offer = read_frame(Inbound(stream, limit_bytes=1 << 16), self._standing.check)
-                    self._receive(stream, unpack(offer, OFFER), onward)
-            except (CorruptFrame, MemoryError) as error:
+                while True:
+                    lane.answer(self._handle(lane, lane.next_request()))
+            except CorruptFrame as error:
                 self._standing.fail(f"could not receive a push: {error}")
             except ChannelError:
                 pass  # The sender has given the push up or will report the link: only it knows which.
+            except (MemoryError, OSError) as error:
+                self._standing.fail(f"has no room for a push: {error}")
             finally:
-                for each in (stream, *onward.values()):
+                for each in (stream, *lane.onward.values()):
                     each.close()
 
-    def _block(self, offer: Offer) -> memoryview:
+    def _handle(self, lane: _Lane, request: cargo.Request) -> bytes:
+        if isinstance(request, Claim):
+            found = self._keeper.claim(request, lane.reassure)
+            if isinstance(found, bytes):
+                return found
+            with self._unless_discarded(request.transfer):
+                self._blocks[request.transfer] = found
+        elif isinstance(request, Seal):
+            with self._unless_discarded(request.transfer):
+                draft = self._drafts.pop(request.transfer)
+            self._keeper.keep(draft, lane.reassure)
+        elif isinstance(request, Peek):
+            seen = memoryview(bytearray(1))
+            return (
+                WHOLE if _read_from(request.pid, request.address, seen) and seen == WHOLE else cargo.MISSING
+            )
+        elif request.bay or request.pid:
+            self._unload(lane, request)
+        else:
+            self._receive(lane, request)
+        return WHOLE
+
+    @contextlib.contextmanager
+    def _unless_discarded(self, transfer: int) -> Iterator[None]:
         with self._lock:
-            if offer.transfer in self._discarded:
+            if transfer in self._discarded:
                 raise ChannelError("the push was given up")
-            if offer.transfer not in self._blocks:
-                self._blocks[offer.transfer] = allocate(offer.size_bytes)
-            return self._blocks[offer.transfer]
+            yield
+
+    def _pieces(self, offer: Offer, step_bytes: int) -> Iterator[tuple[int, memoryview]]:
+        """Where each piece of a stripe starts, and its destination."""
+        with self._unless_discarded(transfer := offer.transfer):
+            if transfer not in self._blocks and offer.name:
+                self._drafts[transfer] = self._keeper.draft(offer.name, offer.size_bytes)
+                self._blocks[transfer] = self._drafts[transfer].pages.view()
+            elif transfer not in self._blocks:
+                self._blocks[transfer] = self._keeper.block(offer.size_bytes)
+            block, draft = self._blocks[transfer], self._drafts.get(transfer)
+        for start in range(offer.start, offer.stop, step_bytes):
+            if draft and (start - offer.start) % _ENLARGE_BYTES == 0:
+                draft.pages.enlarge(start, min(start + _ENLARGE_BYTES, offer.stop))
+            yield start, block[start : min(start + step_bytes, offer.stop)]
+
+    def _bay(self, number: int, fd: int) -> memoryview:
+        with self._lock:
+            try:
+                if number not in self._bays:
+                    pages = Pages(cargo.SLOTS * SLOT_BYTES)
+                    pages.share(fd)
+                    self._bays[number] = pages.view()
+            finally:
+                os.close(fd)
+            bay = self._bays[number] = self._bays.pop(number)
+            if len(self._bays) > cargo.BAYS:
+                del self._bays[next(iter(self._bays))]
+            return bay
+
+    def _unload(self, lane: _Lane, offer: Offer) -> None:
+        bay = self._bay(offer.bay, lane.descriptor()) if offer.bay else None
+        note = memoryview(bytearray(NOTE.size))
+        for start, piece in self._pieces(offer, SLOT_BYTES):
+            at, expected = NOTE.unpack(read_frame(Inbound(lane.stream, note, start), self._standing.check))
+            if bay is None:
+                if not _read_from(offer.pid, at, piece):
+                    raise ChannelError("the push was given up")
+                verify(piece, expected)
+            elif _native.copy(piece, bay[at : at + len(piece)]) != expected:
+                raise CorruptFrame("a piece in shared memory fails its checksum")
+            lane.answer()
 
     def _pass_on(self, offer: Offer, onward: dict[int, Stream]) -> list[Stream]:
         """Opens the same stripe to at most two neighbours, which share the rest of `forward`."""
@@ -78,22 +202,19 @@ class Lanes:
             write_frame(streams[-1], MESSAGE, 0, theirs, self._standing.check)
         return streams
 
-    def _receive(self, stream: Stream, offer: Offer, onward: dict[int, Stream]) -> None:
-        block, check = self._block(offer), self._standing.check
-        followers = self._pass_on(offer, onward)
-        reassure_at = time.monotonic() + PING_S
-        for start in range(offer.start, offer.stop, LANE_CHUNK_BYTES):
-            frame = Inbound(stream, block[start : min(start + LANE_CHUNK_BYTES, offer.stop)], start)
+    def _receive(self, lane: _Lane, offer: Offer) -> None:
+        check, followers = self._standing.check, self._pass_on(offer, lane.onward)
+        for start, piece in self._pieces(offer, CHUNK_BYTES):
+            frame = Inbound(lane.stream, piece, start)
             while not frame.advance():
-                if time.monotonic() > reassure_at:
-                    reassure_at = time.monotonic() + PING_S
-                    write_frame(stream, CHUNK, offer.transfer, b"", check)
-                stream.wait_readable(check)
+                lane.stream.wait_readable(check)
+                lane.reassure()
             for follower in followers:
                 copy = Outbound(follower, bytes(frame.header), frame.payload)
                 while not copy.advance():
                     follower.wait_writable(check)
+                    lane.reassure()
+            lane.reassure()
         for follower in followers:
             while read_frame(Inbound(follower, limit_bytes=len(WHOLE)), check) != WHOLE:
-                pass
-        write_frame(stream, CHUNK, offer.transfer, WHOLE, check)
+                lane.reassure()

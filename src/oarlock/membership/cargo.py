@@ -1,0 +1,104 @@
+"""The vocabulary of bulk lanes and of the shelf, and how a kept shard is named.
+
+A lane carries one request at a time. Its receiver answers with any number of empty frames, which say that
+it is getting on, and then with one verdict.
+"""
+
+from __future__ import annotations
+
+import os
+import struct
+from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+
+from msgspec import Struct
+from xxhash import xxh3_128
+
+from oarlock.wire.frames import decoder_for
+from oarlock.wire.pages import HUGE_BYTES
+from oarlock.wire.streams import Watch
+
+CHUNK_BYTES = int(os.environ.get("OARLOCK_TRY_CHUNK", 1 << 20))
+"""Of a stripe, in one frame."""
+SLOT_BYTES, SLOTS, BAYS = (
+    int(os.environ.get("OARLOCK_TRY_SLOT", HUGE_BYTES)),
+    int(os.environ.get("OARLOCK_TRY_SLOTS", 2)),
+    int(os.environ.get("OARLOCK_TRY_BAYS", 8)),
+)
+"""A bay is shared memory through which the controller passes a stripe to a worker on its own host."""
+NOTE = struct.Struct("<QI")
+"""Says where in a bay the next piece of a stripe is, and its checksum. An empty answer frees the slot."""
+
+WHOLE, MISSING, NO_ROOM = b"\1", b"\2", b"\3"
+"""Verdicts. The last two answer a `Claim`, and say whether the shelf would take the shard."""
+
+FIND, KEEP, DROP = "find", "keep", "drop"
+"""Routes of letters to the shelf. Each has a name as its body, and one descriptor."""
+
+_LEAF_BYTES = 16 << 20
+
+
+class Offer(Struct, tag=True):
+    """Opens one stripe of a pushed parcel. The receiver passes it on to the ranks in `forward`."""
+
+    transfer: int
+    size_bytes: int
+    start: int
+    stop: int
+    forward: list[int]
+    name: str = ""
+    """Set if the parcel is to be kept."""
+    bay: int = 0
+    """If not zero, one byte follows with that bay's descriptor, and then notes in place of chunks."""
+    pid: int = 0
+    """If not zero, notes follow in place of chunks, and give addresses in that process."""
+
+
+class Claim(Struct, tag=True):
+    """Asks a worker to stage a parcel from its host's shelf."""
+
+    transfer: int
+    size_bytes: int
+    name: str
+
+
+class Seal(Struct, tag=True):
+    """Says that every stripe of a parcel that is to be kept has been verified."""
+
+    transfer: int
+
+
+class Peek(Struct, tag=True):
+    """Asks whether a worker can read `WHOLE` at an address in the controller."""
+
+    pid: int
+    address: int
+
+
+Request = Offer | Claim | Seal | Peek
+REQUEST = decoder_for(Request)
+
+Spans = Callable[[int, int], Iterable[memoryview]]
+
+
+def names_of(shards: Sequence[tuple[int, Spans]], threads: int, watch: Watch) -> list[str]:
+    """Names shards, each given as its size and a reader of ranges. Calls `watch` after each leaf.
+
+    A name is the XXH3-128 of the XXH3-128s of the shard's 16 MiB leaves, so that threads can share the work.
+    """
+
+    def digest(leaf: tuple[int, int]) -> bytes:
+        (size_bytes, spans), state = shards[leaf[0]], xxh3_128()
+        for span in spans(leaf[1], min(leaf[1] + _LEAF_BYTES, size_bytes)):
+            state.update(span)
+        return state.digest()
+
+    leaves = [(index, at) for index, shard in enumerate(shards) for at in range(0, shard[0], _LEAF_BYTES)]
+    roots, pool = [xxh3_128() for _ in shards], ThreadPoolExecutor(threads, "oarlock-hash")
+    try:
+        for (index, _), each in zip(leaves, pool.map(digest, leaves), strict=True):
+            roots[index].update(each)
+            watch()
+    finally:
+        pool.shutdown(cancel_futures=True)
+    return [root.hexdigest() for root in roots]

@@ -1,0 +1,110 @@
+"""A worker's side of the shelf: the memory that a push arrives in, and kept shards taken in its place.
+
+A kept shard is used only after its bytes have been hashed to its name, and only through a private mapping.
+The shelf is a cache, so an agent that does not answer costs a resend and nothing else.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import fcntl
+import os
+import queue
+import select
+import threading
+import weakref
+
+from oarlock.errors import ChannelError
+from oarlock.membership.cargo import DROP, FIND, KEEP, MISSING, NO_ROOM, Claim, names_of
+from oarlock.wire.handshake import Hello
+from oarlock.wire.mail import Mailbox
+from oarlock.wire.pages import Pages, unmap
+from oarlock.wire.streams import Watch, deadline, wait_ready
+from oarlock.wire.values import allocate
+
+SEALS = fcntl.F_SEAL_SEAL | fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_GROW | fcntl.F_SEAL_WRITE
+_PATIENCE_S = 2.0
+_OWN_PAGES_BYTES = 8 << 20
+
+
+class Draft:
+    """A shard that is still arriving, in a file that is not yet sealed."""
+
+    def __init__(self, name: str, size_bytes: int, pages: Pages) -> None:
+        self.name, self.pages = name, pages
+        self.fd = os.memfd_create(f"oarlock-shard-{name}", os.MFD_ALLOW_SEALING | os.MFD_CLOEXEC)
+        weakref.finalize(self, os.close, self.fd)
+        os.ftruncate(self.fd, size_bytes)
+        pages.share(self.fd)
+
+
+class Keeper:
+    def __init__(self, shelf: Mailbox, threads: int) -> None:
+        self._shelf, self._threads = shelf, threads
+        self._dropped: queue.SimpleQueue[tuple[int, int]] = queue.SimpleQueue()
+        self._sweeping = threading.Lock()
+
+    def _pages(self, size_bytes: int) -> Pages:
+        """Memory that a thread of its own frees, because freeing gigabytes would hold up commands."""
+        if self._sweeping.acquire(False):
+            threading.Thread(target=self._sweep, name="oarlock-sweep", daemon=True).start()
+        return Pages(size_bytes, lambda *mapping: self._dropped.put(mapping))
+
+    def _sweep(self) -> None:
+        while True:
+            unmap(*self._dropped.get())
+
+    def block(self, size_bytes: int) -> memoryview:
+        return allocate(size_bytes) if size_bytes < _OWN_PAGES_BYTES else self._pages(size_bytes).view()
+
+    def draft(self, name: str, size_bytes: int) -> Draft:
+        return Draft(name, size_bytes, self._pages(size_bytes))
+
+    def keep(self, draft: Draft, watch: Watch) -> None:
+        draft.pages.borrow(draft.fd)
+        # Sealing fails while something else pins the pages. The shard is then used, but not kept.
+        with contextlib.suppress(OSError):
+            fcntl.fcntl(draft.fd, fcntl.F_ADD_SEALS, SEALS)
+            self._tell(KEEP, draft.name, draft.fd, watch)
+
+    def claim(self, claim: Claim, watch: Watch) -> memoryview | bytes:
+        """The verified shard, or the verdict that says why not."""
+        capacity_bytes, fds = self._find(claim.name, watch)
+        for fd in fds:
+            try:
+                if os.fstat(fd).st_size == claim.size_bytes:
+                    pages = self._pages(claim.size_bytes)
+                    pages.borrow(fd)
+                    if self._name_of(view := pages.view(), watch) == claim.name:
+                        return view
+                self._tell(DROP, claim.name, fd, watch)
+            finally:
+                os.close(fd)
+        return MISSING if claim.size_bytes <= capacity_bytes else NO_ROOM
+
+    def _name_of(self, view: memoryview, watch: Watch) -> str:
+        return names_of([(len(view), lambda start, stop: [view[start:stop]])], self._threads, watch)[0]
+
+    def _tell(self, route: str, name: str, fd: int, watch: Watch) -> None:
+        with contextlib.suppress(ChannelError):
+            self._shelf.send(Hello(route, body=name.encode()), [fd], _patiently(watch))
+
+    def _find(self, name: str, watch: Watch) -> tuple[int, list[int]]:
+        near, far = Mailbox.pair()
+        with contextlib.closing(near), contextlib.suppress(ChannelError):
+            with contextlib.closing(far):
+                self._tell(FIND, name, far.fd, watch)
+            wait_ready(near.fd, select.POLLIN, _patiently(watch))
+            if letter := near.receive():
+                return int(letter[0].body), letter[1]
+        return 0, []
+
+
+def _patiently(watch: Watch) -> Watch:
+    overdue = deadline(_PATIENCE_S, "the shelf")
+
+    def both() -> None:
+        watch()
+        overdue()
+
+    return both

@@ -1,0 +1,185 @@
+"""Large values arrive whole, on every transport, without holding up other commands."""
+
+import ctypes
+import hashlib
+import threading
+import time
+import tracemalloc
+
+import ml_dtypes
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+import oarlock
+from oarlock.controller import stripes
+from oarlock.wire.values import LazyArray, Parcel, load
+
+MIB = 1 << 20
+
+
+@pytest.fixture(scope="module", params=["auto", "pipe", "tcp", "fleet"])
+def session(request):
+    if request.param == "fleet":
+        with oarlock.local_fleet(2, 3) as fleet, oarlock.Session(4, hosts=fleet.hosts) as session:
+            yield session
+    else:
+        with oarlock.Session(4, transport=request.param) as session:
+            yield session
+
+
+def noise(size_bytes, seed=0):
+    return np.frombuffer(np.random.default_rng(seed).bytes(size_bytes), np.uint8)
+
+
+def digest(value):
+    if isinstance(value, dict):
+        return [(name, digest(each)) for name, each in value.items()]
+    return value.dtype, value.shape, hashlib.sha1(value.tobytes()).digest()
+
+
+def many_arrays(count):
+    dtypes = (np.float32, ml_dtypes.bfloat16, np.int8, "datetime64[s]")
+    return {f"w{at}": noise(at % 500 * 8, at).view(dtypes[at % 4]) for at in range(count)}
+
+
+@pytest.mark.parametrize("size_bytes", [MIB - 200, MIB + 1, 4 * MIB - 256, 37 * MIB + 5])
+def test_put_and_scatter_deliver_every_byte(session, size_bytes):
+    shards = [noise(size_bytes + rank, rank) for rank in range(4)]
+    assert session.call(digest, session.put(shards[0])).gather() == [digest(shards[0])] * 4
+    for values in (shards, iter(shards)):
+        assert session.call(digest, session.scatter(values)).gather() == list(map(digest, shards))
+    assert session.on(3).call(digest, shards[1]).get() == digest(shards[1])
+
+
+@pytest.mark.parametrize("keep", [False, True])
+def test_thousands_of_named_arrays_arrive_aligned_and_writable(session, keep):
+    arrays = many_arrays(5000)
+    held = session.put(arrays, keep=keep)
+    assert session.call(digest, held).get(3) == digest(arrays)
+    usable = session.call(lambda d: all(x.flags.writeable and x.flags.aligned for x in d.values()), held)
+    assert usable.gather() == [True] * 4
+
+
+def test_a_strided_array_is_not_copied_whole(session):
+    view = np.arange(48 * MIB, dtype="uint32").reshape(3, 4096, 4096)[::-1, :, 1::2]
+    tracemalloc.start()
+    try:
+        held = session.on(1).put(view)
+        assert tracemalloc.get_traced_memory()[1] < view.nbytes * 2 // 3
+    finally:
+        tracemalloc.stop()
+    assert session.on(1).call(digest, held).get() == digest(view)
+
+
+@given(st.data())
+def test_any_range_of_a_parcel_is_that_range_of_the_whole(data):
+    cube = np.arange(7 * 5 * 9, dtype="int16").reshape(7, 5, 9)
+    steps = data.draw(st.tuples(*[st.sampled_from([1, 2, -1, -3])] * 3))
+    view = cube[:: steps[0], :: steps[1], :: steps[2]].transpose(data.draw(st.permutations(range(3))))
+    value = data.draw(st.sampled_from([{"view": view, "t": cube.T}, many_arrays(70)]))
+    parcel = Parcel(value, canonical=data.draw(st.booleans()))
+    start = data.draw(st.integers(0, parcel.size_bytes - 1))
+    stop = data.draw(st.integers(start + 1, parcel.size_bytes))
+    assert parcel.read(start, stop) == b"".join(parcel.spans(start, stop)) == parcel.whole()[start:stop]
+    assert digest(load(parcel.whole())) == digest(value)
+
+
+@pytest.mark.parametrize("canonical", [False, True])
+def test_an_array_named_twice_arrives_as_one(canonical):
+    arrays = many_arrays(70)
+    got = load(Parcel(arrays | {"tied": arrays["w5"]}, canonical).whole())
+    assert got["tied"] is got["w5"]
+
+
+class Gated(LazyArray):
+    """Zeros, of which the last bytes come only after `before_the_end` has returned."""
+
+    def __init__(self, size_bytes, before_the_end):
+        super().__init__(np.dtype("uint8"), (size_bytes,))
+        self.before_the_end = before_the_end
+
+    def read(self, start, stop):
+        if stop == self.nbytes:
+            self.before_the_end()
+        return memoryview(bytes(stop - start))
+
+
+@pytest.mark.parametrize("keep", [False, True])
+def test_a_push_that_is_given_up_leaves_the_session_sound(session, keep):
+    reads = iter(range(keep))  # Naming a kept shard reads it once before it is sent.
+    with pytest.raises(ZeroDivisionError):
+        session.put(Gated(40 * MIB, lambda: next(reads, None) == 0 or 1 / 0), keep=keep)
+    shard = noise(40 * MIB)
+    assert session.call(digest, session.put(shard, keep=keep)).gather() == [digest(shard)] * 4
+
+
+class Model:
+    def swap(self, weights):
+        self.weights = weights
+
+    def step(self):
+        return oarlock.allreduce(np.array([self.weights[0], self.weights[-1]], "int64")).tolist()
+
+
+def test_weights_stream_in_beside_steps_and_swap_at_one_command(session):
+    model = session.call(Model)
+    session.send(Model.swap, model, session.put(np.ones(8, "uint8")))
+    half_sent, stepped, swaps = threading.Event(), threading.Event(), []
+
+    def shards():
+        for rank in range(4):
+            if rank == 2:
+                half_sent.set()
+                assert stepped.wait(60)
+            yield np.full(24 * MIB, 2, "uint8")
+
+    loader = threading.Thread(
+        target=lambda: swaps.append(session.call(Model.swap, model, session.scatter(shards())))
+    )
+    loader.start()
+    steps, while_half_sent = [], 0
+    while loader.is_alive():
+        while_half_sent += half_sent.is_set()
+        steps.append(session.call(Model.step, model))
+        steps[-1].get()
+        if while_half_sent == 5:
+            stepped.set()
+    steps.append(session.call(Model.step, model))
+    for step in steps:
+        assert step.gather() == [[4, 4] if step.command < swaps[0].command else [8, 8]] * 4
+
+
+def test_a_piece_damaged_in_shared_memory_ends_the_generation(monkeypatch):
+    load_bay = stripes.Bay.load
+
+    def load_and_damage(bay, at, *rest):
+        checksum = load_bay(bay, at, *rest)
+        bay._memory[at + 1000] ^= 1
+        return checksum
+
+    monkeypatch.setattr(stripes.Bay, "load", load_and_damage)
+    with pytest.raises(oarlock.LinkFailed, match="checksum"), oarlock.Session(1) as session:
+        session.put(noise(8 * MIB))
+
+
+def test_a_worker_killed_during_a_push_is_an_error():
+    with pytest.raises(oarlock.WorkerLost), oarlock.Session(2) as session:
+        doomed = session.on(1)
+        session.put(Gated(64 * MIB, lambda: doomed.call(ctypes.string_at, 0).get()))
+
+
+def test_a_worker_that_holds_the_gil_delays_only_pushes_to_itself():
+    shard = noise(64 * MIB)
+    with oarlock.Session(2) as session:
+        session.on(0).send(lambda: ctypes.PyDLL(None).sleep(9))
+        time.sleep(0.5)
+        slow = []
+        thread = threading.Thread(target=lambda: slow.append(session.on(0).put(shard)))
+        thread.start()
+        time.sleep(0.5)
+        assert session.on(1).call(digest, session.on(1).put(shard)).get() == digest(shard)
+        assert not slow
+        thread.join()
+        assert session.on(0).call(digest, slow[0]).get() == digest(shard)
