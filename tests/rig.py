@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import select
 import subprocess
 import sys
@@ -20,6 +21,7 @@ LAYOUTS = [*TRANSPORTS, "hosts"]
 """"hosts" is two uneven hosts, with about two thirds of the workers on the first."""
 PROMISE_S = 10
 MB = 1 << 20
+ADDRESS = re.compile(r"\d+\.\d+\.\d+\.\d+:\d+")
 
 
 @contextlib.contextmanager
@@ -85,6 +87,10 @@ def assert_all_saw(error, folder, ranks, since, timeout_s=PROMISE_S):
         assert cause == error.cause or isinstance(error, oarlock.StoreLost), f"rank {rank} differs"
 
 
+def address_in(line):
+    return ADDRESS.search(line)[0]
+
+
 def seeds(default):
     """OARLOCK_SEEDS=n runs n seeds, and OARLOCK_SEED=n only that one."""
     only = os.environ.get("OARLOCK_SEED")
@@ -120,7 +126,7 @@ class Program:
     def output(self, timeout_s=240, text=""):
         """What it printed. It must succeed, and write nothing to standard error."""
         status, out, err = self.finish(timeout_s, text)
-        assert (status, err) == (0, ""), out + err
+        assert (status, err) == (0, ""), out[-1000:] + err
         return out
 
     def __enter__(self):

@@ -70,6 +70,12 @@ class Process:
                 targets.append(os.readlink(link))
         return targets
 
+    def named_memory(self):
+        """Its shared mappings that have a name, and so would outlive it."""
+        rows = [line.split() for line in Path(f"/proc/{self.pid}/maps").read_text().splitlines()]
+        shared = [row[5:] for row in rows if row[1] == "rw-s" and row[5:]]
+        return [name for name in shared if name[-1] != "(deleted)" or name[0].startswith("/SYSV")]
+
     def listeners(self):
         """The TCP addresses on which it listens, as the kernel writes them: hex address and port number."""
         ours, found = set(self.descriptors()), []

@@ -367,7 +367,7 @@ def test_a_fault_reaches_only_the_sessions_that_it_touches():
     ):
         part_of(struck, "relay").kill()
         with pytest.raises(oarlock.HostLost):
-            struck.sync()
+            struck.call(work.block_forever).get()
         rig.works(neighbour)
         part_of(neighbour, "agent").kill()
         with rig.raises_within(AT_ONCE_S, oarlock.HostLost):

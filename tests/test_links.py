@@ -1,4 +1,4 @@
-"""A link that splits, damages, cuts or swallows bytes gives identical data or an error, never anything else."""
+"""A link that splits, damages, cuts or swallows bytes gives identical data or an error."""
 
 import signal
 import time

@@ -1,0 +1,121 @@
+"""The limits in docs/promises.md hold, and past them nothing is lost."""
+
+import contextlib
+import threading
+import time
+
+import pytest
+import rig
+import rig_work as work
+from rig import MB
+from rig_processes import part_of, until
+
+import oarlock
+
+
+@contextlib.contextmanager
+def full_queue(session, gate, argument):
+    """Holds the workers while a thread issues commands. Gives how many it issued before it had to wait."""
+    log, issued, stop = session.call(work.Log), [], threading.Event()
+
+    def add(log, number, _):
+        log.add(number)
+
+    def fill():
+        while not stop.is_set():
+            session.send(add, log, len(issued), argument)
+            issued.append(time.monotonic())
+
+    session.send(gate.wait)
+    filler = threading.Thread(target=fill)
+    filler.start()
+    try:
+        until(lambda: issued and time.monotonic() - issued[-1] > 1.5, 30, "the queue to fill")
+        yield len(issued)
+    finally:
+        stop.set()
+        gate.open()
+        filler.join()
+    assert session.call(work.Log.read, log).gather() == [list(range(len(issued)))] * 4
+
+
+@pytest.mark.parametrize(("size_bytes", "room"), [(0, 16_384), (100_000, 41)])
+def test_a_full_queue_makes_the_caller_wait_and_loses_nothing(session, gate, size_bytes, room):
+    with full_queue(session, gate, bytes(size_bytes)) as issued:
+        assert 0.8 * room <= issued <= room
+
+
+def test_a_timeout_holds_even_behind_a_full_queue(local, gate):
+    ref, opener = local.put(1), threading.Timer(8, gate.open)
+    with full_queue(local, gate, None):
+        opener.start()
+        for wait in (ref.get, ref.gather, local.sync):
+            with rig.raises_within(2, TimeoutError):
+                wait(timeout_s=0.1)
+        opener.cancel()
+
+
+def test_more_than_512_workers_are_refused():
+    with rig.raises_within(1, ValueError) as caught:
+        oarlock.Session(513)
+    assert "512" in str(caught.value)
+
+
+@pytest.mark.alone
+def test_512_workers_work():
+    with oarlock.Session(512) as session:
+        rig.works(session)
+        assert session.on([511, 256]).call(oarlock.rank).gather() == [256, 511]
+
+
+def test_replies_wait_on_the_workers_while_the_controller_cannot_read(session, gate):
+    big = session.call(work.pattern, 20 * MB)
+    session.sync()
+    relay, controller_busy_s = part_of(session, "relay"), 2
+    before = relay.memory_bytes("VmHWM")
+    session.send(time.sleep, 0.3)
+    futures = [big.fetch(0) for _ in range(10)]
+    work.hold_the_gil(controller_busy_s)
+    assert {work.digest(future.result(60)) for future in futures} == {work.digest(work.pattern(20 * MB))}
+    assert relay.memory_bytes("VmHWM") - before < 40 * MB
+
+
+def test_output_waits_on_the_workers_while_the_terminal_is_blocked(tmp_path):
+    source = """
+        import pathlib, sys, oarlock
+        def chatter(done):
+            for _ in range(30_000):
+                print("x" * 1000)
+            done.touch()
+        with oarlock.Session(1) as session:
+            session.call(chatter, pathlib.Path(sys.argv[1])).get()
+    """
+    with rig.python(source, tmp_path / "done") as program:
+        program.line()
+        time.sleep(2)
+        assert not (tmp_path / "done").exists()
+        assert len(program.output().splitlines()) == 29_999
+
+
+@pytest.mark.parametrize("letter", ["x", "\N{ROWBOAT}"], ids=["ascii", "wide"])
+def test_a_long_traceback_loses_only_its_middle(local, letter):
+    text = "head" + letter * 5_000_000 + "tail"
+    with pytest.raises(oarlock.CommandError) as caught:
+        local.call(work.fail_on, [1], text).get()
+    assert len(caught.value.traceback) < 12_100
+    assert all(part in caught.value.traceback for part in ("in fail_on", "head", "tail on 1"))
+    with pytest.raises(oarlock.CollectiveMismatch) as caught:
+        local.call(lambda: (work.fail_on([1], text), oarlock.allreduce(1.0))).get()
+    local.restart().close()
+    assert all(part in caught.value.cause for part in ("in fail_on", "head", "tail on 1"))
+
+
+def test_past_1000_errors_old_commands_still_count_as_failed(local, errors):
+    refs = [local.call(work.fail_on, [2], f"number {number}") for number in range(1500)]
+    until(lambda: len(errors) == 1500)
+    assert [error.command for error in errors] == [ref.command for ref in refs]
+    for number, ref in enumerate(refs):
+        with pytest.raises(oarlock.CommandError, match=f"number {number} " if number >= 500 else None):
+            ref.get()
+    with contextlib.suppress(oarlock.CommandError):
+        local.close()
