@@ -16,7 +16,7 @@ from rig_processes import descendants, part_of, until
 import oarlock
 from oarlock.errors import Cause, ChannelError, Refused
 from oarlock.membership.commands import Launch
-from oarlock.membership.leases import Stop, Take
+from oarlock.membership.leases import Renew, Stop, Take
 from oarlock.membership.messages import Blocked, Failure, Fault, Report, Tally, Wait, WorkerReport
 from oarlock.wire import handshake
 from oarlock.wire.channel import Channel
@@ -183,7 +183,10 @@ def test_malformed_leases_and_launches_leave_the_agent_and_its_sessions_alone(ca
                 watch = deadline(0.02, "an answer")
                 for _ in range(3):
                     channel.send(
-                        encode(MESSAGE, 0, 0, malformed(chance.choice([Take(1), Stop()]), chance)), watch
+                        encode(
+                            MESSAGE, 0, 0, malformed(chance.choice([Take(1), Stop(True), Renew()]), chance)
+                        ),
+                        watch,
                     )
                 channel.next(watch)
             # The one real lease is in use, so none of these can be granted.
