@@ -45,7 +45,9 @@ def agent(
         str, typer.Option("--listen", help="Where controllers and other hosts connect, as host:port.")
     ] = f"0.0.0.0:{DEFAULT_PORT}",
     slots: Annotated[int | None, typer.Option(min=1, help="Workers to allow. Default: one a core.")] = None,
-    keep_mib: Annotated[int | None, typer.Option(min=0, help="Memory for kept shards, in MiB.")] = None,
+    keep_mib: Annotated[
+        int | None, typer.Option(min=0, help="MiB for kept shards. Default: a quarter of memory.")
+    ] = None,
     http: Annotated[
         str | None, typer.Option(help="Serve /metrics, /healthz and /readyz here, as host:port.")
     ] = None,

@@ -101,7 +101,9 @@ class _Serving:
         self._one_a_host = session.on(first_ranks.values())
         # Small seeds keep the sums within 64 bits.
         seeds = [(load.seed + 64 * record.index + rank) % (1 << 16) for rank in range(record.workers)]
-        self._shards = session.scatter(shard(load.shard_bytes, seed).view("i8") for seed in seeds)
+        self._shards = session.scatter(
+            (shard(load.shard_bytes, seed).view("i8") for seed in seeds), keep=True
+        )
         self._sum_of_firsts = sum(int(shard(8, seed).view("i8")[0]) for seed in seeds)
         self._ledgers, self._expected = session.call(Ledger), Ledger()
         self._keys = zipf_keys(load.seed, 1 << 16)

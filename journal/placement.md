@@ -1,0 +1,69 @@
+# Placement without a master
+
+## The problem
+
+The first placement walked the host list in order, one host at a time, and took whatever each had. Every controller
+began at the same host, each silent host cost 5 s, and a session was spread over every scrap of room that it passed. A
+restart gave up all its slots if one host was lost, and a frozen controller kept its slots for a minute.
+
+## The design
+
+**Look, then take.** Opening a lease holds nothing and returns the host's free slots. The controller plans over the
+answers and takes the plan in one parallel round. If a rival was quicker, it keeps what it got and plans again. It never
+holds more than it needs, so controllers that fit together all finish. After a whole pass in vain it lets go and backs
+off at random, so those that do not fit cannot deadlock.
+
+These were weighed but not built, so they have no numbers:
+
+| Option | Why not |
+|---|---|
+| Take from every host that is asked, and give back the surplus | 120 controllers asking 16 hosts each would hold a 900-host fleet twice over, and all see it as full. |
+| Take hosts in one global order | It cannot deadlock, but everyone queues at the same hosts, and a silent one delays them all. |
+| Split a lost host's ranks over smaller gaps | It would change the order of float sums in the middle of a run. |
+
+**A batch ends after 0.1 s without an answer,** not at a timeout. Late answers still count, so a slow network costs
+extra questions and never a false `FleetFull`.
+
+**The first 16 hosts follow from the machine and command line,** so that a restarted controller finds its kept shards.
+The rest are random. The worry was that identical controllers would collide; the "same command" row shows the price.
+
+**Renewals are answered.** They are needed anyway to end a frozen controller's lease, and the answers tell a restart
+which agents went silent while the generation was failing. The agent counts silence in patrols instead of on the clock,
+so waking from a pause does not make it kill healthy workers.
+
+## What it costs
+
+Real agents of 8 slots, forked from one process, and one controller process for each session, all on one 32-core virtual
+machine over loopback. Sessions have 8 to 64 workers and start at one moment. The time is that of
+`FleetPlacement.acquire`, with no workers started. Each figure is one run, while other work kept the load average at 14
+to 26, so the times are noisy; the counts are less so. Cells are median / worst.
+
+| | 100 hosts, 13 sessions | 300 hosts, 40 sessions | 900 hosts, 120 sessions |
+|---|---|---|---|
+| One session of 64, alone: seconds | 0.04 | 0.05 | 0.06 |
+| 85% full: seconds | 0.05 / 0.11 | 0.08 / 0.15 | 0.40 / 0.55 |
+| 85% full: hosts asked | 16 / 48 | 16 / 48 | 16 / 48 |
+| 95% full: seconds | 0.05 / 0.18 | 0.08 / 0.37 | 0.55 / 1.07 |
+| 95% full: hosts asked | 16 / 100 | 16 / 176 | 16 / 176 |
+| 95%, same command: seconds | 0.11 / 0.21 | 0.13 / 0.38 | 0.79 / 1.29 |
+| 95%, same command: hosts asked | 48 / 100 | 48 / 176 | 48 / 176 |
+| 95%, 2% of agents frozen: seconds | 0.05 / 0.38 | 0.06 / 0.61 | 0.41 / 1.74 |
+| 95%, 2% of agents frozen: hosts asked | 16 / 100 | 16 / 176 | 16 / 368 |
+| 95% full: a controller's CPU seconds, median | 0.05 | 0.03 | 0.04 |
+
+No session failed, no host was overbooked, and every session got the fewest hosts possible. That also held for sizes
+that are not multiples of 8, at 94% full.
+
+A controller's work follows how full the fleet is, not how large: the hosts asked and the CPU time are level across the
+three sizes. The wall time rises at 900 hosts, most likely because 120 controllers and their agents share 32 cores
+here. Once placed, a session costs each of its own hosts up to two small messages a second, and other hosts nothing.
+
+## What would break first at 9,000 hosts
+
+This is reasoning, not measurement.
+
+1. **A full fleet.** Proving that there is no room takes a handshake with every host, at about 1 to 2 ms of the
+   controller's CPU each, and 0.1 s for each batch of 64 that has a silent host. That is 15 to 30 s a pass, well past the
+   default wait, and every waiting controller does it. Hosts could pass on hints about who has room.
+2. **`oarlock status`,** which asks every host, 256 at a time.
+3. **The host list,** which a session reads once, so it cannot restart onto hosts that were added later.
