@@ -75,8 +75,10 @@ class Island:
     """
 
     def __new__(cls, memory: memoryview, stride: int, count: int, index: int, /) -> Island: ...
-    def post(self, data: _Bytes, start: int, stop: int, piece_bytes: int, tag: int, flag: int, /) -> None:
-        """Starts a round with `data[start:stop]`, cut into pieces. Offsets are in bytes."""
+    def post(
+        self, data: _Bytes, start: int, stop: int, piece_bytes: int, tag: int, flag: int, step: int, /
+    ) -> None:
+        """Starts a round with pieces of `data[start:stop]`, `step` bytes apart or, with 0, adjacent."""
 
     def fold_into(
         self, recipe: int, piece: int, piece_bytes: int, items: int, out: _Bytes, at: int, /

@@ -46,7 +46,7 @@ class Crossing:
         """`out` may be `data`. Returns whether an integer did not fit, anywhere in the lane."""
         size, out_size, me = self._in_bytes, self._out_bytes, self._me
         if (items := len(data) // size) < self._one_hop_items:
-            return self._gather_and_fold(dict.fromkeys(self._others, data), data, out)
+            return self.gather_and_fold(dict.fromkeys(self._others, data), data, out)
         owners = self._ranks[: max(1, len(data) // _PIECE_BYTES)]
         step = -(-items // len(owners))
         pieces = {rank: data[i * step * size : (i + 1) * step * size] for i, rank in enumerate(owners)}
@@ -57,10 +57,10 @@ class Crossing:
             self._meeting.exchange(pieces, {})
             return bool(self._meeting.exchange({}, results))
         mine = results.pop(me)
-        overflowed = self._gather_and_fold(pieces, pieces.pop(me), mine)
+        overflowed = self.gather_and_fold(pieces, pieces.pop(me), mine)
         return bool(self._meeting.exchange(dict.fromkeys(self._others, mine), results, overflowed))
 
-    def _gather_and_fold(self, sends: dict[int, memoryview], mine: memoryview, out: memoryview) -> bool:
+    def gather_and_fold(self, sends: dict[int, memoryview], mine: memoryview, out: memoryview) -> bool:
         size = len(mine)
         block = _arrivals.take(size * len(self._others))
         theirs = {rank: block[i * size : (i + 1) * size] for i, rank in enumerate(self._others)}

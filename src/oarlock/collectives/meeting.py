@@ -33,7 +33,7 @@ from oarlock.wire.streams import SLICE_S, Inbound, Outbound, Stream, UnexpectedF
 _MIX = 0x9E3779B97F4A7C15
 _MASK = (1 << 62) - 1
 _T = TypeVar("_T")
-_in_collective = threading.Lock()
+in_collective = threading.Lock()
 
 
 class Meeting:
@@ -63,7 +63,7 @@ class Meeting:
         self, what: str, fingerprint: int, run: Callable[[Any, Any], _T], first: Any, second: Any
     ) -> _T:
         """Enters a collective and returns `run(first, second)`. Nothing is returned without a lease."""
-        if not _in_collective.acquire(False):
+        if not in_collective.acquire(False):
             raise RuntimeError("another thread of this worker is already in a collective")
         standing = self.standing
         try:
@@ -85,7 +85,7 @@ class Meeting:
                 # The others are part-way through, and this worker's streams are out of step with theirs.
                 standing.fail(f"broke off {what}:\n{traceback.format_exc()}", CollectiveMismatch)
         finally:
-            _in_collective.release()
+            in_collective.release()
         standing.check()
         return result
 

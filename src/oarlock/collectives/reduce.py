@@ -94,7 +94,7 @@ class Reduction:
     def _in_one_round(self, source: np.ndarray, out: np.ndarray) -> bool:
         meeting, size_bytes = self._meeting, self._count * self._size
         island, piece_bytes = meeting.island, size_bytes or 1
-        island.post(source, 0, size_bytes, piece_bytes, meeting.tag, 0)
+        island.post(source, 0, size_bytes, piece_bytes, meeting.tag, 0, 0)
         args = self._recipe, 0, piece_bytes, self._count, out, 0
         if (status := island.fold_into(*args)) >= 0:
             status = meeting.persist(status, island.fold_into, *args)
@@ -107,7 +107,7 @@ class Reduction:
             if start:
                 meeting.standing.moved()
                 meeting.standing.check()
-            island.post(source, start, stop, piece_bytes, tag, 0)
+            island.post(source, start, stop, piece_bytes, tag, 0, 0)
             if (status := island.fold_and_post(*folding)) >= 0:
                 meeting.persist(status, island.fold_and_post, *folding)
             if (status := island.collect(out, *collecting)) >= 0:
@@ -139,7 +139,7 @@ class Reduction:
             items = sum(each.mine for each in batch)
             partial, result, at = _partials.take(items * wide_size), _results.take(items * out_size), 0
             for start, stop, piece, mine in batch:
-                island.post(source, start * size, stop * size, piece * size, tag, 0)
+                island.post(source, start * size, stop * size, piece * size, tag, 0, 0)
                 folding = self._recipe | WIDE_OUT, meeting.place, piece * size, mine, partial, at
                 if (status := island.fold_into(*folding)) >= 0:
                     meeting.persist(status, island.fold_into, *folding)
@@ -147,7 +147,7 @@ class Reduction:
             lost, at = self._in_lane and self._crossing.combine(partial, result), 0
             for start, stop, piece, mine in batch:
                 piece_bytes = piece * out_size
-                island.post(result, at, at := at + mine * out_size, piece_bytes, tag, lost)
+                island.post(result, at, at := at + mine * out_size, piece_bytes, tag, lost, 0)
                 collecting = out, start * out_size, stop * out_size, piece_bytes, 0, 0, piece_bytes
                 if (status := island.collect(*collecting)) >= 0:
                     status = meeting.persist(status, island.collect, *collecting)

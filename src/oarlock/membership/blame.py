@@ -142,7 +142,7 @@ class Blame:
     def _has_passed(peer: WorkerReport, rank: int, wait: Wait) -> bool:
         """Whether `peer` has sent all that `rank` needs, so that only the link between them is left."""
         if not wait.entered:
-            return False
+            return bool(peer.sent) and 0 < wait.message <= peer.sent[rank]
         return peer.done >= wait.command or peer.entered.total(rank) > wait.entered.total(peer.rank)
 
     def _awaited(self) -> dict[int, str]:

@@ -29,6 +29,7 @@ WATCHED = 8
 DONE = 0  # A native counter, which fills the line.
 IDLE, PROGRESS, WAITING, BUSY_UNTIL_NS, ENTERED, ENTERED_IN, IN_GROUPS, JOINED = range(8, 16)
 BEAT_NS, PYTHON_BEAT_NS = 16, 17
+HAS_SENT = 23
 _PAIRS = 24
 
 PYTHON_BEAT_S = 0.5
@@ -58,7 +59,8 @@ class Row:
         self.words = memory.cast("q")
         self.pairs_entered = self.words[_PAIRS : _PAIRS + size]
         self.pairs_entered_in = self.words[_PAIRS + size : _PAIRS + 2 * size]
-        self._wait = memory[8 * (_PAIRS + 2 * size) :]
+        self.sent = self.words[_PAIRS + 2 * size : _PAIRS + 3 * size]
+        self._wait = memory[8 * (_PAIRS + 3 * size) :]
 
     def entered(self) -> Tally:
         return Tally(self.words[ENTERED], self.pairs_entered.tolist() if self.words[IN_GROUPS] else [])
@@ -82,6 +84,7 @@ class Row:
             self.entered(),
             Tally(words[ENTERED_IN], self.pairs_entered_in.tolist() if words[IN_GROUPS] else []),
             _read_note(self._wait, _WAIT) if words[WAITING] else None,
+            self.sent.tolist() if words[HAS_SENT] else [],
         )
 
 

@@ -83,6 +83,8 @@ class Wait(Struct, frozen=True, array_like=True):
     """Collectives entered, this one included. None when the wait is not part of a collective."""
     group: list[int] = []
     """The collective's members, when they are not all workers."""
+    message: int = 0
+    """In a receive, which of the peer's messages is due, counted from 1."""
 
 
 class WorkerReport(Struct, array_like=True):
@@ -97,6 +99,8 @@ class WorkerReport(Struct, array_like=True):
     entered_in: Tally = Tally()
     """The last command in which it entered a collective."""
     wait: Wait | None = None
+    sent: list[int] = []
+    """How many messages it has begun to send to each rank. Empty if none."""
 
 
 class Failure(Struct, tag=True):

@@ -43,11 +43,11 @@ static PyObject *damaged(size_t member) {
     return PyErr_Format(CorruptFrame, "bytes in shared memory from this host's member %zu fail their checksum", member);
 }
 
-FUNCTION(post, "rnnnnn") {
-    size_t start = n[0], stop = n[1], piece_bytes = n[2];
-    REQUIRE(start <= stop && stop <= (size_t)buffer->len && piece_bytes);
-    REQUIRE((stop - start + piece_bytes - 1) / piece_bytes * span(piece_bytes) <= room(self));
-    for (size_t at = start, index = 0; at < stop; at += piece_bytes, index++) {
+FUNCTION(post, "rnnnnnn") {
+    size_t start = n[0], stop = n[1], piece_bytes = n[2], step = n[5] ?: n[2];
+    REQUIRE(start <= stop && stop <= (size_t)buffer->len && piece_bytes && step >= piece_bytes);
+    REQUIRE((stop - start + step - 1) / step * span(piece_bytes) <= room(self));
+    for (size_t at = start, index = 0; at < stop; at += step, index++) {
         Piece *p = piece(self, self->index, self->position + 1, index, piece_bytes);
         p->crc = crc(seed(self->position + 1, n[3] & ~1ULL), (char *)buffer->buf + at, MIN(piece_bytes, stop - at), p->data);
     }
