@@ -155,3 +155,29 @@ def contribution(op, dtype, shape, rank, size):
     elif op == "avg":
         low, high = max(low, -(1 << 45)), min(high, 1 << 45)
     return np.asarray(random.integers(low, high, shape, dtype, endpoint=True))
+
+
+def damage_outbound_frames():
+    """From now on, this process flips a bit in each long frame that it sends, after the checksum is made."""
+    from oarlock.wire.streams import Outbound
+
+    make = Outbound.__init__
+
+    def damaged(frame, stream, header, payload):
+        if len(payload) > 500:
+            payload = memoryview(bytearray(payload))
+            payload[-1] ^= 1
+        make(frame, stream, header, payload)
+
+    Outbound.__init__ = damaged
+
+
+def flip_in_shared_memory(marker):
+    """Waits until a neighbour has put `marker` in memory that this process shares, and damages it there."""
+    while True:
+        for row in map(str.split, Path("/proc/self/maps").read_text().splitlines()):
+            start, stop = (int(address, 16) for address in row[0].split("-"))
+            if row[1] == "rw-s" and (at := ctypes.string_at(start, stop - start).find(marker)) >= 0:
+                time.sleep(0.2)  # Until its checksum has been made too.
+                ctypes.c_uint8.from_address(start + at).value ^= 1
+                return

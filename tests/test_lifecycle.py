@@ -241,7 +241,7 @@ def test_a_session_that_catches_ctrl_c_goes_on_correctly_or_has_ended(transport)
                 assert (session.put(array).get(1, 20) == array).all()
                 session.store.add("count", 1)
             except oarlock.SessionEnded as error:
-                assert "interrupted" in error.cause, error
+                assert "KeyboardInterrupt" in error.cause, error
                 session = session.restart()
         session.close()
     """

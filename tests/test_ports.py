@@ -204,6 +204,7 @@ def test_malformed_leases_and_launches_leave_the_agent_and_its_sessions_alone(ca
 
 
 @pytest.mark.parametrize("route", ["link", "lane", "output", "nonsense"])
+@pytest.mark.timeout(60)
 def test_a_malformed_connection_to_a_worker_cannot_leave_it_half_alive(route, capfd):
     """It has the secret and the generation's id, so ending the generation is as right as dropping it."""
     with rig.open_session(2, (2,)) as session:
