@@ -129,14 +129,14 @@ def halfway_through_a_parcel(action, patch=setattr):
     """Calls `action` just before this process sends the middle of its next large value."""
     from oarlock.wire.values import Parcel
 
-    read, pending = Parcel.read, [action]
+    pieces, pending = Parcel.pieces, [action]
 
     def watched(parcel, start, stop):
-        if start <= parcel.size_bytes // 2 < stop and pending:
+        if parcel.size_bytes > 1 << 24 and start <= parcel.size_bytes // 2 < stop and pending:
             pending.pop()()
-        return read(parcel, start, stop)
+        return pieces(parcel, start, stop)
 
-    patch(Parcel, "read", watched)
+    patch(Parcel, "pieces", watched)
 
 
 def contribution(op, dtype, shape, rank, size):

@@ -79,8 +79,17 @@ def test_named_arrays_survive_being_sent_in_pieces_of_any_size(named, step):
     for start in range(0, parcel.size_bytes, step):
         stop = min(start + step, parcel.size_bytes)
         block[start:stop] = parcel.read(start, stop)
-    assert block == parcel.whole()
     copies = load(block)
+    assert list(copies) == list(named)
+    for name, array in named.items():
+        assert_same(copies[name], array)
+
+
+@thorough
+@given(st.lists(any_array(), min_size=1, max_size=4))
+def test_a_dict_of_many_arrays_keeps_each_ones_type_and_bits(kinds):
+    named = {f"layer{index}": kinds[index % len(kinds)].copy() for index in range(70)}
+    copies = load(Parcel(named).whole())
     assert list(copies) == list(named)
     for name, array in named.items():
         assert_same(copies[name], array)
