@@ -20,7 +20,7 @@ def meet_faults(plan, folder, fresh):
     if session is None:
         return None
     tell("started", pids=[member.pid for member in session.members])
-    traffic = Traffic(session, recorder, plan["load"], plan["seed"], lambda: tell("push"))
+    traffic = Traffic(session, recorder, plan["load"], plan["seed"], before_push=lambda: tell("push"))
 
     def await_orders():
         if tell("running") == "restart":
@@ -42,14 +42,15 @@ def meet_faults(plan, folder, fresh):
     return traffic
 
 
-def recover(plan, folder, fresh, old):
+def recover(plan, folder, fresh, supervisor, old):
     deadline = time.monotonic() + RECOVER_S
     for epoch in itertools.count(1):
         recorder = Recorder(folder, f"{epoch}-controller")
-        reuse = old and old.failed and epoch == 1 and plan["by_restart"]
+        reuse = old and old.failed and epoch == 1 and plan["recovery"] != "anew"
         if old and old.failed and not reuse and epoch <= 2:
             old.close()
-        if session := start(recorder, old.session.restart if reuse else fresh, plan["transport"]):
+        begin = (supervisor.current if supervisor else old.session.restart) if reuse else fresh
+        if session := start(recorder, begin, plan["transport"], old.layout if reuse else None):
             break
         if time.monotonic() > deadline:
             return
@@ -67,12 +68,14 @@ def recover(plan, folder, fresh, old):
 def main(folder, first):
     orders = tell("plan")
     plan = orders["plan"]
-    fresh = functools.partial(
-        oarlock.Session, plan["workers"], hosts=orders["hosts"] or None, transport=plan["transport"]
-    )
-    old = meet_faults(plan, folder, fresh) if first else None
+    options = dict(workers=plan["workers"], hosts=orders["hosts"] or None, transport=plan["transport"])
+    fresh = functools.partial(oarlock.Session, **options)
+    supervisor = None
+    if first and plan["recovery"] == "supervisor":
+        supervisor = oarlock.Supervisor(lambda session: session, patience_s=2, **options)
+    old = meet_faults(plan, folder, supervisor.current if supervisor else fresh) if first else None
     tell("over")
-    recover(plan, folder, fresh, old)
+    recover(plan, folder, fresh, supervisor, old)
 
 
 if __name__ == "__main__":

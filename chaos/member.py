@@ -47,7 +47,6 @@ class Member:
 
     def stand_at(self, place):
         if self.faults and (fault := self.due(place)):
-            fault["sprung"] = True
             traps.stand(fault)
 
     def small(self, number):

@@ -32,9 +32,13 @@ SHORT_HANDED_S = 15  # How soon a session that lacks hosts makes way for another
 HUNG_S = 180
 
 
+def _alone_on(host):
+    return oarlock.Session(1, hosts=[host], placement_timeout_s=1)
+
+
 def _reachable(hosts):
     def answers(host):
-        with contextlib.suppress(oarlock.OarlockError), oarlock.Session(1, hosts=[host]):
+        with contextlib.suppress(oarlock.OarlockError), _alone_on(host):
             return True
         return False
 
@@ -60,7 +64,7 @@ def _collect(host, remote, folder, recorder, patience_s):
     ranks = {f"{g.epoch}-rank{rank}" for g in generations for rank, at in enumerate(g.hosts) if at == host}
     deadline = time.monotonic() + patience_s
     while time.monotonic() < deadline:
-        with contextlib.suppress(oarlock.OarlockError), oarlock.Session(1, hosts=[host]) as session:
+        with contextlib.suppress(oarlock.OarlockError), _alone_on(host) as session:
             files, left = session.call(_read_records, remote, ranks).get()
             if left:
                 time.sleep(failure.BOUND_S)
@@ -83,9 +87,12 @@ def _drive(hosts, workers, transport, deadline, seed, folder, remote):
         faulthandler.dump_traceback_later(max(deadline - time.monotonic(), 0) + HUNG_S, exit=True)
         recorder = Recorder(folder, f"{epoch}-controller")
         size = workers * len(usable) // len(hosts)
-        begin = functools.partial(oarlock.Session, size, hosts=usable, transport=transport)
+        begin = functools.partial(
+            oarlock.Session, size, hosts=usable, transport=transport, placement_timeout_s=2
+        )
         restart = old and old.failed and old.size == size == workers
-        session = start(recorder, old.session.restart if restart else begin, transport)
+        layout = old.layout if restart else None
+        session = start(recorder, old.session.restart if restart else begin, transport, layout)
         if old and session:
             old.probe_from(session)
         elif old:
@@ -97,7 +104,7 @@ def _drive(hosts, workers, transport, deadline, seed, folder, remote):
             time.sleep(0.5)
             continue
         print(f"{time.monotonic() - began:6.1f} s  generation {epoch} has {size} workers", flush=True)
-        old = Traffic(session, recorder, LOAD, seed + epoch)
+        old = Traffic(session, recorder, LOAD, seed + epoch, layout)
         old.begin(remote, epoch, [], True)
         remaining_s = deadline - time.monotonic()
         old.stop.wait(remaining_s if usable == hosts else min(remaining_s, SHORT_HANDED_S))

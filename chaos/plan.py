@@ -17,7 +17,7 @@ LAYOUTS = {
 }  # fmt: skip
 KINDS = {
     "kill": 28, "freeze": 16, "pause": 10, "long-pause": 4, "stuck": 8, "raise": 2, "busy": 1, "restart": 2,
-    "cut": 6, "blackhole": 6, "oneway": 5, "corrupt": 7, "slow": 3, "stall": 3, "flaky": 3,
+    "cut": 6, "blackhole": 6, "oneway": 5, "corrupt": 7, "slow": 3, "stall": 3, "flaky": 3, "scribble": 4,
 }  # fmt: skip
 LINK_KINDS = ("cut", "blackhole", "oneway", "corrupt", "slow", "stall", "flaky")
 STOPS = ("freeze", "pause", "long-pause")
@@ -35,7 +35,7 @@ def plan(seed, hosts, each, transport, faults, **fields):
     workers = max(hosts, 1) * each
     load = dict(rounds=4, commands_per_s=1000, large_bytes=(2 << 20) if workers <= 16 else (1 << 20))
     layout = dict(hosts=hosts, each=each, workers=workers, transport=transport)
-    rest = dict(load=load, by_restart=True, eager=False, duration_s=0.5, hogs=0, bug="")
+    rest = dict(load=load, recovery="restart", spare=False, eager=False, duration_s=0.5, hogs=0, bug="")
     return {"seed": seed, **layout, "faults": faults, **rest, **fields}
 
 
@@ -50,7 +50,7 @@ def _aim(rng, kind, hosts):
         return target, [*anywhere, "timer", "timer", *torn]
     if kind == "stuck":
         return "worker", ["user", "user", "user", "phase", "torn-input"]
-    if kind in ("raise", "busy"):
+    if kind in ("raise", "busy", "scribble"):
         return "worker", ["user"]
     if kind == "restart":
         return "controller", ["random", "phase", "push"]
@@ -61,10 +61,14 @@ def _aim(rng, kind, hosts):
     return "host-links", anywhere
 
 
-def _expect(kind, target, point):
+def _expect(kind, target, point, link):
     if kind in ("pause", "busy", "slow", "stall", "flaky"):
         return "survives"
-    optional = kind in ("long-pause", "cut") or target == "link" or (kind, target) == ("freeze", "agent")
+    if (target, point, link) == ("link", "bytes", "peer"):
+        return "ends"  # Other single links may be ones that are retried, or that nothing needs again.
+    optional = (
+        kind in ("long-pause", "cut", "scribble") or target == "link" or (kind, target) == ("freeze", "agent")
+    )
     return "either" if optional or point in ("join", "close") else "ends"
 
 
@@ -78,7 +82,7 @@ def _draw_fault(rng, index, hosts, each):
     if index and point in ("join", "join-bytes", "close"):
         point = "bytes" if target == "link" else "random"
     workers = max(hosts, 1) * each
-    drawn = fault(kind, target, point, index=index, expect=_expect(kind, target, point))
+    drawn = fault(kind, target, point, index=index)
     drawn.update(
         rank=0 if target == "rank0" else rng.randrange(workers),
         host=rng.randrange(max(hosts, 1)),
@@ -94,9 +98,10 @@ def _draw_fault(rng, index, hosts, each):
     elif point == "join":
         drawn["count"] = rng.randrange(workers + 2 * hosts + 1)
     elif point == "user":
-        drawn["place"] = "before-sum" if kind == "raise" else rng.choice(USER_PLACES)
+        drawn["place"] = "before-sum" if kind in ("raise", "scribble") else rng.choice(USER_PLACES)
     elif point in ("phase", *OWN_POINTS):
         drawn["place"] = rng.choice(["small", "large"])
+    drawn["expect"] = _expect(kind, target, point, drawn["link"])
     drawn["length_s"] = {
         "pause": rng.choice([rng.uniform(0.2, 3.9), 3.9]),
         "stall": rng.uniform(0.2, 3.9),
@@ -121,8 +126,18 @@ def draw(seed):
         second["after_s"] = first["after_s"] + rng.choice([0, rng.uniform(0, 0.3)])
         faults.append(second)
     eager = len(faults) == 1 and first["target"] in ("worker", "rank0", "store") and rng.random() < 0.25
-    by_restart = first["kind"] != "restart" and rng.random() < 0.7
-    return plan(seed, hosts, each, transport, faults, eager=eager, by_restart=by_restart)
+    recovery = (
+        "anew" if first["kind"] == "restart" else rng.choice(["restart", "restart", "supervisor", "anew"])
+    )
+    if alone and recovery == "supervisor":
+        recovery = "restart"  # A supervisor would hide a failed start by trying again.
+    if any(f["kind"] == "scribble" for f in faults):
+        transport = "auto"
+    drawn = plan(seed, hosts, each, transport, faults, eager=eager, recovery=recovery)
+    drawn["spare"] = bool(hosts) and not alone and first["target"] in ("agent", "host") and rng.random() < 0.5
+    if drawn["workers"] <= 4 and rng.random() < 0.2:
+        drawn["load"]["large_bytes"] = 16 << 20
+    return drawn
 
 
 def label(fault):

@@ -27,9 +27,9 @@ class Rig:
         self.plan, self.folder, self.recorder = plan, folder, recorder
         self.line = f"oarlock-chaos-{secrets.token_hex(8)}"
         self.subnet = f"127.{os.getpid() // 256 % 250 + 1}.{os.getpid() % 256}"
-        self.addresses = [f"{self.subnet}.{host + 1}" for host in range(plan["hosts"])]
+        self.addresses = [f"{self.subnet}.{host + 1}" for host in range(plan["hosts"] + plan["spare"])]
         self.hosts = [f"{address}:0" for address in self.addresses]
-        self.agents = [None] * plan["hosts"]
+        self.agents = [None] * len(self.hosts)
         self.controller = None
         self.exited = set()
         self.shared_files = set()
@@ -41,6 +41,7 @@ class Rig:
             "PYTHONPATH": os.pathsep.join(map(str, paths)),
             "OARLOCK_TOKEN": secrets.token_hex(16),
             "OPENBLAS_NUM_THREADS": "1",
+            "PYTHONFAULTHANDLER": "1",
             "TMPDIR": str(self._temporary),
             "CHAOS_LINE": self.line,
             "CHAOS_BUG": plan["bug"],

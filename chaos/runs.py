@@ -60,7 +60,7 @@ def run_all(plans, records, jobs, keep):
             plan, verdict = futures[future], future.result()
             checked.update(verdict["checked"])
             points.update(verdict["points"] or ["never struck"])
-            delays[_row(plan, verdict)].append(verdict["detection_s"])
+            delays[_row(plan, verdict)].append((verdict["detection_s"], plan["seed"]))
             folder = records / f"seed-{plan['seed']}"
             if verdict["violations"]:
                 failed.append(plan["seed"])
@@ -92,8 +92,10 @@ def _row(plan, verdict):
 
 def _show_spread(delays):
     print("\nMilliseconds from the fault until the last survivor had the error or was gone:")
-    print(f"{'fault':28}{'runs':>6}{'ended':>6}{'min':>8}{'median':>8}{'p90':>8}{'max':>8}")
+    print(f"{'fault':28}{'runs':>6}{'ended':>6}{'min':>8}{'median':>8}{'p90':>8}{'max':>8}  its seed")
     for row, runs in sorted(delays.items()):
-        ended = [delay_s * 1000 for delay_s in runs if delay_s is not None]
+        ended = [delay_s * 1000 for delay_s, _ in runs if delay_s is not None]
+        slowest = max((run for run in runs if run[0] is not None), default=(0, ""))[1]
         spread = np.quantile(ended, [0, 0.5, 0.9, 1], method="higher") if ended else []
-        print(f"{row:28}{len(runs):6}{len(ended):6}" + "".join(f"{value:8.0f}" for value in spread))
+        columns = "".join(f"{value:8.0f}" for value in spread)
+        print(f"{row:28}{len(runs):6}{len(ended):6}{columns}  {slowest}".rstrip())

@@ -6,8 +6,8 @@ from chaos import plan, runs
 from chaos.record import History
 
 MIB = 1 << 20
-GROWTH = 0.1
-GROWTH_FLOOR_BYTES = 16 * MIB
+GROWTH = 0.05
+GROWTH_FLOOR_BYTES = 8 * MIB
 
 
 def growth(samples):

@@ -27,8 +27,11 @@ BURST_S = 0.01
 SALTS = 509  # Steps repeat after this many, so that a long run needs few references.
 
 
-def start(recorder, begin, transport):
-    """Records a call to `begin`, which returns a session. Gives None if that fails."""
+def start(recorder, begin, transport, layout=None):
+    """Records a call to `begin`, which returns a session. Gives None if that fails.
+
+    A restart must keep its `layout`, which is each rank's host before, wherever the ranks now are.
+    """
     with (
         contextlib.suppress(Exception),
         recorder.call("start", transport=transport, pid=os.getpid()) as outcome,
@@ -37,7 +40,7 @@ def start(recorder, begin, transport):
         outcome.update(
             generation=session.generation,
             hosts=[member.host for member in session.members],
-            pids=[member.pid for member in session.members],
+            layout=layout or [member.host for member in session.members],
         )
         return session
     return None
@@ -46,10 +49,11 @@ def start(recorder, begin, transport):
 class Traffic:
     """`load` has `rounds` (sums in a step), `commands_per_s` and `large_bytes`."""
 
-    def __init__(self, session, recorder, load, seed, before_push=lambda: None):
+    def __init__(self, session, recorder, load, seed, layout=None, before_push=lambda: None):
         self.session, self.recorder, self.load, self.seed = session, recorder, load, seed
         self.before_push = before_push
         self.size = len(session.members)
+        self.layout = layout or [member.host for member in session.members]
         self.client = oarlock.Store(session.store.address, generation=session.generation)
         self.stop = threading.Event()
         self.failed = False

@@ -6,6 +6,7 @@ import signal
 import sys
 import threading
 import time
+from pathlib import Path
 
 import numpy as np
 
@@ -17,6 +18,9 @@ BUSY_S = 8
 
 def stand(fault):
     """Stands still while the conductor strikes, then suffers the fault if it is one of user code."""
+    if fault["kind"] == "scribble":
+        return _scribble(fault)
+    fault["sprung"] = True
     if not tell("point", index=fault["index"]):
         return
     if fault["kind"] == "stuck":
@@ -26,6 +30,29 @@ def stand(fault):
     elif fault["kind"] == "busy":
         with oarlock.busy(BUSY_S + 5):
             ctypes.PyDLL(None).sleep(BUSY_S)  # PyDLL keeps the GIL.
+
+
+def _shared_memory():
+    for line in Path("/proc/self/maps").read_text().splitlines():
+        span, permissions, *_ = line.split()
+        if permissions == "rw-s":
+            begin, end = (int(address, 16) for address in span.split("-"))
+            yield begin, np.frombuffer((ctypes.c_ubyte * (end - begin)).from_address(begin), np.uint8)
+
+
+def _scribble(fault):
+    """Flips bits in what others have just put in shared memory: the bytes that differ from last time."""
+    if "before" not in fault:
+        fault["before"] = {begin: memory.copy() for begin, memory in _shared_memory()}
+        return
+    fault["sprung"] = True
+    time.sleep(0.02)
+    if tell("point", index=fault["index"]):
+        rng = np.random.default_rng(fault["count"])
+        for begin, memory in _shared_memory():
+            changed = np.flatnonzero(memory != fault["before"].get(begin, memory))
+            if len(changed) > 4096:  # Fewer are counters and flags, which are no message.
+                memory[rng.choice(changed, 4)] ^= np.uint8(1 << rng.integers(8))
 
 
 def reduce_with(fault, x, op):
@@ -46,7 +73,6 @@ def _at_call(fault, x, op):
         nonlocal events
         events += 1
         if events - 1 == wanted:
-            fault["sprung"] = True
             stand(fault)
 
     sys.setprofile(profile)

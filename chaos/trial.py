@@ -154,7 +154,7 @@ class Trial:
         done = lambda: len(self.strikes.struck) == len(self.faults) or self.controller_out()  # noqa: E731
         if not await until(done, POINT_WAIT_S):
             for fault in self.faults:
-                if fault["kind"] not in ("stuck", "raise", "busy"):
+                if fault["kind"] not in ("stuck", "raise", "busy", "scribble"):
                     link = next((link for link in self.network.links if link.kind == fault["link"]), None)
                     self.strikes.strike({**fault, "point": "random"}, link)
 
@@ -188,14 +188,18 @@ class Trial:
             told = lambda: self.workers <= self.rig.exited | strikes.stopped()  # noqa: E731
             await until(told, last + PAST_THE_BOUND_S - time.monotonic())
 
+    def replaced(self, fault):
+        return self.plan["spare"] and fault["target"] == "host" and len(self.faults) == 1
+
     async def second_generation(self):
-        """Old workers, relays and stores wake only once their successors are running, where that can be."""
+        """Frozen processes wake only once their successors are running, where that can be."""
         rig, strikes = self.rig, self.strikes
         for fault in list(strikes.unhealed.values()):
-            if fault["target"] not in ("worker", "rank0", "relay", "store"):
+            if fault["target"] not in ("worker", "rank0", "relay", "store") and not self.replaced(fault):
                 strikes.heal(fault)
         await until(self.controller_out, 2 * PAST_THE_BOUND_S)
-        await rig.start_agents()
+        if not self.plan["spare"] or len(self.faults) > 1:
+            await rig.start_agents()
         self.go.set()
         if any(f["kind"] == "kill" and f["target"] == "controller" for f in strikes.struck.values()):
             await rig.start_controller("second")
@@ -207,7 +211,9 @@ class Trial:
         )
         if not await until(lambda: rig.controller.pid in rig.exited, patience_s):
             self.recorder.write("hung")
-            rig.signal([rig.controller.pid], signal.SIGKILL)
+            rig.signal([rig.controller.pid], signal.SIGABRT)  # Its stacks go to output.txt.
+        elif status := await rig.controller.wait():
+            self.recorder.write("crashed", status=status)
 
     async def run(self):
         server = await asyncio.start_unix_server(self.answer, "\0" + self.rig.line, backlog=4096)

@@ -45,7 +45,7 @@ def order(history, generation):
 def _islands(generation):
     shared = generation.start["transport"] == "auto"
     islands = {}
-    for rank, host in enumerate(generation.hosts):
+    for rank, host in enumerate(generation.start.get("layout", [])):
         islands.setdefault(host if shared else rank, []).append(rank)
     return list(islands.values())
 

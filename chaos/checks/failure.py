@@ -23,6 +23,7 @@ BLAME = {
     "kill controller": "ControllerLost",
     "freeze controller": "ControllerLost",
     "restart controller": "SessionClosed",
+    **{f"{kind} link": "LinkFailed" for kind in ("cut", "corrupt", "blackhole", "oneway")},
 }
 
 
@@ -174,6 +175,8 @@ def _blame(fault, generation, named):
 def no_false_alarm(history, generation):
     """A stall is survivable only as it really went, and two that overlap only as their whole span."""
     faults = _faults(history, generation)
+    if generation is history.generations[-1] and (crash := history.conductor.first("crashed")):
+        yield f"the controller crashed with status {crash['status']}"
     if not history.one_clock or any(fault["expect"] != "survives" for fault in faults):
         return
     stalls = [fault for fault in faults if fault["kind"] in ("pause", "stall")]
