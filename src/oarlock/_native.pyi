@@ -47,7 +47,7 @@ class Counters:
     ) -> Counters: ...
     def leased(self) -> bool: ...
     def finish(self, value: int, /) -> bool:
-        """Sets this process's counter, if the lease holds. Returns whether it did."""
+        """Sets this process's counter, if the lease holds and this is not a forked child."""
 
     def reached(self, value: int, yield_ns: int, /) -> bool:
         """Whether all have reached `value`, after waiting for at most `yield_ns`."""

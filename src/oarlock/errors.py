@@ -137,6 +137,10 @@ class Cause(msgspec.Struct, frozen=True):
     def of(cls, kind: type[SessionEnded], text: str, **where: Any) -> Cause:
         return cls(kind.__name__, clip(text), **where)
 
+    @classmethod
+    def behind(cls, error: SessionEnded) -> Cause:
+        return cls(type(error).__name__, error.cause, error.rank, error.host, error.command)
+
     def error(self, generation: str) -> SessionEnded:
         kind = _ENDINGS.get(self.kind, SessionEnded)
         return kind(generation, self.text, self.rank, self.host, self.command)

@@ -64,7 +64,7 @@ class Meeting:
     ) -> _T:
         """Enters a collective and returns `run(first, second)`. Nothing is returned without a lease."""
         if not in_collective.acquire(False):
-            raise RuntimeError("another thread of this worker is already in a collective")
+            raise RuntimeError("a worker can be in only one collective at a time, and a forked child in none")
         standing = self.standing
         try:
             if standing.command != self._command:

@@ -17,8 +17,8 @@ from oarlock.controller.refs import Ref
 from oarlock.controller.results import Need
 from oarlock.errors import SessionEnded
 from oarlock.membership import commands
-from oarlock.membership.commands import INLINE_BYTES, POSITIONAL, SEND
-from oarlock.wire.values import PLAIN, Parcel
+from oarlock.membership.commands import INLINE_BYTES, NUMBERS, POSITIONAL, SEND, is_short_text
+from oarlock.wire.values import Parcel
 
 _MAX_FUNCTIONS = 1024
 
@@ -50,7 +50,7 @@ class Dispatcher:
                 return self._general(kind, ranks, (fn, args, kwargs))
             known = defined
         for arg in args:
-            if type(arg) not in PLAIN:
+            if type(arg) not in NUMBERS and not is_short_text(arg):
                 break
         else:
             if not kwargs and len(payload := marshal.dumps((known.command, args))) <= INLINE_BYTES:
@@ -67,10 +67,10 @@ class Dispatcher:
                 if arg.holders is not ranks or arg.sources:
                     sources += self.sources([arg], ranks)
                 encoded[index] = (arg.command,)
-            elif type(arg) not in PLAIN:
+            elif type(arg) not in NUMBERS and not is_short_text(arg):
                 break
         else:
-            plain = not kwargs or PLAIN.issuperset(map(type, kwargs.values()))
+            plain = not kwargs or all(type(arg) in NUMBERS or is_short_text(arg) for arg in kwargs.values())
             if plain and len(payload := marshal.dumps((fn, encoded, kwargs))) <= INLINE_BYTES:
                 number = self._issue(kind, commands.WITH_REFS, payload, ranks)
                 return None if kind == SEND else self.ref(number, ranks, sources)

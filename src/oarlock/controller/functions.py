@@ -21,6 +21,7 @@ Guard = tuple[Callable[..., Any], tuple[Any, ...], Any]
 """A getter, its arguments, and the very object that it must still return."""
 
 _MISSING = object()
+_STORES_ATTRIBUTES: Guard = (id, (), None)
 _NAMED = (types.FunctionType, types.BuiltinFunctionType, type, type(np.sum))
 _CONSTANT = (complex, range, np.dtype, np.number, np.bool_, np.ufunc, types.MethodDescriptorType)
 
@@ -28,7 +29,11 @@ _CONSTANT = (complex, range, np.dtype, np.number, np.bool_, np.ufunc, types.Meth
 def guards_for(function: object) -> list[Guard] | None:
     """What must stay the same for `function` to be reused, or None if it never can be."""
     guards: list[Guard] = []
-    return guards if _is_stable(function, guards, set()) else None
+    if not _is_stable(function, guards, set()):
+        return None
+    checks = [guard for guard in guards if guard is not _STORES_ATTRIBUTES]
+    # Code that sets attributes, and can reach a function that came with it, might keep state there.
+    return None if len(checks) < len(guards) and any(guard[0] is bool for guard in checks) else checks
 
 
 def _is_importable(module: str) -> bool:
@@ -54,7 +59,7 @@ def _instructions(code: types.CodeType) -> Iterator[dis.Instruction]:
 
 
 def _is_stable(value: Any, guards: list[Guard], seen: set[int]) -> bool:
-    if type(value) in PLAIN or value is _MISSING or isinstance(value, _CONSTANT) or id(value) in seen:
+    if type(value) in PLAIN or value is _MISSING or isinstance(value, _CONSTANT):
         return True
     if type(value) in (tuple, frozenset):
         return all(_is_stable(item, guards, seen) for item in value)
@@ -64,6 +69,8 @@ def _is_stable(value: Any, guards: list[Guard], seen: set[int]) -> bool:
         return True
     if not isinstance(value, types.FunctionType) or value.__dict__:
         return False
+    if id(value) in seen:
+        return True
     seen.add(id(value))
     code = value.__code__
     places: list[tuple[Callable[..., Any], tuple[Any, ...]]] = [(getattr, (value, "__defaults__"))]
@@ -74,6 +81,8 @@ def _is_stable(value: Any, guards: list[Guard], seen: set[int]) -> bool:
         action, _, scope = instruction.opname.partition("_")
         if action in ("STORE", "DELETE") and (scope == "GLOBAL" or instruction.argval in code.co_freevars):
             return False
+        if instruction.opname == "STORE_ATTR":
+            guards.append(_STORES_ATTRIBUTES)
         if instruction.opname in ("LOAD_GLOBAL", "LOAD_NAME"):
             names.add(instruction.argval)
     places += [(value.__globals__.get, (name, _MISSING)) for name in names]
@@ -84,6 +93,8 @@ def _is_stable(value: Any, guards: list[Guard], seen: set[int]) -> bool:
         except ValueError:  # An empty cell.
             return False
         guards.append((getter, arguments, captured))
+        if isinstance(captured, types.FunctionType) and not _travels_by_name(captured):
+            guards.append((bool, (captured.__dict__,), False))
         if not _is_stable(captured, guards, seen):
             return False
     return True

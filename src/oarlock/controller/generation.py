@@ -13,7 +13,7 @@ import time
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from typing import NoReturn
+from typing import Any, NoReturn
 
 import msgspec
 
@@ -35,6 +35,20 @@ from oarlock.wire.frames import Frame, pack, unpack
 from oarlock.wire.handshake import Hello, dial, join_address, split_address
 from oarlock.wire.loop import Connection, Loop
 from oarlock.wire.streams import SLICE_S, Stream, Watch, deadline
+
+
+class _SessionStore(Store):
+    """May hear of the end before the generation does, and then tells it."""
+
+    def __init__(self, owner: Generation, secret: bytes) -> None:
+        super().__init__(owner.spec.store, generation=owner.spec.generation, secret=secret, watch=owner.check)
+        self._owner = owner
+
+    def _call(self, request: Any) -> Any:
+        try:
+            return super()._call(request)
+        except SessionEnded as error:
+            self._owner.fail(Cause.behind(error))
 
 
 class Generation:
@@ -70,9 +84,9 @@ class Generation:
                 self.leave(f"the controller gave up starting the session: {error!r}")
                 raise
         output, self._outputs = Output(self._outputs), []
-        self._cleanup.callback(output.close, KILL_AFTER_S)
+        self._cleanup.callback(output.close, PING_S)
         self.soon(lambda: self.loop.every(PING_S, self._tick_ports))
-        store = Store(spec.store, generation=spec.generation, secret=self._secret, watch=self.check)
+        store = _SessionStore(self, self._secret)
         self._cleanup.callback(store.close)
         return store, wait_for_members(store)
 
@@ -189,6 +203,7 @@ class Generation:
 
     def fail(self, cause: Cause) -> NoReturn:
         """Ends the generation and raises the verdict, which comes in time even if the store is lost."""
+        self.check()
         self.fault(cause)
         overdue = time.monotonic() + KILL_AFTER_S
         while time.monotonic() < overdue:

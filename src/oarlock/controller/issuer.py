@@ -11,6 +11,7 @@ import marshal
 import os
 import threading
 import time
+import weakref
 from collections import deque
 
 from oarlock.controller.generation import Generation
@@ -29,6 +30,17 @@ _FREE_AT_ONCE = 10_000
 _SMALL_BYTES = MIN_COST_BYTES - HEADER_BYTES
 
 
+_issuers: weakref.WeakSet[Issuer] = weakref.WeakSet()
+
+
+def _disown_sessions() -> None:
+    for issuer in _issuers:
+        issuer.disown()
+
+
+os.register_at_fork(after_in_child=_disown_sessions)
+
+
 class Issuer:
     def __init__(self, generation: Generation, sets: RankSets) -> None:
         self._generation, self._sets, self._ports = generation, sets, generation.ports
@@ -41,8 +53,14 @@ class Issuer:
         self._marks: deque[tuple[int, int]] = deque()
         self._limit = 0
         """How far `_spent` may go before anything needs checking."""
+        _issuers.add(self)
         generation.on_end.append(self.refuse)
         generation.soon(lambda: generation.loop.every(PING_S, self._free_when_idle))
+
+    def disown(self) -> None:
+        """In a forked child: commands are refused, and no lock stays held by a thread that has gone."""
+        self._lock, self._generation.results.lock = threading.Lock(), threading.RLock()
+        self.refuse()
 
     def refuse(self) -> None:
         self._limit = -1

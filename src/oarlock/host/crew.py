@@ -4,9 +4,10 @@ from __future__ import annotations
 
 import contextlib
 import os
+import select
 import signal
 import sys
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 from functools import partial
 from typing import TextIO
@@ -16,7 +17,7 @@ from oarlock.errors import ChannelError
 from oarlock.host.forks import Forwarder, fork
 from oarlock.membership.board import BEAT_NS, IDLE, JOINED, PYTHON_BEAT_NS, Board
 from oarlock.membership.commands import OUTPUT
-from oarlock.membership.messages import Spec
+from oarlock.membership.messages import Spec, WorkerReport
 from oarlock.membership.timing import now_ns
 from oarlock.wire.channel import Channel
 from oarlock.wire.frames import encode, pack
@@ -138,12 +139,25 @@ class Printer:
         self._loop = loop
         self._sources: dict[Stream, Callable[[], bool]] = {}
         self._link: Connection | None = None
+        self._ranks: dict[Stream, int] = {}
+        self._held_back = Counter[int]()
 
     @property
     def backlog_bytes(self) -> int:
         return len(self._link.channel.unsent) if self._link and self._link.open else 0
 
+    def excuse(self, reports: list[WorkerReport]) -> None:
+        """A worker whose output is held back may be waiting on the runtime, so that counts as progress."""
+        if self.backlog_bytes:
+            poller, ranks = select.poll(), {source.read_fd: self._ranks[source] for source in self._sources}
+            for fd in ranks:
+                poller.register(fd, select.POLLIN)
+            self._held_back.update(ranks[fd] for fd, _ in poller.poll(0))
+        for report in reports:
+            report.progress += self._held_back[report.rank]
+
     def add(self, rank: int, fd: int, source: Stream) -> None:
+        self._ranks[source] = rank
         self._sources[source] = partial(self._read, rank, fd, source)
         if self._link:
             self._loop.on_readable(source.read_fd, self._sources[source])

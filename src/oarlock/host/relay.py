@@ -163,6 +163,7 @@ class Relay:
         if self._monitor and not self._ended:
             sent_ns, rows = now_ns(), self._board.rows[: len(self._crew.channels)]
             workers = [row.report() for row in rows]
+            self._crew.printer.excuse(workers)
             # After the board, so that a command reported as done has its failure in the same report.
             self._hear_workers()
             self._monitor.post(pack(Report(sent_ns, workers, self._failures)))

@@ -69,9 +69,13 @@ class Blame:
 
     def note(self, failure: Failure) -> None:
         failures = self._workers[failure.rank].failures
-        failures[failure.command] = failure
-        if len(failures) > _KEPT_FAILURES:
-            del failures[next(iter(failures))]
+        if len(failures) >= _KEPT_FAILURES:
+            # A skip shows at the oldest command that somebody has not finished, so the oldest matter most.
+            finished = min(worker.report.done for worker in self._workers)
+            for command in [command for command in failures if command <= finished]:
+                del failures[command]
+        if len(failures) < _KEPT_FAILURES:
+            failures[failure.command] = failure
 
     def status(self, now: float) -> list[MemberStatus]:
         return [self._status(worker, now) for worker in self._workers]
@@ -109,7 +113,13 @@ class Blame:
             due = wait.entered.total(other.rank)
             if other.done >= wait.command and other.entered.total(rank) < due:
                 return self._skipped(peer, wait)
-            if theirs and theirs.entered and theirs.entered.total(rank) == due:
+            # Equal counts in a collective that includes `rank` mean that the two should be in the same one.
+            if (
+                theirs
+                and theirs.entered
+                and theirs.entered.total(rank) == due
+                and rank in (theirs.group or [rank])
+            ):
                 if theirs.command > wait.command:
                     return self._skipped(peer, wait)
                 if theirs.command == wait.command and (theirs.what, theirs.group) != (wait.what, wait.group):

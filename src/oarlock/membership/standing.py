@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import math
+import os
 import time
 from collections.abc import Iterator
 from typing import NoReturn
@@ -28,6 +29,7 @@ class Standing:
         self._head = board.head
         self._cause: Cause | None = None
         self.done = board.done(rank - board.part.first)
+        self._pid = os.getpid()
         self.command = 0
         self.targets: frozenset[int] | None = None
         """Who got the current command, if not everybody."""
@@ -40,7 +42,13 @@ class Standing:
     def finish(self, command: int) -> None:
         """Shows a command as done, which is what lets its result count. That too needs the lease."""
         while self._cause or not self.done.finish(command):
+            self.end_if_forked(0)
             self._await_verdict()
+
+    def end_if_forked(self, status: int) -> None:
+        """A child that user code forked has come back into the runtime. It must not act as the worker."""
+        if os.getpid() != self._pid:
+            os._exit(status)
 
     def _await_verdict(self) -> None:
         while not (cause := self._cause or self.board.cause()):

@@ -1,7 +1,11 @@
 /* Binds the native functions and types into the module oarlock._native. */
 #include "native.h"
+#include <pthread.h>
 
 PyObject *CorruptFrame;
+int64_t forks;
+
+static void count_fork(void) { forks++; }
 
 PyObject *invoke(Body *body, const char *format, PyObject *self, PyObject *const *args, Py_ssize_t count) {
     if ((size_t)count != strlen(format)) return PyErr_Format(PyExc_TypeError, "expected %zu arguments", strlen(format));
@@ -22,6 +26,7 @@ PyObject *invoke(Body *body, const char *format, PyObject *self, PyObject *const
 static PyObject *create(PyTypeObject *type, PyObject *args, PyObject *keywords) {
     Shared *self = (Shared *)type->tp_alloc(type, 0);
     if (self && PyArg_ParseTuple(args, "w*nnn|y*", &self->memory, &self->stride, &self->count, &self->index, &self->lease)) {
+        self->forks = forks;
         bool fits = self->stride % 64 == 0 && self->stride && self->stride * self->count <= (size_t)self->memory.len;
         if (fits && self->index < self->count && self->count <= MAX_SOURCES) return (PyObject *)self;
         PyErr_SetString(PyExc_ValueError, "the counters do not fit their memory");
@@ -48,6 +53,7 @@ static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "oarlock._native", NULL,
 
 PyMODINIT_FUNC PyInit__native(void) {
     crc_init();
+    pthread_atfork(NULL, NULL, count_fork);
     PyObject *errors = PyImport_ImportModule("oarlock.errors");
     CorruptFrame = errors ? PyObject_GetAttrString(errors, "CorruptFrame") : NULL;
     Py_XDECREF(errors);

@@ -21,7 +21,7 @@ typedef struct {
     PyObject_HEAD
     Py_buffer memory, lease;
     size_t stride, count, index;
-    int64_t position;
+    int64_t position, forks;
 } Shared;
 
 static inline Counter *counter(Shared *self, size_t i) { return (Counter *)((char *)self->memory.buf + i * self->stride); }
@@ -40,6 +40,7 @@ PyObject *invoke(Body *body, const char *format, PyObject *self, PyObject *const
     if (!(condition)) return PyErr_Format(PyExc_ValueError, "out of range: " #condition)
 
 extern PyObject *CorruptFrame;
+extern int64_t forks; /* Between the first process and this one. A child must not answer for its parent. */
 extern PyMethodDef frame_functions[], fold_functions[], wait_functions[];
 extern PyMethodDef counters_methods[], ring_methods[], island_methods[];
 

@@ -89,7 +89,7 @@ FUNCTION(reached, "nn") {
 static bool holds(Py_buffer *lease) { return *(_Atomic int64_t *)lease->buf > now_ns(); }
 
 FUNCTION(finish, "n") {
-    if (!holds(&self->lease)) Py_RETURN_FALSE;
+    if (!holds(&self->lease) || self->forks != forks) Py_RETURN_FALSE;
     publish(counter(self, self->index), n[0]);
     Py_RETURN_TRUE;
 }

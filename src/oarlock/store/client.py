@@ -193,8 +193,7 @@ class Store:
             status.ended = status.ended or Cause.of(StoreLost, str(error))
             raise status.ended.error(status.generation) from None
         except SessionEnded as error:
-            where = error.rank, error.host, error.command
-            status.ended = status.ended or Cause(type(error).__name__, error.cause, *where)
+            status.ended = status.ended or Cause.behind(error)
             raise
         finally:
             # Even after Ctrl-C: the lane's next connection is what cancels the write that was abandoned.

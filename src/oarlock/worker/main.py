@@ -5,11 +5,13 @@ from __future__ import annotations
 import contextlib
 import faulthandler
 import importlib
+import math
 import os
 import select
 import signal
 import sys
 import threading
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from oarlock import _native
@@ -17,7 +19,7 @@ from oarlock.collectives import api
 from oarlock.collectives.arena import Arena
 from oarlock.collectives.group import Group
 from oarlock.collectives.links import Links
-from oarlock.collectives.meeting import Meeting
+from oarlock.collectives.meeting import Meeting, in_collective
 from oarlock.errors import ChannelError, SessionEnded
 from oarlock.membership.board import BEAT_NS, JOINED, LEASE_NS, PYTHON_BEAT_NS, PYTHON_BEAT_S, Board
 from oarlock.membership.join import join
@@ -66,12 +68,27 @@ class Berth:
         ]
 
 
+class _WorkerStore(Store):
+    """A worker that waits for keys is waiting on the runtime, and so is not stuck until its own timeout."""
+
+    def __init__(self, standing: Standing, secret: bytes) -> None:
+        spec = standing.spec
+        super().__init__(spec.store, generation=spec.generation, secret=secret, watch=standing.check)
+        self._standing = standing
+
+    def wait(self, keys: Iterable[str], timeout_s: float) -> None:
+        holds_up_commands = threading.current_thread() is threading.main_thread() and 0 < timeout_s < math.inf
+        with self._standing.busy(timeout_s + PING_S) if holds_up_commands else contextlib.nullcontext():
+            super().wait(keys, timeout_s)
+
+
 def run_worker(berth: Berth) -> None:
     spec = berth.spec
     standing = Standing(spec, berth.rank, berth.board, berth.relay)
     beat = standing.words[BEAT_NS:], berth.board.head[LEASE_NS:], int(PING_S * 1000), int(ORPHAN_S * 1e9)
     threading.Thread(target=_native.beat, args=beat, name="oarlock-heartbeat", daemon=True).start()
     _adopt_surroundings(spec)
+    os.register_at_fork(after_in_child=lambda: in_collective.acquire(False))
     faulthandler.register(STACK_SIGNAL, berth.stacks, chain=False)
     links = Links(standing, berth.secret, berth.neighbours)
     lanes = Lanes(standing, links, berth.shelf)
@@ -79,7 +96,7 @@ def run_worker(berth: Berth) -> None:
     threading.Thread(target=_answer_mail, args=doorman, name="oarlock-mail", daemon=True).start()
     with contextlib.suppress(SessionEnded):
         try:
-            store = Store(spec.store, generation=spec.generation, secret=berth.secret, watch=standing.check)
+            store = _WorkerStore(standing, berth.secret)
             members = join(store, Member(berth.rank, berth.board.part.host, os.getpid()), spec.size)
             world = Group(
                 Meeting(

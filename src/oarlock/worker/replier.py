@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import marshal
 import os
+from typing import Any
 
 import msgspec
 
@@ -12,7 +13,7 @@ from oarlock.membership.messages import Failure, Wait
 from oarlock.membership.standing import Standing
 from oarlock.wire.frames import HEADER_BYTES, encode_header
 from oarlock.wire.streams import Outbound, Stream
-from oarlock.wire.values import PLAIN, Parcel
+from oarlock.wire.values import Parcel
 
 
 class Replier:
@@ -30,10 +31,11 @@ class Replier:
         self.ring()
 
     @staticmethod
-    def prepare(value: object) -> bytes | Parcel:
+    def prepare(value: Any) -> bytes | Parcel:
         """The step that runs user code, and so may raise."""
-        if type(value) in PLAIN and len(plain := marshal.dumps(value)) <= commands.REPLY_CHUNK_BYTES:  # type: ignore[arg-type]
-            return plain
+        plain = type(value) in commands.NUMBERS or commands.is_short_text(value)
+        if plain and len(marshalled := marshal.dumps(value)) <= commands.REPLY_CHUNK_BYTES:
+            return marshalled
         return Parcel(value)
 
     def value(self, fetch: int, prepared: bytes | Parcel) -> None:

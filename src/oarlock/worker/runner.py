@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import functools
 import marshal
-import os
 import traceback
 from collections.abc import Callable
 from typing import Any
@@ -30,7 +29,6 @@ class Runner:
     def __init__(self, standing: Standing, channel: Channel, replier: Replier, lanes: Lanes) -> None:
         self._standing, self._channel, self._replier, self._lanes = standing, channel, replier, lanes
         self._functions: dict[int, Callable[..., Any]] = {}
-        self._pid = os.getpid()
         self._handlers: dict[int, Callable[[int, int, bytes], None]] = {
             SEND: self._send,
             CALL: self._call,
@@ -154,10 +152,8 @@ class Runner:
             standing.targets = None
 
     def _describe(self, number: int, error: BaseException) -> Failure:
-        if os.getpid() != self._pid:
-            # User code forked, and the child came back here. It must not answer for this worker.
-            os._exit(error.code if isinstance(error, SystemExit) and isinstance(error.code, int) else 1)
         standing = self._standing
+        standing.end_if_forked(error.code if isinstance(error, SystemExit) and type(error.code) is int else 1)
         if isinstance(error, SessionEnded) and error.generation == standing.spec.generation:
             standing.check()
         if isinstance(error, commands.Poisoned):
