@@ -52,8 +52,8 @@ PAUSE = fault("pause", "worker", "user", place="before-sum", length_s=3, expect=
 
 
 @bug("arrays", "was sent", oarlock.Session, "put")
-def torn_array(put, session, value):
-    return put(session, np.concatenate([value[:-100], np.zeros_like(value[-100:])]))
+def torn_array(put, session, value, keep):
+    return put(session, np.concatenate([value[:-100], np.zeros_like(value[-100:])]), keep=keep)
 
 
 @bug("store", "outside", oarlock.Store, "add")

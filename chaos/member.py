@@ -70,9 +70,14 @@ class Member:
         self.stand_at("after-sum")
         return result
 
-    def receive(self, number, value):
+    def receive(self, number, value, kept):
         self.recorder.write("received", number=number, digest=digest(value))
-        return value
+        if not kept:
+            return value
+        self.stand_at("kept")
+        intact = value.copy()
+        value[::4096] ^= 1  # What a worker does to its copy must never reach the cache.
+        return intact
 
     def ask_store(self, number, ranks):
         if self.rank in ranks:

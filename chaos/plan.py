@@ -17,7 +17,8 @@ LAYOUTS = {
 }  # fmt: skip
 KINDS = {
     "kill": 28, "freeze": 16, "pause": 10, "long-pause": 4, "stuck": 8, "raise": 2, "busy": 1, "restart": 2,
-    "cut": 6, "blackhole": 6, "oneway": 5, "corrupt": 7, "slow": 3, "stall": 3, "flaky": 3, "scribble": 4,
+    "cut": 6, "blackhole": 6, "oneway": 5, "corrupt": 7, "slow": 3, "stall": 3, "flaky": 3,
+    "scribble": 3, "rot": 2,
 }  # fmt: skip
 LINK_KINDS = ("cut", "blackhole", "oneway", "corrupt", "slow", "stall", "flaky")
 STOPS = ("freeze", "pause", "long-pause")
@@ -50,7 +51,7 @@ def _aim(rng, kind, hosts):
         return target, [*anywhere, "timer", "timer", *torn]
     if kind == "stuck":
         return "worker", ["user", "user", "user", "phase", "torn-input"]
-    if kind in ("raise", "busy", "scribble"):
+    if kind in ("raise", "busy", "scribble", "rot"):
         return "worker", ["user"]
     if kind == "restart":
         return "controller", ["random", "phase", "push"]
@@ -62,7 +63,7 @@ def _aim(rng, kind, hosts):
 
 
 def _expect(kind, target, point, link):
-    if kind in ("pause", "busy", "slow", "stall", "flaky"):
+    if kind in ("pause", "busy", "slow", "stall", "flaky", "rot"):
         return "survives"
     if (target, point, link) == ("link", "bytes", "peer"):
         return "ends"  # Other single links may be ones that are retried, or that nothing needs again.
@@ -98,7 +99,8 @@ def _draw_fault(rng, index, hosts, each):
     elif point == "join":
         drawn["count"] = rng.randrange(workers + 2 * hosts + 1)
     elif point == "user":
-        drawn["place"] = "before-sum" if kind in ("raise", "scribble") else rng.choice(USER_PLACES)
+        places = {"raise": ["before-sum"], "scribble": ["before-sum"], "rot": ["kept"]}
+        drawn["place"] = rng.choice(places.get(kind, USER_PLACES))
     elif point in ("phase", *OWN_POINTS):
         drawn["place"] = rng.choice(["small", "large"])
     drawn["expect"] = _expect(kind, target, point, drawn["link"])
@@ -108,6 +110,7 @@ def _draw_fault(rng, index, hosts, each):
         "long-pause": rng.uniform(4.2, 7.5),
         "slow": rng.uniform(2, 9),
         "flaky": 1.0,
+        "rot": 1.0,  # Long enough for the same shards to be pushed again.
         "busy": BUSY_S,
     }.get(kind)
     return drawn

@@ -117,7 +117,7 @@ class Rig:
         left = [f"process {p.name}" for p in processes.descendants(os.getpid()) if p.of_a_generation]
         left += [f"port {port}" for port in processes.listening(self.addresses) - set(self.hosts)]
         held = {path for pid in agents for path in processes.holdings(pid) if path.startswith("/memfd:")}
-        return left + [f"memory {path} in an agent" for path in held]
+        return left + [f"memory {path} in an agent" for path in held if "oarlock-shard-" not in path]
 
     def _anything(self):
         left = [f"process {process.name}" for process in processes.descendants(os.getpid())]

@@ -87,6 +87,8 @@ def _row(plan, verdict):
     row = verdict["faults"][0].replace("rank0", "worker")
     if verdict["points"][0] in ("join", "join-bytes", "close"):
         return f"{row.split()[0]}, at {verdict['points'][0].split('-')[0]}"
+    if verdict["points"][0].startswith("torn"):
+        return f"{row.split()[0]}, by a torn page"
     return f"{row}, one host" if row == "kill worker" and plan["hosts"] <= 1 else row
 
 

@@ -24,6 +24,7 @@ cloudpickle.register_pickle_by_value(chaos)  # Other hosts need no copy of the c
 
 STEP_S = 0.04
 BURST_S = 0.01
+KEPT_BYTES = (1 << 20) + 13
 SALTS = 509  # Steps repeat after this many, so that a long run needs few references.
 
 
@@ -81,6 +82,7 @@ class Traffic:
                 ("burst", BURST_S),
                 ("aside", 0.1),
                 ("push", 0.2),
+                ("keep", 0.3),
                 ("large", 0.25),
                 ("store_in_workers", 0.1),
                 ("store_in_session", 0.02),
@@ -192,20 +194,28 @@ class Traffic:
         size_bytes = (
             self.load["large_bytes"] + rng.randrange(9) if large else rng.choice([0, 1, 65535, 65537])
         )
-        each = self.size <= 8 and rng.random() < 0.5
-        source = np.random.default_rng(rng.getrandbits(40))
+        self._deliver(rng, rng.getrandbits(40), size_bytes, announce=large)
+
+    def _keep(self, rng, serial, label):
+        """Few values, the same in every generation, so most come from the cache."""
+        self._deliver(rng, serial % 2, KEPT_BYTES, keep=True)
+
+    def _deliver(self, rng, salt, size_bytes, announce=False, keep=False):
+        each = self.size <= 8 and salt % 2
+        source = np.random.default_rng(salt).bit_generator
         arrays = [
-            source.bit_generator.random_raw(size_bytes // 8 + 1).view(np.uint8)[:size_bytes]
+            source.random_raw(size_bytes // 8 + 1).view(np.uint8)[:size_bytes]
             for _ in range(self.size if each else 1)
         ]
         digests = [digest(array) for array in arrays]
-        if large:
+        if announce:
             self.before_push()
-        with self.recorder.call("push"):
-            pushed = self.session.scatter(arrays) if each else self.session.put(arrays[0])
+        with self.recorder.call("push", keep=keep):
+            push, value = (self.session.scatter, arrays) if each else (self.session.put, arrays[0])
+            pushed = push(value, keep=keep)
         for array in arrays:
             array[:] = 0  # The buffer is ours again.
-        number, ref = self._issue("receive", pushed, digests=digests)
+        number, ref = self._issue("receive", pushed, keep, digests=digests)
         rank = rng.randrange(self.size)
         with self.recorder.call("fetch", number=number, rank=rank) as outcome:
             outcome["digest"] = digest(ref.get(rank))

@@ -1,7 +1,11 @@
 """Ways for user code to meet a fault at a chosen point inside a reduction. Each trap springs once."""
 
+import contextlib
 import ctypes
+import gc
 import mmap
+import os
+import re
 import signal
 import sys
 import threading
@@ -27,6 +31,8 @@ def stand(fault):
         threading.Event().wait()
     elif fault["kind"] == "raise":
         raise ArithmeticError("planned")
+    elif fault["kind"] == "rot":
+        _rot(fault)
     elif fault["kind"] == "busy":
         with oarlock.busy(BUSY_S + 5):
             ctypes.PyDLL(None).sleep(BUSY_S)  # PyDLL keeps the GIL.
@@ -53,6 +59,25 @@ def _scribble(fault):
             changed = np.flatnonzero(memory != fault["before"].get(begin, memory))
             if len(changed) > 4096:  # Fewer are counters and flags, which are no message.
                 memory[rng.choice(changed, 4)] ^= np.uint8(1 << rng.integers(8))
+
+
+def _rot(fault):
+    """Files each shard that this worker holds again, with one wrong bit. docs/shards.md gives the way."""
+    from oarlock.worker.kept import Keeper
+
+    keeper = next(each for each in gc.get_objects() if type(each) is Keeper)
+    mapped = set(re.findall(r"oarlock-shard-(\w+)", Path("/proc/self/maps").read_text()))
+    relay = Path(f"/proc/{os.getppid()}/status").read_text()
+    agent = re.search(r"PPid:\s*(\d+)", relay)[1]
+    for entry in Path(f"/proc/{agent}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            name = os.readlink(entry).removeprefix("/memfd:oarlock-shard-").split()[0]
+            if name in mapped:
+                data = bytearray(entry.read_bytes())
+                data[int(fault["fraction"] * len(data))] ^= 1
+                draft = keeper.draft(name, len(data))
+                draft.pages.view()[:] = data
+                keeper.keep(draft, lambda: None)
 
 
 def reduce_with(fault, x, op):

@@ -15,7 +15,7 @@ from pathlib import Path
 
 from chaos import processes
 from chaos.network import CONTROLLER, Link, Network, Tripwire
-from chaos.plan import LINK_KINDS
+from chaos.plan import LINK_KINDS, STOPS
 from chaos.promises import verdict
 from chaos.record import History, Recorder
 from chaos.rig import Rig
@@ -154,7 +154,7 @@ class Trial:
         done = lambda: len(self.strikes.struck) == len(self.faults) or self.controller_out()  # noqa: E731
         if not await until(done, POINT_WAIT_S):
             for fault in self.faults:
-                if fault["kind"] not in ("stuck", "raise", "busy", "scribble"):
+                if fault["kind"] in ("kill", "restart", *STOPS, *LINK_KINDS):
                     link = next((link for link in self.network.links if link.kind == fault["link"]), None)
                     self.strikes.strike({**fault, "point": "random"}, link)
 

@@ -1,0 +1,148 @@
+"""A sample of the seeded fault runs, and proof that each of their checks can fail."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+import oarlock
+
+ROOT = Path(__file__).resolve().parent.parent
+sys.path.insert(0, str(ROOT))
+
+from chaos import bugs, plan, runs, soak  # noqa: E402
+from chaos.checks import store  # noqa: E402
+from chaos.promises import PROMISES, verdict  # noqa: E402
+from chaos.record import History  # noqa: E402
+
+JOBS = 4  # A run mostly waits, so this suits two cores.
+
+
+def run_all(plans, folder):
+    with ThreadPoolExecutor(JOBS) as pool:
+        return list(pool.map(runs.run, plans, [folder / str(index) for index in range(len(plans))]))
+
+
+def sample():
+    """For each kind of fault, the first seed with a small layout."""
+    chosen = {}
+    for drawn in map(plan.draw, range(2000)):
+        if drawn["workers"] <= 4 and len(drawn["faults"]) == 1:
+            chosen.setdefault(drawn["faults"][0]["kind"], drawn)
+    assert chosen.keys() == plan.KINDS.keys()
+    return list(chosen.values())
+
+
+def test_every_promise_holds_under_every_kind_of_fault(tmp_path):
+    plans = sample()
+    verdicts = run_all(plans, tmp_path)
+    broken = {p["seed"]: v["violations"] for p, v in zip(plans, verdicts, strict=True) if v["violations"]}
+    assert broken == {}
+    assert sum(bool(found["faults"]) for found in verdicts) >= len(plans) - 2
+
+
+def test_each_planted_bug_is_found_by_its_check(tmp_path):
+    assert {bug.promise for bug in bugs.BUGS.values()} == set(PROMISES)
+    verdicts = run_all([bugs.planted(name) for name in bugs.BUGS], tmp_path)
+    missed = {
+        name: found["violations"]
+        for (name, bug), found in zip(bugs.BUGS.items(), verdicts, strict=True)
+        if bug.evidence not in " ".join(found["violations"].get(bug.promise, []))
+    }
+    assert missed == {}
+
+
+def rewrite(path, change):
+    events = change([json.loads(line) for line in path.read_text().splitlines()])
+    path.write_text("".join(json.dumps(event, separators=(",", ":")) + "\n" for event in events))
+
+
+def test_doctored_records_are_found_out(tmp_path):
+    """These are the violations that no patch of the public API can bring about."""
+    clean = tmp_path / "clean"
+    found = runs.run(plan.plan(0, 0, 3, "pipe", [plan.fault("kill", "store")]), clean)
+    assert found["violations"] == {}
+    struck = History(clean).faults[0]["t"]
+    late = [dict(e="ran", t=struck + 6, number=0, consecutive_before=0)] * 2
+
+    def lingering(events):
+        return [{**event, "t": event["t"] + 11 * (event["e"] == "exit")} for event in events]
+
+    def without(*kinds):
+        return lambda events: [event for event in events if event["e"] not in kinds]
+
+    for index, (changes, promise, evidence) in enumerate(
+        [
+            ({"0-rank1": lambda events: events + late}, "fencing", "after its lease had lapsed"),
+            ({"0-rank1": without("end"), "conductor": lingering}, "bound", "0-rank1 had the error after"),
+            ({"1-rank1": without("begin", "end")}, "reductions", "a member never entered it"),
+            ({f"1-rank{rank}": without("aside") for rank in range(3)}, "order", "for some ranks"),
+        ]
+    ):
+        doctored = shutil.copytree(clean, tmp_path / str(index))
+        for name, change in changes.items():
+            rewrite(doctored / f"{name}.jsonl", change)
+        assert evidence in " ".join(verdict(History(doctored))["violations"][promise])
+
+
+def request(verb, begin, end, value="", got=None):
+    return dict(verb=verb, begin=begin, end=end or float("inf"), ok=bool(end), value=value, got=got)
+
+
+@pytest.mark.parametrize(
+    ("legal", "check", "history"),
+    [
+        (True, store.register, [("set", 0, 9, "a"), ("get", 1, 2, "", "a"), ("get", 1, 3, "", None)]),
+        (False, store.register, [("set", 0, 9, "a"), ("get", 1, 2, "", "a"), ("get", 3, 4, "", None)]),
+        (False, store.register, [("set", 0, 1, "a"), ("set", 2, 3, "b"), ("get", 4, 5, "", "a")]),
+        (True, store.register, [("set", 0, None, "a"), ("set", 2, 3, "b"), ("get", 4, 5, "", "a")]),
+        (False, store.register, [("get", 0, 1, "", "a"), ("set", 2, 3, "a")]),
+        (True, store.counter, [("add", 0, None), ("add", 1, 2, "", 2), ("count", 3, 4, "", "2")]),
+        (False, store.counter, [("add", 0, 1, "", 1), ("add", 2, 3, "", 3)]),
+        (False, store.counter, [("add", 0, 3, "", 1), ("add", 1, 2, "", 1)]),
+        (False, store.counter, [("add", 0, 1, "", 1), ("count", 2, 3, "", None)]),
+    ],
+)
+def test_store_histories_are_judged_rightly(legal, check, history):
+    assert (not list(check([request(*row) for row in history]))) == legal
+
+
+def test_a_soak_notices_growing_memory():
+    def samples(step_bytes):
+        return [{"sizes": {"relay": (100 << 20) + index * step_bytes}} for index in range(40)]
+
+    assert not list(soak.growth(samples(1 << 10)))
+    assert list(soak.growth(samples(2 << 20)))
+
+
+def test_given_hosts_are_checked_though_one_is_destroyed(tmp_path):
+    with oarlock.local_fleet(3, 2) as fleet:
+        options = [
+            "--hosts",
+            ",".join(fleet.hosts),
+            "--workers",
+            "6",
+            "--duration",
+            "9",
+            "--records",
+            tmp_path,
+        ]
+        command = [sys.executable, "-m", "chaos", *options, "--patience", "1"]
+        with subprocess.Popen(command, cwd=ROOT, stdout=subprocess.PIPE, text=True) as checker:
+            output = ""
+            while "generation 0 has 6 workers" not in output and (line := checker.stdout.readline()):
+                output += line
+            time.sleep(1)
+            os.kill(fleet.pids[2], signal.SIGKILL)
+            output += checker.stdout.read()
+    assert checker.returncode == 0, output
+    assert "generation 0 HostLost" in output
+    assert "has 4 workers" in output
+    assert f"{fleet.hosts[2]}: out of reach" in output
