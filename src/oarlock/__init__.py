@@ -1,6 +1,23 @@
 """One controller starts, drives and synchronizes many worker processes."""
 
-from oarlock.collectives.api import allreduce, busy, rank, size, store
+from oarlock.collectives.api import (
+    allgather,
+    allreduce,
+    alltoall,
+    barrier,
+    broadcast,
+    busy,
+    gather,
+    group,
+    rank,
+    recv,
+    reduce_scatter,
+    scatter,
+    send,
+    size,
+    store,
+)
+from oarlock.collectives.group import Group
 from oarlock.controller.hosts import hosts_from_env
 from oarlock.controller.refs import Ref
 from oarlock.controller.session import Session
@@ -32,6 +49,7 @@ __all__ = [
     "CommandError",
     "ControllerLost",
     "FleetFull",
+    "Group",
     "HostLost",
     "LinkFailed",
     "OarlockError",
@@ -47,11 +65,21 @@ __all__ = [
     "WorkerLost",
     "WorkerStuck",
     "__version__",
+    "allgather",
     "allreduce",
+    "alltoall",
+    "barrier",
+    "broadcast",
     "busy",
+    "gather",
+    "group",
     "hosts_from_env",
     "local_fleet",
     "rank",
+    "recv",
+    "reduce_scatter",
+    "scatter",
+    "send",
     "size",
     "store",
 ]

@@ -2,22 +2,40 @@
 
 from __future__ import annotations
 
+import operator
+from collections.abc import Iterable
 from contextlib import AbstractContextManager
-from dataclasses import dataclass
 from typing import Any
 
-import numpy as np
-
+from oarlock.collectives.arena import Arena
 from oarlock.collectives.group import Group
+from oarlock.collectives.letters import Letters
+from oarlock.collectives.links import Links
+from oarlock.collectives.meeting import Meeting
 from oarlock.membership.standing import Standing
 from oarlock.store.client import Store
 
 
-@dataclass(slots=True)
 class Context:
-    standing: Standing
-    store: Store
-    world: Group
+    def __init__(self, standing: Standing, store: Store, links: Links, arena: Arena) -> None:
+        self.standing, self.store, self._links, self._arena = standing, store, links, arena
+        self._letters = Letters(standing, links)
+        self._groups: dict[tuple[int, ...], Group] = {}
+        self.world = self.group(range(standing.size))
+
+    def group(self, ranks: Iterable[int]) -> Group:
+        standing, members = self.standing, tuple(sorted(map(operator.index, ranks)))
+        if members in self._groups:
+            return self._groups[members]
+        if standing.rank not in members:
+            raise ValueError(f"rank {standing.rank} is not in {list(members)}: only members can use a group")
+        if members[0] < 0 or members[-1] >= standing.size or len(set(members)) < len(members):
+            raise ValueError(
+                f"a group needs distinct ranks from 0 to {standing.size - 1}, not {list(members)}"
+            )
+        # Of two threads that get here at once both must use one group, since it counts the island's rounds.
+        made = Group(Meeting(standing, self._links, self._arena, members), self._letters)
+        return self._groups.setdefault(members, made)
 
 
 context: Context | None = None
@@ -50,10 +68,66 @@ def busy(timeout_s: float) -> AbstractContextManager[None]:
     return _here().standing.busy(timeout_s)
 
 
-def allreduce(x: Any, op: str = "sum", *, out: np.ndarray | None = None) -> np.ndarray:
+def allreduce(x: Any, op: str = "sum", *, out: Any = None) -> Any:
     """Combines every worker's `x`, and gives each the same bits. Blocks until all have called it.
 
     `out` may be `x` itself; after a failure its contents are unspecified. Raises `OverflowError` on every
     worker if an integer result does not fit, and `SessionEnded` if a member is lost or passes something else.
     """
     return (context or _here()).world.allreduce(x, op, out=out)
+
+
+def group(ranks: Iterable[int]) -> Group:
+    """The collectives among `ranks`, which must include this worker. Waits for no other member."""
+    return _here().group(ranks)
+
+
+def reduce_scatter(x: Any, op: str = "sum", *, out: Any = None) -> Any:
+    """`allreduce(x, op)[rank()]`, bit for bit. Blocks and raises as `allreduce` does."""
+    return (context or _here()).world.reduce_scatter(x, op, out=out)
+
+
+def broadcast(x: Any, root: int = 0, *, out: Any = None) -> Any:
+    """A copy of the root's `x`. Elsewhere `x` gives only the dtype and shape, and may be None if `out` does.
+
+    Like every collective it blocks until all have called it, and raises `SessionEnded` if they differ.
+    """
+    return (context or _here()).world.broadcast(x, root, out=out)
+
+
+def scatter(x: Any, root: int = 0, *, out: Any = None) -> Any:
+    """Row `rank()` of the root's `x`. Elsewhere `x` is as in `broadcast`. Blocks until all have called it."""
+    return (context or _here()).world.scatter(x, root, out=out)
+
+
+def gather(x: Any, root: int = 0, *, out: Any = None) -> Any:
+    """Every worker's `x`, stacked, at the root, and None elsewhere. Blocks until all have called it."""
+    return (context or _here()).world.gather(x, root, out=out)
+
+
+def allgather(x: Any, *, out: Any = None) -> Any:
+    """Every worker's `x`, stacked. Blocks until all have called it."""
+    return (context or _here()).world.allgather(x, out=out)
+
+
+def alltoall(x: Any, *, out: Any = None) -> Any:
+    """Row `rank()` of every worker's `x`, stacked. Blocks until all have called it."""
+    return (context or _here()).world.alltoall(x, out=out)
+
+
+def barrier() -> None:
+    """Blocks until every worker has called it."""
+    (context or _here()).world.barrier()
+
+
+def send(x: Any, to: int, *, tag: int = 0) -> None:
+    """Sends any value to one worker. Blocks only while their link is full; afterwards `x` may be reused."""
+    (context or _here()).world.send(x, to, tag=tag)
+
+
+def recv(source: int, *, tag: int = 0, out: Any = None) -> Any:
+    """Blocks for the next value from `source`, which may send it in any command.
+
+    Raises `CollectiveMismatch` if that value has another `tag`, or does not fit `out`.
+    """
+    return (context or _here()).world.recv(source, tag=tag, out=out)

@@ -1,4 +1,4 @@
-"""Streams between workers, made on first use. The lower rank dials and the higher one waits."""
+"""Streams between workers, made on first use. One end dials, without waiting for the other."""
 
 from __future__ import annotations
 
@@ -40,10 +40,10 @@ class Links:
             self._streams[int(peer), purpose] = stream
             self._arrived.notify_all()
 
-    def to(self, peer: int, purpose: str, watch: Watch) -> Stream:
-        """The one stream that this worker and `peer` use for `purpose`."""
+    def to(self, peer: int, purpose: str, watch: Watch, dialler: int | None = None) -> Stream:
+        """The one stream that this worker and `peer` use for `purpose`. By default the lower rank dials."""
         key, rank = (peer, purpose), self._standing.rank
-        if key not in self._streams and rank < peer:
+        if key not in self._streams and rank == (min(rank, peer) if dialler is None else dialler):
             self._streams[key] = self.dial(peer, "link", f"{rank} {purpose}".encode())
         while key not in self._streams:
             with self._arrived:

@@ -17,9 +17,8 @@ from dataclasses import dataclass
 from oarlock import _native
 from oarlock.collectives import api
 from oarlock.collectives.arena import Arena
-from oarlock.collectives.group import Group
 from oarlock.collectives.links import Links
-from oarlock.collectives.meeting import Meeting, in_collective
+from oarlock.collectives.meeting import in_collective
 from oarlock.errors import ChannelError, SessionEnded
 from oarlock.membership.board import BEAT_NS, JOINED, LEASE_NS, PYTHON_BEAT_NS, PYTHON_BEAT_S, Board
 from oarlock.membership.join import join
@@ -97,16 +96,8 @@ def run_worker(berth: Berth) -> None:
     with contextlib.suppress(SessionEnded):
         try:
             store = _WorkerStore(standing, berth.secret)
-            members = join(store, Member(berth.rank, berth.board.part.host, os.getpid()), spec.size)
-            world = Group(
-                Meeting(
-                    standing,
-                    links,
-                    Arena(berth.arena, standing, store),
-                    tuple(member.rank for member in members),
-                )
-            )
-            api.context = api.Context(standing, store, world)
+            join(store, Member(berth.rank, berth.board.part.host, os.getpid()), spec.size)
+            api.context = api.Context(standing, store, links, Arena(berth.arena, standing, store))
             standing.words[JOINED] = 1
             replier = Replier(standing, berth.replies, berth.doorbell)
             Runner(standing, Channel(berth.commands), replier, lanes).run()

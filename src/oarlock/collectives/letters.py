@@ -1,0 +1,173 @@
+"""Values from one worker to another, in order, on a stream for each direction that the sender dials.
+
+A letter is a heading, which says what follows, and then its bytes in chunks. Every frame carries the letter's
+number. The sender shows that number on the board before it writes, so that the monitor can tell a letter
+that was never sent from one that a link has lost.
+"""
+
+from __future__ import annotations
+
+import functools
+import operator
+import pickle
+import traceback
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+import numpy as np
+from xxhash import xxh3_64_hexdigest
+
+from oarlock._native import relax
+from oarlock.collectives.buffers import as_array, deliver, writable
+from oarlock.collectives.links import Links
+from oarlock.collectives.meeting import in_collective
+from oarlock.errors import ChannelError, CollectiveMismatch, SessionEnded
+from oarlock.membership.board import HAS_SENT
+from oarlock.membership.commands import CHUNK
+from oarlock.membership.messages import Wait
+from oarlock.membership.standing import Standing
+from oarlock.membership.timing import now_ns
+from oarlock.wire.frames import MAX_PAYLOAD_BYTES, MESSAGE, encode_header
+from oarlock.wire.streams import Inbound, Outbound
+from oarlock.wire.tensors import is_tensor, to_tensor
+from oarlock.wire.values import Parcel, allocate, bytes_of, load
+
+_CHUNK_BYTES = 256 << 10
+_MAX_DTYPE_CHARS = 200
+
+
+def describe(dtype: np.dtype, shape: tuple[int, ...]) -> str:
+    """Differs whenever they do, and is short enough for the board."""
+    if len(name := str(dtype)) > _MAX_DTYPE_CHARS:
+        name = f"{name[:_MAX_DTYPE_CHARS]}... #{xxh3_64_hexdigest(name.encode())}"
+    return f"{name} {shape}"
+
+
+class _Heading(NamedTuple):
+    dtype: np.dtype | None
+    """None for a parcel, whose shape is its length."""
+    shape: tuple[int, ...]
+    tensor: bool
+
+
+@functools.lru_cache(512)
+def _pack(dtype: np.dtype | None, shape: tuple[int, ...], tensor: bool) -> memoryview:
+    return memoryview(pickle.dumps(_Heading(dtype, shape, tensor)))
+
+
+_unpack: Callable[[bytes], _Heading] = functools.lru_cache(512)(pickle.loads)
+
+
+class Letters:
+    def __init__(self, standing: Standing, links: Links) -> None:
+        self._standing, self._links = standing, links
+        self._received = [0] * standing.size
+        self._purposes = [f"letters-from-{rank}" for rank in range(standing.size)]
+        self._wait: tuple[str, int, int] = ("", 0, 0)
+
+    def send(self, value: Any, peer: int, tag: int) -> None:
+        tensor = type(value) is not np.ndarray and is_tensor(value)
+        read: Callable[[int, int], memoryview]
+        if tensor or (type(value) is np.ndarray and not value.dtype.hasobject):
+            array = np.asarray(as_array(value), order="C")
+            data, heading = bytes_of(array), _pack(array.dtype, array.shape, tensor)
+            size_bytes, read = len(data), lambda start, stop: data[start:stop]
+        else:
+            parcel = Parcel(value)
+            size_bytes, read, heading = (
+                parcel.size_bytes,
+                parcel.read,
+                _pack(None, (parcel.size_bytes,), False),
+            )
+        self._attend(self._write, "send to", peer, tag, heading, size_bytes, read)
+
+    def receive(self, peer: int, tag: int, out: Any) -> Any:
+        into = None if out is None else writable(out)
+        heading, result = self._attend(self._read, "recv from", peer, tag, into)
+        if out is not None:
+            return out if result is into else deliver(result, out)
+        # Only now, when the link is in step again, may rebuilding the value raise.
+        return load(result) if heading.dtype is None else to_tensor(result) if heading.tensor else result
+
+    def _attend(self, work: Callable[..., Any], verb: str, peer: int, tag: int, *args: object) -> Any:
+        standing = self._standing
+        if peer == standing.rank:
+            raise ValueError(f"rank {peer} cannot {verb} itself")
+        if not 0 <= operator.index(tag) < 1 << 32:
+            raise ValueError(f"tag must be from 0 to 2**32 - 1, not {tag}")
+        standing.check()
+        if not in_collective.acquire(False):
+            raise RuntimeError("another thread of this worker is already in a collective, a send or a recv")
+        try:
+            self._wait = verb, peer, 0
+            result = work(peer, operator.index(tag), *args)
+        except SessionEnded:
+            raise
+        except ChannelError as error:
+            standing.fail(f"lost its link in a {verb} {standing.spec.name(peer)}: {error}")
+        except BaseException:
+            standing.fail(f"broke off a {verb} rank {peer}:\n{traceback.format_exc()}", CollectiveMismatch)
+        finally:
+            in_collective.release()
+        standing.check()
+        return result
+
+    def _stall(self) -> None:
+        verb, peer, number = self._wait
+        self._standing.stall(Wait(self._standing.command, f"{verb} rank {peer}", [peer], message=number))
+
+    def _write(
+        self,
+        peer: int,
+        tag: int,
+        heading: memoryview,
+        size_bytes: int,
+        read: Callable[[int, int], memoryview],
+    ) -> None:
+        standing = self._standing
+        stream = self._links.to(peer, self._purposes[standing.rank], self._stall, standing.rank)
+        standing.row.sent[peer] = number = standing.row.sent[peer] + 1
+        standing.words[HAS_SENT] = 1
+        self._complete(Outbound(stream, encode_header(MESSAGE, tag, number, heading), heading))
+        for start in range(0, size_bytes, _CHUNK_BYTES):
+            chunk = read(start, min(start + _CHUNK_BYTES, size_bytes))
+            self._complete(Outbound(stream, encode_header(CHUNK, 0, number, chunk), chunk))
+
+    def _read(self, peer: int, tag: int, into: np.ndarray | None) -> tuple[_Heading, Any]:
+        self._received[peer] = number = self._received[peer] + 1
+        self._wait = self._wait[0], peer, number
+        stream = self._links.to(peer, self._purposes[peer], self._stall, peer)
+        self._complete(frame := Inbound(stream, limit_bytes=MAX_PAYLOAD_BYTES))
+        dtype, shape, _ = heading = _unpack(bytes(frame.payload))
+        if frame.detail != tag:
+            self._refuse(peer, f"tag {tag}", f"tag {frame.detail}")
+        if into is not None and (dtype is None or into.dtype != dtype or into.shape != shape):
+            sent = "something that is not a plain array" if dtype is None else describe(dtype, shape)
+            self._refuse(peer, describe(into.dtype, into.shape), sent)
+        result: Any
+        if dtype is None:
+            data = result = allocate(shape[0])
+        else:
+            result = into if into is not None and into.flags.c_contiguous else np.empty(shape, dtype)
+            data = bytes_of(result)
+        for start in range(0, len(data), _CHUNK_BYTES):
+            self._complete(Inbound(stream, data[start : start + _CHUNK_BYTES], number))
+        return heading, result
+
+    def _refuse(self, peer: int, expected: str, sent: str) -> None:
+        self._standing.fail(f"expected {expected} in a recv, but rank {peer} sent {sent}", CollectiveMismatch)
+
+    def _complete(self, frame: Inbound | Outbound) -> None:
+        standing = self._standing
+        since_ns = 0
+        while not frame.advance():
+            if not relax(since_ns := since_ns or now_ns()):
+                standing.check()
+                wait = (
+                    frame.stream.wait_readable if isinstance(frame, Inbound) else frame.stream.wait_writable
+                )
+                wait(self._stall)
+                standing.moved()
+                since_ns = 0
+        standing.moved()
+        standing.check()
