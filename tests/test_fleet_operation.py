@@ -112,6 +112,14 @@ def test_metrics_and_health_follow_the_agent(served):
     assert (get(served.http, "/")[0], get(served.http, "/metrics", "POST")[0]) == (404, 405)
 
 
+def test_an_agent_that_is_told_to_stop_ends_its_sessions_and_leaves_no_worker():
+    with agent("--slots", "2") as process, oarlock.Session(2, hosts=[process.host]) as session:
+        process.terminate()
+        assert process.wait(10) == 0
+        assert not any(os.path.exists(f"/proc/{member.pid}") for member in session.members)
+        assert until(lambda: session.ending).host == process.host
+
+
 def test_no_http_client_holds_up_the_agent(served):
     with contextlib.ExitStack() as stack:
         for data in (

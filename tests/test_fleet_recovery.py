@@ -66,6 +66,19 @@ def test_a_failed_restart_holds_nothing_and_can_be_retried_on_a_restarted_agent(
             check_serves(session)
 
 
+def test_a_lost_part_can_join_a_host_that_the_session_already_uses():
+    with oarlock.local_fleet(2, 3) as fleet:
+        with oarlock.Session(1, hosts=fleet.hosts[:1]), oarlock.Session(2, hosts=fleet.hosts[1:]):
+            session = oarlock.Session(3, hosts=fleet.hosts)
+        assert hosts_of(session) == [fleet.hosts[0], *fleet.hosts]
+        os.kill(fleet.pids[1], signal.SIGKILL)
+        until(lambda: session.ending)
+        with session.restart() as session:
+            assert hosts_of(session) == [fleet.hosts[0]] * 3
+            check_serves(session)
+            assert session.put(bytes(4 << 20), keep=True).gather() == [bytes(4 << 20)] * 3
+
+
 def test_a_lost_part_is_never_split(fleet):
     with contextlib.ExitStack() as stack:
         for host in fleet.hosts[1:]:
