@@ -11,7 +11,13 @@ setup(
             sources=sorted(glob("src/oarlock/native/*.c")),
             depends=glob("src/oarlock/native/*.h"),
             # Contraction into fused multiply-adds would make results depend on the processor.
-            extra_compile_args=["-O3", "-ffp-contract=off", "-fno-trapping-math", "-fvisibility=hidden", "-Wall"],
+            extra_compile_args=[
+                "-O3",
+                "-ffp-contract=off",
+                "-fno-trapping-math",
+                "-fvisibility=hidden",
+                "-Wall",
+            ],
         )
     ]
 )

@@ -58,6 +58,11 @@ A controller's work follows how full the fleet is, not how large: the hosts aske
 three sizes. The wall time rises at 900 hosts, most likely because 120 controllers and their agents share 32 cores
 here. Once placed, a session costs each of its own hosts up to two small messages a second, and other hosts nothing.
 
+With workers, on the same busy machine but held to 14 cores: `oarlock bench fleet --hosts 150 --sessions 20 --rate 100
+--step-ms 1000 --shard-mib 1 --duration 50 --lose 3 --seed 1` started 1,024 workers, and all sessions served within 7.0 s.
+Three hosts were frozen. The two sessions on them erred within 5.0 s and served again within 10.1 s, no other session saw
+an error, and no answer was wrong.
+
 ## What would break first at 9,000 hosts
 
 This is reasoning, not measurement.

@@ -117,7 +117,8 @@ def test_an_agent_that_is_told_to_stop_ends_its_sessions_and_leaves_no_worker():
         process.terminate()
         assert process.wait(10) == 0
         assert not any(os.path.exists(f"/proc/{member.pid}") for member in session.members)
-        assert until(lambda: session.ending).host == process.host
+        ending = until(lambda: session.ending)
+        assert (type(ending), ending.host) == (oarlock.HostLost, process.host)
 
 
 def test_no_http_client_holds_up_the_agent(served):

@@ -79,26 +79,17 @@ def usable_cores() -> int:
 
 
 def agent_command(
-    listener: socket.socket,
-    slots: int,
-    sharers: int,
-    *,
-    lean: bool = False,
-    owner_fd: int = -1,
-    http_fd: int = -1,
+    listener: socket.socket, slots: int, sharers: int, *, owner_fd: int = -1, http_fd: int = -1
 ) -> tuple[list[str], dict[str, str]]:
     """The arguments and environment of an agent whose machine will run up to `sharers` workers.
 
     Thread counts must be in the environment before NumPy loads, so an agent is always a new interpreter.
-    It imports the slow `ml_dtypes` once, for all its workers. A `lean` one does so only if this process has.
     """
     environment = dict(os.environ)
     if not any(name in environment for name in _THREAD_SETTINGS):
         environment |= dict.fromkeys(_THREAD_SETTINGS, str(max(1, usable_cores() // sharers)))
     package = str(Path(__file__).parents[2])
     start = "import sys; sys.path.append(sys.argv.pop(1)); from oarlock.host.agent import main; main()"
-    if not lean or "ml_dtypes" in sys.modules:
-        start = f"import ml_dtypes; {start}"
     numbers = map(str, (listener.fileno(), slots, owner_fd, http_fd))
     return [sys.executable, "-P", "-c", start, package, *numbers], environment
 
@@ -106,11 +97,11 @@ def agent_command(
 class LocalAgent:
     """An agent on loopback that dies with this process. It can be dialled at once, while it loads."""
 
-    def __init__(self, slots: int, sharers: int, *, lean: bool = False) -> None:
+    def __init__(self, slots: int, sharers: int) -> None:
         self.mailbox, theirs = Mailbox.pair()
         with listen("127.0.0.1", 0) as listener, contextlib.closing(theirs):
             self.address = join_address(*listener.getsockname())
-            command, environment = agent_command(listener, slots, sharers, lean=lean, owner_fd=theirs.fd)
+            command, environment = agent_command(listener, slots, sharers, owner_fd=theirs.fd)
             self.process = subprocess.Popen(
                 command,
                 env=environment,

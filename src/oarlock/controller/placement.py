@@ -77,7 +77,7 @@ class LocalPlacement(Placement):
         if self.leases and self.leases[0].open:
             return
         self._stop_agent()
-        agent = self._agent = LocalAgent(self._workers, self._workers, lean=True)
+        agent = self._agent = LocalAgent(self._workers, self._workers)
         if self._transport == "tcp":
             door = Door(agent.address, self.secret, "localhost")
         else:

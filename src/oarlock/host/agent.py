@@ -10,6 +10,7 @@ from __future__ import annotations
 
 import contextlib
 import gc
+import importlib
 import logging
 import os
 import resource
@@ -192,8 +193,11 @@ class Agent:
         lease.connection.close()
         if run := lease.run:
             # The relay ends by itself when its controller goes, and first tells the workers why.
-            grace_s = 0 if self._quitting else 2 * KILL_AFTER_S + PING_S
-            self._loop.after(grace_s, lambda: self._kill(run))
+            self._loop.after(2 * KILL_AFTER_S + PING_S, lambda: self._kill(run))
+            if self._quitting:
+                # Both ends see this: the relay reports its agent lost, and is killed after those last words.
+                with contextlib.suppress(OSError):
+                    run.relay.mailbox.sock.shutdown(socket.SHUT_RDWR)
         self._settle()
 
     def _admit_launch(self, hello: Hello) -> Admission:
@@ -309,6 +313,7 @@ def main() -> None:
     agent = Agent(socket.socket(fileno=listener), slots, load_secret(), mailbox)
     if http >= 0:
         agent.serve_http(socket.socket(fileno=http))
+    importlib.import_module("ml_dtypes")  # Once here, instead of in every worker that meets bfloat16.
     gc.freeze()
     agent.run()
     os._exit(0)
