@@ -16,7 +16,7 @@ from oarlock.errors import Refused
 from oarlock.membership.standing import Standing
 from oarlock.store.client import Store
 
-SLOT_BYTES = int(os.environ.get("OARLOCK_SLOT_KIB", 256)) << 10
+SLOT_BYTES = 512 << 10
 """What one member posts in one round. Small enough that a round stays in the cores' caches."""
 MAX_REGIONS = 4096
 

@@ -21,8 +21,10 @@ static inline uint16_t to_half(float f) {
 static inline float from_brain(uint32_t b) { return FLOAT(b << 16); }
 static inline uint16_t to_brain(float f) { return (BITS(f) + 0x7fff + (BITS(f) >> 16 & 1)) >> 16; }
 
-#if defined(__x86_64__) && defined(__GLIBC__)
-#define CLONES __attribute__((target_clones("avx512f", "avx2", "default")))
+#if defined(__x86_64__) && defined(__GLIBC__) && __GNUC__ >= 12
+#define CLONES __attribute__((target_clones("arch=x86-64-v4", "avx2", "default")))
+#elif defined(__x86_64__) && defined(__GLIBC__)
+#define CLONES __attribute__((target_clones("avx2", "default")))
 #else
 #define CLONES
 #endif

@@ -43,13 +43,24 @@ static PyObject *damaged(size_t member) {
     return PyErr_Format(CorruptFrame, "bytes in shared memory from this host's member %zu fail their checksum", member);
 }
 
+/* Other cores hold these lines from an earlier round. Ordinary stores fetch each line before changing it;
+   a string move overwrites whole lines without doing so, and measured three times as fast. */
+static void fill(Piece *p, uint32_t seed, const char *from, size_t size) {
+    char *to = p->data;
+    p->crc = crc(seed, from, size, NULL);
+#if defined(__x86_64__)
+    if (size > 256) __asm__ volatile("rep movsb" : "+S"(from), "+D"(to), "+c"(size) : : "memory");
+#endif
+    if (size) memcpy(to, from, size);
+}
+
 FUNCTION(post, "rnnnnnn") {
     size_t start = n[0], stop = n[1], piece_bytes = n[2], step = n[5] ?: n[2];
     REQUIRE(start <= stop && stop <= (size_t)buffer->len && piece_bytes && step >= piece_bytes);
     REQUIRE((stop - start + step - 1) / step * span(piece_bytes) <= room(self));
     for (size_t at = start, index = 0; at < stop; at += step, index++) {
         Piece *p = piece(self, self->index, self->position + 1, index, piece_bytes);
-        p->crc = crc(seed(self->position + 1, n[3] & ~1ULL), (char *)buffer->buf + at, MIN(piece_bytes, stop - at), p->data);
+        fill(p, seed(self->position + 1, n[3] & ~1ULL), (char *)buffer->buf + at, MIN(piece_bytes, stop - at));
     }
     commit(self, n[3], n[4]);
     Py_RETURN_NONE;
@@ -69,10 +80,11 @@ static PyObject *fold_piece(Shared *self, uint64_t *n, char *out, bool onward) {
         if (m + 1 < self->count) prefetch(piece(self, m + 1, self->position, index, piece_bytes), size);
         if (crc(seed(self->position, tag), sources[m] = p->data, size, NULL) != p->crc) return damaged(m);
     }
-    Piece *next = piece(self, self->index, self->position + 1, 0, 0);
-    bool lost = fold_sources(recipe, onward ? next->data : out, sources, self->count, items);
+    static _Alignas(64) char folded[1 << 19]; /* The GIL is held, so there is one user. */
+    REQUIRE(!onward || out_size <= sizeof folded);
+    bool lost = fold_sources(recipe, onward ? folded : out, sources, self->count, items);
     if (onward) {
-        next->crc = crc(seed(self->position + 1, tag), next->data, out_size, NULL);
+        fill(piece(self, self->index, self->position + 1, 0, 0), seed(self->position + 1, tag), folded, out_size);
         commit(self, tag, lost);
     }
     return PyLong_FromLong(lost ? OVERFLOWED : OK);
