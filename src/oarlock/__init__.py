@@ -42,6 +42,7 @@ from oarlock.errors import (
 from oarlock.host.fleet import local_fleet
 from oarlock.store.client import Store
 from oarlock.version import VERSION as __version__
+from oarlock.wire.tensors import to_tensor
 
 __all__ = [
     "ChannelError",
@@ -82,4 +83,5 @@ __all__ = [
     "send",
     "size",
     "store",
+    "to_tensor",
 ]
