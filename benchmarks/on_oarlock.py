@@ -13,6 +13,7 @@ import numpy as np
 from bench import member, variants
 from bench.layout import Layout
 from bench.meters import memory_mib, process_tree
+from bench.recover import recover
 from bench.serve import serve
 from bench.workload import MIB, Reduction, digest, require, shard
 from trials import TRIALS, load, read_spec
@@ -97,6 +98,10 @@ def faults(layout, spec):
     return {"kill_ms": _notice_s(layout, signal.SIGKILL) * 1000, "pause_s": _notice_s(layout, signal.SIGSTOP)}
 
 
+def recovery(layout, spec):
+    return recover(layout, spec.sizes["shard"], 3, spec.seed)
+
+
 def from_agents(layout, spec):
     with oarlock.local_fleet(1, layout.workers) as fleet:
         return variants.start(Layout(layout.workers, list(fleet.hosts)), spec.duration_s)
@@ -104,7 +109,7 @@ def from_agents(layout, spec):
 
 def run(spec):
     layout = Layout(spec.workers, spec.hosts, spec.transport)
-    if trial := {"faults": faults, "from_agents": from_agents}.get(spec.trial):
+    if trial := {"faults": faults, "recovery": recovery, "from_agents": from_agents}.get(spec.trial):
         return trial(layout, spec)
     with layout.system() as system:
         return (TRIALS | {"serve_pushing": serve_pushing, "memory": memory})[spec.trial](system, spec)

@@ -164,6 +164,16 @@ CASES = {
         ],
         timeout_s=40,
     ),
+    "recover": Case(
+        "recovery",
+        8,
+        [
+            Line(17, "From a kill to a step, 512 MiB shards kept", "kept_recover_s", "s", limit=1),
+            Line(17, "From a kill to a step, 512 MiB shards pushed again", "plain_recover_s", "s"),
+        ],
+        sizes={"shard": 512 * MIB},
+        timeout_s=120,
+    ),
     "serve-pushing": Case(
         "serve_pushing",
         16,

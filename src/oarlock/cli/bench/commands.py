@@ -19,6 +19,7 @@ import oarlock
 from . import links, measures, variants
 from .layout import Layout, TransportName
 from .meters import Figures
+from .recover import recover as run_recover
 from .serve import serve as run_serve
 from .serving import Load
 from .system import SessionSystem
@@ -206,6 +207,22 @@ def push(
             figures[f"{way}_gb_per_s"] = ways[way](size_bytes, duration, seed)
         if link and "one_gb_per_s" in figures:
             figures["one_of_link"] = figures["one_gb_per_s"] / figures["link_gb_per_s"]
+
+
+@app.command()
+def recover(
+    workers: Workers = 8,
+    hosts: Hosts = "1",
+    transport: Via = Transport.auto,
+    seed: Seed = None,
+    as_json: Json = False,
+    size: Annotated[str, typer.Option(help="Of one shard, in bytes, KiB, MiB or GiB.")] = "512MiB",
+    kills: Annotated[int, typer.Option(min=1, help="Recoveries to take the median of.")] = 3,
+) -> None:
+    """Seconds to a correct step from the first push and from a kill, with and without kept shards."""
+    layout, seed, size_bytes = _layout(workers, hosts, transport), _seed(seed), _size_bytes(size, "--size")
+    with _report(as_json, benchmark="recover", workers=workers, seed=seed, size_bytes=size_bytes) as figures:
+        figures |= run_recover(layout, size_bytes, kills, seed)
 
 
 @app.command()
