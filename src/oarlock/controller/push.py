@@ -11,6 +11,7 @@ import ipaddress
 import itertools
 import os
 import threading
+import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
@@ -21,9 +22,10 @@ import numpy as np
 
 from oarlock.controller.doors import MailDoor, usable_cores
 from oarlock.controller.generation import Generation
+from oarlock.controller.issuer import Issuer
 from oarlock.controller.stripes import Bays, Exchange
 from oarlock.errors import Cause, ChannelError, LinkFailed, Refused
-from oarlock.membership.cargo import BAYS, MISSING, WHOLE, Claim, Offer, Peek, Request, Seal, names_of
+from oarlock.membership.cargo import BAYS, MISSING, WHOLE, Claim, Offer, Peek, Request, Seal, names_of, seated
 from oarlock.wire.handshake import Hello, split_address
 from oarlock.wire.pages import HUGE_BYTES
 from oarlock.wire.streams import Stream
@@ -38,6 +40,10 @@ _THREADS = 1024
 _NEAR_STRIPE_BYTES, _FAR_STRIPE_BYTES = int(os.environ.get("OARLOCK_TRY_NEAR", 4 << 20)), 256 << 10
 """The shortest stripe worth a thread. A real link limits each stream, so there more of them pay sooner."""
 _BAY_STRIPE_BYTES = int(os.environ.get("OARLOCK_TRY_MINBAY", 512 << 10))
+_LONG_STRIPE_BYTES = 64 << 20
+_POLITE_LANES, _FAR_POLITE_LANES, _POLITE_S = int(os.environ.get("OARLOCK_TRY_POLITE", 2)), 4, 0.25
+"""While commands flow, and for this long after, a push uses few lanes: each competes for the GIL."""
+_PIN = int(os.environ.get("OARLOCK_TRY_PIN", 1))
 _PROGRESS_S = 0.1
 _PEEKED = np.frombuffer(WHOLE, np.uint8)
 
@@ -55,6 +61,16 @@ class _Route:
     name: str = ""
 
 
+def _cut(size_bytes: int, lanes: int, least_bytes: int) -> list[tuple[int, int]]:
+    """Stripes of equal size, the same number for each lane that the parcel is large enough to use."""
+    lanes = max(1, min(lanes, size_bytes // least_bytes))
+    count = lanes * max(1, size_bytes // (lanes * _LONG_STRIPE_BYTES))
+    # Whole huge pages, so that two threads never fault in the same one.
+    unit = HUGE_BYTES if size_bytes >= 2 * count * HUGE_BYTES else 4096
+    starts = [size_bytes * index // count // unit * unit for index in range(count)]
+    return list(itertools.pairwise([*starts, size_bytes]))
+
+
 class Pusher:
     """What a generation's pushes share: threads, open lanes and bays."""
 
@@ -63,6 +79,8 @@ class Pusher:
         self.threads = ThreadPoolExecutor(_THREADS, "oarlock-push")
         self.transfers = itertools.count(1)
         self.way = os.environ.get("OARLOCK_PUSH", "staged")
+        self.issuer: Issuer | None = None
+        self.polite_until = 0.0
         self.readable: bool | None = None
         self._idle: list[tuple[int, Stream]] = []
         self._lock = threading.Lock()
@@ -88,6 +106,7 @@ class Pusher:
             finished, lane = lane, None
             self._keep(rank, finished)
         except (ChannelError, Refused) as error:
+            exchange.check()  # A worker closes the lanes of a push that was given up.
             text = f"a push to {generation.spec.name(rank)} failed: {error}"
             generation.fail(Cause.of(LinkFailed, text, rank=rank, host=generation.spec.part_of(rank).host))
         finally:
@@ -119,7 +138,7 @@ class _Push:
     def __init__(self, pusher: Pusher, transfer: int, progress: Progress | None) -> None:
         self._pusher, self._transfer, self._progress = pusher, transfer, progress
         self._generation = generation = pusher.generation
-        self._abandoned = False
+        self._abandoned, self._number = False, pusher.issuer.number if pusher.issuer else 0
         self._lock = threading.Lock()
         self._sent_bytes = self._total_bytes = 0
         local = generation.spec.transport == "auto" and isinstance(generation.door_of(0), MailDoor)
@@ -145,7 +164,7 @@ class _Push:
         firsts = self._claim([(route, route.ranks[0]) for route in routes])
         absent = [replace(r, ranks=r.ranks[:1]) for r in routes if firsts[r.ranks[0]] == MISSING]
         self._send(absent)
-        self._run([partial(self._ask, r.ranks[0], Seal(self._transfer)) for r in absent], _LANES)
+        self._run([partial(self._seal, route.ranks[0]) for route in absent], _LANES)
         shelved = [route for route in routes if firsts[route.ranks[0]] in (WHOLE, MISSING)]
         others = self._claim([(route, rank) for route in shelved for rank in route.ranks[1:]])
         served = {route.ranks[0] for route in shelved} | {r for r, said in others.items() if said == WHOLE}
@@ -155,7 +174,7 @@ class _Push:
     def _claim(self, claims: list[tuple[_Route, int]]) -> dict[int, bytes]:
         verdicts = {}
 
-        def claim(route: _Route, rank: int) -> None:
+        def claim(route: _Route, rank: int, _lane: int) -> None:
             verdicts[rank] = self._ask(rank, Claim(self._transfer, route.parcel.size_bytes, route.name))
             if verdicts[rank] == WHOLE:
                 self._count(1, route.parcel.size_bytes)
@@ -164,6 +183,9 @@ class _Push:
         self._run([partial(claim, *each) for each in claims], 4 * _LANES)
         return verdicts
 
+    def _seal(self, rank: int, _lane: int) -> None:
+        self._ask(rank, Seal(self._transfer))
+
     def _ask(self, rank: int, request: Request) -> bytes:
         exchange = Exchange(self._generation, self._check)
         with self._pusher.lane(rank, exchange) as lane:
@@ -171,26 +193,39 @@ class _Push:
             return exchange.verdict(lane)
 
     def _send(self, routes: list[_Route]) -> None:
-        pusher, lanes = self._pusher, _LANES
+        pusher, far = self._pusher, any(self._is_far(route.ranks[0]) for route in routes)
+        lanes = _LANES if far else min(BAYS if self._shares_memory else _LANES, max(pusher.cores // 2, 2))
         if routes and self._shares_memory:
-            lanes = min(BAYS, max(pusher.cores // 2, 2))
             routes = [replace(route, ranks=[rank]) for route in routes for rank in route.ranks]
             if pusher.way == "direct" and pusher.readable is None:
                 pusher.readable = self._ask(0, Peek(os.getpid(), _PEEKED.ctypes.data)) == WHOLE
-        jobs = []
-        for route in routes:
-            size_bytes, (rank, *forward) = route.parcel.size_bytes, route.ranks
-            least_bytes = _FAR_STRIPE_BYTES if self._is_far(rank) else _NEAR_STRIPE_BYTES
-            count = max(1, min(lanes // len(routes), size_bytes // least_bytes))
-            # Whole huge pages, so that two threads never fault in the same one.
-            unit = HUGE_BYTES if size_bytes >= 2 * count * HUGE_BYTES else 4096
-            step = -(-size_bytes // (count * unit)) * unit
-            for start in range(0, size_bytes, step):
-                offer = Offer(
-                    self._transfer, size_bytes, start, min(start + step, size_bytes), forward, route.name
-                )
-                jobs.append(partial(self._send_stripe, route.parcel, rank, offer))
-        self._run(jobs, lanes)
+        least_bytes = _FAR_STRIPE_BYTES if far else _NEAR_STRIPE_BYTES
+        stripes = [
+            (route, self._offer(route, *bounds))
+            for route in routes
+            for bounds in _cut(route.parcel.size_bytes, max(lanes // len(routes), 1), least_bytes)
+        ]
+        # Across routes first, so that the lanes at work lead to different workers.
+        stripes.sort(key=lambda stripe: stripe[1].start)
+        lanes, polite_lanes = min(lanes, len(stripes)), _FAR_POLITE_LANES if far else _POLITE_LANES
+
+        def send(route: _Route, offer: Offer, lane: int) -> None:
+            apart = _PIN and not far and lanes > 1 and (_PIN > 1 or not self._commands_flow())
+            offer.seat = (2 * lane + 1, 2 * lanes) if apart else None
+            with seated((2 * lane, 2 * lanes) if apart else None):
+                self._send_stripe(route.parcel, route.ranks[0], offer)
+
+        self._run([partial(send, *stripe) for stripe in stripes], lanes, polite_lanes)
+
+    def _offer(self, route: _Route, start: int, stop: int) -> Offer:
+        return Offer(self._transfer, route.parcel.size_bytes, start, stop, route.ranks[1:], route.name)
+
+    def _commands_flow(self) -> bool:
+        """Whether other threads are issuing commands. One alone may be the runtime freeing a value."""
+        number, now = self._pusher.issuer.number if self._pusher.issuer else 0, time.monotonic()
+        if number > self._number + 1:
+            self._number, self._pusher.polite_until = number, now + _POLITE_S
+        return now < self._pusher.polite_until
 
     def _is_far(self, rank: int) -> bool:
         return not ipaddress.ip_address(
@@ -231,25 +266,30 @@ class _Push:
         if self._abandoned:
             raise _Abandoned
 
-    def _run(self, jobs: Iterable[Callable[[], object]], lanes: int) -> None:
-        """Runs `lanes` jobs at a time. However it ends, no job is still reading the caller's memory."""
-        waiting = deque(jobs)
+    def _run(self, jobs: Iterable[Callable[[int], object]], lanes: int, polite_lanes: int = _THREADS) -> None:
+        """Runs jobs on numbered lanes, of which only `polite_lanes` start jobs while commands flow.
 
-        def work() -> None:
+        However it ends, no job is still reading the caller's memory.
+        """
+        waiting, drained = deque(jobs), threading.Event()
+
+        def work(lane: int) -> None:
             while True:
                 self._check()
+                if lane >= polite_lanes and self._commands_flow() and not drained.wait(_PROGRESS_S):
+                    continue
                 try:
                     job = waiting.popleft()
                 except IndexError:
-                    return
-                job()
+                    return drained.set()
+                job(lane)
 
         if len(waiting) <= 1 and not self._progress:
-            return work()
+            return work(0)
         threads = []
         try:
-            for _ in range(min(lanes, len(waiting))):
-                threads.append(self._pusher.threads.submit(work))
+            for lane in range(min(lanes, len(waiting))):
+                threads.append(self._pusher.threads.submit(work, lane))
             while threads:
                 done, running = wait(threads, _PROGRESS_S, FIRST_EXCEPTION)
                 for each in done:

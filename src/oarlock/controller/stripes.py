@@ -100,7 +100,7 @@ class Exchange:
     """One request on a lane, up to its verdict. `check` raises once the push should stop."""
 
     def __init__(self, generation: Generation, check: Watch) -> None:
-        self._generation, self._check = generation, check
+        self._generation, self.check = generation, check
         self._answer: Inbound | None = None
         self._verdict, self._signs = b"", 0
         self._moved()
@@ -116,7 +116,7 @@ class Exchange:
 
     def stream(self, lane: Stream, parcel: Parcel, offer: Offer, sent: Callable[[int], None]) -> None:
         for start in range(offer.start, offer.stop, CHUNK_BYTES):
-            self._check()
+            self.check()
             chunk = parcel.read(start, min(start + CHUNK_BYTES, offer.stop))
             write_frame(lane, CHUNK, start, chunk, self.watch)
             self._moved()
@@ -127,7 +127,7 @@ class Exchange:
     ) -> None:
         self._send_descriptor(lane, bay.fd)
         for count, start in enumerate(range(offer.start, offer.stop, SLOT_BYTES)):
-            self._check()
+            self.check()
             at, size_bytes = count % SLOTS * SLOT_BYTES, min(SLOT_BYTES, offer.stop - start)
             pieces = parcel.pieces(start, start + size_bytes)
             while count - self._signs >= SLOTS:
@@ -139,7 +139,7 @@ class Exchange:
         """Has the worker read each piece from this process's memory."""
         self._unread: deque[memoryview] = deque(maxlen=SLOTS)
         for count, start in enumerate(range(offer.start, offer.stop, SLOT_BYTES)):
-            self._check()
+            self.check()
             while count - self._signs >= SLOTS:
                 self._await_answer(lane)
             self._unread.append(piece := parcel.read(start, min(start + SLOT_BYTES, offer.stop)))
@@ -183,7 +183,7 @@ class Exchange:
         self._judge()
 
     def _judge(self) -> None:
-        self._check()
+        self.check()
         now = now_s()
         if not self._generation.python_stalled:
             self._silent_s += min(now - self._looked_at, 5 * SLICE_S)

@@ -6,9 +6,10 @@ it is getting on, and then with one verdict.
 
 from __future__ import annotations
 
+import contextlib
 import os
 import struct
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from msgspec import Struct
@@ -38,6 +39,29 @@ FIND, KEEP, DROP = "find", "keep", "drop"
 _LEAF_BYTES = 16 << 20
 
 
+Seat = tuple[int, int]
+"""An index and a count: every count-th of the usable processors, from that one."""
+
+
+@contextlib.contextmanager
+def seated(seat: Seat | None) -> Iterator[None]:
+    """Confines this thread to processors that the push's other threads do not use.
+
+    Linux tends to run a woken thread where its waker ran. Lanes wake each other all the time, through the GIL
+    and their sockets, so left alone they crowd on a few processors while the others idle.
+    """
+    usable = sorted(os.sched_getaffinity(0))
+    try:
+        if seat and len(usable) >= seat[1]:
+            with contextlib.suppress(OSError):
+                os.sched_setaffinity(0, usable[seat[0] :: seat[1]])
+        yield
+    finally:
+        if seat:
+            with contextlib.suppress(OSError):
+                os.sched_setaffinity(0, usable)
+
+
 class Offer(Struct, tag=True):
     """Opens one stripe of a pushed parcel. The receiver passes it on to the ranks in `forward`."""
 
@@ -50,6 +74,7 @@ class Offer(Struct, tag=True):
     """Set if the parcel is to be kept."""
     bay: int = 0
     """If not zero, one byte follows with that bay's descriptor, and then notes in place of chunks."""
+    seat: Seat | None = None
     pid: int = 0
     """If not zero, notes follow in place of chunks, and give addresses in that process."""
 

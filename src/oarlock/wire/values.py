@@ -74,7 +74,8 @@ class LazyArray:
 class _Strided(LazyArray):
     def __init__(self, array: np.ndarray) -> None:
         super().__init__(array.dtype, array.shape)
-        self._array = array
+        # Copying a structured array by its fields would leave the padding between them uninitialized.
+        self._array = array.view(f"V{array.itemsize}") if array.dtype.names else array
 
     def read(self, start: int, stop: int) -> memoryview:
         array = self._array
@@ -150,7 +151,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         return buffer
 
     def reducer_override(self, value: Any) -> Any:
-        if type(value) in (np.ndarray, np.memmap) and value.nbytes and not value.dtype.hasobject:
+        if type(value) in (np.ndarray, np.memmap) and not value.dtype.hasobject:
+            if not value.nbytes:
+                return np.ndarray, (value.shape, value.dtype)
             order = "F" if value.flags.fnc else "C"
             flat = value.T if order == "F" else value
             data = self._stand_in([flat if flat.flags.c_contiguous else _Strided(flat)], [value.nbytes])

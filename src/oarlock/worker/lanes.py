@@ -137,10 +137,9 @@ class Lanes:
             return (
                 WHOLE if _read_from(request.pid, request.address, seen) and seen == WHOLE else cargo.MISSING
             )
-        elif request.bay or request.pid:
-            self._unload(lane, request)
         else:
-            self._receive(lane, request)
+            with cargo.seated(request.seat):
+                (self._unload if request.bay or request.pid else self._receive)(lane, request)
         return WHOLE
 
     @contextlib.contextmanager
@@ -198,7 +197,7 @@ class Lanes:
             if ranks[0] not in onward:
                 onward[ranks[0]] = self._links.dial(ranks[0], "lane")
             streams.append(onward[ranks[0]])
-            theirs = msgspec.msgpack.encode(msgspec.structs.replace(offer, forward=ranks[1:]))
+            theirs = msgspec.msgpack.encode(msgspec.structs.replace(offer, forward=ranks[1:], seat=None))
             write_frame(streams[-1], MESSAGE, 0, theirs, self._standing.check)
         return streams
 
