@@ -10,12 +10,14 @@ import os
 import subprocess
 import time
 from collections.abc import Callable
+from types import SimpleNamespace
 from typing import NamedTuple
 
 import numpy as np
 
 import oarlock
 from chaos.plan import fault, plan
+from chaos.work import VERBS
 
 BUGS = {}
 
@@ -98,6 +100,15 @@ def partial_result(allreduce, x, op, out=None):
     with contextlib.suppress(oarlock.SessionEnded):
         return allreduce(x, op, out=out)
     return x
+
+
+@bug("collectives", "wrong result", oarlock, "group")
+def rows_reversed(group, ranks):
+    def reverse(call):
+        return lambda *args: None if (result := call(*args)) is None else result[::-1]
+
+    real = group(ranks)
+    return SimpleNamespace(**{verb: reverse(getattr(real, verb, None)) for verb in VERBS})
 
 
 @bug("bound", "0-controller", oarlock.Ref, "get", KILL_IN_A_SUM)

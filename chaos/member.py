@@ -1,5 +1,6 @@
 """The user code on each worker. It records what it is told and what it gets, and judges nothing."""
 
+import functools
 import os
 import threading
 import time
@@ -69,6 +70,13 @@ class Member:
                 outcome.update(turns=turn + 1, trail=work.extend(outcome["trail"], result))
         self.stand_at("after-sum")
         return result
+
+    def exchange(self, number, job):
+        if self.rank in job["ranks"]:
+            with self.recorder.call("exchange", number=number) as outcome:
+                call = functools.partial(work.exchange, job, self.rank)
+                fault = self.due("exchange")
+                outcome["digest"] = digest(traps.during(fault, call) if fault else call())
 
     def receive(self, number, value, kept):
         self.recorder.write("received", number=number, digest=digest(value))

@@ -102,7 +102,7 @@ def _draw_fault(rng, index, hosts, each):
         places = {"raise": ["before-sum"], "scribble": ["before-sum"], "rot": ["kept"]}
         drawn["place"] = rng.choice(places.get(kind, USER_PLACES))
     elif point in ("phase", *OWN_POINTS):
-        drawn["place"] = rng.choice(["small", "large"])
+        drawn["place"] = rng.choice(["small", "large", *["exchange"] * (not point.startswith("torn"))])
     drawn["expect"] = _expect(kind, target, point, drawn["link"])
     drawn["length_s"] = {
         "pause": rng.choice([rng.uniform(0.2, 3.9), 3.9]),

@@ -11,6 +11,7 @@ PROMISES = {
     "store": (store.linearizable, "The store is linearizable, and each add counts once."),
     "order": (data.order, "Each worker runs its commands in the order of issue, at most once."),
     "reductions": (data.reductions, "A reduction gives the promised bits to every member, or an error."),
+    "collectives": (data.collectives, "So do the other collectives, groups, and send and recv."),
     "bound": (failure.bounded, "Everyone has the error within 10 s, and no call hangs."),
     "cause": (failure.first_cause, "Everyone who can reach the store names the same, true, first cause."),
     "fencing": (failure.fencing, "The end is one-way: nothing joins, runs or is accepted after it."),
@@ -30,7 +31,7 @@ def verdict(history):
     checked = Counter()
     for generation in history.generations:
         for log in generation.logs:
-            checked.update(call["call"] for call in log.calls("reduce", "store") if call["ok"])
+            checked.update(call["call"] for call in log.calls("reduce", "exchange", "store") if call["ok"])
             checked["array"] += sum(1 for _ in log.events("received"))
             checked["command"] += sum(event["consecutive_before"] + 1 for event in log.events("ran"))
     if not checked["reduce"]:

@@ -18,6 +18,8 @@ import oarlock
 
 
 def digest(array):
+    if array is None:
+        return None
     flat = np.ascontiguousarray(array).reshape(-1).view(np.uint8)
     return f"{array.dtype}{list(array.shape)}{xxhash.xxh3_64_hexdigest(flat)}"
 

@@ -84,6 +84,7 @@ class Traffic:
                 ("push", 0.2),
                 ("keep", 0.3),
                 ("large", 0.25),
+                ("exchange", 0.05),
                 ("store_in_workers", 0.1),
                 ("store_in_session", 0.02),
                 ("store_wait", 0),
@@ -177,6 +178,17 @@ class Traffic:
         length = int(self.load["large_bytes"] * rng.uniform(0.5, 1)) // np.dtype(work.DTYPES[dtype]).itemsize
         job = dict(scale="large", salt=rng.getrandbits(40), dtype=dtype, op=op, rounds=1)
         self._reduce(rng, dict(job, batch=1, length=length))
+
+    def _exchange(self, rng, serial, label):
+        rng = random.Random(f"{self.seed}/{serial % SALTS}")  # A host holds only so many groups.
+        count = rng.choice([self.size, rng.randint(1, self.size)])
+        ranks = sorted(rng.sample(range(self.size), count))
+        length = int(2 ** rng.uniform(8, 20)) // count**2 + 1
+        job = dict(verb=rng.choice(work.VERBS), ranks=ranks, root=rng.choice(ranks), length=length)
+        job.update(salt=rng.getrandbits(32), rounds=0)
+        number, ref = self._issue("exchange", job, job=job)
+        with self.recorder.call("exchanged", number=number):
+            ref.get()
 
     def _burst(self, rng, serial, label):
         with self._lock, self.recorder.call("burst"):

@@ -1,4 +1,4 @@
-"""Ways for user code to meet a fault at a chosen point inside a reduction. Each trap springs once."""
+"""Ways for user code to meet a fault at a chosen point inside a collective. Each trap springs once."""
 
 import contextlib
 import ctypes
@@ -81,15 +81,17 @@ def _rot(fault):
 
 
 def reduce_with(fault, x, op):
-    """Measures one reduction, so that `fault["fraction"]` of the next one can be found."""
-    if fault["point"] == "phase":
-        return _at_call(fault, x, op)
-    if fault["point"] == "timer":
-        return _on_timer(fault, x, op)
-    return _at_torn_page(fault, x, op)
+    if fault["point"].startswith("torn"):
+        return _at_torn_page(fault, x, op)
+    return during(fault, lambda: oarlock.allreduce(x, op))
 
 
-def _at_call(fault, x, op):
+def during(fault, call):
+    """Measures one call, so that `fault["fraction"]` of the next one can be found."""
+    return (_at_call if fault["point"] == "phase" else _on_timer)(fault, call)
+
+
+def _at_call(fault, call):
     """Stops at one of the calls and returns that the runtime makes, in Python or into C."""
     events = 0
     wanted = int(fault["fraction"] * fault["events"]) if "events" in fault else None
@@ -102,13 +104,13 @@ def _at_call(fault, x, op):
 
     sys.setprofile(profile)
     try:
-        return oarlock.allreduce(x, op)
+        return call()
     finally:
         sys.setprofile(None)
         fault["events"] = events
 
 
-def _on_timer(fault, x, op):
+def _on_timer(fault, call):
     """Has the kernel send SIGKILL or SIGSTOP, which also finds the points inside native code."""
     if "took_s" in fault:
         fault["sprung"] = True
@@ -119,7 +121,7 @@ def _on_timer(fault, x, op):
             libc.timer_create(time.CLOCK_MONOTONIC, (ctypes.c_int * 16)(0, 0, number), ctypes.byref(timer))
             libc.timer_settime(timer, 0, (ctypes.c_long * 4)(0, 0, 0, int(delay_s * 1e9)), None)
     began = time.monotonic()
-    result = oarlock.allreduce(x, op)
+    result = call()
     fault["took_s"] = time.monotonic() - began
     return result
 

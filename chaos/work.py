@@ -10,10 +10,15 @@ import ml_dtypes
 import numpy as np
 import xxhash
 
+import oarlock
 from chaos.record import digest
 
 PERIOD = 251
 DTYPES = {"bfloat16": ml_dtypes.bfloat16, **{n: n for n in ("float16", "float32", "float64", "int64")}}
+VERBS = [
+    "allreduce", "reduce_scatter", "broadcast", "scatter", "gather", "allgather", "alltoall", "barrier",
+    "pipeline",
+]  # fmt: skip
 FOLDS = {"sum": np.add, "avg": np.add, "max": np.maximum, "min": np.minimum}
 
 
@@ -62,6 +67,48 @@ def reference(job, islands):
         result = tile(fold(contribution(result, noises, turn, size), job["op"], islands), job["length"])
         trails.append(extend(trails[-1], result))
     return trails, digest(result)
+
+
+def rows(job, rank):
+    """A member's input to one of the other collectives: a row for each member."""
+    count = len(job["ranks"])
+    return tile(noise(job, rank)[:PERIOD], count * job["length"]).reshape(count, job["length"])
+
+
+def exchange(job, rank):
+    """Makes the call. "pipeline" hands each member's input to the next, with send and recv."""
+    ranks, verb, x = job["ranks"], job["verb"], rows(job, rank)
+    if verb == "pipeline":
+        at = ranks.index(rank)
+        got = oarlock.recv(ranks[at - 1], tag=job["salt"]) if at else None
+        if at + 1 < len(ranks):
+            oarlock.send(x, ranks[at + 1], tag=job["salt"])
+        return got
+    call = getattr(oarlock if len(ranks) == oarlock.size() else oarlock.group(ranks), verb)
+    if verb == "barrier":
+        return call()
+    return call(x, job["root"]) if verb in ("broadcast", "scatter", "gather") else call(x)
+
+
+def exchanged(job, islands):
+    """For each member, the digest of what `exchange` must give it."""
+    ranks, verb = job["ranks"], job["verb"]
+    inputs = np.stack([rows(job, rank) for rank in ranks])
+    root = ranks.index(job["root"])
+    among = [[ranks.index(rank) for rank in island if rank in ranks] for island in islands]
+    total = fold(inputs, "sum", [island for island in among if island]) if "reduce" in verb else None
+    result = {
+        "allreduce": lambda at: total,
+        "reduce_scatter": lambda at: total[at],
+        "broadcast": lambda at: inputs[root],
+        "scatter": lambda at: inputs[root, at],
+        "gather": lambda at: inputs if at == root else None,
+        "allgather": lambda at: inputs,
+        "alltoall": lambda at: inputs[:, at],
+        "barrier": lambda at: None,
+        "pipeline": lambda at: inputs[at - 1] if at else None,
+    }[verb]
+    return {rank: digest(result(at)) for at, rank in enumerate(ranks)}
 
 
 def store_script(label):

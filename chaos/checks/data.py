@@ -1,6 +1,7 @@
 """Checks of what was delivered: arrays, order and reductions. None of them compares two clocks."""
 
 import json
+from collections import defaultdict
 
 from chaos import work
 
@@ -81,3 +82,26 @@ def reductions(history, generation):
             yield f"the controller got a wrong result from command {call['number']}"
         if call["ok"] and call["number"] not in finished_by_all:
             yield f"command {call['number']} succeeded at the controller, but not on every worker"
+
+
+def collectives(history, generation):
+    islands, references = _islands(generation), {}
+    jobs = {number: call["job"] for number, call in _issued(generation, "exchange").items()}
+    entered, finished = defaultdict(set), defaultdict(set)
+    for rank, log in generation.workers.items():
+        for call in log.calls("exchange"):
+            job = jobs[call["number"]]
+            entered[call["number"]].add(rank)
+            if call["ok"]:
+                finished[call["number"]].add(rank)
+                if job["salt"] not in references:
+                    references[job["salt"]] = work.exchanged(job, islands)
+                if call["digest"] != references[job["salt"]][rank]:
+                    yield f"{log.name} holds a wrong result from {job}"
+    confirmed = {call["number"] for call in generation.controller.calls("exchanged") if call["ok"]}
+    for number, job in jobs.items():
+        members = generation.workers.keys() & job["ranks"]
+        if finished[number] and job["verb"] != "pipeline" and members - entered[number]:
+            yield f"{job} succeeded, though a member never entered it"
+        if number in confirmed and members - finished[number]:
+            yield f"{job} succeeded at the controller, but not on every member"
