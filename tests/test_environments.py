@@ -6,9 +6,11 @@ import re
 import subprocess
 import sys
 import textwrap
+import time
 
 import pytest
 import rig
+from rig_processes import part_of
 
 import oarlock
 from oarlock.wire import handshake
@@ -289,3 +291,54 @@ def test_a_worker_can_use_threads_subprocesses_and_a_process_pool(session):
 
     assert session.call(step).gather() == [(4, [1], 3)] * 4
     rig.works(session)
+
+
+@pytest.mark.parametrize("transport", rig.TRANSPORTS)
+def test_a_daemon_with_no_standard_streams_and_odd_signal_settings_works(transport, tmp_path):
+    source = """
+        import os, pathlib, signal, sys, numpy, oarlock
+        signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD])
+        report = pathlib.Path(sys.argv[2])
+        try:
+            with oarlock.Session(2, transport=sys.argv[1]) as session:
+                session.send(print, "to nowhere")
+                assert session.allreduce(session.put(numpy.ones(1_000_000))).get().min() == 2
+                session.on(1).call(os._exit, 1).get()
+        except Exception as error:
+            report.write_text(repr(error))
+    """
+    rig.run(source, transport, tmp_path / "report", under=["sh", "-c", 'exec "$@" <&- >&- 2>&-', "sh"])
+    assert (tmp_path / "report").read_text().startswith("WorkerLost")
+
+
+@pytest.mark.parametrize("transport", rig.TRANSPORTS)
+def test_too_few_descriptors_give_a_prompt_error_that_says_so(transport):
+    source = """
+        import sys, time, oarlock
+        began = time.monotonic()
+        try:
+            with oarlock.Session(32, transport=sys.argv[1]) as session:
+                session.call(oarlock.allreduce, 1.0).get()
+        except oarlock.OarlockError as error:
+            print(time.monotonic() - began < 10, error)
+    """
+    with rig.python(source, transport, under=["prlimit", "--nofile=64:64"]) as program:
+        status, out, err = program.finish()
+    assert status == 0, err
+    assert re.match(r"True .*(open files|descriptors)", out), out + err
+
+
+@pytest.mark.long
+def test_hosts_whose_clocks_disagree_raise_no_alarm_and_still_notice_a_freeze():
+    skewed = permitted("unshare", "-UrT", "--boottime=900000", "--monotonic=500000", "--fork", "--kill-child")
+    agent = [sys.executable, "-m", "oarlock", "agent", "--listen", "127.0.0.1:0", "--slots", 1]
+    with rig.fleet_of(1) as hosts, rig.Program(*skewed, *agent) as program:
+        hosts = [*hosts, rig.address_in(program.line())]
+        for order in (hosts, hosts[::-1]):
+            with oarlock.Session(2, hosts=order) as session:
+                time.sleep(6)
+                rig.works(session)
+                part_of(session, "worker", 1).pause()
+                with rig.raises_within(8, oarlock.WorkerFrozen):
+                    session.call(oarlock.rank).get()

@@ -379,3 +379,16 @@ def test_a_death_that_nobody_saw_is_raised_by_close_if_it_lost_commands(local):
     local.on(1).send(os._exit, 1)
     with pytest.raises(oarlock.WorkerLost):
         local.close()
+
+
+def test_two_deaths_at_once_have_one_first_cause(layout, gate, tmp_path):
+    with rig.open_session(6, layout) as session:
+        victims = [part_of(session, "worker", rank) for rank in (0, 4)]
+        ref, began = start_summing(session, tmp_path, gate, 1000), time.monotonic()
+        for victim in victims:
+            victim.kill()
+        gate.open()
+        with pytest.raises(oarlock.WorkerLost) as caught:
+            ref.get()
+        assert caught.value.rank in (0, 4)
+        rig.assert_all_saw(caught.value, tmp_path, [1, 2, 3, 5], began, AT_ONCE_S)

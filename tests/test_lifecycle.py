@@ -150,15 +150,15 @@ PHASES = """
 """
 
 HOLD_THE_JOIN = """
-import os, pathlib, time
+import os, pathlib, signal, sys, time
 
 def hold(event, arguments):
     # A worker's first connection is the one to the store, by which it joins.
     if event == "socket.connect" and pathlib.Path("/proc/self/comm").read_text() == "oarlock-rank2\\n":
         pathlib.Path({reached!r}).touch()
-        time.sleep(600)
+        {action}
 
-__import__("sys").addaudithook(hold)
+sys.addaudithook(hold)
 """
 
 
@@ -168,7 +168,9 @@ def controller_in(phase, layout, tmp_path, monkeypatch):
     reached, scratch = tmp_path / "reached", tmp_path / "scratch"
     scratch.mkdir()
     if phase == "the join":
-        (tmp_path / "sitecustomize.py").write_text(HOLD_THE_JOIN.format(reached=str(reached)))
+        (tmp_path / "sitecustomize.py").write_text(
+            HOLD_THE_JOIN.format(reached=str(reached), action="time.sleep(600)")
+        )
     env = rig.environment(tmp_path, TMPDIR=scratch, HOME=scratch, XDG_RUNTIME_DIR=scratch)
     monkeypatch.setenv("PYTHONPATH", env["PYTHONPATH"])
     with rig.settings_for(3, layout) as settings:
@@ -184,6 +186,35 @@ def controller_in(phase, layout, tmp_path, monkeypatch):
         if settings.get("hosts") and phase != "the join":
             until(lambda: has_room(settings["hosts"]), PROMISE_S, "the slots to come back")
     assert os.listdir(scratch) == []
+
+
+@pytest.mark.parametrize(
+    ("action", "kind"),
+    [
+        ("os._exit(1)", oarlock.WorkerLost),
+        pytest.param("os.kill(os.getpid(), signal.SIGSTOP)", oarlock.WorkerFrozen, marks=pytest.mark.long),
+    ],
+    ids=["dies", "freezes"],
+)
+def test_a_worker_lost_while_joining_fails_the_start_in_time(layout, action, kind, tmp_path, monkeypatch):
+    reached = tmp_path / "reached"
+    (tmp_path / "sitecustomize.py").write_text(HOLD_THE_JOIN.format(reached=str(reached), action=action))
+    monkeypatch.setenv("PYTHONPATH", rig.environment(tmp_path)["PYTHONPATH"])
+    with rig.settings_for(3, layout) as settings:
+        with pytest.raises(kind) as caught:
+            oarlock.Session(3, **settings)
+        assert time.time() - reached.stat().st_mtime < PROMISE_S
+        assert caught.value.rank == 2
+        with oarlock.Session(2, **settings) as smaller:
+            rig.works(smaller)
+
+
+def test_a_session_outlives_the_thread_that_started_it():
+    with ThreadPoolExecutor(1) as pool:
+        session = pool.submit(oarlock.Session, 2).result()
+    with session:
+        time.sleep(0.5)
+        rig.works(session)
 
 
 def has_room(hosts):

@@ -119,3 +119,15 @@ def test_past_1000_errors_old_commands_still_count_as_failed(local, errors):
             ref.get()
     with contextlib.suppress(oarlock.CommandError):
         local.close()
+
+
+def test_one_held_worker_slows_even_commands_for_other_ranks(local, gate):
+    local.on(0).send(gate.wait)
+    issued = []
+    filler = threading.Thread(target=lambda: [issued.append(local.on(1).send(abs, n)) for n in range(20_000)])
+    filler.start()
+    filler.join(3)
+    held_at = len(issued)
+    gate.open()
+    filler.join()
+    assert held_at <= 16_384 < len(issued)
