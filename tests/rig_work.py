@@ -157,7 +157,7 @@ def contribution(op, dtype, shape, rank, size):
     return np.asarray(random.integers(low, high, shape, dtype, endpoint=True))
 
 
-def damage_outbound_frames():
+def damage_outbound_frames(patch=setattr):
     """From now on, this process flips a bit in each long frame that it sends, after the checksum is made."""
     from oarlock.wire.streams import Outbound
 
@@ -169,7 +169,7 @@ def damage_outbound_frames():
             payload[-1] ^= 1
         make(frame, stream, header, payload)
 
-    Outbound.__init__ = damaged
+    patch(Outbound, "__init__", damaged)
 
 
 def flip_in_shared_memory(marker):

@@ -1,5 +1,7 @@
 """Damage is caught on every transport, shared memory included, before user code can see it."""
 
+import os
+
 import numpy as np
 import pytest
 import rig
@@ -7,6 +9,7 @@ import rig_work as work
 from rig import MB
 
 import oarlock
+from oarlock.controller.stripes import Bay
 
 
 def test_a_damaged_command_never_runs(session, monkeypatch, tmp_path):
@@ -16,6 +19,20 @@ def test_a_damaged_command_never_runs(session, monkeypatch, tmp_path):
     session.send(lambda _: (tmp_path / "seen").touch(), b"a marker")
     with pytest.raises(oarlock.LinkFailed, match="checksum"):
         session.sync()
+    assert not (tmp_path / "seen").exists()
+
+
+def test_a_damaged_push_is_never_seen(session, monkeypatch, tmp_path):
+    def damaged(bay, at, *rest):
+        checksum = load(bay, at, *rest)
+        os.pwrite(bay.fd, bytes([os.pread(bay.fd, 1, at)[0] ^ 1]), at)
+        return checksum
+
+    load = Bay.load
+    monkeypatch.setattr(Bay, "load", damaged)
+    work.damage_outbound_frames(monkeypatch.setattr)
+    with pytest.raises(oarlock.LinkFailed, match="push"):
+        session.call(lambda _: (tmp_path / "seen").touch(), np.ones(MB)).get()
     assert not (tmp_path / "seen").exists()
 
 

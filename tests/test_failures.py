@@ -1,5 +1,6 @@
 """When something dies, freezes or sticks, everyone gets the same error in time, and the end is one-way."""
 
+import contextlib
 import ctypes
 import itertools
 import json
@@ -215,6 +216,17 @@ def test_a_stuck_worker_is_named_within_10_s(session, drive):
     assert (caught.value.rank, caught.value.host) == (2, session.members[2].host)
     assert all(text in str(caught.value) for text in ("rank 2", "busy", "stall_timeout_s"))
     assert not survivors(lambda: [stuck], 2)
+
+
+def test_polling_the_store_in_vain_is_not_progress():
+    def step():
+        while oarlock.rank() == 1:
+            with contextlib.suppress(TimeoutError):
+                oarlock.store().wait(["never"], 0.2)
+
+    with oarlock.Session(2, command_timeout_s=2) as session, pytest.raises(oarlock.WorkerStuck) as caught:
+        session.call(step).get(timeout_s=PROMISE_S)
+    assert caught.value.rank == 1
 
 
 def test_busy_protects_only_for_its_time_and_only_inside_its_block(layout):
