@@ -15,6 +15,8 @@ def as_array(x: Any) -> np.ndarray:
 
 
 def writable(out: Any) -> np.ndarray:
+    if type(out) is np.ndarray and out.flags.writeable:
+        return out
     if not isinstance(out, np.ndarray) and not is_tensor(out):
         raise TypeError(f"out must be an array, not {type(out).__name__}")
     if is_tensor(out) and (out.is_conj() or out.is_neg()):

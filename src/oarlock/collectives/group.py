@@ -22,7 +22,8 @@ from oarlock.collectives.reduce_scatter import ReduceScatter
 from oarlock.collectives.steps import NOTHING, Step, in_turn, roll_call
 from oarlock.wire.tensors import is_tensor, to_array, to_tensor
 
-_MAX_PLANS = 512
+_MAX_PLANS, _MAX_PLANNED_BYTES = 512, 8 << 30
+"""A plan has a step for each round, which makes it about a 300th of its array."""
 _REDUCE_SCATTER = Pattern("reduce_scatter", dealt=True)
 _ndarray = np.ndarray
 
@@ -53,6 +54,7 @@ class Group:
         self.size = len(self.ranks)
         self._reductions: dict[tuple[str, np.dtype, tuple[int, ...]], Reduction] = {}
         self._plans: dict[tuple[object, ...], _Plan] = {}
+        self._planned_bytes = 0
         self._barrier = "barrier", meeting.fingerprint("barrier"), roll_call(meeting), NOTHING, NOTHING
 
     def __repr__(self) -> str:
@@ -71,7 +73,8 @@ class Group:
             if not source.dtype.isnative:
                 return self.allreduce(_native(source), op, out=out)
             plan = Reduction(self._meeting, op, source.dtype, source.shape)
-            _remember(self._reductions, (op, source.dtype, source.shape), plan)
+            self._make_room(source.nbytes)
+            self._reductions[op, source.dtype, source.shape] = plan
         if out is None:
             result = np.empty(source.shape, plan.result)
         else:
@@ -135,7 +138,8 @@ class Group:
         if (plan := self._plans.get(key)) is None:
             if pattern is _REDUCE_SCATTER and not x.dtype.isnative:
                 return self._perform(pattern, option, _native(x), out)
-            _remember(self._plans, key, plan := self._plan(pattern, option, x.dtype, x.shape))
+            self._make_room(x.nbytes if pattern.dealt or pattern.from_root else x.nbytes * self.size)
+            plan = self._plans[key] = self._plan(pattern, option, x.dtype, x.shape)
         what, fingerprint, run, dtype, shape, sends = plan
         source = np.asarray(x, order="C") if sends else NOTHING
         if shape is None:
@@ -145,6 +149,13 @@ class Group:
         if self._meeting.attend(what, fingerprint, run, source, result):
             raise _overflow(what)
         return result if out is None or out is result else deliver(result, out)
+
+    def _make_room(self, size_bytes: int) -> None:
+        if len(self._reductions) + len(self._plans) >= _MAX_PLANS or self._planned_bytes > _MAX_PLANNED_BYTES:
+            self._reductions.clear()
+            self._plans.clear()
+            self._planned_bytes = 0
+        self._planned_bytes += size_bytes
 
     def _root(self, root: int | None) -> int:
         return self.ranks[0] if root is None else self._member(root, "root")
@@ -175,12 +186,6 @@ class Group:
         return _Plan(
             what, meeting.fingerprint(what), in_turn(meeting, move.steps()), dtype, result, move.sends
         )
-
-
-def _remember(plans: dict[Any, Any], key: object, plan: object) -> None:
-    if len(plans) >= _MAX_PLANS:
-        plans.clear()
-    plans[key] = plan
 
 
 def _native(array: np.ndarray) -> np.ndarray:

@@ -1,8 +1,8 @@
 """Values from one worker to another, in order, on a stream for each direction that the sender dials.
 
-A letter is a heading, which says what follows, and then its bytes in chunks. Every frame carries the letter's
-number. The sender shows that number on the board before it writes, so that the monitor can tell a letter
-that was never sent from one that a link has lost.
+A letter is a heading, which says what follows, and then its bytes in chunks. The sender shows the letter's
+number on the board before it writes, so that the monitor can tell a letter that was never sent from one that
+a link has lost.
 """
 
 from __future__ import annotations
@@ -12,13 +12,14 @@ import operator
 import pickle
 import traceback
 from collections.abc import Callable
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 from xxhash import xxh3_64_hexdigest
 
 from oarlock._native import relax
-from oarlock.collectives.buffers import as_array, deliver, writable
+from oarlock.collectives.buffers import deliver, writable
+from oarlock.collectives.chutes import Chute
 from oarlock.collectives.links import Links
 from oarlock.collectives.meeting import in_collective
 from oarlock.errors import ChannelError, CollectiveMismatch, SessionEnded
@@ -28,11 +29,14 @@ from oarlock.membership.messages import Wait
 from oarlock.membership.standing import Standing
 from oarlock.membership.timing import now_ns
 from oarlock.wire.frames import MAX_PAYLOAD_BYTES, MESSAGE, encode_header
-from oarlock.wire.streams import Inbound, Outbound
-from oarlock.wire.tensors import is_tensor, to_tensor
+from oarlock.wire.streams import Inbound, Outbound, Stream
+from oarlock.wire.tensors import is_tensor, to_array, to_tensor
 from oarlock.wire.values import Parcel, allocate, bytes_of, load
 
 _CHUNK_BYTES = 256 << 10
+_OPENING_BYTES = 32 << 10
+"""Travel with the heading, at the price of a copy, so that a small letter is one frame."""
+_LENGTH_BYTES = 4
 _MAX_DTYPE_CHARS = 200
 
 
@@ -43,33 +47,29 @@ def describe(dtype: np.dtype, shape: tuple[int, ...]) -> str:
     return f"{name} {shape}"
 
 
-class _Heading(NamedTuple):
-    dtype: np.dtype | None
-    """None for a parcel, whose shape is its length."""
-    shape: tuple[int, ...]
-    tensor: bool
-
-
 @functools.lru_cache(512)
-def _pack(dtype: np.dtype | None, shape: tuple[int, ...], tensor: bool) -> memoryview:
-    return memoryview(pickle.dumps(_Heading(dtype, shape, tensor)))
+def _pack(dtype: np.dtype | None, shape: tuple[int, ...], tensor: bool) -> bytes:
+    """A heading, behind its length. A parcel has no dtype, and its shape is its size."""
+    heading = pickle.dumps((dtype, shape, tensor))
+    return len(heading).to_bytes(_LENGTH_BYTES) + heading
 
 
-_unpack: Callable[[bytes], _Heading] = functools.lru_cache(512)(pickle.loads)
+_unpack = functools.lru_cache(512)(pickle.loads)
 
 
 class Letters:
     def __init__(self, standing: Standing, links: Links) -> None:
         self._standing, self._links = standing, links
         self._received = [0] * standing.size
-        self._purposes = [f"letters-from-{rank}" for rank in range(standing.size)]
+        self._outbound: dict[int, Stream] = {}
+        self._inbound: dict[int, Stream] = {}
         self._wait: tuple[str, int, int] = ("", 0, 0)
 
     def send(self, value: Any, peer: int, tag: int) -> None:
         tensor = type(value) is not np.ndarray and is_tensor(value)
         read: Callable[[int, int], memoryview]
         if tensor or (type(value) is np.ndarray and not value.dtype.hasobject):
-            array = np.asarray(as_array(value), order="C")
+            array = np.asarray(to_array(value) if tensor else value, order="C")
             data, heading = bytes_of(array), _pack(array.dtype, array.shape, tensor)
             size_bytes, read = len(data), lambda start, stop: data[start:stop]
         else:
@@ -83,11 +83,11 @@ class Letters:
 
     def receive(self, peer: int, tag: int, out: Any) -> Any:
         into = None if out is None else writable(out)
-        heading, result = self._attend(self._read, "recv from", peer, tag, into)
+        result, rebuild = self._attend(self._read, "recv from", peer, tag, into)
         if out is not None:
             return out if result is into else deliver(result, out)
         # Only now, when the link is in step again, may rebuilding the value raise.
-        return load(result) if heading.dtype is None else to_tensor(result) if heading.tensor else result
+        return rebuild(result) if rebuild else result
 
     def _attend(self, work: Callable[..., Any], verb: str, peer: int, tag: int, *args: object) -> Any:
         standing = self._standing
@@ -120,25 +120,31 @@ class Letters:
         self,
         peer: int,
         tag: int,
-        heading: memoryview,
+        heading: bytes,
         size_bytes: int,
         read: Callable[[int, int], memoryview],
     ) -> None:
         standing = self._standing
-        stream = self._links.to(peer, self._purposes[standing.rank], self._stall, standing.rank)
+        if (stream := self._outbound.get(peer)) is None:
+            stream = self._outbound[peer] = self._links.outbound(peer)
         standing.row.sent[peer] = number = standing.row.sent[peer] + 1
         standing.words[HAS_SENT] = 1
-        self._complete(Outbound(stream, encode_header(MESSAGE, tag, number, heading), heading))
-        for start in range(0, size_bytes, _CHUNK_BYTES):
+        opening = memoryview(heading + read(0, min(size_bytes, _OPENING_BYTES)))
+        self._complete(Outbound(stream, encode_header(MESSAGE, tag, number, opening), opening))
+        for start in range(_OPENING_BYTES, size_bytes, _CHUNK_BYTES):
             chunk = read(start, min(start + _CHUNK_BYTES, size_bytes))
             self._complete(Outbound(stream, encode_header(CHUNK, 0, number, chunk), chunk))
 
-    def _read(self, peer: int, tag: int, into: np.ndarray | None) -> tuple[_Heading, Any]:
+    def _read(self, peer: int, tag: int, into: np.ndarray | None) -> tuple[Any, Callable[[Any], Any] | None]:
+        """Returns the bytes or the array, and what makes the value from that."""
         self._received[peer] = number = self._received[peer] + 1
         self._wait = self._wait[0], peer, number
-        stream = self._links.to(peer, self._purposes[peer], self._stall, peer)
+        if (stream := self._inbound.get(peer)) is None:
+            stream = self._inbound[peer] = self._links.inbound(peer, self._stall)
         self._complete(frame := Inbound(stream, limit_bytes=MAX_PAYLOAD_BYTES))
-        dtype, shape, _ = heading = _unpack(bytes(frame.payload))
+        opening = frame.payload
+        data_at = _LENGTH_BYTES + int.from_bytes(opening[:_LENGTH_BYTES])
+        dtype, shape, tensor = _unpack(bytes(opening[_LENGTH_BYTES:data_at]))
         if frame.detail != tag:
             self._refuse(peer, f"tag {tag}", f"tag {frame.detail}")
         if into is not None and (dtype is None or into.dtype != dtype or into.shape != shape):
@@ -150,9 +156,10 @@ class Letters:
         else:
             result = into if into is not None and into.flags.c_contiguous else np.empty(shape, dtype)
             data = bytes_of(result)
-        for start in range(0, len(data), _CHUNK_BYTES):
+        data[:_OPENING_BYTES] = opening[data_at:]
+        for start in range(_OPENING_BYTES, len(data), _CHUNK_BYTES):
             self._complete(Inbound(stream, data[start : start + _CHUNK_BYTES], number))
-        return heading, result
+        return result, load if dtype is None else to_tensor if tensor else None
 
     def _refuse(self, peer: int, expected: str, sent: str) -> None:
         self._standing.fail(f"expected {expected} in a recv, but rank {peer} sent {sent}", CollectiveMismatch)
@@ -161,7 +168,8 @@ class Letters:
         standing = self._standing
         since_ns = 0
         while not frame.advance():
-            if not relax(since_ns := since_ns or now_ns()):
+            # A chute yields by itself, and sees new bytes sooner.
+            if type(frame.stream) is Chute or not relax(since_ns := since_ns or now_ns()):
                 standing.check()
                 wait = (
                     frame.stream.wait_readable if isinstance(frame, Inbound) else frame.stream.wait_writable

@@ -2,14 +2,18 @@
 
 from __future__ import annotations
 
+import contextlib
 import threading
 
+from oarlock.collectives.chutes import Chute, chute_pair
 from oarlock.errors import ChannelError, Refused
 from oarlock.membership.standing import Standing
 from oarlock.membership.timing import LINK_SILENCE_S
 from oarlock.wire.handshake import Hello, dial
 from oarlock.wire.mail import Mailbox
 from oarlock.wire.streams import SLICE_S, Stream, Watch, deadline, pipe_pair, socket_pair
+
+_ONE_WAY = "one-way"
 
 
 class Links:
@@ -18,7 +22,7 @@ class Links:
         self._streams: dict[tuple[int, str], Stream] = {}
         self._arrived = threading.Condition()
 
-    def dial(self, peer: int, route: str, body: bytes = b"") -> Stream:
+    def dial(self, peer: int, route: str, body: bytes = b"", one_way: bool = False) -> Stream:
         """A new stream to `peer`, whose process need not be ready for it. Ends the generation on failure."""
         standing, spec = self._standing, self._standing.spec
         hello, overdue = Hello(route, spec.generation, peer, body), deadline(LINK_SILENCE_S, "connecting")
@@ -29,7 +33,8 @@ class Links:
 
         try:
             if spec.transport != "tcp" and (mailbox := self._neighbours.get(peer)):
-                return mailbox.dial(hello, pipe_pair if spec.transport == "pipe" else socket_pair, watch)
+                make_pair = pipe_pair if spec.transport == "pipe" else chute_pair if one_way else socket_pair
+                return mailbox.dial(hello, make_pair, watch)
             return dial(spec.part_of(peer).address, self._secret, hello, watch)[0]
         except (ChannelError, Refused, OSError) as error:
             standing.fail(f"could not reach {spec.name(peer)}: {error}")
@@ -40,11 +45,26 @@ class Links:
             self._streams[int(peer), purpose] = stream
             self._arrived.notify_all()
 
-    def to(self, peer: int, purpose: str, watch: Watch, dialler: int | None = None) -> Stream:
-        """The one stream that this worker and `peer` use for `purpose`. By default the lower rank dials."""
+    def to(self, peer: int, purpose: str, watch: Watch) -> Stream:
+        """The one stream that this worker and `peer` use, both ways, for `purpose`. The lower rank dials."""
         key, rank = (peer, purpose), self._standing.rank
-        if key not in self._streams and rank == (min(rank, peer) if dialler is None else dialler):
+        if key not in self._streams and rank < peer:
             self._streams[key] = self.dial(peer, "link", f"{rank} {purpose}".encode())
+        return self._await(key, watch)
+
+    def outbound(self, peer: int) -> Stream:
+        """A stream that only writes to `peer`. Call it once."""
+        return self.dial(peer, "link", f"{self._standing.rank} {_ONE_WAY}".encode(), one_way=True)
+
+    def inbound(self, peer: int, watch: Watch) -> Stream:
+        """The other end of `peer`'s `outbound`. Call it once."""
+        stream = self._await((peer, _ONE_WAY), watch)
+        if self._standing.spec.transport != "auto" or peer not in self._neighbours:
+            return stream
+        with contextlib.closing(stream):
+            return Chute(stream.read_fd)
+
+    def _await(self, key: tuple[int, str], watch: Watch) -> Stream:
         while key not in self._streams:
             with self._arrived:
                 arrived = self._arrived.wait_for(lambda: key in self._streams, SLICE_S)

@@ -21,6 +21,7 @@ Ranges: TypeAlias = Mapping[int, slice]
 """The bytes to or from each peer."""
 
 NOTHING = np.empty(0, np.uint8)
+_NO_READING = 0, 0, 1, 0, 0, 1
 
 
 class Pieces(NamedTuple):
@@ -48,8 +49,10 @@ def island_round(
 
     def run(source: np.ndarray, out: np.ndarray) -> None:
         post(out if relayed else source, start, stop, width, meeting.tag, 0, step)
-        if (status := collect(out, *reading)) >= 0:
-            meeting.persist(status, collect, out, *reading)
+        # The root of a broadcast in place already has what it posted.
+        wanted = _NO_READING if source is out else reading
+        if (status := collect(out, *wanted)) >= 0:
+            meeting.persist(status, collect, out, *wanted)
 
     return run
 
