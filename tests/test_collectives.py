@@ -2,12 +2,14 @@
 
 import math
 import random
+import tracemalloc
 
 import ml_dtypes
 import numpy as np
 import pytest
 import rig
 from rig import MB
+from rig_proxy import proxied_session
 from rig_work import contribution, digest
 
 import oarlock
@@ -136,6 +138,31 @@ def test_an_overflow_in_one_row_is_an_error_for_all(session):
 
     for row, items in enumerate([1, 100, 70_000, MB]):
         assert session.call(reduce, row, items).gather(60) == [100 if rank == row else 1 for rank in range(4)]
+
+
+def test_each_row_crosses_to_another_host_once():
+    rows_in = {"broadcast": 4, "scatter": 2, "gather": 0, "allgather": 8, "alltoall": 4, "reduce_scatter": 2}
+    with proxied_session() as (session, proxy):
+        sizes = []
+        proxy.filter = lambda piece, way, _: (way == "in" and sizes.append(len(piece))) or piece
+        for name, rows in rows_in.items():
+            sizes.clear()
+            session.call(
+                lambda call: call(np.ones((4, MB // 4), "f4")) is None, getattr(oarlock, name)
+            ).gather(60)
+            assert (name, round(sum(sizes) / MB, 1)) == (name, rows)
+
+
+@pytest.mark.parametrize("name", [*MOVES, "reduce_scatter"])
+def test_a_large_array_needs_little_extra_memory(session, name):
+    def peak_bytes():
+        x, out = np.ones((2, 4, 6 * MB), "f2")
+        x = x[0] if "gather" in name else x
+        tracemalloc.start()
+        getattr(oarlock, name)(x, out=out[0] if "scatter" in name else out)
+        return tracemalloc.get_traced_memory()[1]
+
+    assert max(session.call(peak_bytes).gather(60)) < 10 * MB
 
 
 def test_nobody_leaves_a_barrier_before_the_last_has_come(session):
