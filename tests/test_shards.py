@@ -13,7 +13,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 import oarlock
-from oarlock.controller import stripes
+from oarlock.wire import streams
 from oarlock.wire.values import LazyArray, Parcel, load
 
 MIB = 1 << 20
@@ -56,10 +56,17 @@ def test_put_and_scatter_deliver_every_byte(session, size_bytes):
 @pytest.mark.parametrize("keep", [False, True])
 def test_thousands_of_named_arrays_arrive_aligned_and_writable(session, keep):
     arrays = many_arrays(5000)
-    held = session.put(arrays, keep=keep)
-    assert session.call(digest, held).get(3) == digest(arrays)
-    usable = session.call(lambda d: all(x.flags.writeable and x.flags.aligned for x in d.values()), held)
-    assert usable.gather() == [True] * 4
+    held = session.on([0, 3]).put(arrays, keep=keep)
+    assert session.on(3).call(digest, held).get() == digest(arrays)
+    usable = session.on([0, 3]).call(
+        lambda d: all(x.flags.writeable and x.flags.aligned for x in d.values()), held
+    )
+    assert usable.gather() == [True] * 2
+
+
+def test_many_small_arrays_in_one_long_stripe_arrive_in_place(session):
+    arrays = dict(enumerate(np.array_split(noise(40 * MIB), 50_000)))
+    assert session.call(digest, session.scatter([arrays] * 4)).get(2) == digest(arrays)
 
 
 def test_a_strided_array_is_not_copied_whole(session):
@@ -151,17 +158,41 @@ def test_weights_stream_in_beside_steps_and_swap_at_one_command(session):
         assert step.gather() == [[4, 4] if step.command < swaps[0].command else [8, 8]] * 4
 
 
-def test_a_piece_damaged_in_shared_memory_ends_the_generation(monkeypatch):
-    load_bay = stripes.Bay.load
+def forbid_reading():
+    from oarlock.worker import lanes
 
-    def load_and_damage(bay, at, *rest):
-        checksum = load_bay(bay, at, *rest)
-        bay._memory[at + 1000] ^= 1
-        return checksum
+    lanes._read_from = lambda *_: False
 
-    monkeypatch.setattr(stripes.Bay, "load", load_and_damage)
-    with pytest.raises(oarlock.LinkFailed, match="checksum"), oarlock.Session(1) as session:
-        session.put(noise(8 * MIB))
+
+def damage_reads():
+    from oarlock.worker import lanes
+
+    def read_badly(pid, address, into, read=lanes._read_from):
+        whole = read(pid, address, into)
+        into[-1] ^= 1
+        return whole
+
+    lanes._read_from = read_badly
+
+
+@pytest.mark.parametrize("fault", [forbid_reading, damage_reads])
+def test_what_a_worker_cannot_read_from_the_controller_is_sent_instead(fault):
+    shard = noise(40 * MIB)
+    with oarlock.Session(3) as session:
+        session.on(1).call(fault).get()
+        for _ in range(2):
+            assert session.call(digest, session.put(shard)).gather() == [digest(shard)] * 3
+
+
+def test_a_span_damaged_on_its_lane_ends_the_generation(monkeypatch):
+    encode_header = streams.encode_header
+
+    def of_other_bytes(kind, detail, number, payload):
+        return encode_header(kind, detail, number, bytes(len(payload)) if len(payload) >= MIB else payload)
+
+    monkeypatch.setattr(streams, "encode_header", of_other_bytes)
+    with pytest.raises(oarlock.LinkFailed, match="checksum"), oarlock.Session(1, transport="tcp") as session:
+        session.put(noise(3 * MIB))
 
 
 def test_a_worker_killed_during_a_push_is_an_error():

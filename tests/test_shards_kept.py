@@ -24,7 +24,7 @@ def sent(monkeypatch):
     counts, send = {}, _Push._send_stripe
 
     def counting(push, parcel, rank, offer):
-        counts.setdefault(rank, []).append(offer.stop - offer.start)
+        counts.setdefault(rank, []).append(offer.cuts[-1] - offer.cuts[0])
         send(push, parcel, rank, offer)
 
     monkeypatch.setattr(_Push, "_send_stripe", counting)

@@ -9,7 +9,6 @@ from __future__ import annotations
 import contextlib
 import ipaddress
 import itertools
-import os
 import threading
 import time
 from collections import defaultdict, deque
@@ -18,14 +17,12 @@ from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 from dataclasses import dataclass, replace
 from functools import partial
 
-import numpy as np
-
 from oarlock.controller.doors import MailDoor, usable_cores
 from oarlock.controller.generation import Generation
 from oarlock.controller.issuer import Issuer
-from oarlock.controller.stripes import Bays, Exchange
+from oarlock.controller.stripes import Exchange
 from oarlock.errors import Cause, ChannelError, LinkFailed, Refused
-from oarlock.membership.cargo import BAYS, MISSING, WHOLE, Claim, Offer, Peek, Request, Seal, names_of, seated
+from oarlock.membership.cargo import MISSING, WHOLE, Claim, Offer, Request, Seal, names_of, seated
 from oarlock.wire.handshake import Hello, split_address
 from oarlock.wire.pages import HUGE_BYTES
 from oarlock.wire.streams import Stream
@@ -34,18 +31,17 @@ from oarlock.wire.values import Parcel
 Progress = Callable[[int, int], object]
 """Gets the bytes that have reached workers, and the total."""
 
-_LANES = int(os.environ.get("OARLOCK_TRY_LANES", 16))
+_LANES = 16
+_POLITE_LANES, _FAR_POLITE_LANES, _POLITE_S = 1, 4, 0.5
+"""While commands flow, and for this long after, a push uses few lanes: each competes for the GIL."""
 _IDLE_LANES = 80
 _THREADS = 1024
-_NEAR_STRIPE_BYTES, _FAR_STRIPE_BYTES = int(os.environ.get("OARLOCK_TRY_NEAR", 4 << 20)), 256 << 10
+_NEAR_STRIPE_BYTES, _FAR_STRIPE_BYTES = 4 << 20, 256 << 10
 """The shortest stripe worth a thread. A real link limits each stream, so there more of them pay sooner."""
-_BAY_STRIPE_BYTES = int(os.environ.get("OARLOCK_TRY_MINBAY", 512 << 10))
 _LONG_STRIPE_BYTES = 64 << 20
-_POLITE_LANES, _FAR_POLITE_LANES, _POLITE_S = int(os.environ.get("OARLOCK_TRY_POLITE", 2)), 4, 0.25
-"""While commands flow, and for this long after, a push uses few lanes: each competes for the GIL."""
-_PIN = int(os.environ.get("OARLOCK_TRY_PIN", 1))
+_LONG_SPAN_BYTES = 8 << 20
+"""Shorter spans cost more hand-overs of the GIL. Longer ones leave the cache before they are checked."""
 _PROGRESS_S = 0.1
-_PEEKED = np.frombuffer(WHOLE, np.uint8)
 
 
 class _Abandoned(Exception):
@@ -72,16 +68,16 @@ def _cut(size_bytes: int, lanes: int, least_bytes: int) -> list[tuple[int, int]]
 
 
 class Pusher:
-    """What a generation's pushes share: threads, open lanes and bays."""
+    """What a generation's pushes share: threads and open lanes."""
 
     def __init__(self, generation: Generation) -> None:
-        self.generation, self.bays, self.cores = generation, Bays(), usable_cores()
+        self.generation, self.cores = generation, usable_cores()
         self.threads = ThreadPoolExecutor(_THREADS, "oarlock-push")
         self.transfers = itertools.count(1)
-        self.way = os.environ.get("OARLOCK_PUSH", "staged")
+        self.lends = generation.spec.transport == "auto" and isinstance(generation.door_of(0), MailDoor)
+        """Whether workers read this process's memory. The first stripe that they cannot read ends that."""
         self.issuer: Issuer | None = None
         self.polite_until = 0.0
-        self.readable: bool | None = None
         self._idle: list[tuple[int, Stream]] = []
         self._lock = threading.Lock()
 
@@ -128,7 +124,6 @@ class Pusher:
     def close(self) -> None:
         """The generation must have ended, so that pushes under way stop."""
         self.threads.shutdown()
-        self.bays.close()
         with self._lock:
             while self._idle:
                 self._idle.pop()[1].close()
@@ -137,12 +132,10 @@ class Pusher:
 class _Push:
     def __init__(self, pusher: Pusher, transfer: int, progress: Progress | None) -> None:
         self._pusher, self._transfer, self._progress = pusher, transfer, progress
-        self._generation = generation = pusher.generation
+        self._generation = pusher.generation
         self._abandoned, self._number = False, pusher.issuer.number if pusher.issuer else 0
         self._lock = threading.Lock()
         self._sent_bytes = self._total_bytes = 0
-        local = generation.spec.transport == "auto" and isinstance(generation.door_of(0), MailDoor)
-        self._shares_memory = local and pusher.way != "socket"
 
     def deliver(self, parcels: list[tuple[Parcel, list[int]]], keep: bool) -> None:
         self._total_bytes = sum(parcel.size_bytes * len(ranks) for parcel, ranks in parcels)
@@ -194,11 +187,9 @@ class _Push:
 
     def _send(self, routes: list[_Route]) -> None:
         pusher, far = self._pusher, any(self._is_far(route.ranks[0]) for route in routes)
-        lanes = _LANES if far else min(BAYS if self._shares_memory else _LANES, max(pusher.cores // 2, 2))
-        if routes and self._shares_memory:
+        lanes = _LANES if far else min(_LANES, max(pusher.cores // 2, 2))
+        if pusher.lends:
             routes = [replace(route, ranks=[rank]) for route in routes for rank in route.ranks]
-            if pusher.way == "direct" and pusher.readable is None:
-                pusher.readable = self._ask(0, Peek(os.getpid(), _PEEKED.ctypes.data)) == WHOLE
         least_bytes = _FAR_STRIPE_BYTES if far else _NEAR_STRIPE_BYTES
         stripes = [
             (route, self._offer(route, *bounds))
@@ -206,11 +197,11 @@ class _Push:
             for bounds in _cut(route.parcel.size_bytes, max(lanes // len(routes), 1), least_bytes)
         ]
         # Across routes first, so that the lanes at work lead to different workers.
-        stripes.sort(key=lambda stripe: stripe[1].start)
+        stripes.sort(key=lambda stripe: stripe[1].cuts[0])
         lanes, polite_lanes = min(lanes, len(stripes)), _FAR_POLITE_LANES if far else _POLITE_LANES
 
         def send(route: _Route, offer: Offer, lane: int) -> None:
-            apart = _PIN and not far and lanes > 1 and (_PIN > 1 or not self._commands_flow())
+            apart = not far and lanes > 1 and not self._commands_flow()
             offer.seat = (2 * lane + 1, 2 * lanes) if apart else None
             with seated((2 * lane, 2 * lanes) if apart else None):
                 self._send_stripe(route.parcel, route.ranks[0], offer)
@@ -218,7 +209,8 @@ class _Push:
         self._run([partial(send, *stripe) for stripe in stripes], lanes, polite_lanes)
 
     def _offer(self, route: _Route, start: int, stop: int) -> Offer:
-        return Offer(self._transfer, route.parcel.size_bytes, start, stop, route.ranks[1:], route.name)
+        cuts = route.parcel.cuts(start, stop, _LONG_SPAN_BYTES)
+        return Offer(self._transfer, route.parcel.size_bytes, cuts, route.ranks[1:], route.name)
 
     def _commands_flow(self) -> bool:
         """Whether other threads are issuing commands. One alone may be the runtime freeing a value."""
@@ -234,24 +226,12 @@ class _Push:
 
     def _send_stripe(self, parcel: Parcel, rank: int, offer: Offer) -> None:
         pusher, exchange = self._pusher, Exchange(self._generation, self._check)
-        sent, finished = partial(self._count, 1 + len(offer.forward)), False
-        local = self._shares_memory and offer.stop - offer.start >= _BAY_STRIPE_BYTES
-        offer.pid = os.getpid() if local and pusher.readable else 0
-        bay = pusher.bays.take() if local and not offer.pid else None
-        try:
-            offer.bay = bay.number if bay else 0
-            with pusher.lane(rank, exchange) as lane:
-                exchange.ask(lane, offer)
-                if bay:
-                    exchange.ferry(lane, parcel, offer, bay, sent)
-                elif offer.pid:
-                    exchange.point(lane, parcel, offer, sent)
-                else:
-                    exchange.stream(lane, parcel, offer, sent)
-                finished = exchange.verdict(lane) == WHOLE
-        finally:
-            if bay:
-                pusher.bays.give_back(bay, finished)
+        with pusher.lane(rank, exchange) as lane:
+            if pusher.lends and not offer.forward:
+                if exchange.lend(lane, parcel, offer):
+                    return self._count(1, offer.cuts[-1] - offer.cuts[0])
+                pusher.lends = False
+            exchange.stream(lane, parcel, offer, partial(self._count, 1 + len(offer.forward)))
 
     def _count(self, copies: int, size_bytes: int) -> None:
         with self._lock:

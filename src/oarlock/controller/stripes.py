@@ -1,99 +1,60 @@
-"""The sending end of a lane: one request at a time, and the shared memory that same-host stripes go through.
+"""The sending end of a lane: one request at a time.
 
 Time in which either end could not run Python is not held against the link.
 """
 
 from __future__ import annotations
 
-import errno
+import contextlib
 import itertools
 import os
-import socket
-import threading
-import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Generator
 
 import msgspec
 import numpy as np
 
-from oarlock import _native
 from oarlock.controller.generation import Generation
-from oarlock.errors import ChannelError, ChannelTimeout
-from oarlock.membership.cargo import BAYS, CHUNK_BYTES, NOTE, SLOT_BYTES, SLOTS, WHOLE, Offer, Request
+from oarlock.errors import ChannelTimeout
+from oarlock.membership.cargo import NOTE, WHOLE, Offer, Request
 from oarlock.membership.commands import CHUNK
 from oarlock.membership.timing import LINK_SILENCE_S, now_s
 from oarlock.wire.frames import MESSAGE, checksum
 from oarlock.wire.pages import Pages
 from oarlock.wire.streams import SLICE_S, Inbound, Stream, Watch, write_frame
-from oarlock.wire.values import Parcel
+from oarlock.wire.values import SPAN_BYTES, Parcel
 
+_AHEAD = 2
+"""Spans that may be lent to a worker at once, so that one is checksummed while the other is read."""
+_GATHER_PIECES, _GATHER_SPANS = 4, 8
 _MAX_BUFFERS = os.sysconf("SC_IOV_MAX")
 
 
-class Bay:
-    def __init__(self, number: int) -> None:
-        self.number, size_bytes = number, SLOTS * SLOT_BYTES
-        pages = Pages(size_bytes)
-        self.fd = os.memfd_create("oarlock-bay")
-        os.ftruncate(self.fd, size_bytes)
-        pages.share(self.fd)
-        pages.enlarge(0, size_bytes)
-        self._memory = pages.view()
-
-    def load(self, at: int, size_bytes: int, pieces: list[memoryview]) -> int:
-        """Copies `pieces` to offset `at`, and returns their checksum."""
-        slot = self._memory[at : at + size_bytes]
-        if len(pieces) == 1:
-            return _native.copy(slot, pieces[0])
-        # The kernel gathers many small arrays in one call, where Python would take the GIL for each.
-        end = at + size_bytes
-        for first in range(0, len(pieces), _MAX_BUFFERS):
-            at += os.pwritev(self.fd, pieces[first : first + _MAX_BUFFERS], at)
-        if at != end:
-            raise MemoryError("could not write to shared memory")
-        return checksum(slot)
-
-    def close(self) -> None:
-        os.close(self.fd)
-        self._memory = memoryview(b"")
-
-
-class Bays:
-    """At most `BAYS` bays, made when first needed and then reused, because new shared memory is slow."""
-
-    def __init__(self) -> None:
-        self._lock, self._numbers = threading.Lock(), itertools.count(1)
-        self._free: list[Bay] = []
-        self._room, self._closed = threading.Semaphore(BAYS), False
-
-    def take(self) -> Bay | None:
-        """None if all are in use, perhaps by a push that is stalled, which no other push should wait for."""
-        if not self._room.acquire(False):
-            return None
-        with self._lock:
-            if self._free:
-                return self._free.pop()
-        try:
-            return Bay(next(self._numbers))
-        except BaseException:
-            self._room.release()
-            raise
-
-    def give_back(self, bay: Bay, finished: bool) -> None:
-        """A bay from an unfinished stripe is not reused: its worker may still be reading it."""
-        with self._lock:
-            if finished and not self._closed:
-                self._free.append(bay)
+def _spans(parcel: Parcel, cuts: list[int]) -> Generator[tuple[int, memoryview]]:
+    """Where each span starts, and its bytes, which last until `_AHEAD` more spans have been asked for."""
+    fd, scratch = -1, memoryview(b"")
+    try:
+        for count, (start, stop) in enumerate(itertools.pairwise(cuts)):
+            pieces = parcel.pieces(start, stop)
+            if len(pieces) < _GATHER_PIECES or len(cuts) < _GATHER_SPANS:
+                span = memoryview(pieces[0] if len(pieces) == 1 else b"".join(pieces))
             else:
-                bay.close()
-        self._room.release()
-
-    def close(self) -> None:
-        with self._lock:
-            self._closed = True
-            while self._free:
-                self._free.pop().close()
+                # Writing to a memory file is the one way to join many small arrays without holding the GIL.
+                if fd < 0:
+                    fd, pages = os.memfd_create("oarlock-scratch"), Pages(_AHEAD * SPAN_BYTES)
+                    os.ftruncate(fd, len(scratch := pages.view()))
+                    pages.share(fd)
+                    pages.enlarge(0, len(scratch))
+                end = at = count % _AHEAD * SPAN_BYTES
+                for first in range(0, len(pieces), _MAX_BUFFERS):
+                    end += os.pwritev(fd, pieces[first : first + _MAX_BUFFERS], end)
+                if len(span := scratch[at:end]) != stop - start:
+                    raise MemoryError("there is no memory in which to join arrays")
+            del pieces
+            yield start, span
+    finally:
+        if fd >= 0:
+            os.close(fd)
 
 
 class Exchange:
@@ -106,7 +67,7 @@ class Exchange:
         self._moved()
 
     def ask(self, lane: Stream, request: Request) -> None:
-        self._answer = Inbound(lane, limit_bytes=len(WHOLE))
+        self._answer, self._verdict = Inbound(lane, limit_bytes=len(WHOLE)), b""
         write_frame(lane, MESSAGE, 0, msgspec.msgpack.encode(request), self.watch)
 
     def verdict(self, lane: Stream) -> bytes:
@@ -115,49 +76,30 @@ class Exchange:
         return self._verdict
 
     def stream(self, lane: Stream, parcel: Parcel, offer: Offer, sent: Callable[[int], None]) -> None:
-        for start in range(offer.start, offer.stop, CHUNK_BYTES):
-            self.check()
-            chunk = parcel.read(start, min(start + CHUNK_BYTES, offer.stop))
-            write_frame(lane, CHUNK, start, chunk, self.watch)
-            self._moved()
-            sent(len(chunk))
+        self.ask(lane, offer)
+        with contextlib.closing(_spans(parcel, offer.cuts)) as spans:
+            for start, span in spans:
+                self.check()
+                write_frame(lane, CHUNK, start, span, self.watch)
+                self._moved()
+                sent(len(span))
+        self.verdict(lane)
 
-    def ferry(
-        self, lane: Stream, parcel: Parcel, offer: Offer, bay: Bay, sent: Callable[[int], None]
-    ) -> None:
-        self._send_descriptor(lane, bay.fd)
-        for count, start in enumerate(range(offer.start, offer.stop, SLOT_BYTES)):
-            self.check()
-            at, size_bytes = count % SLOTS * SLOT_BYTES, min(SLOT_BYTES, offer.stop - start)
-            pieces = parcel.pieces(start, start + size_bytes)
-            while count - self._signs >= SLOTS:
-                self._await_answer(lane)
-            write_frame(lane, CHUNK, start, NOTE.pack(at, bay.load(at, size_bytes, pieces)), self.watch)
-            sent(size_bytes)
-
-    def point(self, lane: Stream, parcel: Parcel, offer: Offer, sent: Callable[[int], None]) -> None:
-        """Has the worker read each piece from this process's memory."""
-        self._unread: deque[memoryview] = deque(maxlen=SLOTS)
-        for count, start in enumerate(range(offer.start, offer.stop, SLOT_BYTES)):
-            self.check()
-            while count - self._signs >= SLOTS:
-                self._await_answer(lane)
-            self._unread.append(piece := parcel.read(start, min(start + SLOT_BYTES, offer.stop)))
-            address = np.frombuffer(piece, np.uint8).__array_interface__["data"][0]
-            write_frame(lane, CHUNK, start, NOTE.pack(address, checksum(piece)), self.watch)
-            sent(len(piece))
-
-    def _send_descriptor(self, lane: Stream, fd: int) -> None:
-        with socket.socket(fileno=os.dup(lane.write_fd)) as sock:
-            while True:
-                try:
-                    socket.send_fds(sock, [b"\0"], [fd])
-                    return
-                except OSError as error:
-                    if error.errno not in (errno.EAGAIN, errno.ETOOMANYREFS):
-                        raise ChannelError(f"the connection broke: {error.strerror}") from None
-                time.sleep(SLICE_S / 10)
-                self._judge()
+    def lend(self, lane: Stream, parcel: Parcel, offer: Offer) -> bool:
+        """Has the worker read the stripe from this process's memory. Returns whether it could."""
+        self.ask(lane, msgspec.structs.replace(offer, pid=os.getpid()))
+        lent: deque[memoryview] = deque()
+        with contextlib.closing(_spans(parcel, offer.cuts)) as spans:
+            for count, (start, span) in enumerate(spans, 1):
+                self.check()
+                lent.append(span)
+                address = np.frombuffer(span, np.uint8).__array_interface__["data"][0]
+                write_frame(lane, CHUNK, start, NOTE.pack(address, checksum(span)), self.watch)
+                if len(lent) == _AHEAD:
+                    while count - self._signs >= _AHEAD:
+                        self._await_answer(lane)
+                    lent.popleft()
+            return self.verdict(lane) == WHOLE
 
     def _await_answer(self, lane: Stream) -> None:
         lane.wait_readable(self._judge)

@@ -16,22 +16,14 @@ from msgspec import Struct
 from xxhash import xxh3_128
 
 from oarlock.wire.frames import decoder_for
-from oarlock.wire.pages import HUGE_BYTES
 from oarlock.wire.streams import Watch
 
-CHUNK_BYTES = int(os.environ.get("OARLOCK_TRY_CHUNK", 1 << 20))
-"""Of a stripe, in one frame."""
-SLOT_BYTES, SLOTS, BAYS = (
-    int(os.environ.get("OARLOCK_TRY_SLOT", HUGE_BYTES)),
-    int(os.environ.get("OARLOCK_TRY_SLOTS", 2)),
-    int(os.environ.get("OARLOCK_TRY_BAYS", 8)),
-)
-"""A bay is shared memory through which the controller passes a stripe to a worker on its own host."""
 NOTE = struct.Struct("<QI")
-"""Says where in a bay the next piece of a stripe is, and its checksum. An empty answer frees the slot."""
+"""The address of a span in the controller's memory, and its checksum. An empty answer frees it."""
 
 WHOLE, MISSING, NO_ROOM = b"\1", b"\2", b"\3"
-"""Verdicts. The last two answer a `Claim`, and say whether the shelf would take the shard."""
+"""Verdicts. A stripe is missing if it could not be read from the controller's memory. A claimed shard is
+missing if the shelf would take it, and otherwise there is no room."""
 
 FIND, KEEP, DROP = "find", "keep", "drop"
 """Routes of letters to the shelf. Each has a name as its body, and one descriptor."""
@@ -67,16 +59,14 @@ class Offer(Struct, tag=True):
 
     transfer: int
     size_bytes: int
-    start: int
-    stop: int
+    cuts: list[int]
+    """The edges of the stripe's spans. One frame follows for each."""
     forward: list[int]
     name: str = ""
     """Set if the parcel is to be kept."""
-    bay: int = 0
-    """If not zero, one byte follows with that bay's descriptor, and then notes in place of chunks."""
     seat: Seat | None = None
     pid: int = 0
-    """If not zero, notes follow in place of chunks, and give addresses in that process."""
+    """If not zero, each frame is a `NOTE` of where the span is in that process."""
 
 
 class Claim(Struct, tag=True):
@@ -93,14 +83,7 @@ class Seal(Struct, tag=True):
     transfer: int
 
 
-class Peek(Struct, tag=True):
-    """Asks whether a worker can read `WHOLE` at an address in the controller."""
-
-    pid: int
-    address: int
-
-
-Request = Offer | Claim | Seal | Peek
+Request = Offer | Claim | Seal
 REQUEST = decoder_for(Request)
 
 Spans = Callable[[int, int], Iterable[memoryview]]

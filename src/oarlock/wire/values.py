@@ -24,10 +24,11 @@ from oarlock.wire.tensors import is_tensor, reduce_tensor
 
 PLAIN = frozenset({int, float, str, bytes, bool, type(None)})
 """Exact types that `marshal` carries faithfully."""
+SPAN_BYTES = 1 << 20
+"""The most that is copied at a time on the way out."""
 
 _ALIGN = 64
 _PADDINGS = [bytes(count) for count in range(_ALIGN)]
-_SPAN_BYTES = 1 << 20
 _BUNDLE_ARRAYS = 64
 _CONTIGUOUS, _DTYPE, _NBYTES, _SHAPE = map(
     operator.attrgetter, ("flags.c_contiguous", "dtype", "nbytes", "shape")
@@ -245,14 +246,18 @@ class Parcel:
         pieces = self.pieces(start, stop)
         return memoryview(pieces[0] if len(pieces) == 1 else b"".join(pieces))
 
-    def spans(self, start: int, stop: int) -> Iterator[memoryview]:
-        """A range in order, in views that are long where they cost no memory, and short elsewhere."""
+    def cuts(self, start: int, stop: int, longest_bytes: int) -> list[int]:
+        """The edges of spans that cover a range: long where `read` copies nothing, and short elsewhere."""
+        edges = [start]
         while start < stop:
             index = bisect.bisect_right(self._starts, start) - 1
-            free_until = start if isinstance(self._parts[index], LazyArray) else self._starts[index + 1]
-            end = min(stop, free_until if free_until - start > _SPAN_BYTES // 4 else start + _SPAN_BYTES)
-            yield self.read(start, end)
-            start = end
+            free_bytes = 0 if isinstance(self._parts[index], LazyArray) else self._starts[index + 1] - start
+            start += min(max(free_bytes, SPAN_BYTES), longest_bytes, stop - start)
+            edges.append(start)
+        return edges
+
+    def spans(self, start: int, stop: int) -> Iterator[memoryview]:
+        return itertools.starmap(self.read, itertools.pairwise(self.cuts(start, stop, stop - start)))
 
 
 def load(parcel: bytes | memoryview) -> Any:

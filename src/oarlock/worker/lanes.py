@@ -8,26 +8,24 @@ from __future__ import annotations
 
 import contextlib
 import ctypes
+import itertools
 import os
 import select
-import socket
 import threading
 import time
 from collections.abc import Iterator
 
 import msgspec
 
-from oarlock import _native
 from oarlock.collectives.links import Links
-from oarlock.errors import ChannelError, CorruptFrame, PeerClosed, SessionEnded
+from oarlock.errors import ChannelError, CorruptFrame, SessionEnded
 from oarlock.membership import cargo
-from oarlock.membership.cargo import CHUNK_BYTES, NOTE, SLOT_BYTES, WHOLE, Claim, Offer, Peek, Seal
+from oarlock.membership.cargo import NOTE, WHOLE, Claim, Offer, Seal
 from oarlock.membership.commands import CHUNK
 from oarlock.membership.standing import Standing
 from oarlock.membership.timing import PING_S
-from oarlock.wire.frames import MESSAGE, unpack, verify
+from oarlock.wire.frames import MESSAGE, checksum, unpack
 from oarlock.wire.mail import Mailbox
-from oarlock.wire.pages import Pages
 from oarlock.wire.streams import Inbound, Outbound, Stream, Watch, read_frame, write_frame
 from oarlock.worker.kept import Draft, Keeper
 
@@ -68,19 +66,6 @@ class _Lane:
         self._answered_at = time.monotonic()
         return request
 
-    def descriptor(self) -> int:
-        self.stream.wait_readable(self._check)
-        with socket.socket(fileno=os.dup(self.stream.read_fd)) as sock:
-            try:
-                data, fds, _, _ = socket.recv_fds(sock, 1, 1)
-            except ConnectionError:
-                data = b""
-        if not data:
-            raise PeerClosed("the push was given up")
-        if not fds:
-            raise OSError("no file descriptor is free: raise the limit with ulimit -n")
-        return fds[0]
-
 
 class Lanes:
     def __init__(self, standing: Standing, links: Links, shelf: Mailbox) -> None:
@@ -91,7 +76,6 @@ class Lanes:
         self._blocks: dict[int, memoryview] = {}
         self._drafts: dict[int, Draft] = {}
         self._discarded: set[int] = set()
-        self._bays: dict[int, memoryview] = {}
 
     def take(self, transfer: int) -> memoryview:
         return self._blocks.pop(transfer)
@@ -132,14 +116,9 @@ class Lanes:
             with self._unless_discarded(request.transfer):
                 draft = self._drafts.pop(request.transfer)
             self._keeper.keep(draft, lane.reassure)
-        elif isinstance(request, Peek):
-            seen = memoryview(bytearray(1))
-            return (
-                WHOLE if _read_from(request.pid, request.address, seen) and seen == WHOLE else cargo.MISSING
-            )
         else:
             with cargo.seated(request.seat):
-                (self._unload if request.bay or request.pid else self._receive)(lane, request)
+                return (self._fetch if request.pid else self._receive)(lane, request)
         return WHOLE
 
     @contextlib.contextmanager
@@ -149,8 +128,8 @@ class Lanes:
                 raise ChannelError("the push was given up")
             yield
 
-    def _pieces(self, offer: Offer, step_bytes: int) -> Iterator[tuple[int, memoryview]]:
-        """Where each piece of a stripe starts, and its destination."""
+    def _spans(self, offer: Offer) -> Iterator[tuple[int, memoryview]]:
+        """Where each span of a stripe starts, and its destination."""
         with self._unless_discarded(transfer := offer.transfer):
             if transfer not in self._blocks and offer.name:
                 self._drafts[transfer] = self._keeper.draft(offer.name, offer.size_bytes)
@@ -158,37 +137,22 @@ class Lanes:
             elif transfer not in self._blocks:
                 self._blocks[transfer] = self._keeper.block(offer.size_bytes)
             block, draft = self._blocks[transfer], self._drafts.get(transfer)
-        for start in range(offer.start, offer.stop, step_bytes):
-            if draft and (start - offer.start) % _ENLARGE_BYTES == 0:
-                draft.pages.enlarge(start, min(start + _ENLARGE_BYTES, offer.stop))
-            yield start, block[start : min(start + step_bytes, offer.stop)]
+        enlarged = offer.cuts[0]
+        for start, stop in itertools.pairwise(offer.cuts):
+            if draft and stop > enlarged:
+                ahead = min(stop + _ENLARGE_BYTES - stop % _ENLARGE_BYTES, offer.cuts[-1])
+                draft.pages.enlarge(enlarged, ahead)
+                enlarged = ahead
+            yield start, block[start:stop]
 
-    def _bay(self, number: int, fd: int) -> memoryview:
-        with self._lock:
-            try:
-                if number not in self._bays:
-                    pages = Pages(cargo.SLOTS * SLOT_BYTES)
-                    pages.share(fd)
-                    self._bays[number] = pages.view()
-            finally:
-                os.close(fd)
-            bay = self._bays[number] = self._bays.pop(number)
-            if len(self._bays) > cargo.BAYS:
-                del self._bays[next(iter(self._bays))]
-            return bay
-
-    def _unload(self, lane: _Lane, offer: Offer) -> None:
-        bay = self._bay(offer.bay, lane.descriptor()) if offer.bay else None
-        note = memoryview(bytearray(NOTE.size))
-        for start, piece in self._pieces(offer, SLOT_BYTES):
+    def _fetch(self, lane: _Lane, offer: Offer) -> bytes:
+        """A bad span is no fault here: this host may forbid the read, or the push may have been given up."""
+        note, whole = memoryview(bytearray(NOTE.size)), True
+        for start, span in self._spans(offer):
             at, expected = NOTE.unpack(read_frame(Inbound(lane.stream, note, start), self._standing.check))
-            if bay is None:
-                if not _read_from(offer.pid, at, piece):
-                    raise ChannelError("the push was given up")
-                verify(piece, expected)
-            elif _native.copy(piece, bay[at : at + len(piece)]) != expected:
-                raise CorruptFrame("a piece in shared memory fails its checksum")
+            whole = whole and _read_from(offer.pid, at, span) and checksum(span) == expected
             lane.answer()
+        return WHOLE if whole else cargo.MISSING
 
     def _pass_on(self, offer: Offer, onward: dict[int, Stream]) -> list[Stream]:
         """Opens the same stripe to at most two neighbours, which share the rest of `forward`."""
@@ -201,10 +165,10 @@ class Lanes:
             write_frame(streams[-1], MESSAGE, 0, theirs, self._standing.check)
         return streams
 
-    def _receive(self, lane: _Lane, offer: Offer) -> None:
+    def _receive(self, lane: _Lane, offer: Offer) -> bytes:
         check, followers = self._standing.check, self._pass_on(offer, lane.onward)
-        for start, piece in self._pieces(offer, CHUNK_BYTES):
-            frame = Inbound(lane.stream, piece, start)
+        for start, span in self._spans(offer):
+            frame = Inbound(lane.stream, span, start)
             while not frame.advance():
                 lane.stream.wait_readable(check)
                 lane.reassure()
@@ -217,3 +181,4 @@ class Lanes:
         for follower in followers:
             while read_frame(Inbound(follower, limit_bytes=len(WHOLE)), check) != WHOLE:
                 lane.reassure()
+        return WHOLE
