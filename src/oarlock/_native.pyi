@@ -1,5 +1,6 @@
 """The native module. A buffer is anything contiguous, including an array of any dtype."""
 
+from collections.abc import Mapping
 from typing import NoReturn, TypeAlias
 
 import numpy as np
@@ -30,6 +31,22 @@ def fold(recipe: int, out: _Bytes, sources: list[memoryview], /) -> bool:
 def width(recipe: int, of_output: bool, /) -> int:
     """Bytes in one element of a recipe's input or output."""
 
+def swap(
+    views: tuple[Mapping[int, memoryview], Mapping[int, memoryview]],
+    fds: _Bytes,
+    kind: int,
+    tag: int,
+    flags: int,
+    /,
+) -> int | list[int] | tuple[int, int, int]:
+    """Sends and receives one frame for each entry of two dicts, by peer, for at most a slice or two.
+
+    `fds` has two C ints for each peer, to read and to write. The views must be contiguous, and stay alive
+    until the swap is done. Returns everyone's flags when it is; a list when it must be resumed, of the peers
+    that are awaited or empty if bytes moved; or what went wrong, the peer, and the errno or bytes received.
+    """
+
+def resume_swap() -> int | list[int] | tuple[int, int, int]: ...
 def relax(since_ns: int, /) -> bool:
     """Yields the processor once, unless a wait that began at `since_ns` should now sleep instead."""
 

@@ -15,6 +15,7 @@ from oarlock._native import Island
 from oarlock.errors import Refused
 from oarlock.membership.standing import Standing
 from oarlock.store.client import Store
+from oarlock.wire.rings import populate
 
 SLOT_BYTES = 512 << 10
 """What one member posts in one round. Small enough that a round stays in the cores' caches."""
@@ -54,6 +55,9 @@ class Arena:
         """The island of this worker's neighbours in `group`, and a view of each one's round number."""
         workers, stride = self._standing.board.part.count, _stride(len(members))
         offset = self._region(group) * workers * _stride(workers)
-        memory = memoryview(mmap.mmap(self._fd, len(members) * stride, offset=offset))
-        island = Island(memory, stride, len(members), members.index(self._standing.rank))
+        mapping = mmap.mmap(self._fd, len(members) * stride, offset=offset)
+        memory, index = memoryview(mapping), members.index(self._standing.rank)
+        island = Island(memory, stride, len(members), index)
+        if len(members) > 1:
+            populate(mapping, index * stride, stride)
         return island, memory.cast("q")[:: stride // 8]

@@ -8,30 +8,31 @@ monitor, which can see what everybody passed.
 from __future__ import annotations
 
 import itertools
-import select
+import os
 import threading
 import time
 import traceback
 from collections.abc import Callable, Mapping
+from functools import partial
 from typing import Any, NoReturn, TypeVar
 
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
-from oarlock._native import relax
+from oarlock._native import resume_swap, swap
 from oarlock.collectives.arena import Arena
 from oarlock.collectives.links import Links
-from oarlock.errors import ChannelError, CollectiveMismatch, CorruptFrame, SessionEnded
+from oarlock.errors import CollectiveMismatch, CorruptFrame, SessionEnded
 from oarlock.membership.board import ENTERED, ENTERED_IN, IN_GROUPS
 from oarlock.membership.commands import CHUNK
 from oarlock.membership.messages import Wait
 from oarlock.membership.standing import Standing
-from oarlock.membership.timing import now_ns
-from oarlock.wire.frames import encode_header
-from oarlock.wire.streams import SLICE_S, Inbound, Outbound, Stream, UnexpectedFrame
+from oarlock.wire.frames import hangup
+from oarlock.wire.streams import SLICE_S
 
 _MIX = 0x9E3779B97F4A7C15
 _MASK = (1 << 62) - 1
+_HUNG_UP, _DAMAGED, _UNEXPECTED = 2, 4, 5
 _T = TypeVar("_T")
 in_collective = threading.Lock()
 
@@ -40,7 +41,8 @@ class Meeting:
     def __init__(self, standing: Standing, links: Links, arena: Arena, ranks: tuple[int, ...]) -> None:
         self.standing, self._links, self.ranks = standing, links, ranks
         self._is_world = len(ranks) == standing.size
-        self._streams: dict[int, Stream] = {}
+        self._linked: set[int] = set()
+        self._fds = np.full((standing.size, 2), -1, np.intc)
         self._members, self._pairs_entered = np.array(ranks), np.asarray(standing.row.pairs_entered)
         self._command, self._base = -1, 0
         self._what = ""
@@ -121,60 +123,38 @@ class Meeting:
         self.standing.moved()
         return status
 
-    def _connect(self, peer: int) -> Stream:
-        stream = self._streams[peer] = self._links.to(peer, "collective", lambda: self.stall([peer]))
-        self.standing.moved()
-        return stream
-
     def exchange(
         self, sends: Mapping[int, memoryview], receives: Mapping[int, memoryview], flags: int = 0
     ) -> int:
         """Moves one frame to or from each peer, all at once. Returns everyone's `flags`, or-ed together."""
-        streams, tag = self._streams, self.tag
-        if not streams.keys() >= sends.keys() or not streams.keys() >= receives.keys():
+        linked = self._linked
+        if not (linked.issuperset(sends) and linked.issuperset(receives)):
             # Higher ranks first: dialling them never waits, so no two workers wait for each other's call.
-            for peer in sorted((sends.keys() | receives.keys()) - streams.keys(), reverse=True):
-                self._connect(peer)
-        frames: list[tuple[int, Inbound | Outbound]] = []
-        header, described = b"", None
-        for peer, data in sends.items():
-            if data is not described:
-                header, described = encode_header(CHUNK, flags, tag, data), data
-            frames.append((peer, Outbound(streams[peer], header, data)))
-        arrivals = [(peer, Inbound(streams[peer], into, tag)) for peer, into in receives.items()]
-        self._complete(frames + arrivals)
-        for _, frame in arrivals:
-            flags |= frame.detail
-        return flags
+            for peer in sorted({*sends, *receives} - linked, reverse=True):
+                stream = self._links.to(peer, "collective", partial(self.stall, [peer]))
+                self._fds[peer] = stream.read_fd, stream.write_fd
+                linked.add(peer)
+                self.standing.moved()
+        outcome = swap((sends, receives), self._fds, CHUNK, self.tag, flags)
+        return outcome if type(outcome) is int else self._finish_exchange(outcome)
 
-    def _complete(self, frames: list[tuple[int, Inbound | Outbound]]) -> None:
-        since_ns = now_ns()
-        while frames := self._advance(frames):
-            if relax(since_ns):
-                continue
-            poller, wanted = select.poll(), dict[int, int]()
-            for _, frame in frames:
-                if isinstance(frame, Inbound):
-                    wanted[frame.stream.read_fd] = wanted.get(frame.stream.read_fd, 0) | select.POLLIN
-                else:
-                    wanted[frame.stream.write_fd] = wanted.get(frame.stream.write_fd, 0) | select.POLLOUT
-            for fd, events in wanted.items():
-                poller.register(fd, events)
-            self.standing.check()
-            while not poller.poll(SLICE_S * 1000):
-                self.stall(sorted({peer for peer, _ in frames}))
-            self.standing.moved()
-            since_ns = now_ns()
+    def _finish_exchange(self, outcome: int | list[int] | tuple[int, int, int]) -> int:
+        while not isinstance(outcome, int):
+            if isinstance(outcome, tuple):
+                self._give_up(*outcome)
+            if outcome:
+                self.stall(sorted(set(outcome)))
+            else:
+                self.standing.moved()
+                self.standing.check()
+            outcome = resume_swap()
+        self.standing.moved()
+        return outcome
 
-    def _advance(self, frames: list[tuple[int, Inbound | Outbound]]) -> list[tuple[int, Inbound | Outbound]]:
-        unfinished = []
-        for entry in frames:
-            try:
-                if not entry[1].advance():
-                    unfinished.append(entry)
-            except UnexpectedFrame:
-                self.disagree(entry[0])
-            except ChannelError as error:
-                peer = self.standing.spec.name(entry[0])
-                self.standing.fail(f"lost its link with {peer} in {self._what}: {error}")
-        return unfinished
+    def _give_up(self, how: int, peer: int, number: int) -> NoReturn:
+        if how == _UNEXPECTED:
+            self.disagree(peer)
+        why = {_HUNG_UP: hangup(number), _DAMAGED: "a frame fails its checksum"}.get(how) or os.strerror(
+            number
+        )
+        self.standing.fail(f"lost its link with {self.standing.spec.name(peer)} in {self._what}: {why}")

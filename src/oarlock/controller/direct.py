@@ -16,7 +16,7 @@ from oarlock.wire.channel import Channel
 from oarlock.wire.frames import Decoder, unpack
 from oarlock.wire.streams import Stream, Watch
 
-_WATCH_NS = 300_000
+_WATCH_NS = 1_000_000
 """How long a caller watches for its own answer before it leaves that to the loop's thread and sleeps."""
 
 
@@ -40,6 +40,7 @@ class DirectPort(Ports):
             board = Board(memory, spec.parts[0], spec.size)
         finally:
             os.close(memory)
+        board.warm_command_ring()
         ring = board.command_ring().ring
         self.write, self._wake, self._head = ring.write, ring.wake, board.head
         self._replies = Replies(board, [Channel(board.reply_ring(index)) for index in range(spec.size)])

@@ -39,6 +39,7 @@ class Dispatcher:
 
     def command(self, kind: int, ranks: Ranks, fn: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
         """Issues a SEND, or a CALL and returns its ref."""
+        known: Ref | None
         try:
             # `known` stays referenced until the command is issued, so no other thread can free it first.
             known, guards = self._functions[fn]
@@ -46,9 +47,9 @@ class Dispatcher:
                 if getter(*arguments) is not expected:
                     raise KeyError
         except (KeyError, TypeError, ValueError):
-            if not (defined := self._define(fn)):
-                return self._general(kind, ranks, (fn, args, kwargs))
-            known = defined
+            known = None
+        if known is None and (known := self._define(fn)) is None:
+            return self._general(kind, ranks, (fn, args, kwargs))
         for arg in args:
             if type(arg) not in NUMBERS and not is_short_text(arg):
                 break

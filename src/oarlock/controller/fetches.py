@@ -10,6 +10,7 @@ import logging
 import marshal
 import queue
 import threading
+import time
 from collections.abc import Callable, Generator
 from concurrent.futures import Future
 from typing import Any, TypeAlias
@@ -97,28 +98,36 @@ class Fetches:
         with self._results.lock:
             self._results.mark_seen(error)
 
-    def _submit(self, request: Request, rank: int | None) -> int:
+    def _submit(self, request: Request, rank: int | None, timeout_s: float | None = None) -> int:
         """The last of a fetch's needs is the command whose result it wants."""
         command, ranks = request.needs[-1]
         if len(request.needs) > 1:
             ranks = self._sets.of(frozenset().union(*(each.members for _, each in request.needs)))
         with self._results.lock:
             self._results.add(request)
-        if request.count:
-            return self._issuer.issue(FETCH, 0, marshal.dumps((request.id, command, rank)), ranks)
-        return self._issuer.issue(SYNC, 0, b"", ranks)
+        kind, payload = (FETCH, marshal.dumps((request.id, command, rank))) if request.count else (SYNC, b"")
+        if timeout_s is None:
+            return self._issuer.issue(kind, 0, payload, ranks)
+        return self._issuer.ask(kind, payload, ranks, timeout_s)
 
     def _await(self, needs: list[Need], count: int, rank: int | None, timeout_s: float | None) -> Request:
         settled = threading.Lock()
         settled.acquire()
         request = Request(needs, count, settled.release)
         try:
-            self._generation.ports.hurry(self._submit(request, rank))
-            if not settled.acquire(True, -1 if timeout_s is None else max(0, min(timeout_s, 1e9))):
-                raise TimeoutError(f"command {needs[-1][0]} did not finish within {timeout_s:g} s")
-        except BaseException:
+            if timeout_s is None:
+                self._generation.ports.hurry(self._submit(request, rank))
+                settled.acquire()
+            else:
+                limit_s, start = max(0, min(timeout_s, 1e9)), time.monotonic()
+                self._generation.ports.hurry(self._submit(request, rank, limit_s))
+                if not settled.acquire(True, max(0, start + limit_s - time.monotonic())):
+                    raise TimeoutError
+        except BaseException as error:
             with self._results.lock:
                 self._results.requests.pop(request.id, None)
+            if type(error) is TimeoutError and not error.args:
+                raise TimeoutError(f"command {needs[-1][0]} did not finish within {timeout_s:g} s") from None
             raise
         return request
 

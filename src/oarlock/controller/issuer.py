@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import contextlib
 import marshal
+import math
 import os
 import threading
 import time
@@ -26,6 +27,7 @@ from oarlock.wire.frames import HEADER_BYTES, encode
 _MARK_BYTES = WINDOW_BYTES // 8
 """Cost between two requests for an acknowledgement."""
 _RESERVE_BYTES = 16 * MIN_COST_BYTES
+_GRACE_S = 0.05
 _FREE_AT_ONCE = 10_000
 _SMALL_BYTES = MIN_COST_BYTES - HEADER_BYTES
 
@@ -44,7 +46,8 @@ os.register_at_fork(after_in_child=_disown_sessions)
 class Issuer:
     def __init__(self, generation: Generation, sets: RankSets) -> None:
         self._generation, self._sets, self._ports = generation, sets, generation.ports
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
+        self._expiry = math.inf
         self._pid = os.getpid()
         self.number = 0
         self.freed: deque[int] = deque()
@@ -59,7 +62,7 @@ class Issuer:
 
     def disown(self) -> None:
         """In a forked child: commands are refused, and no lock stays held by a thread that has gone."""
-        self._lock, self._generation.results.lock = threading.Lock(), threading.RLock()
+        self._lock, self._generation.results.lock = threading.RLock(), threading.RLock()
         self.refuse()
 
     def refuse(self) -> None:
@@ -87,6 +90,18 @@ class Issuer:
         if not self._ports.batching:
             self._ports.start_batching()
         return number
+
+    def ask(self, kind: int, payload: bytes, ranks: Ranks, timeout_s: float) -> int:
+        """Like `issue`, but raises `TimeoutError` rather than wait for longer behind a full queue."""
+        expiry = time.monotonic() + timeout_s
+        if not self._lock.acquire(True, timeout_s + _GRACE_S):
+            raise TimeoutError
+        try:
+            self._expiry = expiry
+            return self.issue(kind, 0, payload, ranks)
+        finally:
+            self._expiry = math.inf
+            self._lock.release()
 
     def _emit(self, kind: int, payload: bytes) -> None:
         """One of the runtime's own commands, for which there is room already."""
@@ -142,6 +157,8 @@ class Issuer:
             generation.results.add(Request([(number, self._sets.everyone)], 0, reached.set))
         try:
             while not reached.wait(PING_S / 4):
+                if time.monotonic() > self._expiry:
+                    raise TimeoutError
                 generation.tell_monitor(Blocked(self._backed_up(number)))
         finally:
             if time.monotonic() - since >= PING_S / 4:

@@ -163,6 +163,8 @@ class Printer:
             self._loop.on_readable(source.read_fd, self._sources[source])
 
     def attach(self, stream: Stream) -> None:
+        if self._link:
+            return stream.close()
         self._link = Connection(self._loop, Channel(stream), lambda _: None, lambda _: self._listen(True))
         self._link.on_drained = lambda: self._listen(True)
         self._listen(True)

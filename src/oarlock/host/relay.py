@@ -115,6 +115,8 @@ class Relay:
         self._loop.on_readable(self._controller.channel.stream.read_fd, self._fan_out)
         if not self._spec.direct:
             self._gathering = True
+            if not self._workers:
+                self._board.warm_command_ring()
             self._loop.on_readable(self._doorbell, self._answer_doorbell)
 
     def _fan_out(self) -> None:

@@ -19,7 +19,7 @@ from oarlock.membership.commands import WINDOW_BYTES
 from oarlock.membership.messages import Part, Tally, Wait, WorkerReport
 from oarlock.membership.timing import now_ns
 from oarlock.wire.frames import HEADER_BYTES, decode_header, decoder_for, pack, unpack, verify
-from oarlock.wire.rings import RingStream
+from oarlock.wire.rings import RingStream, populate
 
 # Words of the head.
 LEASE_NS, ENDED = 0, 1
@@ -98,7 +98,8 @@ class Board:
         rings_at = rows_at + part.count * row_bytes
         total_bytes = rings_at + _COMMAND_RING_BYTES + part.count * _REPLY_RING_BYTES
         os.ftruncate(fd, total_bytes)
-        memory = memoryview(mmap.mmap(fd, total_bytes))
+        self._mapping, self._rings_at = mmap.mmap(fd, total_bytes), rings_at
+        memory = memoryview(self._mapping)
         self.part = part
         self.head = memory[:_HEAD_BYTES].cast("q")
         self._cause = memory[_HEAD_BYTES : _HEAD_BYTES + _CAUSE_BYTES]
@@ -117,6 +118,9 @@ class Board:
     def command_ring(self) -> RingStream:
         """Read by every worker. The controller's window, which is no larger, keeps it from overflowing."""
         return RingStream(self._rings[:_COMMAND_RING_BYTES], bounded=False)
+
+    def warm_command_ring(self) -> None:
+        populate(self._mapping, self._rings_at, _COMMAND_RING_BYTES)
 
     def reply_ring(self, index: int) -> RingStream:
         start = _COMMAND_RING_BYTES + index * _REPLY_RING_BYTES

@@ -27,9 +27,6 @@ WINDOW_BYTES = 4 << 20
 MIN_COST_BYTES = 256
 """Commands that the slowest worker has not finished may cost `WINDOW_BYTES`, and each at least this."""
 REPLY_CHUNK_BYTES = 1 << 19
-LANE_CHUNK_BYTES = 1 << 20
-WHOLE = b"\1"
-"""A receiver's answer to a verified stripe. An empty answer says only that bytes are still arriving."""
 
 
 class Launch(Struct):
@@ -50,17 +47,7 @@ class Ack(Struct, tag=True):
     received_bytes: int
 
 
-class Offer(Struct):
-    """Opens one stripe of a pushed parcel. The receiver passes it on to the ranks in `forward`."""
-
-    transfer: int
-    size_bytes: int
-    start: int
-    stop: int
-    forward: list[int]
-
-
-LAUNCH, OFFER, FAILURE_REPORT = decoder_for(Launch), decoder_for(Offer), decoder_for(Failure)
+LAUNCH, FAILURE_REPORT = decoder_for(Launch), decoder_for(Failure)
 FROM_RELAY = decoder_for(Launched | Ack | Ended)
 
 

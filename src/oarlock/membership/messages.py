@@ -119,6 +119,21 @@ class Report(Struct, tag=True):
     workers: list[WorkerReport]
     failures: list[Failure] = []
 
+    def fits(self, part: Part, size: int) -> bool:
+        """Whether it speaks only for `part`, and only of ranks that exist."""
+        waits = [worker.wait for worker in self.workers if worker.wait]
+        tallies = [wait.entered for wait in waits if wait.entered]
+        tallies += [tally for worker in self.workers for tally in (worker.entered, worker.entered_in)]
+        by_rank = [*(tally.pairs for tally in tallies), *(worker.sent for worker in self.workers)]
+        return (
+            all(
+                rank in part.ranks
+                for rank in [w.rank for w in self.workers] + [f.rank for f in self.failures]
+            )
+            and all(0 <= rank < size for wait in waits for rank in (*wait.peers, *wait.group))
+            and all(len(numbers) in (0, size) for numbers in by_rank)
+        )
+
 
 class Blocked(Struct, tag=True):
     """The ranks whose full queues hold the controller up. Empty when it is free again."""

@@ -83,7 +83,9 @@ class Service:
             self._monitor.fault(message.cause, now_s())
         elif isinstance(message, Blocked):
             self._monitor.blame.blocking = message.ranks
-        elif part and (pong := self._monitor.hear_host(part, message, now_s())):
+        elif not part or not message.fits(part, self._spec.size):
+            raise CorruptFrame("a report names ranks that are not the host's")
+        elif pong := self._monitor.hear_host(part, message, now_s()):
             reply(pack(pong))
         self._announce()
 

@@ -1,14 +1,15 @@
 /* The layout of a frame. wire/frames.py has the rules, and docs/wire-format.md the picture. */
 #include "native.h"
 
-typedef struct {
-    char magic[3];
-    uint8_t kind;
-    uint32_t detail;
-    uint64_t number, length;
-    uint32_t payload_crc, header_crc;
-} Header;
-_Static_assert(sizeof(Header) == 32 && __BYTE_ORDER__ == __ORDER_LITTLE_ENDIAN__, "the wire is little-endian");
+Header make_header(uint8_t kind, uint32_t detail, uint64_t number, uint64_t length, uint32_t payload_crc) {
+    Header header = {{'O', 'L', 2}, kind, detail, number, length, payload_crc};
+    header.header_crc = crc(0, &header, offsetof(Header, header_crc), NULL);
+    return header;
+}
+
+bool is_sound(const Header *header) {
+    return !memcmp(header->magic, "OL\2", 3) && header->header_crc == crc(0, header, offsetof(Header, header_crc), NULL);
+}
 
 static uint32_t sum(const void *from, size_t size, void *to) {
     /* Taking the GIL back can cost milliseconds, so short inputs keep it. */
@@ -23,16 +24,14 @@ static PyObject *build(Py_buffer *payload, uint64_t *n, bool with_payload) {
     PyObject *frame = PyBytes_FromStringAndSize(NULL, sizeof(Header) + (with_payload ? payload->len : 0));
     if (!frame) return NULL;
     char *bytes = PyBytes_AS_STRING(frame), *body = with_payload ? bytes + sizeof(Header) : NULL;
-    Header header = {{'O', 'L', 2}, n[0], n[1], n[2], payload->len, sum(payload->buf, payload->len, body)};
-    header.header_crc = crc(0, &header, offsetof(Header, header_crc), NULL);
+    Header header = make_header(n[0], n[1], n[2], payload->len, sum(payload->buf, payload->len, body));
     memcpy(bytes, &header, sizeof header);
     return frame;
 }
 
 static bool parse(Header *header, const char *bytes, unsigned long long limit) {
     memcpy(header, bytes, sizeof *header);
-    if (memcmp(header->magic, "OL\2", 3) || header->header_crc != crc(0, header, offsetof(Header, header_crc), NULL))
-        return PyErr_Format(CorruptFrame, "a frame's header fails its checksum");
+    if (!is_sound(header)) return PyErr_Format(CorruptFrame, "a frame's header fails its checksum");
     if (header->length <= limit) return true;
     return PyErr_Format(CorruptFrame, "a frame of %llu bytes is over the limit of %llu", (unsigned long long)header->length, limit);
 }

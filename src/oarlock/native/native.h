@@ -7,6 +7,16 @@
 
 #define MIN(a, b) ((a) < (b) ? (a) : (b))
 #define MAX_SOURCES 512
+enum { YIELD_NS = 1000000, SLICE_NS = 20000000 };
+
+typedef struct {
+    char magic[3];
+    uint8_t kind;
+    uint32_t detail;
+    uint64_t number, length;
+    uint32_t payload_crc, header_crc;
+} Header;
+_Static_assert(sizeof(Header) == 32 && __BYTE_ORDER__ == __ORDER_LITTLE_ENDIAN__, "the wire is little-endian");
 
 /* A value that only grows, with one writer, and the futex on which its readers sleep. */
 typedef struct {
@@ -41,7 +51,7 @@ PyObject *invoke(Body *body, const char *format, PyObject *self, PyObject *const
 
 extern PyObject *CorruptFrame;
 extern int64_t forks; /* Between the first process and this one. A child must not answer for its parent. */
-extern PyMethodDef frame_functions[], fold_functions[], wait_functions[];
+extern PyMethodDef frame_functions[], fold_functions[], wait_functions[], swap_functions[];
 extern PyMethodDef counters_methods[], ring_methods[], island_methods[];
 
 void crc_init(void);
@@ -50,6 +60,10 @@ uint32_t crc(uint32_t seed, const void *from, size_t size, void *to);
 /* Returns whether an integer did not fit. folds.py makes the recipe. */
 bool fold_sources(uint64_t recipe, char *out, const char **sources, size_t source_count, size_t items);
 size_t item_bytes(uint64_t recipe, bool of_output);
+Header make_header(uint8_t kind, uint32_t detail, uint64_t number, uint64_t length, uint32_t payload_crc);
+bool is_sound(const Header *header);
+int64_t now_ns(void);
+bool linger(int64_t until_ns);
 void publish(Counter *counter, int64_t value);
 /* Waits for one slice, without the GIL. Returns the first counter that is short of `target`, or -1. */
 long await_all(Shared *self, int64_t target);

@@ -12,36 +12,14 @@
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
-enum { SLICE_NS = 20000000 };
-
-/* For comparing ways to wait. */
-#define KNOB(name, usual) ({ static int64_t v = -1; if (v < 0) v = getenv(name) ? atoll(getenv(name)) : usual; v; })
-#define YIELD_NS KNOB("OARLOCK_YIELD_NS", 1000000)
-#define CROWDED_NS KNOB("OARLOCK_CROWDED_NS", 1500000)
-#define SHY_NS KNOB("OARLOCK_SHY_NS", 20000000)
-#define MAX_SHY_NS KNOB("OARLOCK_MAX_SHY_NS", 20000000)
-#define PAUSES KNOB("OARLOCK_PAUSES", 0)
-
-static int64_t now_ns(void) {
+int64_t now_ns(void) {
     struct timespec now;
     clock_gettime(CLOCK_BOOTTIME, &now);
     return now.tv_sec * 1000000000LL + now.tv_nsec;
 }
 
-/* Yields once and returns true, or returns false when it is time to sleep. Yielding to a process that
-   never yields back costs its whole time slice, so after that has happened, sleep at once for a while. */
-static bool linger(int64_t until_ns) {
-    static _Atomic int64_t shy_until_ns, shy_ns;
-    int64_t before = now_ns();
-    if (before >= until_ns || before < shy_until_ns) return false;
-    sched_yield();
-    int64_t after = now_ns();
-    if (after - before > CROWDED_NS) {
-        shy_ns = before < shy_until_ns + shy_ns ? MIN(4 * shy_ns, MAX_SHY_NS) : SHY_NS;
-        shy_until_ns = after + shy_ns;
-    }
-    return true;
-}
+/* Yields once and returns true, or returns false when it is time to sleep. */
+bool linger(int64_t until_ns) { return now_ns() < until_ns && !sched_yield(); }
 
 /* The bell's low bits say who sleeps, and the rest count rings, so that none is missed. */
 static void ring_bell(Counter *c, uint32_t whom) {
@@ -56,7 +34,9 @@ void publish(Counter *c, int64_t value) {
 }
 
 static bool await_one(Counter *c, int64_t target, int64_t yield_until_ns, uint32_t how, int64_t until_ns) {
-    for (int i = PAUSES; i && c->value < target; i--) __builtin_ia32_pause();
+#if defined(__x86_64__)
+    for (int i = 0; i < 30 && c->value < target; i++) __builtin_ia32_pause(); /* About as long as one yield. */
+#endif
     while (c->value < target && linger(yield_until_ns)) {}
     for (int64_t left; c->value < target;) {
         if ((left = until_ns - now_ns()) <= 0) return false;

@@ -5,14 +5,23 @@ A ring never reports a hangup, because nothing tells it of one. Whoever waits on
 
 from __future__ import annotations
 
+import contextlib
+import mmap
 from collections.abc import Sequence
 
 from oarlock._native import Ring
 from oarlock.wire.streams import Stream, Watch
 
+_MADV_POPULATE_WRITE = 23
 _LINE_BYTES = 128
 _READ_BYTES = 1 << 19
-_YIELD_NS, _DOZE_NS, _SLICE_NS = 200_000, 1_000_000, 20_000_000
+_YIELD_NS, _DOZE_NS, _SLICE_NS = 1_000_000, 1_000_000, 20_000_000
+
+
+def populate(mapping: mmap.mmap, start: int, size_bytes: int) -> None:
+    """Faults pages in now, where the kernel can, so that the first large message does not pay for them."""
+    with contextlib.suppress(OSError):
+        mapping.madvise(_MADV_POPULATE_WRITE, start - start % mmap.PAGESIZE, size_bytes)
 
 
 class RingStream(Stream):

@@ -123,11 +123,13 @@ def _answer_mail(inbox: Mailbox, standing: Standing, links: Links, lanes: Lanes)
     while True:
         standing.words[PYTHON_BEAT_NS] = now_ns()
         if poller.poll(PYTHON_BEAT_S * 1000) and (letter := inbox.receive()):
-            hello, fds = letter
-            if not fds:
+            hello, stream = letter[0], Stream(letter[1])
+            try:
+                if not stream.fds:
+                    raise OSError("it has run out of file descriptors: raise its limit with ulimit -n")
+                links.accept(hello, stream) if hello.route == "link" else lanes.accept(stream)
+            except ValueError:
+                stream.close()
+            except Exception as error:
                 with contextlib.suppress(SessionEnded):
-                    standing.fail("has run out of file descriptors: raise its limit with ulimit -n")
-            elif hello.route == "link":
-                links.accept(hello, Stream(fds))
-            else:
-                lanes.accept(Stream(fds))
+                    standing.fail(f"could not accept a connection: {error}")

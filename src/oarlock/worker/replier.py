@@ -53,12 +53,15 @@ class Replier:
     def _write(self, kind: int, number: int, payload: bytes | memoryview) -> None:
         standing, before = self._standing, self._replied_bytes[self._index]
         standing.check()
-        frame = Outbound(
-            self._stream, encode_header(kind, standing.rank, number, payload), memoryview(payload)
-        )
+        header = encode_header(kind, standing.rank, number, payload)
+        if (written := self._stream.write((header, payload))) < HEADER_BYTES + len(payload):
+            self._finish(Outbound(self._stream, header, memoryview(payload)), written, before)
+        self._replied_bytes[self._index] = before + HEADER_BYTES + len(payload)
+
+    def _finish(self, frame: Outbound, written: int, before: int) -> None:
+        standing, frame.moved = self._standing, written
         while not frame.advance():
             self._replied_bytes[self._index] = before + frame.moved
             self.ring()
             self._stream.wait_writable(lambda: standing.stall(Wait(standing.command, "a reply")))
             standing.moved()
-        self._replied_bytes[self._index] = before + HEADER_BYTES + len(payload)

@@ -19,6 +19,7 @@ from oarlock.wire.values import load
 from oarlock.worker.lanes import Lanes
 from oarlock.worker.replier import Replier
 
+_QUESTIONS = commands.FETCH, commands.SYNC, commands.SUBSET
 _IMPORT_REMEDY = (
     "Each host must be able to import that module. Install it there, or send it along with "
     "cloudpickle.register_pickle_by_value(module).\n"
@@ -54,7 +55,7 @@ class Runner:
         while True:
             words[IDLE] = 1
             # A controller that has just had an answer is likely to ask again at once.
-            wait(check, kind != SEND)
+            wait(check, kind in _QUESTIONS)
             frames = receive()
             words[IDLE] = 0
             check()
