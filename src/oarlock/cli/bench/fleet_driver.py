@@ -79,7 +79,8 @@ class Record(Struct):
 
 
 def _step(ledger: Ledger, words: Array, at: int, count: int, expected: tuple[int, int]) -> Array:
-    return oarlock.allreduce(np.append(words[at : at + count], ledger.state() != expected))
+    total: Array = oarlock.allreduce(np.append(words[at : at + count], ledger.state() != expected))
+    return total
 
 
 def _read_machine() -> tuple[str, float, float, float]:
