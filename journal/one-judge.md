@@ -1,0 +1,38 @@
+# One judge per generation, fed from shared memory
+
+## The problem
+
+Everyone must name the same first cause within 10 s, and a healthy job must never be killed. In gloo an error
+spreads by cascade, so distant ranks blame the wrong peer, and a paused worker is not noticed at all. A heartbeat
+alone is not enough either: a worker blocked on a lock keeps beating.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Each worker times out its own waits | It cannot tell a slow peer from a stuck one, or see that its peer waits for a third. Every rank would name another culprit. Not built. |
+| The controller judges | It may hold the GIL for 30 s, and must survive that. Not built. |
+| Workers send heartbeats to the store | 64 sockets and a native thread that knows the protocol, and still no view of progress while the GIL is held. Not built. |
+| **Workers write a board; the relay reports it; a monitor in the store's process judges** | A worker's fast path pays two stores. The store's loss ends the generation anyway, so the judge adds no new way to fail. |
+
+A worker shows a wait only after 20 ms, so a healthy collective never writes one. Mismatches use the same path: a
+worker that meets a wrong tag just stalls and shows what it passed. That removed all agreement logic from the
+collectives, and handles members whose different sizes chose different algorithms and who never hear each other.
+The price is that a mismatch ends the generation, and takes up to 0.4 s.
+
+Hosts report at different moments, so the monitor may not compare two snapshots as if they were one. It acts at once
+only on facts that stay true, such as "entered its 7th collective in command 12" against "finished command 12 having
+entered 6". Anything else needs a whole `stall_timeout_s` without change.
+
+First measurements, 8 workers, on one host and on two: a kill 7-15 ms, a skipped collective 34-64 ms, a mismatch
+0.24-0.39 s, a pause 5.2-5.5 s, a stuck worker 7.2-7.3 s. docs/chaos.md has the spread over many runs.
+
+## A window counted in commands
+
+A worker stuck in a small command is *waited for* only once its queue blocks the controller. Bounded by bytes alone,
+4 MiB plus socket buffers take 4 to 14 s to fill at 20,000 commands a second, which with 7 s on top breaks the
+promise. Each command therefore costs at least 256 bytes of the window, which fills in 0.8 s.
+
+All workers share that window, so a rank in a long command of its own can hold up a stream to other ranks. It is
+not blamed for that unless it has commands of its own queued. A queue for each rank would remove the coupling, at
+the price of work in the controller that grows with workers.

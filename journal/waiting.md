@@ -1,0 +1,40 @@
+# How long to yield before sleeping
+
+## The problem
+
+Sleeping in the kernel between the rounds of a reduction took 46% of the baseline's samples. MPI avoids that by
+spinning for ever, which costs a core per worker and starves whatever shares the host.
+
+## Options
+
+Commit `49b0f58` has all four behind environment variables. "Shy" stops yielding for a while after one yield took
+over 1.5 ms, on the theory that a process that never yields back then has the core.
+
+A 16 KiB allreduce, in µs. Hogs are busy loops, standing for other sessions. One run each, on Linux 7.3.
+
+| Machine, workers, hogs | Sleep at once | **Yield for 1 ms** | Shy for 20 ms | Shy, doubling to 1-2 s |
+|---|---|---|---|---|
+| 32 cores, 64, 0 | 1,112 | 178 | 153 | 194 |
+| 32 cores, 64, 16 | 1,379 | 232 | 643 | 940 |
+| 32 cores, 24, 16 | 642 | 66 | 67 | 63 |
+| 8 cores, 8, 0 (two machines) | 180, 170 | 17, 14 | 15, 14 | 16, 14 |
+| 8 cores, 8, 4 | 191, 139 | 44, 39 | 28, 32 | 28, 34 |
+| 8 cores, 8, 8 | 303, 293 | 177, 136 | 395, 366 | 288, 271 |
+| 8 cores, 16, 8 | 672, 894 | 388, 376 | 924, 1,112 | 870, 687 |
+
+`serve` with 64 workers on 32 cores had a p99 of 3,150, 153, 338 and 1,353 ms in the same order.
+
+We expected shyness to win among hogs, and it lost in every crowded case but one: one sleeper makes each round as
+slow as a wake-up, which makes the others' yields long, which makes them shy too. Plain yielding stayed. Thirty
+`pause` instructions before the first yield gave 5-7%; 300 lost 35% at 64 workers. Older kernels treat a yield
+differently, and we could not measure them.
+
+## What it costs neighbours
+
+A wait burns at most 1 ms, and only on a core that nobody else wants. Between commands a worker does not even do
+that: after a `send` it *dozes* for 1 ms, without asking to be woken, so a stream of 20,000 commands a second costs
+it 1,000 wake-ups and costs the controller none. Only after a fetch or `sync` does it yield first. Under `serve`,
+16 workers and their controller used 3 to 4 cores, where 16 spinning ranks use 16.
+
+The yield after a fetch was 200 µs at first. Waking 64 sleepers takes longer than that, so the first had gone back
+to sleep before the last answered, and every round trip paid for 64 wake-ups: 1,146 µs.
