@@ -62,8 +62,11 @@ def commands(system: System, duration_s: float, seed: int) -> Figures:
 
 
 def allreduce_s(system: System, size_bytes: int, dtype: str, op: str, duration_s: float, seed: int) -> float:
+    return slowest_s(system.gather(tasks.time_allreduces, size_bytes, dtype, op, duration_s, seed))
+
+
+def slowest_s(times_s: list[list[float]]) -> float:
     """The median, over blocks, of the slowest worker's time."""
-    times_s = system.gather(tasks.time_allreduces, size_bytes, dtype, op, duration_s, seed)
     return float(median(map(max, zip(*times_s, strict=True))))
 
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from functools import cached_property
 
 import ml_dtypes
@@ -28,6 +29,20 @@ class Member:
 
     def reducer(self, op: str) -> Sum:
         return lambda x, out: oarlock.allreduce(x, op, out=out)
+
+    def collective(self, name: str) -> Callable[[Array, Array], object]:
+        if name == "ping_pong":
+            return self._ping_pong
+        call = getattr(oarlock, name)
+        return (lambda x, out: call()) if name == "barrier" else (lambda x, out: call(x, out=out))
+
+    def _ping_pong(self, x: Array, out: Array) -> None:
+        if self.rank % 2:
+            oarlock.recv(self.rank - 1, out=out)
+            oarlock.send(x, self.rank - 1)
+        elif self.rank + 1 < self.workers:
+            oarlock.send(x, self.rank + 1)
+            oarlock.recv(self.rank + 1, out=out)
 
     def store(self) -> oarlock.Store:
         return oarlock.store()

@@ -4,12 +4,13 @@ from __future__ import annotations
 
 import os
 import time
+from collections.abc import Callable
 from typing import Any, Protocol
 
 import numpy as np
 
 from .meters import memory_mib, rounds
-from .workload import MIB, Ledger, Reduction, Sum, require
+from .workload import MIB, Array, Ledger, Reduction, Sum, require
 
 
 class World(Protocol):
@@ -67,20 +68,39 @@ def time_allreduces(
     inputs = list(np.empty((block_length(size_bytes), size_bytes // np.dtype(dtype).itemsize), dtype))
     result_dtype = reduction.result.dtype
     pairs = [(x, x if x.dtype == result_dtype else np.empty(len(x), result_dtype)) for x in inputs]
+
+    def fill() -> None:
+        for x in inputs:
+            reduction.fill(x)
+
+    def check() -> None:
+        for _, out in pairs:
+            reduction.check(out)
+
+    return time_blocks(world, reduce, pairs, fill, check, duration_s)
+
+
+def time_blocks(
+    world: World,
+    collective: Callable[[Array, Array], object],
+    pairs: list[tuple[Array, Array]],
+    fill: Callable[[], None],
+    check: Callable[[], None],
+    duration_s: float,
+) -> list[float]:
+    """Seconds per call in each block, which is one call for each pair. The first block is left out."""
     times_s: list[float] = []
     end = time.perf_counter() + duration_s
     while not _meet(world, len(times_s) > 1 and time.perf_counter() > end):
-        for x in inputs:
-            reduction.fill(x)
+        fill()
         _meet(world)
         start = time.perf_counter()
         for x, out in pairs:
-            reduce(x, out)
+            collective(x, out)
         times_s.append((time.perf_counter() - start) / len(pairs))
         # Or the first to finish would take a core, for its checks, from those still being timed.
         _meet(world)
-        for _, out in pairs:
-            reduction.check(out)
+        check()
     return times_s[1:]
 
 
