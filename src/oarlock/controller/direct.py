@@ -7,13 +7,12 @@ import os
 import socket
 import threading
 
-from oarlock.controller.ports import Owner, Ports
+from oarlock.controller.ports import Owner, Ports, store_port_in
 from oarlock.errors import Cause, ChannelError, LinkFailed, PeerClosed
 from oarlock.membership.board import WATCHED, Board
-from oarlock.membership.commands import FROM_RELAY
 from oarlock.membership.replies import Replies
 from oarlock.wire.channel import Channel
-from oarlock.wire.frames import Decoder, unpack
+from oarlock.wire.frames import Decoder
 from oarlock.wire.streams import Stream, Watch
 
 _WATCH_NS = 1_000_000
@@ -32,6 +31,7 @@ class DirectPort(Ports):
         stream.wait_readable(watch)
         with socket.socket(fileno=os.dup(stream.read_fd)) as sock:
             data, fds, _, _ = socket.recv_fds(sock, 1 << 16, 2)
+        store_port = store_port_in(Decoder().feed(data)[0][3]) if data else 0
         if len(fds) != 2:
             raise PeerClosed("its relay exited, or this process has run out of file descriptors")
         (memory, self._doorbell), spec = fds, self._owner.spec
@@ -45,7 +45,7 @@ class DirectPort(Ports):
         self.write, self._wake, self._head = ring.write, ring.wake, board.head
         self._replies = Replies(board, [Channel(board.reply_ring(index)) for index in range(spec.size)])
         self._owner.soon(lambda: self._owner.loop.on_readable(self._doorbell, self._answer_doorbell))
-        return int(unpack(Decoder().feed(data)[0][3], FROM_RELAY).store_port)
+        return store_port
 
     def flush(self) -> None:
         self._wake()

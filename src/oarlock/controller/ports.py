@@ -8,7 +8,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 from oarlock.controller.results import Results
-from oarlock.errors import Cause, ChannelError, LinkFailed
+from oarlock.errors import Cause, ChannelError, LinkFailed, Refused
 from oarlock.membership.commands import FROM_RELAY, Ack
 from oarlock.membership.messages import Ended, Part, Spec
 from oarlock.membership.timing import LINK_SILENCE_S
@@ -31,6 +31,12 @@ class Owner(Protocol):
     def soon(self, action: Callable[[], object]) -> None: ...
     def fault(self, cause: Cause) -> None: ...
     def end(self, cause: Cause) -> None: ...
+
+
+def store_port_in(launched: bytes | memoryview) -> int:
+    if (message := unpack(launched, FROM_RELAY)).refusal:
+        raise Refused(message.refusal)
+    return int(message.store_port)
 
 
 class _Host:
@@ -60,7 +66,7 @@ class Ports:
 
     def greet(self, stream: Stream, watch: Watch) -> int:
         """Reads a new relay's first message, and returns the store's port."""
-        return int(unpack(read_frame(Inbound(stream, limit_bytes=1 << 16), watch), FROM_RELAY).store_port)
+        return store_port_in(read_frame(Inbound(stream, limit_bytes=1 << 16), watch))
 
     def hurry(self, command: int) -> None:
         """Sends what is held back, for a caller who is about to wait for `command` on all workers."""

@@ -25,7 +25,7 @@ from functools import partial
 
 from oarlock.errors import ChannelError
 from oarlock.host.forks import Forwarder, adopt_orphans, fork_group, libc, on_child_exit
-from oarlock.host.relay import Relay
+from oarlock.host.relay import run_relay
 from oarlock.host.shelf import Shelf
 from oarlock.membership.commands import LAUNCH
 from oarlock.membership.leases import LAPSE_S, TO_AGENT, Held, HostStatus, LeaseStatus, Stop, Take
@@ -216,7 +216,7 @@ class Agent:
         interface = self._listener.getsockname()[0]
 
         def main(agent: Mailbox) -> None:
-            Relay(spec, part, self._secret, interface, stream, agent, self._shelf.mailbox).run()
+            run_relay(spec, part, self._secret, interface, stream, agent, self._shelf.mailbox)
 
         try:
             with contextlib.closing(stream):

@@ -91,6 +91,7 @@ def on_child_exit(loop: Loop, action: Callable[[int, int], None]) -> None:
             while (exited := os.waitpid(-1, os.WNOHANG))[0]:
                 action(exited[0], os.waitstatus_to_exitcode(exited[1]))
 
+    signal.pthread_sigmask(signal.SIG_SETMASK, ())  # Whatever started this process may have blocked some.
     signal.signal(signal.SIGCHLD, lambda *_: None)
     signal.set_wakeup_fd(writable, warn_on_full_buffer=False)
     loop.on_readable(readable, reap)

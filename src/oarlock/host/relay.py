@@ -33,6 +33,17 @@ _ALERT_S = 0.5
 """After a failure, reports are frequent for this long, since it may have skipped a collective."""
 
 
+def run_relay(
+    spec: Spec, part: Part, secret: bytes, interface: str, link: Stream, agent: Mailbox, shelf: Mailbox
+) -> None:
+    try:
+        relay = Relay(spec, part, secret, interface, link, agent, shelf)
+    except OSError as error:
+        link.write([pack(Launched(refusal=str(error)))])
+    else:
+        relay.run()
+
+
 class Relay:
     def __init__(
         self,
@@ -47,11 +58,12 @@ class Relay:
         self._spec, self._part, self._secret, self._agent = spec, part, secret, agent
         self._loop = loop = Loop()
         on_child_exit(loop, self._reaped)
-        if not spec.store:
-            self._start_store(interface)
         memory = os.memfd_create("oarlock-board")
         self._board = Board(memory, part, spec.size)
         self._doorbell = os.eventfd(0, os.EFD_NONBLOCK)
+        self._crew = Crew(loop, spec, self._board, secret, self._doorbell, shelf)
+        if not spec.store:
+            self._start_store(interface)
         launched = pack(Launched(split_address(spec.store)[1]))
         if spec.direct:
             with socket.socket(fileno=os.dup(link.write_fd)) as sock:
@@ -60,7 +72,6 @@ class Relay:
             link.write([launched])
         os.close(memory)
         self._ring = self._board.command_ring().ring
-        self._crew = Crew(loop, spec, self._board, secret, self._doorbell, shelf)
         self._replies = Replies(self._board, self._crew.channels)
         self._controller = Connection(loop, Channel(link), lambda _: None, self._lose_controller)
         self._controller.on_drained = self._gather

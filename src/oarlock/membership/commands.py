@@ -37,7 +37,8 @@ class Launch(Struct):
 
 
 class Launched(Struct, tag=True):
-    store_port: int
+    store_port: int = 0
+    refusal: str = ""
 
 
 class Ack(Struct, tag=True):

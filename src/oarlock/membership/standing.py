@@ -47,8 +47,12 @@ class Standing:
 
     def end_if_forked(self, status: int) -> None:
         """A child that user code forked has come back into the runtime. It must not act as the worker."""
-        if os.getpid() != self._pid:
+        if not self.is_original:
             os._exit(status)
+
+    @property
+    def is_original(self) -> bool:
+        return os.getpid() == self._pid
 
     def _await_verdict(self) -> None:
         while not (cause := self._cause or self.board.cause()):

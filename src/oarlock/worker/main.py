@@ -5,7 +5,6 @@ from __future__ import annotations
 import contextlib
 import faulthandler
 import importlib
-import math
 import os
 import select
 import signal
@@ -20,9 +19,9 @@ from oarlock.collectives.arena import Arena
 from oarlock.collectives.links import Links
 from oarlock.collectives.meeting import in_collective
 from oarlock.errors import ChannelError, SessionEnded
-from oarlock.membership.board import BEAT_NS, JOINED, LEASE_NS, PYTHON_BEAT_NS, PYTHON_BEAT_S, Board
+from oarlock.membership.board import BEAT_NS, JOINED, LEASE_NS, PYTHON_BEAT_NS, PYTHON_BEAT_S, WAITING, Board
 from oarlock.membership.join import join
-from oarlock.membership.messages import Member, Spec
+from oarlock.membership.messages import Member, Spec, Wait
 from oarlock.membership.standing import Standing
 from oarlock.membership.timing import ORPHAN_S, PING_S, now_ns
 from oarlock.store.client import Store
@@ -68,7 +67,7 @@ class Berth:
 
 
 class _WorkerStore(Store):
-    """A worker that waits for keys is waiting on the runtime, and so is not stuck until its own timeout."""
+    """A worker that waits for keys is waiting on the runtime. Only getting them counts as progress."""
 
     def __init__(self, standing: Standing, secret: bytes) -> None:
         spec = standing.spec
@@ -76,9 +75,15 @@ class _WorkerStore(Store):
         self._standing = standing
 
     def wait(self, keys: Iterable[str], timeout_s: float) -> None:
-        holds_up_commands = threading.current_thread() is threading.main_thread() and 0 < timeout_s < math.inf
-        with self._standing.busy(timeout_s + PING_S) if holds_up_commands else contextlib.nullcontext():
+        standing = self._standing
+        if threading.current_thread() is not threading.main_thread() or not standing.is_original:
+            return super().wait(keys, timeout_s)
+        standing.stall(Wait(standing.command, "the store"))
+        try:
             super().wait(keys, timeout_s)
+            standing.moved()
+        finally:
+            standing.words[WAITING] = 0
 
 
 def run_worker(berth: Berth) -> None:
