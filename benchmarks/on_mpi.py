@@ -31,6 +31,27 @@ class Link:
         allreduce, mpi_op, in_place = self._workers.Allreduce, _OPS[op], MPI.IN_PLACE
         return lambda x, out: allreduce(in_place if x is out else x, out, mpi_op)
 
+    def collective(self, name):
+        workers = self._workers
+        return {
+            "barrier": lambda x, out: workers.Barrier(),
+            "broadcast": lambda x, out: workers.Bcast(x),
+            "scatter": workers.Scatter,
+            "gather": workers.Gather,
+            "allgather": workers.Allgather,
+            "alltoall": workers.Alltoall,
+            "reduce_scatter": workers.Reduce_scatter_block,
+            "ping_pong": self._ping_pong,
+        }[name]
+
+    def _ping_pong(self, x, out):
+        if self.rank % 2:
+            self._workers.Recv(out, self.rank - 1)
+            self._workers.Send(x, self.rank - 1)
+        elif self.rank + 1 < self.workers:
+            self._workers.Send(x, self.rank + 1)
+            self._workers.Recv(out, self.rank + 1)
+
     def max_at_controller(self, value):
         if self.rank < 0:
             self._all.Reduce(MPI.IN_PLACE, value, MPI.MAX)

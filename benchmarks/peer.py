@@ -12,13 +12,14 @@ import pickle
 import time
 
 import numpy as np
-from bench import meters, tasks
+from bench import collectives, meters, tasks
 from bench.workload import MAX_BATCH, ROW_BYTES, Chain, digest
 from trials import TRIALS
 
 COMMAND_BYTES = 128
 STEP_DTYPE = np.dtype("float32")
 STEP_WIDTH = ROW_BYTES // STEP_DTYPE.itemsize
+TASKS = vars(tasks) | vars(collectives)
 
 
 class Controller:
@@ -100,7 +101,7 @@ class Worker:
         self._link.max_at_controller(self._answer)
 
     def task(self, name, *args):
-        self._link.gather(getattr(tasks, name)(self._link, *args))
+        self._link.gather(TASKS[name](self._link, *args))
 
     def step(self, batch):
         link, x = self._link, self._input[:batch]

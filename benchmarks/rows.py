@@ -79,6 +79,15 @@ def _allreduce(workers, peers, transport, targets):
     return Case("allreduce", workers, lines, peers, transport=transport, sizes=sizes)
 
 
+def _collectives():
+    sizes = {"16 KiB": 16 * KIB, "64 MiB": 64 * MIB}
+    lines = [Line(19, "`barrier`, 8 workers", "barrier", "µs", 1)]
+    for name in ["broadcast", "scatter", "gather", "allgather", "alltoall", "reduce_scatter", "ping_pong"]:
+        work = "`send` and `recv`, there and back," if name == "ping_pong" else f"`{name}`"
+        lines += [Line(19, f"{work} of {size}, 8 workers", f"{name} {size}", "µs", 1) for size in sizes]
+    return Case("collectives", 8, lines, MPI, duration_s=0.15, sizes=sizes, timeout_s=60)
+
+
 def _push(row, peers, transport, one, each):
     where = ", TCP only" * (transport == "tcp")
     lines = [
@@ -191,4 +200,5 @@ CASES = {
         sizes={"shard": 2 * GIB},
         timeout_s=40,
     ),
+    "collectives": _collectives(),
 }

@@ -4,7 +4,7 @@ import json
 import sys
 from types import SimpleNamespace
 
-from bench import measures
+from bench import collectives, measures
 from bench.serving import Load, Serving
 
 GRACE_S = 2
@@ -37,6 +37,9 @@ TRIALS = {
     "serve": lambda system, spec: Serving(system, load(spec)).run(),
     "commands": lambda system, spec: measures.commands(system, spec.duration_s, spec.seed),
     "allreduce": allreduce,
+    "collectives": lambda system, spec: dict(
+        collectives.measure_us(system, spec.sizes, spec.duration_s, spec.seed)
+    ),
     "push": push,
     "store": lambda system, spec: measures.store(system, spec.duration_s, spec.seed),
     "idle": lambda system, spec: measures.idle(system, spec.duration_s),

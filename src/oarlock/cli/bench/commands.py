@@ -17,6 +17,7 @@ import typer
 import oarlock
 
 from . import links, measures, variants
+from .collectives import measure_us
 from .layout import Layout, TransportName
 from .meters import Figures
 from .recover import recover as run_recover
@@ -172,6 +173,24 @@ def allreduce(
                 # The least that any allreduce must send from each host.
                 least_gb = 2 * (1 - 1 / figures["hosts"]) * size_bytes / 1e9
                 figures[f"{name}_of_link"] = least_gb / elapsed_s / figures["link_gb_per_s"]
+
+
+@app.command()
+def collectives(
+    workers: Workers = 8,
+    hosts: Hosts = "1",
+    transport: Via = Transport.auto,
+    duration: Each = 0.3,
+    seed: Seed = None,
+    as_json: Json = False,
+    sizes: Annotated[str, typer.Option(help="Of the largest array on any worker.")] = "16KiB,64MiB",
+) -> None:
+    """The median time of each other collective, and of a send and recv there and back, at each size."""
+    layout, seed = _layout(workers, hosts, transport), _seed(seed)
+    sizes_bytes = {size.strip(): _size_bytes(size, "--sizes") for size in sizes.split(",")}
+    with _measuring(layout, as_json, benchmark="collectives", seed=seed) as (system, figures):
+        for name, elapsed_us in measure_us(system, sizes_bytes, duration, seed):
+            figures[f"{name.replace(' ', '_')}_us"] = elapsed_us
 
 
 @app.command()
