@@ -65,7 +65,7 @@ def test_thousands_of_named_arrays_arrive_aligned_and_writable(session, keep):
 
 
 def test_many_small_arrays_in_one_long_stripe_arrive_in_place(session):
-    arrays = dict(enumerate(np.array_split(noise(40 * MIB), 50_000)))
+    arrays = dict(enumerate(np.array_split(noise(72 * MIB), 50_000)))
     assert session.call(digest, session.scatter([arrays] * 4)).get(2) == digest(arrays)
 
 

@@ -20,18 +20,20 @@ from functools import partial
 from oarlock.controller.doors import MailDoor, usable_cores
 from oarlock.controller.generation import Generation
 from oarlock.controller.issuer import Issuer
-from oarlock.controller.stripes import Exchange
+from oarlock.controller.stripes import JOINED_SPAN_BYTES, Exchange
 from oarlock.errors import Cause, ChannelError, LinkFailed, Refused
 from oarlock.membership.cargo import MISSING, WHOLE, Claim, Offer, Request, Seal, names_of, seated
 from oarlock.wire.handshake import Hello, split_address
 from oarlock.wire.pages import HUGE_BYTES
 from oarlock.wire.streams import Stream
-from oarlock.wire.values import Parcel
+from oarlock.wire.values import SPAN_BYTES, Parcel
 
 Progress = Callable[[int, int], object]
 """Gets the bytes that have reached workers, and the total."""
 
 _LANES = 16
+_JOINING_LANES = 6
+"""Each holds two joined spans, so this bounds the memory that a fragmented parcel takes to send."""
 _POLITE_LANES, _FAR_POLITE_LANES, _POLITE_S = 1, 4, 0.5
 """While commands flow, and for this long after, a push uses few lanes: each competes for the GIL."""
 _IDLE_LANES = 80
@@ -39,7 +41,9 @@ _THREADS = 1024
 _NEAR_STRIPE_BYTES, _FAR_STRIPE_BYTES = 4 << 20, 256 << 10
 """The shortest stripe worth a thread. A real link limits each stream, so there more of them pay sooner."""
 _LONG_STRIPE_BYTES = 64 << 20
-_LONG_SPAN_BYTES = 8 << 20
+_SEATED_STRIPE_BYTES = 12 << 20
+"""Moving a thread to another processor costs more than it saves on a shorter stripe."""
+_LONG_SPAN_BYTES = 16 << 20
 """Shorter spans cost more hand-overs of the GIL. Longer ones leave the cache before they are checked."""
 _PROGRESS_S = 0.1
 
@@ -188,6 +192,8 @@ class _Push:
     def _send(self, routes: list[_Route]) -> None:
         pusher, far = self._pusher, any(self._is_far(route.ranks[0]) for route in routes)
         lanes = _LANES if far else min(_LANES, max(pusher.cores // 2, 2))
+        if any(route.parcel.fragmented for route in routes):
+            lanes = min(lanes, _JOINING_LANES)
         if pusher.lends:
             routes = [replace(route, ranks=[rank]) for route in routes for rank in route.ranks]
         least_bytes = _FAR_STRIPE_BYTES if far else _NEAR_STRIPE_BYTES
@@ -201,7 +207,8 @@ class _Push:
         lanes, polite_lanes = min(lanes, len(stripes)), _FAR_POLITE_LANES if far else _POLITE_LANES
 
         def send(route: _Route, offer: Offer, lane: int) -> None:
-            apart = not far and lanes > 1 and not self._commands_flow()
+            long = offer.cuts[-1] - offer.cuts[0] >= _SEATED_STRIPE_BYTES
+            apart = long and not far and lanes > 1 and not self._commands_flow()
             offer.seat = (2 * lane + 1, 2 * lanes) if apart else None
             with seated((2 * lane, 2 * lanes) if apart else None):
                 self._send_stripe(route.parcel, route.ranks[0], offer)
@@ -209,7 +216,8 @@ class _Push:
         self._run([partial(send, *stripe) for stripe in stripes], lanes, polite_lanes)
 
     def _offer(self, route: _Route, start: int, stop: int) -> Offer:
-        cuts = route.parcel.cuts(start, stop, _LONG_SPAN_BYTES)
+        copied_bytes = JOINED_SPAN_BYTES if route.parcel.fragmented else SPAN_BYTES
+        cuts = route.parcel.cuts(start, stop, _LONG_SPAN_BYTES, copied_bytes)
         return Offer(self._transfer, route.parcel.size_bytes, cuts, route.ranks[1:], route.name)
 
     def _commands_flow(self) -> bool:

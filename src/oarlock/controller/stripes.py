@@ -6,6 +6,7 @@ Time in which either end could not run Python is not held against the link.
 from __future__ import annotations
 
 import contextlib
+import fcntl
 import itertools
 import os
 from collections import deque
@@ -24,15 +25,26 @@ from oarlock.wire.pages import Pages
 from oarlock.wire.streams import SLICE_S, Inbound, Stream, Watch, write_frame
 from oarlock.wire.values import SPAN_BYTES, Parcel
 
+JOINED_SPAN_BYTES = 4 << 20
+"""For a fragmented parcel."""
 _AHEAD = 2
 """Spans that may be lent to a worker at once, so that one is checksummed while the other is read."""
-_GATHER_PIECES, _GATHER_SPANS = 4, 8
+_GATHER_PIECES, _GATHER_SPANS = 4, 5
+_WIDE_PIPE_BYTES, _IDLE_PIPE_BYTES = 1 << 20, 1 << 16
 _MAX_BUFFERS = os.sysconf("SC_IOV_MAX")
+
+
+def _size_pipe(lane: Stream, size_bytes: int) -> None:
+    """A user's pipes share a quota, so a lane's is wide only while in use. A refusal costs only speed."""
+    if lane.read_fd != lane.write_fd:
+        with contextlib.suppress(OSError):
+            fcntl.fcntl(lane.write_fd, fcntl.F_SETPIPE_SZ, size_bytes)
 
 
 def _spans(parcel: Parcel, cuts: list[int]) -> Generator[tuple[int, memoryview]]:
     """Where each span starts, and its bytes, which last until `_AHEAD` more spans have been asked for."""
     fd, scratch = -1, memoryview(b"")
+    slot_bytes = JOINED_SPAN_BYTES if parcel.fragmented else SPAN_BYTES
     try:
         for count, (start, stop) in enumerate(itertools.pairwise(cuts)):
             pieces = parcel.pieces(start, stop)
@@ -41,11 +53,11 @@ def _spans(parcel: Parcel, cuts: list[int]) -> Generator[tuple[int, memoryview]]
             else:
                 # Writing to a memory file is the one way to join many small arrays without holding the GIL.
                 if fd < 0:
-                    fd, pages = os.memfd_create("oarlock-scratch"), Pages(_AHEAD * SPAN_BYTES)
+                    fd, pages = os.memfd_create("oarlock-scratch"), Pages(_AHEAD * slot_bytes)
                     os.ftruncate(fd, len(scratch := pages.view()))
                     pages.share(fd)
                     pages.enlarge(0, len(scratch))
-                end = at = count % _AHEAD * SPAN_BYTES
+                end = at = count % _AHEAD * slot_bytes
                 for first in range(0, len(pieces), _MAX_BUFFERS):
                     end += os.pwritev(fd, pieces[first : first + _MAX_BUFFERS], end)
                 if len(span := scratch[at:end]) != stop - start:
@@ -76,6 +88,7 @@ class Exchange:
         return self._verdict
 
     def stream(self, lane: Stream, parcel: Parcel, offer: Offer, sent: Callable[[int], None]) -> None:
+        _size_pipe(lane, _WIDE_PIPE_BYTES)
         self.ask(lane, offer)
         with contextlib.closing(_spans(parcel, offer.cuts)) as spans:
             for start, span in spans:
@@ -84,6 +97,7 @@ class Exchange:
                 self._moved()
                 sent(len(span))
         self.verdict(lane)
+        _size_pipe(lane, _IDLE_PIPE_BYTES)
 
     def lend(self, lane: Stream, parcel: Parcel, offer: Offer) -> bool:
         """Has the worker read the stripe from this process's memory. Returns whether it could."""

@@ -25,7 +25,7 @@ from oarlock.wire.tensors import is_tensor, reduce_tensor
 PLAIN = frozenset({int, float, str, bytes, bool, type(None)})
 """Exact types that `marshal` carries faithfully."""
 SPAN_BYTES = 1 << 20
-"""The most that is copied at a time on the way out."""
+"""How much is copied at a time on the way out, where a copy is needed."""
 
 _ALIGN = 64
 _PADDINGS = [bytes(count) for count in range(_ALIGN)]
@@ -222,6 +222,11 @@ class Parcel:
         self._lazy = any(isinstance(parts[0], LazyArray) for parts, _ in bodies)
         self.size_bytes = at
 
+    @property
+    def fragmented(self) -> bool:
+        """Whether it is mostly small arrays, which must be joined to be sent."""
+        return not self._lazy and len(self._parts) > max(_BUNDLE_ARRAYS, 2 * self.size_bytes // SPAN_BYTES)
+
     def whole(self) -> bytes:
         return b"".join(self.pieces(0, self.size_bytes) if self._lazy else self._parts)
 
@@ -246,13 +251,13 @@ class Parcel:
         pieces = self.pieces(start, stop)
         return memoryview(pieces[0] if len(pieces) == 1 else b"".join(pieces))
 
-    def cuts(self, start: int, stop: int, longest_bytes: int) -> list[int]:
+    def cuts(self, start: int, stop: int, longest_bytes: int, copied_bytes: int = SPAN_BYTES) -> list[int]:
         """The edges of spans that cover a range: long where `read` copies nothing, and short elsewhere."""
         edges = [start]
         while start < stop:
             index = bisect.bisect_right(self._starts, start) - 1
             free_bytes = 0 if isinstance(self._parts[index], LazyArray) else self._starts[index + 1] - start
-            start += min(max(free_bytes, SPAN_BYTES), longest_bytes, stop - start)
+            start += min(max(free_bytes, copied_bytes), longest_bytes, stop - start)
             edges.append(start)
         return edges
 
