@@ -13,6 +13,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 import oarlock
+from oarlock.controller import push
 from oarlock.wire import streams
 from oarlock.wire.values import LazyArray, Parcel, load
 
@@ -214,3 +215,12 @@ def test_a_worker_that_holds_the_gil_delays_only_pushes_to_itself():
         assert not slow
         thread.join()
         assert session.on(0).call(digest, slow[0]).get() == digest(shard)
+
+
+@pytest.mark.parametrize("size_bytes", [MIB + 1, 70 * MIB + 3])
+def test_a_real_link_gets_several_stripes_even_for_a_middling_value(size_bytes, monkeypatch):
+    monkeypatch.setattr(push._Push, "_is_far", lambda *_: True)
+    assert len(push._cut(size_bytes, 8, far=True)) >= 4
+    shard = noise(size_bytes)
+    with oarlock.local_fleet(2, 2) as fleet, oarlock.Session(4, hosts=fleet.hosts) as session:
+        assert session.call(digest, session.put(shard)).gather() == [digest(shard)] * 4

@@ -29,7 +29,7 @@ class Dispatcher:
         self.sets = RankSets(generation.spec.size)
         self.issuer = Issuer(generation, self.sets)
         self.fetches = Fetches(generation, self.issuer, self.sets, on_error)
-        self.pusher = Pusher(generation)
+        self.pusher = Pusher(generation, self.issuer)
         self._issue = self.issuer.issue
         self._functions: dict[object, tuple[Ref, list[Guard]]] = {}
         self._sightings: dict[int, bool] = {}

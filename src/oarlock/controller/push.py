@@ -32,6 +32,8 @@ Progress = Callable[[int, int], object]
 """Gets the bytes that have reached workers, and the total."""
 
 _LANES = 16
+_FAR_LANES, _FAR_TURNS = 8, 16
+"""For each host across a real link: lanes, and stripes for each lane."""
 _JOINING_LANES = 6
 """Each holds two joined spans, so this bounds the memory that a fragmented parcel takes to send."""
 _POLITE_LANES, _FAR_POLITE_LANES, _POLITE_S = 1, 4, 0.5
@@ -61,10 +63,12 @@ class _Route:
     name: str = ""
 
 
-def _cut(size_bytes: int, lanes: int, least_bytes: int) -> list[tuple[int, int]]:
+def _cut(size_bytes: int, lanes: int, far: bool) -> list[tuple[int, int]]:
     """Stripes of equal size, the same number for each lane that the parcel is large enough to use."""
-    lanes = max(1, min(lanes, size_bytes // least_bytes))
-    count = lanes * max(1, size_bytes // (lanes * _LONG_STRIPE_BYTES))
+    lanes = max(1, min(lanes, size_bytes // (_FAR_STRIPE_BYTES if far else _NEAR_STRIPE_BYTES)))
+    # Streams share a real link unevenly. Several turns each let the quick ones take work from the slow.
+    turns = min(_FAR_TURNS, size_bytes // (lanes * HUGE_BYTES)) if far else 1
+    count = lanes * max(1, turns, size_bytes // (lanes * _LONG_STRIPE_BYTES))
     # Whole huge pages, so that two threads never fault in the same one.
     unit = HUGE_BYTES if size_bytes >= 2 * count * HUGE_BYTES else 4096
     starts = [size_bytes * index // count // unit * unit for index in range(count)]
@@ -74,13 +78,12 @@ def _cut(size_bytes: int, lanes: int, least_bytes: int) -> list[tuple[int, int]]
 class Pusher:
     """What a generation's pushes share: threads and open lanes."""
 
-    def __init__(self, generation: Generation) -> None:
-        self.generation, self.cores = generation, usable_cores()
+    def __init__(self, generation: Generation, issuer: Issuer) -> None:
+        self.generation, self.issuer, self.cores = generation, issuer, usable_cores()
         self.threads = ThreadPoolExecutor(_THREADS, "oarlock-push")
         self.transfers = itertools.count(1)
         self.lends = generation.spec.transport == "auto" and isinstance(generation.door_of(0), MailDoor)
         """Whether workers read this process's memory. The first stripe that they cannot read ends that."""
-        self.issuer: Issuer | None = None
         self.polite_until = 0.0
         self._idle: list[tuple[int, Stream]] = []
         self._lock = threading.Lock()
@@ -137,7 +140,7 @@ class _Push:
     def __init__(self, pusher: Pusher, transfer: int, progress: Progress | None) -> None:
         self._pusher, self._transfer, self._progress = pusher, transfer, progress
         self._generation = pusher.generation
-        self._abandoned, self._number = False, pusher.issuer.number if pusher.issuer else 0
+        self._abandoned, self._number = False, pusher.issuer.number
         self._lock = threading.Lock()
         self._sent_bytes = self._total_bytes = 0
 
@@ -191,16 +194,16 @@ class _Push:
 
     def _send(self, routes: list[_Route]) -> None:
         pusher, far = self._pusher, any(self._is_far(route.ranks[0]) for route in routes)
-        lanes = _LANES if far else min(_LANES, max(pusher.cores // 2, 2))
+        hosts = len({self._generation.spec.part_of(route.ranks[0]).address for route in routes})
+        lanes = min(_LANES, _FAR_LANES * hosts if far else max(pusher.cores // 2, 2))
         if any(route.parcel.fragmented for route in routes):
             lanes = min(lanes, _JOINING_LANES)
         if pusher.lends:
             routes = [replace(route, ranks=[rank]) for route in routes for rank in route.ranks]
-        least_bytes = _FAR_STRIPE_BYTES if far else _NEAR_STRIPE_BYTES
         stripes = [
             (route, self._offer(route, *bounds))
             for route in routes
-            for bounds in _cut(route.parcel.size_bytes, max(lanes // len(routes), 1), least_bytes)
+            for bounds in _cut(route.parcel.size_bytes, max(lanes // len(routes), 1), far)
         ]
         # Across routes first, so that the lanes at work lead to different workers.
         stripes.sort(key=lambda stripe: stripe[1].cuts[0])
@@ -222,7 +225,7 @@ class _Push:
 
     def _commands_flow(self) -> bool:
         """Whether other threads are issuing commands. One alone may be the runtime freeing a value."""
-        number, now = self._pusher.issuer.number if self._pusher.issuer else 0, time.monotonic()
+        number, now = self._pusher.issuer.number, time.monotonic()
         if number > self._number + 1:
             self._number, self._pusher.polite_until = number, now + _POLITE_S
         return now < self._pusher.polite_until

@@ -23,7 +23,6 @@ _NOTHING = object()
 
 
 def put(dispatcher: Dispatcher, ranks: Ranks, value: Any, keep: bool) -> Ref:
-    dispatcher.pusher.issuer = dispatcher.issuer
     if keep:
         return place(dispatcher, ranks, [(lambda: value, ranks.order)], keep)
     ref: Ref = dispatcher.command(commands.CALL, ranks, commands.identity, (bundled(value),), {})
@@ -45,7 +44,6 @@ def place(
     progress: Progress | None = None,
 ) -> Ref:
     """Gives each rank its share, all at one command number. A list is pushed in parallel."""
-    dispatcher.pusher.issuer = dispatcher.issuer
     inline: dict[int, bytes] = {}
     large: list[tuple[Parcel, list[int]]] = []
     refs: list[Ref] = []
