@@ -19,7 +19,11 @@ def meet_faults(plan, folder, fresh):
     session = start(recorder, fresh, plan["transport"])
     if session is None:
         return None
-    tell("started", pids=[member.pid for member in session.members])
+    tell(
+        "started",
+        pids=[member.pid for member in session.members],
+        hosts=[member.host for member in session.members],
+    )
     traffic = Traffic(session, recorder, plan["load"], plan["seed"], before_push=lambda: tell("push"))
 
     def await_orders():

@@ -22,6 +22,7 @@ KINDS = {
 }  # fmt: skip
 LINK_KINDS = ("cut", "blackhole", "oneway", "corrupt", "slow", "stall", "flaky")
 STOPS = ("freeze", "pause", "long-pause")
+FROM_OUTSIDE = ("kill", "restart", *STOPS, *LINK_KINDS)  # These need no help from user code.
 USER_PLACES = ["command", "before-sum", "after-sum"]
 OWN_POINTS = ("timer", "torn-input", "torn-output")  # The worker strikes itself.
 
@@ -140,6 +141,10 @@ def draw(seed):
     drawn["spare"] = bool(hosts) and not alone and first["target"] in ("agent", "host") and rng.random() < 0.5
     if drawn["workers"] <= 4 and rng.random() < 0.2:
         drawn["load"]["large_bytes"] = 16 << 20
+    if len(faults) == 2 and second["kind"] in FROM_OUTSIDE and rng.random() < 0.6:
+        # Otherwise the first fault often ends the generation before the second reaches its point.
+        second.update(point="together", place=None)
+        second["expect"] = _expect(second["kind"], second["target"], "together", second["link"])
     return drawn
 
 

@@ -8,13 +8,15 @@ from chaos.plan import LINK_KINDS, OWN_POINTS, STOPS
 
 
 class Strikes:
-    def __init__(self, rig, network, recorder):
+    def __init__(self, rig, network, recorder, after_each):
         self.rig, self.network, self.recorder = rig, network, recorder
+        self.after_each = after_each
         self.struck = {}
         self.unhealed = {}
         self.closed = False
         self.census = None
         self.members = []
+        self.agents = range(len(rig.agents) or 1)  # Which agent is each host, once placement has chosen.
 
     def _victims(self, fault):
         target = fault["target"]
@@ -23,7 +25,7 @@ class Strikes:
         if target in ("worker", "rank0") and self.members:
             return [self.members[fault["rank"]]]
         census = self.census or self.rig.census()
-        here = census[fault["host"]]
+        here = census[self.agents[fault["host"]]]
         if target in ("agent", "host"):
             return [process.pid for process in (here if target == "host" else here[:1])]
         name = f"oarlock-{target}" if target in ("relay", "store") else f"oarlock-rank{fault['rank']}"
@@ -54,17 +56,20 @@ class Strikes:
             self.unhealed[fault["index"]] = fault
         if fault["length_s"]:
             asyncio.get_running_loop().call_later(fault["length_s"] + delay_s, self.heal, fault)
+        self.after_each()
         return True
 
     def _damage(self, fault, chosen):
+        host = self.agents[fault["host"]]
+
         def applies(link, upstream):
             if fault["target"] == "store-client":
                 return link.kind == "store-client"
             one_way = fault["kind"] == "oneway"
             if fault["target"] == "link":
                 return link is chosen and (not one_way or upstream == fault["upstream"])
-            outward = link.sender(upstream) == fault["host"]
-            return link.crosses(fault["host"]) and (not one_way or outward == fault["upstream"])
+            outward = link.sender(upstream) == host
+            return link.crosses(host) and (not one_way or outward == fault["upstream"])
 
         if fault["kind"] == "corrupt":
             chosen.flip.add(fault["upstream"])

@@ -15,7 +15,7 @@ from pathlib import Path
 
 from chaos import processes
 from chaos.network import CONTROLLER, Link, Network, Tripwire
-from chaos.plan import LINK_KINDS, STOPS
+from chaos.plan import FROM_OUTSIDE, LINK_KINDS
 from chaos.promises import verdict
 from chaos.record import History, Recorder
 from chaos.rig import Rig
@@ -40,7 +40,7 @@ class Trial:
         self.recorder.write("run", one_clock=True)
         self.rig = Rig(plan, folder, self.recorder)
         self.network = Network(f"{self.rig.subnet}.200", plan["seed"])
-        self.strikes = Strikes(self.rig, self.network, self.recorder)
+        self.strikes = Strikes(self.rig, self.network, self.recorder, self.strike_companions)
         self.proxied = any(f["kind"] in LINK_KINDS or f["point"].endswith("bytes") for f in self.faults)
         self.heard = Counter()
         self.workers = set()
@@ -78,7 +78,9 @@ class Trial:
         destination = self.rig.addresses.index(address[0])
         return await self.network.route(Link(kind, host, destination, pid), tuple(address))
 
-    async def on_started(self, pid, pids):
+    async def on_started(self, pid, pids, hosts):
+        if self.rig.hosts:
+            self.strikes.agents = [self.rig.hosts.index(host) for host in dict.fromkeys(hosts)]
         for worker in pids:
             self.enrol(worker)
         self.strikes.members, self.strikes.census = pids, self.rig.census()
@@ -154,9 +156,16 @@ class Trial:
         done = lambda: len(self.strikes.struck) == len(self.faults) or self.controller_out()  # noqa: E731
         if not await until(done, POINT_WAIT_S):
             for fault in self.faults:
-                if fault["kind"] in ("kill", "restart", *STOPS, *LINK_KINDS):
-                    link = next((link for link in self.network.links if link.kind == fault["link"]), None)
-                    self.strikes.strike({**fault, "point": "random"}, link)
+                if fault["kind"] in FROM_OUTSIDE:
+                    self.strike_now({**fault, "point": "random"})
+
+    def strike_now(self, fault):
+        link = next((link for link in self.network.links if link.kind == fault["link"]), None)
+        self.strikes.strike(fault, link)
+
+    def strike_companions(self):
+        for fault in self.at("together"):
+            self.strike_now(fault)
 
     async def sample_memory(self):
         while True:

@@ -22,7 +22,7 @@ from chaos.checks import store  # noqa: E402
 from chaos.promises import PROMISES, verdict  # noqa: E402
 from chaos.record import History  # noqa: E402
 
-JOBS = 4  # A run mostly waits, so this suits two cores.
+JOBS = min(2 * len(os.sched_getaffinity(0)), 8)  # A run mostly waits.
 
 
 def run_all(plans, folder):
@@ -34,7 +34,7 @@ def sample():
     """For each kind of fault, the first seed with a small layout."""
     chosen = {}
     for drawn in map(plan.draw, range(2000)):
-        if drawn["workers"] <= 4 and len(drawn["faults"]) == 1:
+        if drawn["workers"] <= 3 and drawn["load"]["large_bytes"] <= 2 << 20 and len(drawn["faults"]) == 1:
             chosen.setdefault(drawn["faults"][0]["kind"], drawn)
     assert chosen.keys() == plan.KINDS.keys()
     return list(chosen.values())

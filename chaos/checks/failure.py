@@ -46,7 +46,11 @@ def pauses(history, generation, log):
 
 
 def _running_s(begin, end, stopped):
-    return end - begin - sum(max(min(end, to) - max(begin, since), 0) for since, to in stopped)
+    total_s = end - begin
+    for since, to in sorted(stopped):
+        total_s -= max(min(end, to) - max(begin, since), 0)
+        begin = max(begin, to)
+    return total_s
 
 
 def errors(log):
@@ -65,6 +69,14 @@ def _fatal_at(history):
     """When the clock starts: at the first fault that must end the generation, or else at the last."""
     fatal = [fault["t"] for fault in history.faults if fault["expect"] == "ends"]
     return min(fatal) if fatal else max(fault["t"] for fault in history.faults)
+
+
+def _nobody_waiting(faults):
+    """Some faults show only once somebody waits, and a second, passing, fault can put that off."""
+    lasting = [fault for fault in faults if not fault["length_s"]]
+    if lasting and all(f["kind"] in ("stuck", "raise") or f["target"] == "link" for f in lasting):
+        return [(fault["t"], fault["healed"]) for fault in faults if fault["length_s"]]
+    return []
 
 
 def delays(history, generation):
@@ -94,7 +106,8 @@ def delays(history, generation):
         if pid != own:
             end = min(end, history.exits.get(pid, math.inf))
         stopped = [(f["t"], f["healed"]) for f in faults if f["kind"] in STOPS and pid in f["pids"]]
-        found[names.get(pid, f"process {pid}")] = _running_s(_fatal_at(history), end, stopped)
+        delay_s = _running_s(_fatal_at(history), end, stopped + _nobody_waiting(faults))
+        found[names.get(pid, f"process {pid}")] = max(delay_s, 0)
     return found
 
 
@@ -103,6 +116,7 @@ def bounded(history, generation):
         if delay_s > BOUND_S:
             yield f"{who} had the error {'never' if delay_s == math.inf else f'after {delay_s:.1f} s'}"
     slowed = [(f["t"], f["healed"]) for f in _faults(history, generation) if f["expect"] == "survives"]
+    slowed += _nobody_waiting(_faults(history, generation))
     stuck = {pid for fault in history.faults if fault["kind"] == "stuck" for pid in fault["pids"]}
     for log in generation.logs:
         if history.one_clock and _pid(generation, log) in stuck:
@@ -132,6 +146,8 @@ def first_cause(history, generation):
                 for f in faults
                 if f["kind"] == "raise" or f["point"].startswith("torn")
             )
+            if _names_its_frozen_relay(history, generation, log, error):
+                continue
             if error["ending"]:
                 named.setdefault(
                     (error["type"], error["rank"], error["host"]), f"{log.name}: {error['text']}"
@@ -146,6 +162,16 @@ def first_cause(history, generation):
         yield f"different first causes: {' | '.join(others)}"
     if len(faults) == 1 and faults[0]["expect"] == "ends" and not faults[0]["point"].startswith("torn"):
         yield from _blame(faults[0], generation, named)
+
+
+def _names_its_frozen_relay(history, generation, log, error):
+    """Such a worker has no other source of the cause."""
+    own = [generation.hosts[rank] for rank, worker in generation.workers.items() if worker is log]
+    if error["type"] != "HostLost" or [error["host"]] != own:
+        return False
+    host = list(dict.fromkeys(generation.hosts)).index(error["host"])
+    frozen = [f["host"] for f in history.faults if f["kind"] in STOPS and f["target"] in ("relay", "host")]
+    return host in frozen if history.one_clock else bool(pauses(history, generation, log))
 
 
 def _store_in_doubt(history, generation):
