@@ -1,13 +1,16 @@
 """The demo's greedy tokens equal those of the transformers library."""
 
+import os
+import signal
+from itertools import islice
+
 import pytest
 import torch
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from examples.gpt2 import text
-from examples.gpt2.__main__ import open_session
 from examples.gpt2.checkpoint import DEFAULT_MODEL, Checkpoint
-from examples.gpt2.engine import Engine
+from examples.gpt2.service import open_service
 
 NEW_TOKENS = 40
 PROMPTS = [
@@ -36,13 +39,26 @@ def expected():
     return answers
 
 
-@pytest.mark.parametrize(("workers", "hosts"), [(1, None), (8, None), (12, None), (8, "2")])
-def test_greedy_tokens_equal_those_of_transformers(expected, workers, hosts):
+@pytest.mark.parametrize(
+    ("workers", "stages", "hosts"),
+    [(1, 1, None), (8, 1, None), (12, 1, None), (8, 1, "2"), (8, 2, None), (8, 2, "2")],
+)
+def test_greedy_tokens_equal_those_of_transformers(expected, workers, stages, hosts):
     checkpoint = Checkpoint()
-    with open_session(workers, hosts, "auto") as session:
-        engine = Engine(session, checkpoint, checkpoint.shards(workers))
+    with open_service(checkpoint, workers, stages, hosts) as service:
         generated = {
-            prompt: list(engine.generate(text.encode(checkpoint, prompt, NEW_TOKENS), NEW_TOKENS))
+            prompt: list(service.generate(text.encode(checkpoint, prompt, NEW_TOKENS), NEW_TOKENS))
             for prompt in PROMPTS
         }
     assert generated == expected
+
+
+def test_a_text_that_loses_a_worker_still_equals_that_of_transformers(expected):
+    checkpoint = Checkpoint()
+    with open_service(checkpoint, 8, 2) as service:
+        session = service.engine().session
+        tokens = service.generate(text.encode(checkpoint, PROMPTS[0], NEW_TOKENS), NEW_TOKENS)
+        before = list(islice(tokens, NEW_TOKENS // 2))
+        os.kill(session.members[5].pid, signal.SIGKILL)
+        assert [*before, *tokens] == expected[PROMPTS[0]]
+        assert service.engine().session.generation != session.generation

@@ -1,15 +1,20 @@
 """The GPT-2 demo, on a tiny random model, against a plain reference with no split and no cache."""
 
+import fcntl
 import json
 import os
+import signal
 import subprocess
 import sys
+import termios
 from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
 from pathlib import Path
 
 import ml_dtypes
 import numpy as np
 import pytest
+from rig_processes import until
 from safetensors.numpy import save_file
 
 import oarlock
@@ -18,9 +23,9 @@ ROOT = Path(__file__).parents[1]
 sys.path.insert(0, str(ROOT))
 
 from examples.gpt2 import text  # noqa: E402
-from examples.gpt2.__main__ import open_session  # noqa: E402
 from examples.gpt2.checkpoint import BadInput, Checkpoint  # noqa: E402
 from examples.gpt2.engine import Engine  # noqa: E402
+from examples.gpt2.service import MAX_FRUITLESS_RESTARTS, open_service  # noqa: E402
 
 LAYERS, HEADS, WIDTH, POSITIONS, VOCABULARY = 2, 6, 24, 48, 256
 CONFIG = {
@@ -31,6 +36,7 @@ CONFIG = {
     "n_positions": POSITIONS,
     "vocab_size": VOCABULARY,
 }
+DEMO = [sys.executable, "-X", "utf8", "-m", "examples.gpt2"]
 PROMPT = "Row, row"
 NEW_TOKENS = 16
 
@@ -117,24 +123,56 @@ def generate(engine, checkpoint, prompt=PROMPT, count=NEW_TOKENS):
 
 
 def run_demo(*arguments):
-    return subprocess.run(
-        [sys.executable, "-m", "examples.gpt2", *arguments],
-        cwd=ROOT,
-        env=os.environ | {"PYTHONUTF8": "1"},
-        capture_output=True,
-        timeout=120,
-    )
+    return subprocess.run([*DEMO, *arguments], cwd=ROOT, capture_output=True, timeout=120)
+
+
+def continuation(prompt, count=NEW_TOKENS):
+    return bytes(reference(prompt, count)).decode(errors="replace").rstrip("\N{REPLACEMENT CHARACTER}")
 
 
 @pytest.mark.parametrize(
-    ("workers", "hosts", "transport"),
-    [(1, None, "auto"), (3, None, "pipe"), (5, None, "tcp"), (8, None, "auto"), (5, "2", "auto")],
+    ("workers", "stages", "hosts", "transport"),
+    [
+        (1, 1, None, "auto"),
+        (3, 1, None, "pipe"),
+        (5, 1, None, "tcp"),
+        (8, 1, None, "auto"),
+        (5, 1, "2", "auto"),
+        (8, 2, None, "auto"),
+        (8, 2, "2", "auto"),
+        (3, 3, None, "pipe"),
+    ],
 )
-def test_every_layout_gives_the_reference_tokens(checkpoint, workers, hosts, transport):
+def test_every_layout_gives_the_reference_tokens(checkpoint, workers, stages, hosts, transport):
     expected = reference(PROMPT)
     assert len(set(expected)) > 4, "a model that repeats itself would hide mistakes"
-    with open_session(workers, hosts, transport) as session:
-        assert generate(Engine(session, checkpoint, checkpoint.shards(workers)), checkpoint) == expected
+    with open_service(checkpoint, workers, stages, hosts, transport) as service:
+        assert generate(service, checkpoint) == expected
+
+
+@pytest.mark.parametrize(("stages", "hosts"), [(1, None), (2, "2")])
+def test_a_text_is_the_same_when_workers_are_killed_in_the_middle_of_it(checkpoint, stages, hosts):
+    with open_service(checkpoint, 4, stages, hosts) as service:
+        tokens, written, sessions = service.generate(list(PROMPT.encode()), NEW_TOKENS), [], []
+        for rank in range(4):
+            written += islice(tokens, 3)
+            sessions.append(service.engine().session)
+            os.kill(sessions[-1].members[rank].pid, signal.SIGKILL)
+        assert [*written, *tokens] == reference(PROMPT)
+        assert len({session.generation for session in [*sessions, service.engine().session]}) == 5
+
+
+def test_a_text_that_always_kills_a_worker_fails_and_the_service_lives(checkpoint):
+    class Fatal(list):
+        def __reduce__(self):
+            return os._exit, (1,)
+
+    news = []
+    with open_service(checkpoint, 2, report=news.append) as service:
+        with pytest.raises(oarlock.WorkerLost):
+            list(service.generate(Fatal([1]), 4))
+        assert sum("Restarting" in line for line in news) == MAX_FRUITLESS_RESTARTS
+        assert generate(service, checkpoint) == reference(PROMPT)
 
 
 def test_workers_that_hold_no_tokens_are_never_chosen(tmp_path):
@@ -149,10 +187,11 @@ def test_workers_that_hold_no_tokens_are_never_chosen(tmp_path):
         assert list(Engine(session, checkpoint, checkpoint.shards(3)).generate([0], 3)) == [1, 1, 1]
 
 
-def test_concurrent_texts_do_not_disturb_each_other_even_at_full_length(checkpoint):
+@pytest.mark.parametrize("stages", [1, 2])
+def test_concurrent_texts_do_not_disturb_each_other_even_at_full_length(checkpoint, stages):
     prompts = ["a", PROMPT, "x" * (POSITIONS - NEW_TOKENS)]
     with oarlock.Session(2) as session, ThreadPoolExecutor(len(prompts)) as pool:
-        engine = Engine(session, checkpoint, checkpoint.shards(2))
+        engine = Engine(session, checkpoint, checkpoint.shards(2, stages), stages)
         texts = list(pool.map(lambda prompt: generate(engine, checkpoint, prompt), prompts))
     assert texts == [reference(prompt) for prompt in prompts]
 
@@ -166,9 +205,9 @@ def test_generation_stops_after_the_end_token(tmp_path):
 
 
 def test_workers_need_no_copy_of_the_examples(checkpoint):
-    with open_session(2, "2", "auto") as session:
-        generate(Engine(session, checkpoint, checkpoint.shards(2)), checkpoint)
-        assert session.call(lambda: "examples" in sys.modules).gather() == [False, False]
+    with open_service(checkpoint, 2, 2, "2") as service:
+        generate(service, checkpoint)
+        assert service.engine().session.call(lambda: "examples" in sys.modules).gather() == [False, False]
 
 
 def test_prefixed_names_and_16_bit_weights_load(tmp_path):
@@ -222,13 +261,43 @@ def test_the_command_prints_text_and_speed(tmp_path):
     prompt = "[bold]é"
     result = run_demo(prompt, "--model", write_model(tmp_path), "--workers=2", f"--tokens={NEW_TOKENS}")
     assert result.returncode == 0, result.stderr
-    continuation = bytes(reference(prompt)).decode(errors="replace").rstrip("\N{REPLACEMENT CHARACTER}")
-    assert result.stdout.decode() == f"{prompt}{continuation}\n"
+    assert result.stdout.decode() == f"{prompt}{continuation(prompt)}\n"
     assert b"tokens a second" in result.stderr
 
 
-def test_the_command_reports_a_missing_folder_in_one_line(tmp_path):
-    result = run_demo("--model", str(tmp_path / "absent"))
+def test_the_command_finishes_the_same_text_after_a_worker_is_killed(tmp_path):
+    # A pipe with room for only the start of the text holds the demo in the middle of it.
+    reading, writing = os.pipe()
+    padding = b"." * (fcntl.fcntl(writing, fcntl.F_SETPIPE_SZ, 4096) - len(PROMPT) - 8)
+    os.write(writing, padding)
+
+    def unread_bytes():
+        return int.from_bytes(fcntl.ioctl(reading, termios.FIONREAD, bytes(4)), sys.byteorder)
+
+    command = [*DEMO, PROMPT, "--model", write_model(tmp_path), "--workers=4", "--stages=2", "--tokens=32"]
+    with (
+        subprocess.Popen(command, cwd=ROOT, stdout=writing, stderr=subprocess.PIPE, text=True) as demo,
+        open(reading, "rb") as output,
+    ):
+        os.close(writing)
+        pids = next(line for line in demo.stderr if line.startswith("Worker processes")).split()[2:]
+        until(lambda: unread_bytes() > len(padding) + len(PROMPT))
+        os.kill(int(pids[1]), signal.SIGKILL)
+        assert output.read().removeprefix(padding).decode() == f"{PROMPT}{continuation(PROMPT, 32)}\n"
+        assert "Restarting" in demo.stderr.read()
+    assert demo.returncode == 0
+
+
+@pytest.mark.parametrize(
+    ("option", "message"),
+    [
+        ("--model=/absent/folder/here", "here is not a folder"),
+        ("--stages=3", "8 workers do not divide into 3"),
+        ("--hosts=9", "1 to 8 hosts"),
+    ],
+)
+def test_the_command_reports_bad_input_in_one_line(tmp_path, option, message):
+    result = run_demo("--model", write_model(tmp_path), "--tokens=1", option)
     assert result.returncode == 1
     [line] = result.stderr.decode().splitlines()
-    assert "absent is not a folder" in line
+    assert message in line

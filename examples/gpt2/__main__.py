@@ -1,14 +1,13 @@
 """The demo's command line.
 
 - Standard output gets the text and nothing else. Progress, speed and errors go to standard error.
-- The model and the prompt are checked before any process starts.
+- The model, the prompt and the port are checked before any process starts.
 """
 
-import math
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
 from enum import StrEnum
+from functools import partial
 from typing import Annotated
 
 import typer
@@ -17,9 +16,9 @@ from rich.progress import track
 
 import oarlock
 
-from . import text
-from .checkpoint import DEFAULT_MODEL, BadInput, Checkpoint
-from .engine import Engine
+from . import server, text
+from .checkpoint import DEFAULT_MODEL, Checkpoint
+from .service import open_service
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False, rich_markup_mode=None)
 
@@ -28,21 +27,6 @@ class Transport(StrEnum):
     auto = "auto"
     pipe = "pipe"
     tcp = "tcp"
-
-
-@contextmanager
-def open_session(workers: int, hosts: str | None, transport: str) -> Iterator[oarlock.Session]:
-    """A session on this machine, on a number of simulated hosts, or on a comma-separated list of agents."""
-    with ExitStack() as stack:
-        if hosts is None:
-            agents = None
-        elif hosts.isdecimal():
-            if not 1 <= (count := int(hosts)) <= workers:
-                raise BadInput(f"{workers} workers can run on 1 to {workers} hosts, not {count}")
-            agents = stack.enter_context(oarlock.local_fleet(count, math.ceil(workers / count))).hosts
-        else:
-            agents = [address.strip() for address in hosts.split(",")]
-        yield stack.enter_context(oarlock.Session(workers, hosts=agents, transport=transport))
 
 
 def stream(pieces: Iterator[str]) -> str:
@@ -67,27 +51,34 @@ def main(
     prompt: Annotated[str, typer.Argument(help="The text to continue.")] = "The old rowing boat",
     tokens: Annotated[int, typer.Option(min=1, help="The most tokens to add.")] = 60,
     workers: Annotated[int, typer.Option(min=1, help="How many workers share the model.")] = 8,
+    stages: Annotated[int, typer.Option(min=1, help="How many pipeline stages they form.")] = 1,
     hosts: Annotated[
         str | None, typer.Option(help="Agents, as host:port,host:port, or a number of hosts to simulate.")
     ] = None,
     transport: Annotated[Transport, typer.Option(help="How processes on one host talk.")] = Transport.auto,
     model: Annotated[str, typer.Option(help="A folder, or a name on the model hub.")] = DEFAULT_MODEL,
+    serve: Annotated[bool, typer.Option("--serve", help="Take prompts over HTTP instead.")] = False,
+    bind: Annotated[str, typer.Option(help="The address to serve on.")] = "127.0.0.1",
+    port: Annotated[int, typer.Option(min=0, max=65535, help="The port to serve on; 0 picks one.")] = 8000,
 ) -> None:
     """Continue a text with GPT-2, split over Oarlock workers."""
+    report = partial(typer.echo, err=True)
+    progress = partial(track, description="Pushing shards", total=workers, console=Console(stderr=True))
     try:
         checkpoint = Checkpoint(model)
-        prompt_tokens = text.encode(checkpoint, prompt, tokens)
-        with open_session(workers, hosts, transport.value) as session:
-            shards = track(
-                checkpoint.shards(workers), "Pushing shards", workers, console=Console(stderr=True)
-            )
-            engine = Engine(session, checkpoint, shards)
-            print(prompt, end="", flush=True)
-            speed = stream(text.decode(checkpoint, engine.generate(prompt_tokens, tokens)))
+        starting = open_service(checkpoint, workers, stages, hosts, transport.value, report, progress)
+        if serve:
+            with server.listen(bind, port) as listener, starting as service:
+                report(f"Serving on {server.url_of(listener)}")
+                server.run(service, listener, tokens)
+        else:
+            prompt_tokens = text.encode(checkpoint, prompt, tokens)
+            with starting as service:
+                print(prompt, end="", flush=True)
+                report(stream(text.decode(checkpoint, service.generate(prompt_tokens, tokens))))
     except (ValueError, oarlock.OarlockError) as error:
-        typer.echo(f"error: {error}", err=True)
+        report(f"error: {error}")
         raise typer.Exit(1) from error
-    typer.echo(speed, err=True)
 
 
 if __name__ == "__main__":

@@ -27,7 +27,7 @@ Count = Annotated[int, msgspec.Meta(gt=0, le=2**24)]
 
 
 class BadInput(ValueError):
-    """The model or the prompt cannot be used. The message says why."""
+    """The model, the layout or the prompt cannot be used. The message says why."""
 
 
 class Config(msgspec.Struct):
@@ -79,6 +79,7 @@ class Checkpoint:
             raise BadInput(f"{source} is not a folder")
         if missing := [name for name in FILES if not (folder / name).is_file()]:
             raise BadInput(f"{source} has no {', '.join(missing)}")
+        self.folder = folder
         config_path, self._weights_path, tokenizer_path = (folder / name for name in FILES)
         try:
             config = msgspec.json.decode(config_path.read_bytes(), type=Config)
@@ -105,21 +106,24 @@ class Checkpoint:
         except (OSError, SafetensorError) as error:
             raise BadInput(f"cannot read {self._weights_path}: {error}") from error
 
-    def shards(self, size: int) -> Iterator[dict[str, np.ndarray]]:
-        """The shards of a group of `size`, in rank order, each read when it is asked for."""
-        return (self.shard(rank, size) for rank in range(size))
+    def shards(self, workers: int, stages: int = 1) -> Iterator[dict[str, np.ndarray]]:
+        """Every worker's shard, in rank order, each read when it is asked for. Stages are runs of ranks."""
+        if workers % stages:
+            raise BadInput(f"{workers} workers do not divide into {stages} equal stages")
+        size = workers // stages
+        return (self.shard(rank, size, stage, stages) for stage in range(stages) for rank in range(size))
 
-    def shard(self, rank: int, size: int) -> dict[str, np.ndarray]:
-        """The weights of member `rank` in a group of `size`."""
+    def shard(self, rank: int, size: int, stage: int = 0, stages: int = 1) -> dict[str, np.ndarray]:
+        """The weights of member `rank` in the group of `size` that runs `stage`."""
         weights = {}
         with safe_open(self._weights_path, "numpy") as file:
-            for name, axes in self._tensors().items():
+            for name, axes in self._tensors(stage, stages).items():
                 stored = file.get_slice(self._stored_names[name])
                 weights[name] = _cut(stored, axes, rank, size)
         return weights
 
-    def _tensors(self) -> dict[str, tuple[int | Split, ...]]:
-        """Every tensor's axes. A plain number is the length of an axis that each member holds whole."""
+    def _tensors(self, stage: int = 0, stages: int = 1) -> dict[str, tuple[int | Split, ...]]:
+        """The axes of a stage's tensors. A plain number is the length of one that members hold whole."""
         shape = self.shape
         width = shape.heads * shape.head_size
         heads = Split(shape.heads, shape.head_size)
@@ -133,11 +137,17 @@ class Checkpoint:
             "mlp.c_fc": (width, inner),
             "mlp.c_proj": (inner, width),
         }
-        with_bias = {f"h.{n}.{name}": axes for n in range(shape.layers) for name, axes in block.items()}
-        with_bias["ln_f"] = (width,)
+        layers = share(shape.layers, stage, stages)
+        with_bias = {f"h.{n}.{name}": axes for n in layers for name, axes in block.items()}
+        embeddings = {}
+        if stage in (0, stages - 1):
+            embeddings["wte.weight"] = (Split(shape.vocabulary), width)
+        if stage == 0:
+            embeddings["wpe.weight"] = (Split(shape.positions), width)
+        if stage == stages - 1:
+            with_bias["ln_f"] = (width,)
         return {
-            "wte.weight": (Split(shape.vocabulary), width),
-            "wpe.weight": (Split(shape.positions), width),
+            **embeddings,
             **{f"{name}.weight": axes for name, axes in with_bias.items()},
             **{f"{name}.bias": axes[-1:] for name, axes in with_bias.items()},
         }

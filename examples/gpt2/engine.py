@@ -1,66 +1,73 @@
-"""Runs the model on an Oarlock session. This is all that the demo asks of the runtime.
+"""Runs the model on one generation of an Oarlock session.
 
-- Weights, caches and the latest token stay on the workers. The controller holds only refs to them.
+- Weights and caches stay on the workers. The controller holds only refs to them.
 - Each text has a cache of its own, so several may be generated at once, from any threads.
-- An engine belongs to one generation. After `Session.restart`, make another.
+- A text's cache is freed when its generator finishes, is closed or is dropped.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Generator, Iterable, Sequence
+from concurrent.futures import Future
 
 import cloudpickle
 import numpy as np
 
 import oarlock
 
-from . import model
+from . import model, stage
 from .checkpoint import Checkpoint
 
 # The model's code travels with the commands, so other hosts need no copy of this folder.
 cloudpickle.register_pickle_by_value(model)
+cloudpickle.register_pickle_by_value(stage)
 
 
 class Engine:
     """A model split over every worker of `session`.
 
-    `shards` is `checkpoint.shards(workers)`, which the caller may wrap to show progress. Blocks until every
-    worker holds its shard.
+    `shards` is `checkpoint.shards(workers, stages)`, which the caller may wrap to show progress. Blocks until
+    every worker holds its shard. The hosts keep the shards, so the next generation's engine sends none.
     """
 
     def __init__(
-        self, session: oarlock.Session, checkpoint: Checkpoint, shards: Iterable[dict[str, np.ndarray]]
+        self,
+        session: oarlock.Session,
+        checkpoint: Checkpoint,
+        shards: Iterable[dict[str, np.ndarray]],
+        stages: int = 1,
     ) -> None:
-        self._session = session
+        self.session = session
+        self._stages = stages
         self._end_token = checkpoint.end_token
-        self._shard = session.call(
-            lambda shape, weights: model.Shard(
-                shape, weights, oarlock.rank(), oarlock.size(), oarlock.allreduce
-            ),
-            checkpoint.shape,
-            session.scatter(shards),
-        )
+        self._last_rank = len(session.members) - 1
+        weights = session.scatter(shards, keep=True)
+        self._member = session.call(stage.Member, checkpoint.shape, weights, stages)
         session.sync()
 
-    def steps(self, prompt: Sequence[int], count: int) -> Iterator[oarlock.Ref]:
-        """Issues a step each time it is advanced, without waiting. Each ref holds a list of one token."""
-        call = self._session.call
-        cache = call(lambda shard, capacity: shard.new_cache(capacity), self._shard, len(prompt) + count)
-        tokens = prompt
-        for _ in range(count):
-            tokens = call(lambda shard, cache, tokens: shard.step(cache, tokens), self._shard, cache, tokens)
-            yield tokens
+    def generate(
+        self, prompt: Sequence[int], count: int, known: Sequence[int] = ()
+    ) -> Generator[int, None, None]:
+        """Yields those of `count` greedy tokens that follow the `known` ones. Stops after the end token.
 
-    def generate(self, prompt: Sequence[int], count: int) -> Iterator[int]:
-        """Yields `count` greedy tokens, or stops after the end token. Blocks for each.
-
-        Raises `oarlock.SessionEnded` if a worker is lost. Every token yielded before that is right.
+        Blocks for each. Raises `oarlock.SessionEnded` if a worker is lost; the tokens before that are right.
         """
-        fetches = (step.fetch() for step in self.steps(prompt, count))
-        # Stay one step ahead, so that the workers never wait for a token's trip to the controller and back.
-        current = next(fetches, None)
-        while current is not None:
-            following = next(fetches, None)
-            [token] = current.result()
+        call = self.session.call
+        cache = call(lambda member, size: member.shard.new_cache(size), self._member, len(prompt) + count)
+
+        def step(tokens: Sequence[int] | oarlock.Ref) -> tuple[oarlock.Ref, Future[list[int]]]:
+            ref = call(lambda member, cache, tokens: member.step(cache, tokens), self._member, cache, tokens)
+            return ref, ref.fetch(self._last_rank)
+
+        ref, fetch = step(prompt)
+        # Known tokens go in one by one, as they did the first time. As one long prompt they would be summed
+        # in another order, and a near tie later in the text could then fall the other way.
+        for token in known:
+            fetch.result()
+            ref, fetch = step([token])
+        for more in reversed(range(count - len(known))):
+            # In a single stage every worker has the token, so the next step need not wait for the controller.
+            ahead = step(ref) if more and self._stages == 1 else None
+            [token] = fetch.result()
             yield token
-            if token == self._end_token:
+            if not more or token == self._end_token:
                 return
-            current = following
+            ref, fetch = ahead or step([token])

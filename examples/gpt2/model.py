@@ -38,7 +38,7 @@ class Cache:
 
 
 class Shard:
-    """Member `rank` of a group of `size` that together hold the model.
+    """Member `rank` of a group of `size` that together hold `layers` of the model, by default all.
 
     `allreduce` takes a contiguous float32 array, which it may overwrite, and returns the group's sum.
     `embed`, `transform`, `choose` and `step` call it, so they block until every member has called them.
@@ -51,19 +51,21 @@ class Shard:
         rank: int,
         size: int,
         allreduce: Callable[[np.ndarray], np.ndarray],
+        layers: range | None = None,
     ) -> None:
         self.shape = shape
         self.weights = weights
         self.rank = rank
         self.size = size
         self.allreduce = allreduce
+        self.layers = range(shape.layers) if layers is None else layers
         self.heads = len(share(shape.heads, rank, size))
         self.vocabulary = share(shape.vocabulary, rank, size)
         self.positions = share(shape.positions, rank, size)
 
     def new_cache(self, capacity: int) -> Cache:
         """An empty cache for a text of up to `capacity` tokens."""
-        return Cache(self.shape.layers, self.heads, capacity, self.shape.head_size)
+        return Cache(len(self.layers), self.heads, capacity, self.shape.head_size)
 
     def step(self, cache: Cache, tokens: Sequence[int]) -> list[int]:
         """Appends `tokens` to the text. Returns the likeliest next one, in a list to feed the next step."""
@@ -81,11 +83,11 @@ class Shard:
         return self.allreduce(x)
 
     def transform(self, cache: Cache, x: np.ndarray) -> np.ndarray:
-        """Passes the hidden state through every layer, and extends the cache."""
-        for layer in range(self.shape.layers):
+        """Passes the hidden state through this group's layers, and extends the cache."""
+        for index, layer in enumerate(self.layers):
             block = f"h.{layer}"
             qkv = self._widen(f"{block}.attn.c_attn", self._norm(f"{block}.ln_1", x))
-            x = x + self._narrow(f"{block}.attn.c_proj", self._attend(cache, layer, qkv))
+            x = x + self._narrow(f"{block}.attn.c_proj", self._attend(cache, index, qkv))
             inner = self._widen(f"{block}.mlp.c_fc", self._norm(f"{block}.ln_2", x))
             x = x + self._narrow(f"{block}.mlp.c_proj", _gelu(inner))
         cache.length += len(x)

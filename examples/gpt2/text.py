@@ -4,7 +4,7 @@
 - A token may hold part of a character, so text is released only in whole characters.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Generator, Iterable
 
 from .checkpoint import BadInput, Checkpoint
 
@@ -29,7 +29,7 @@ def encode(checkpoint: Checkpoint, prompt: str, new_tokens: int) -> list[int]:
     return tokens
 
 
-def decode(checkpoint: Checkpoint, tokens: Iterable[int]) -> Iterator[str]:
+def decode(checkpoint: Checkpoint, tokens: Iterable[int]) -> Generator[str, None, None]:
     """One piece of text for each token: the characters that it completes, which may be none."""
     held: list[int] = []
     released = 0

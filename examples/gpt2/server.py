@@ -1,0 +1,121 @@
+"""An HTTP endpoint: `POST /generate` streams the continuation of a prompt.
+
+- The event loop never blocks. Each text has a thread, which does all of its waiting for the workers.
+- However a request ends, its text is closed, which frees its cache. It counts against the limit until then.
+- A text that fails part-way ends in a broken connection, so no client can take it for a whole one.
+"""
+
+import asyncio
+import signal
+import socket
+import threading
+from collections.abc import Generator
+from concurrent.futures import ThreadPoolExecutor
+from typing import Annotated
+
+import msgspec
+from aiohttp import web
+
+import oarlock
+
+from . import text
+from .checkpoint import BadInput
+from .service import Service
+
+MAX_TEXTS = 64
+MAX_BODY_BYTES = 1 << 20
+BODY_TIMEOUT_S = 10
+SHUTDOWN_TIMEOUT_S = 5
+
+
+class Query(msgspec.Struct, forbid_unknown_fields=True):
+    prompt: str
+    tokens: Annotated[int, msgspec.Meta(ge=1)] | None = None
+
+
+class Endpoint:
+    def __init__(self, service: Service, default_tokens: int) -> None:
+        self._service, self._default_tokens = service, default_tokens
+        self._places = threading.Semaphore(MAX_TEXTS)
+
+    def _pieces(self, query: Query) -> Generator[str, None, None]:
+        checkpoint, count = self._service.checkpoint, query.tokens or self._default_tokens
+        prompt = text.encode(checkpoint, query.prompt, count)
+        yield from text.decode(checkpoint, self._service.generate(prompt, count))
+
+    async def generate(self, request: web.Request) -> web.StreamResponse:
+        query = await _read_query(request)
+        if not self._places.acquire(blocking=False):
+            raise web.HTTPServiceUnavailable(
+                text=f"{MAX_TEXTS} texts are under way, which is the limit\n", headers={"Retry-After": "1"}
+            )
+        loop, thread, pieces = asyncio.get_running_loop(), ThreadPoolExecutor(1), self._pieces(query)
+        response = web.StreamResponse(
+            headers={"Content-Type": "text/plain; charset=utf-8", "X-Content-Type-Options": "nosniff"}
+        )
+        try:
+            while (piece := await loop.run_in_executor(thread, next, pieces, None)) is not None:
+                await response.prepare(request)  # Not before the first token, so that errors have a status.
+                await response.write(piece.encode())
+        except BadInput as error:
+            raise web.HTTPBadRequest(text=f"{error}\n") from error
+        except oarlock.OarlockError as error:
+            request.app.logger.error("A text failed: %s", error)
+            if not response.prepared:
+                raise web.HTTPServiceUnavailable(text=f"the workers are not available: {error}\n") from error
+            if request.transport:
+                request.transport.close()
+        except ConnectionError:
+            pass  # The client has left.
+        finally:
+            # On the text's own thread, because a generator cannot be closed while it waits for a token.
+            thread.submit(pieces.close).add_done_callback(lambda _: self._places.release())
+            thread.shutdown(wait=False)
+        return response
+
+
+async def _read_query(request: web.Request) -> Query:
+    try:
+        body = await asyncio.wait_for(request.read(), BODY_TIMEOUT_S)
+        return msgspec.json.decode(body, type=Query)
+    except TimeoutError as error:
+        raise web.HTTPRequestTimeout(text=f"the body did not arrive within {BODY_TIMEOUT_S} s\n") from error
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        example = '{"prompt": "Once", "tokens": 20}'
+        raise web.HTTPBadRequest(text=f"{error}; send JSON such as {example}\n") from error
+
+
+def listen(address: str, port: int) -> socket.socket:
+    """A listening socket, which the caller closes. Raises `BadInput`."""
+    family = socket.AF_INET6 if ":" in address else socket.AF_INET
+    try:
+        return socket.create_server((address, port), family=family)
+    except OSError as error:
+        raise BadInput(f"cannot serve on {address}, port {port}: {error}") from error
+
+
+def url_of(listener: socket.socket) -> str:
+    address, port, *_ = listener.getsockname()
+    return f"http://{f'[{address}]' if ':' in address else address}:{port}/generate"
+
+
+async def serve(service: Service, listener: socket.socket, default_tokens: int, stop: asyncio.Event) -> None:
+    """Serves until `stop` is set, then gives the texts that are under way a few seconds to finish."""
+    app = web.Application(client_max_size=MAX_BODY_BYTES)
+    app.router.add_post("/generate", Endpoint(service, default_tokens).generate)
+    runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=SHUTDOWN_TIMEOUT_S)
+    await runner.setup()
+    try:
+        await web.SockSite(runner, listener).start()
+        await stop.wait()
+    finally:
+        await runner.cleanup()
+
+
+def run(service: Service, listener: socket.socket, default_tokens: int) -> None:
+    """Serves until SIGINT or SIGTERM."""
+    stop = asyncio.Event()
+    with asyncio.Runner() as runner:
+        for number in (signal.SIGINT, signal.SIGTERM):
+            runner.get_loop().add_signal_handler(number, stop.set)
+        runner.run(serve(service, listener, default_tokens, stop))

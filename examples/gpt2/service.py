@@ -1,0 +1,95 @@
+"""Keeps the model running across faults.
+
+- Oarlock never repeats a command. Repeating a text's steps is safe, so this module does.
+- A restart keeps the layout, and with it the bits of every sum. So a resumed text is the same text.
+- No token is yielded twice or skipped.
+"""
+
+import math
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from typing import Any
+
+import oarlock
+
+from .checkpoint import BadInput, Checkpoint
+from .engine import Engine
+
+MAX_FRUITLESS_RESTARTS = 3
+"""A text that itself kills workers, as by exhausting their memory, must not restart the session for ever."""
+PATIENCE_S = 60
+
+
+class Service:
+    """Generates texts on whichever engine `supervisor` has running. Thread-safe."""
+
+    def __init__(self, checkpoint: Checkpoint, supervisor: oarlock.Supervisor[Engine]) -> None:
+        self.checkpoint = checkpoint
+        self.engine = supervisor.current
+
+    def generate(self, prompt: Sequence[int], count: int) -> Generator[int, None, None]:
+        """Like `Engine.generate`, but blocks through a restart. Raises `OarlockError` once it gives up."""
+        known: list[int] = []
+        restarts = 0
+        while True:
+            engine = self.engine()
+            try:
+                for token in engine.generate(prompt, count, tuple(known)):
+                    known.append(token)
+                    restarts = 0
+                    yield token
+                return
+            except oarlock.SessionEnded:
+                if restarts == MAX_FRUITLESS_RESTARTS:
+                    raise
+                restarts += 1
+
+
+@contextmanager
+def open_hosts(workers: int, hosts: str | None) -> Iterator[list[str] | None]:
+    """This machine, a number of simulated hosts, or a comma-separated list of agents."""
+    if hosts is None:
+        yield None
+    elif not hosts.isdecimal():
+        yield [address.strip() for address in hosts.split(",")]
+    elif 1 <= (simulated := int(hosts)) <= workers:
+        with oarlock.local_fleet(simulated, math.ceil(workers / simulated)) as fleet:
+            yield fleet.hosts
+    else:
+        raise BadInput(f"{workers} workers can run on 1 to {workers} hosts, not {simulated}")
+
+
+@contextmanager
+def open_service(
+    checkpoint: Checkpoint,
+    workers: int,
+    stages: int = 1,
+    hosts: str | None = None,
+    transport: str = "auto",
+    report: Callable[[str], object] = lambda line: None,
+    track: Callable[[Iterator[Any]], Iterable[Any]] = iter,
+) -> Iterator[Service]:
+    """Blocks until the model is loaded. `report` gets news of the workers, and `track` wraps the shards."""
+    checkpoint.shards(workers, stages)  # Refuses a bad layout before any process starts.
+    service = None
+
+    def set_up(session: oarlock.Session) -> Engine:
+        shards = checkpoint.shards(workers, stages)
+        engine = Engine(session, checkpoint, shards if service else track(shards), stages)
+        report(f"Worker processes: {' '.join(str(member.pid) for member in session.members)}")
+        return engine
+
+    def on_failure(error: oarlock.OarlockError) -> None:
+        if service is None:  # More likely a wrong address than a passing fault, so it is not retried.
+            raise error
+        report(f"\nRestarting, because {error}")
+
+    with (
+        open_hosts(workers, hosts) as agents,
+        oarlock.Supervisor(
+            set_up, workers, patience_s=PATIENCE_S, on_failure=on_failure, hosts=agents, transport=transport
+        ) as supervisor,
+    ):
+        supervisor.current()
+        service = Service(checkpoint, supervisor)
+        yield service
