@@ -19,6 +19,7 @@ from oarlock.errors import OarlockError
 from oarlock.host.fleet import local_fleet
 from oarlock.membership.leases import DEFAULT_PORT
 from oarlock.store.server import serve
+from oarlock.wire import tls
 from oarlock.wire.handshake import join_address, listen, split_address
 from oarlock.wire.secret import load_secret
 
@@ -31,6 +32,7 @@ app.command()(drain)
 
 def _listen(address: str, what: str) -> socket.socket:
     load_secret()
+    tls.check_files()
     try:
         listener = listen(*split_address(address))
     except OSError as error:

@@ -15,6 +15,7 @@ from typing import TypeVar
 import msgspec
 
 from oarlock.errors import Refused
+from oarlock.wire import tls
 from oarlock.wire.channel import Channel
 from oarlock.wire.frames import unpack
 from oarlock.wire.handshake import Hello, dial, join_address, listen
@@ -37,8 +38,7 @@ class Door:
 
     def ends(self, stream: Stream) -> tuple[str, str]:
         """This end's IP address and the agent's, on a stream that `open` gave."""
-        with socket.socket(fileno=os.dup(stream.read_fd)) as sock:
-            return sock.getsockname()[0], sock.getpeername()[0]
+        return tls.ends(stream)
 
     def query(self, hello: Hello, decoder: msgspec.msgpack.Decoder[_T], timeout_s: float) -> _T:
         """Opens a connection whose far end sends one message, and returns that."""
@@ -86,6 +86,8 @@ def agent_command(
     Thread counts must be in the environment before NumPy loads, so an agent is always a new interpreter.
     """
     environment = dict(os.environ)
+    if folder := tls.folder():
+        environment["OARLOCK_TLS"] = folder
     if not any(name in environment for name in _THREAD_SETTINGS):
         environment |= dict.fromkeys(_THREAD_SETTINGS, str(max(1, usable_cores() // sharers)))
     package = str(Path(__file__).parents[2])
@@ -98,6 +100,7 @@ class LocalAgent:
     """An agent on loopback that dies with this process. It can be dialled at once, while it loads."""
 
     def __init__(self, slots: int, sharers: int) -> None:
+        tls.check_files()
         self.mailbox, theirs = Mailbox.pair()
         with listen("127.0.0.1", 0) as listener, contextlib.closing(theirs):
             self.address = join_address(*listener.getsockname())

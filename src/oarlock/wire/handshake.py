@@ -4,7 +4,9 @@
     listener: proof                                 dialler: `Hello` frame
     listener: `Answer` frame
 
-Each proof is an HMAC of its sender's role and both greetings.
+Each proof is an HMAC of its sender's role and both greetings. With TLS, the listener first sends another
+magic in the clear, so that ends that disagree can say so. The rest goes through their tunnels, and the
+proofs also cover the TLS session, so that they cannot be relayed into another.
 """
 
 from __future__ import annotations
@@ -17,12 +19,13 @@ import socket
 import sys
 import time
 from collections.abc import Callable, Generator
-from typing import TypeAlias
+from typing import TypeAlias, TypeVar
 
 import msgspec
 
 from oarlock.errors import Cause, ChannelError, CorruptFrame, Refused
 from oarlock.version import VERSION
+from oarlock.wire import tls
 from oarlock.wire.frames import MESSAGE, decoder_for, hangup, pack, unpack
 from oarlock.wire.loop import Loop
 from oarlock.wire.streams import Inbound, Stream, Watch, wait_ready, write_frame
@@ -32,8 +35,9 @@ MAX_STRANGERS = 512
 """Connections that may be waiting to authenticate. Past this the oldest is dropped."""
 HANDSHAKE_TIMEOUT_S = 10
 
-_MAGIC = b"OARLOCK\n"
+_MAGIC, _TLS_MAGIC = b"OARLOCK\n", b"OARLOCK+"
 _GREETING_BYTES, _PROOF_BYTES = 96, 32
+_T = TypeVar("_T")
 SOFTWARE = f"Oarlock {VERSION} on Python {sys.version_info.major}.{sys.version_info.minor}"
 
 
@@ -83,8 +87,8 @@ def _proof(secret: bytes, role: bytes, listener: bytes, dialler: bytes) -> bytes
     return hmac.digest(secret, role + listener + dialler, "sha256")
 
 
-def _read_exactly(stream: Stream, size_bytes: int) -> Generator[None, None, bytes]:
-    """Yields whenever it needs more input. Gives up as soon as a greeting's magic is wrong."""
+def _read_exactly(stream: Stream, size_bytes: int, magic: bytes = b"") -> Generator[None, None, bytes]:
+    """Yields whenever it needs more input. Gives up as soon as that does not begin with `magic`."""
     view, at = memoryview(bytearray(size_bytes)), 0
     while at < size_bytes:
         count = stream.read_into((view[at:],))
@@ -94,9 +98,26 @@ def _read_exactly(stream: Stream, size_bytes: int) -> Generator[None, None, byte
             raise hangup(at)
         else:
             at += count
-            if size_bytes == _GREETING_BYTES and not _MAGIC.startswith(view[: min(at, len(_MAGIC))]):
-                raise CorruptFrame("the far end does not speak Oarlock's protocol")
+            if not magic.startswith(seen := bytes(view[: min(at, len(magic))])):
+                raise _wrong_magic(seen)
     return bytes(view)
+
+
+def _wrong_magic(seen: bytes) -> Exception:
+    if seen == _TLS_MAGIC:
+        return Refused("it requires TLS, but OARLOCK_TLS is not set at this end")
+    if seen == _MAGIC:
+        return Refused("it does not use TLS, but OARLOCK_TLS is set at this end")
+    return CorruptFrame("the far end does not speak Oarlock's protocol")
+
+
+def _bound_secret(stream: Stream, secret: bytes) -> Generator[None, None, bytes]:
+    """The key for this connection's proofs. With TLS, it waits for the tunnel's verdict."""
+    if not isinstance(stream, tls.Tunnelled):
+        return secret
+    if (yield from _read_exactly(stream, 1)) != b"+":
+        raise Refused((stream.read() or b"").decode(errors="replace"))
+    return hmac.digest(secret, (yield from _read_exactly(stream, _PROOF_BYTES)), "sha256")
 
 
 def _read_message(stream: Stream) -> Generator[None, None, memoryview]:
@@ -134,7 +155,8 @@ def _connect(address: str, watch: Watch) -> Stream:
 
 
 def _introduce(stream: Stream, secret: bytes, hello: Hello, watch: Watch) -> Generator[None, None, Answer]:
-    theirs, ours = (yield from _read_exactly(stream, _GREETING_BYTES)), _greeting()
+    secret = yield from _bound_secret(stream, secret)
+    theirs, ours = (yield from _read_exactly(stream, _GREETING_BYTES, _MAGIC)), _greeting()
     _write_small(stream, ours + _proof(secret, b"dialler", theirs, ours))
     proof = yield from _read_exactly(stream, _PROOF_BYTES)
     if not hmac.compare_digest(proof, _proof(secret, b"listener", theirs, ours)):
@@ -148,17 +170,25 @@ def _introduce(stream: Stream, secret: bytes, hello: Hello, watch: Watch) -> Gen
     return answer
 
 
+def _finish(steps: Generator[None, None, _T], stream: Stream, watch: Watch) -> _T:
+    try:
+        while True:
+            next(steps)
+            stream.wait_readable(watch)
+    except StopIteration as finished:
+        result: _T = finished.value
+        return result
+
+
 def dial(address: str, secret: bytes, hello: Hello, watch: Watch) -> tuple[Stream, Answer]:
     """Connects once. Raises `ChannelError` or `Refused`, naming both ends, or `SessionEnded`."""
     try:
         stream = _connect(address, watch)
         try:
-            steps = _introduce(stream, secret, hello, watch)
-            while True:
-                next(steps)
-                stream.wait_readable(watch)
-        except StopIteration as finished:
-            return stream, finished.value
+            if folder := tls.folder():
+                _finish(_read_exactly(stream, len(_TLS_MAGIC), _TLS_MAGIC), stream, watch)
+                stream = tls.secure(stream, folder, listening=False)
+            return stream, _finish(_introduce(stream, secret, hello, watch), stream, watch)
         except BaseException:
             stream.close()
             raise
@@ -174,6 +204,7 @@ class Gate:
     ) -> None:
         self._loop, self._listener, self._secret, self._admit = loop, listener, secret, admit
         self._strangers: dict[Stream, float] = {}
+        self._tls_folder = tls.folder()
         self.dropped = 0
         listener.setblocking(False)
         self._resume()
@@ -196,20 +227,27 @@ class Gate:
             return
         if len(self._strangers) >= MAX_STRANGERS:
             self._drop(next(iter(self._strangers)))
+        if self._tls_folder:
+            try:
+                _write_small(stream, _TLS_MAGIC)
+                stream = tls.secure(stream, self._tls_folder, listening=True)
+            except ChannelError:
+                self.dropped += 1
+                return stream.close()
         self._strangers[stream] = time.monotonic()
         steps = self._examine(stream)
         self._loop.on_readable(stream.read_fd, lambda: self._step(stream, steps))
         self._step(stream, steps)
 
     def _examine(self, stream: Stream) -> Generator[None, None, Callable[[Stream], None] | None]:
-        ours = _greeting()
+        secret, ours = (yield from _bound_secret(stream, self._secret)), _greeting()
         _write_small(stream, ours)
-        theirs = yield from _read_exactly(stream, _GREETING_BYTES)
+        theirs = yield from _read_exactly(stream, _GREETING_BYTES, _MAGIC)
         proof = yield from _read_exactly(stream, _PROOF_BYTES)
-        if not hmac.compare_digest(proof, _proof(self._secret, b"dialler", ours, theirs)):
+        if not hmac.compare_digest(proof, _proof(secret, b"dialler", ours, theirs)):
             _write_small(stream, bytes(_PROOF_BYTES))
             return None
-        _write_small(stream, _proof(self._secret, b"listener", ours, theirs))
+        _write_small(stream, _proof(secret, b"listener", ours, theirs))
         hello = unpack((yield from _read_message(stream)), HELLO)
         software = theirs[len(_MAGIC) : 64].decode(errors="replace").strip()
         if software == SOFTWARE:
@@ -225,7 +263,7 @@ class Gate:
             return
         except StopIteration as finished:
             taker = finished.value
-        except ChannelError:
+        except (ChannelError, Refused):
             taker = None
         if taker:
             self._forget(stream)
