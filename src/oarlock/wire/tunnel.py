@@ -24,6 +24,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable
+from typing import cast
 
 _FILES = "ca.crt", "tls.crt", "tls.key"
 _PIECE_BYTES, _RECORD_BYTES = 1 << 18, 1 << 15
@@ -120,9 +121,9 @@ class _Connection:
 
     def _decrypt(self, buffer: memoryview, count: int) -> memoryview:
         self._incoming.write(buffer[:count])
-        at, read = 0, self._tls.read
+        at, read = 0, cast("Callable[[int, memoryview], int]", self._tls.read)
         try:
-            while size := read(_RECORD_BYTES, buffer[at:]):  # type: ignore[arg-type]
+            while size := read(_RECORD_BYTES, buffer[at:]):
                 at += size
         except ssl.SSLWantReadError:
             return buffer[:at]
