@@ -102,12 +102,12 @@ def _cut(*sockets):
 
 
 @contextlib.contextmanager
-def proxied_session():
+def proxied_session(**settings):
     """Ranks 0 and 1 on one host, and ranks 2 and 3 on another behind a proxy."""
     with (
         rig.fleet_of(2, 2) as (near, far),
         Proxy(far) as proxy,
-        oarlock.Session(4, hosts=[near, proxy.address]) as session,
+        oarlock.Session(4, hosts=[near, proxy.address], **settings) as session,
     ):
         assert [member.host for member in session.members] == [near] * 2 + [proxy.address] * 2
         yield session, proxy

@@ -157,19 +157,19 @@ def contribution(op, dtype, shape, rank, size):
     return np.asarray(random.integers(low, high, shape, dtype, endpoint=True))
 
 
-def damage_outbound_frames(patch=setattr):
-    """From now on, this process flips a bit in each long frame that it sends, after the checksum is made."""
-    from oarlock.wire.streams import Outbound
+def damage_writes(patch=setattr):
+    """From now on, this process flips a bit in each long buffer that it writes to a stream or a ring."""
+    from oarlock.wire.rings import RingStream
+    from oarlock.wire.streams import Stream
 
-    make = Outbound.__init__
+    def damaged(buffer):
+        copy = bytearray(buffer)
+        if len(copy) > 700:
+            copy[600] ^= 1
+        return copy
 
-    def damaged(frame, stream, header, payload):
-        if len(payload) > 500:
-            payload = memoryview(bytearray(payload))
-            payload[-1] ^= 1
-        make(frame, stream, header, payload)
-
-    patch(Outbound, "__init__", damaged)
+    for kind in (Stream, RingStream):
+        patch(kind, "write", lambda self, buffers, write=kind.write: write(self, [*map(damaged, buffers)]))
 
 
 def flip_in_shared_memory(marker):

@@ -159,7 +159,12 @@ def test_dropped_and_abandoned_shards_give_their_memory_back(session):
 
 
 @pytest.mark.heavy
-def test_512_mb_passes_through_real_64_kb_pipes():
+def test_512_mb_passes_through_real_64_kb_pipes(monkeypatch):
+    def never_widen(fd, command, *rest):
+        if command == fcntl.F_SETPIPE_SZ:
+            raise PermissionError
+        return control(fd, command, *rest)
+
     def plumbing():
         sizes = []
         for fd in map(int, os.listdir("/proc/self/fd")):
@@ -167,13 +172,16 @@ def test_512_mb_passes_through_real_64_kb_pipes():
                 sizes.append(fcntl.fcntl(fd, fcntl.F_GETPIPE_SZ))
         return sizes
 
-    array = pattern(512 * MB)
+    array, control, sizes = pattern(512 * MB), fcntl.fcntl, []
+    monkeypatch.setattr(fcntl, "fcntl", never_widen)
     with oarlock.Session(2, transport="pipe") as session:
         before = len(session.on(0).call(plumbing).get())
+        work.halfway_through_a_parcel(
+            lambda: sizes.extend(session.on(0).call(plumbing).get()), monkeypatch.setattr
+        )
         ref = session.put(array)
         assert session.call(digest, ref).gather() == [digest(array)] * 2
         assert digest(ref.get(1)) == digest(array)
-        sizes = session.on(0).call(plumbing).get()
     assert len(sizes) > before, "the push used no pipe"
     assert max(sizes) <= 1 << 16
 

@@ -1,15 +1,15 @@
 """Damage is caught on every transport, shared memory included, before user code can see it."""
 
-import os
-
 import numpy as np
 import pytest
 import rig
 import rig_work as work
 from rig import MB
+from rig_proxy import proxied_session
 
 import oarlock
-from oarlock.controller.stripes import Bay
+from oarlock.controller import stripes
+from oarlock.wire.frames import checksum
 
 
 def test_a_damaged_command_never_runs(session, monkeypatch, tmp_path):
@@ -23,14 +23,15 @@ def test_a_damaged_command_never_runs(session, monkeypatch, tmp_path):
 
 
 def test_a_damaged_push_is_never_seen(session, monkeypatch, tmp_path):
-    def damaged(bay, at, *rest):
-        checksum = load(bay, at, *rest)
-        os.pwrite(bay.fd, bytes([os.pread(bay.fd, 1, at)[0] ^ 1]), at)
-        return checksum
+    def damaged(span):
+        """On this machine a worker reads the controller's memory, which changes after its checksum."""
+        expected = checksum(span)
+        if not span.readonly:
+            span[-1] ^= 1
+        return expected
 
-    load = Bay.load
-    monkeypatch.setattr(Bay, "load", damaged)
-    work.damage_outbound_frames(monkeypatch.setattr)
+    monkeypatch.setattr(stripes, "checksum", damaged)
+    work.damage_writes(monkeypatch.setattr)
     with pytest.raises(oarlock.LinkFailed, match="push"):
         session.call(lambda _: (tmp_path / "seen").touch(), np.ones(MB)).get()
     assert not (tmp_path / "seen").exists()
@@ -38,17 +39,19 @@ def test_a_damaged_push_is_never_seen(session, monkeypatch, tmp_path):
 
 @pytest.mark.parametrize("count", [100, MB])
 def test_a_damaged_reply_is_never_returned(session, count):
-    session.on(3).send(work.damage_outbound_frames)
+    session.on(3).send(work.damage_writes)
     with pytest.raises(oarlock.LinkFailed, match="checksum"):
         session.call(np.ones, count).get(3)
 
 
-@pytest.mark.parametrize("layout", ["pipe", "tcp"])
-@pytest.mark.parametrize("count", [100, MB])
-def test_a_contribution_damaged_on_a_stream_fails_the_reduction(session, count):
-    session.on(3).send(work.damage_outbound_frames)
-    with pytest.raises(oarlock.LinkFailed, match="checksum"):
-        session.call(work.sum_once, 2 * count).get()
+@pytest.mark.parametrize("transport", rig.TRANSPORTS)
+@pytest.mark.parametrize("count", [2000, MB])
+def test_a_contribution_damaged_on_a_stream_fails_the_reduction(transport, count):
+    with proxied_session(transport=transport) as (session, proxy):
+        rig.works(session)
+        proxy.strike("flip", "in", 5000)
+        with pytest.raises(oarlock.LinkFailed, match=r"allreduce.*checksum"):
+            session.call(work.sum_once, count).get()
 
 
 @pytest.mark.parametrize("layout", ["auto", "hosts"])

@@ -254,6 +254,12 @@ def test_a_session_that_catches_ctrl_c_goes_on_correctly_or_has_ended(transport)
     source = """
         import random, signal, sys, time, numpy, oarlock, rig_work
         signal.signal(signal.SIGALRM, signal.default_int_handler)
+
+        def resend(lost):  # Python drops an interrupt that lands in a finalizer.
+            if lost.exc_type is KeyboardInterrupt:
+                signal.setitimer(signal.ITIMER_REAL, 0.001)
+
+        sys.unraisablehook = resend
         session, chance = oarlock.Session(2, transport=sys.argv[1]), random.Random(0)
         arrays = [rig_work.pattern(size) for size in (10, 300_000, 3_000_000)]
         for attempt in range(150):
@@ -276,9 +282,7 @@ def test_a_session_that_catches_ctrl_c_goes_on_correctly_or_has_ended(transport)
                 session = session.restart()
         session.close()
     """
-    # Python reports, and drops, an interrupt that lands in a finalizer. The loop above would then never end.
-    resend = "import signal, sys; sys.unraisablehook = lambda _: signal.setitimer(signal.ITIMER_REAL, 0.001)"
-    assert rig.run(f"\n        {resend}{source}", transport) == ""
+    assert rig.run(source, transport) == ""
 
 
 @pytest.mark.parametrize("ending", ["session.close()", "pass", "del session"])
