@@ -34,8 +34,8 @@ Progress = Callable[[int, int], object]
 _LANES = 16
 _FAR_LANES, _FAR_TURNS = 8, 16
 """For each host across a real link: lanes, and stripes for each lane."""
-_JOINING_LANES = 6
-"""Each holds two joined spans, so this bounds the memory that a fragmented parcel takes to send."""
+_COPYING_LANES = 6
+"""Each holds two copied spans, so this bounds the memory taken to send a parcel that needs copying."""
 _POLITE_LANES, _FAR_POLITE_LANES, _POLITE_S = 1, 4, 0.5
 """While commands flow, and for this long after, a push uses few lanes: each competes for the GIL."""
 _IDLE_LANES = 80
@@ -196,8 +196,8 @@ class _Push:
         pusher, far = self._pusher, any(self._is_far(route.ranks[0]) for route in routes)
         hosts = len({self._generation.spec.part_of(route.ranks[0]).address for route in routes})
         lanes = min(_LANES, _FAR_LANES * hosts if far else max(pusher.cores // 2, 2))
-        if any(route.parcel.fragmented for route in routes):
-            lanes = min(lanes, _JOINING_LANES)
+        if any(route.parcel.fragmented or route.parcel.lazy for route in routes):
+            lanes = min(lanes, _COPYING_LANES)
         if pusher.lends:
             routes = [replace(route, ranks=[rank]) for route in routes for rank in route.ranks]
         stripes = [

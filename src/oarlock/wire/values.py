@@ -219,16 +219,16 @@ class Parcel:
             self._lengths += lengths
             at += padding + size_bytes
         self._starts = [0, *itertools.accumulate(self._lengths)]
-        self._lazy = any(isinstance(parts[0], LazyArray) for parts, _ in bodies)
+        self.lazy = any(isinstance(parts[0], LazyArray) for parts, _ in bodies)
         self.size_bytes = at
 
     @property
     def fragmented(self) -> bool:
         """Whether it is mostly small arrays, which must be joined to be sent."""
-        return not self._lazy and len(self._parts) > max(_BUNDLE_ARRAYS, 2 * self.size_bytes // SPAN_BYTES)
+        return not self.lazy and len(self._parts) > max(_BUNDLE_ARRAYS, 2 * self.size_bytes // SPAN_BYTES)
 
     def whole(self) -> bytes:
-        return b"".join(self.pieces(0, self.size_bytes) if self._lazy else self._parts)
+        return b"".join(self.pieces(0, self.size_bytes) if self.lazy else self._parts)
 
     def _cut(self, index: int, start: int, stop: int) -> memoryview:
         part, at = self._parts[index], self._starts[index]
@@ -242,7 +242,7 @@ class Parcel:
         first = bisect.bisect_right(self._starts, start) - 1
         last = bisect.bisect_left(self._starts, stop) - 1
         pieces = self._parts[first : last + 1]
-        for index in range(first, last + 1) if self._lazy else {first, last}:
+        for index in range(first, last + 1) if self.lazy else {first, last}:
             pieces[index - first] = self._cut(index, start, stop)
         return pieces
 
