@@ -8,19 +8,23 @@
 from __future__ import annotations
 
 import os
+import select
 import time
 
 import msgspec
 
+from oarlock._native import relax
 from oarlock.errors import ChannelError, ChannelTimeout, CorruptFrame, Refused
-from oarlock.store.protocol import FORGOTTEN, MAX_HOLD_S, ROUTE, WELCOME
+from oarlock.store.protocol import FORGOTTEN, MAX_HOLD_S, ROUTE, WELCOME, nearby_name
 from oarlock.wire.channel import Channel
 from oarlock.wire.frames import MESSAGE, Frame, encode
-from oarlock.wire.handshake import Hello, dial
+from oarlock.wire.handshake import Hello, dial, dial_nearby
 from oarlock.wire.streams import SLICE_S, Watch
 
 _OVERDUE_S = MAX_HOLD_S + 1.5
 """After this much silence, a new connection is tried."""
+_WAYS = os.environ.get("OARLOCK_STORE_WAYS", "")
+"""For comparing ways to get a reply sooner: "unix", "yield" or both."""
 _LONGEST_SLICE_S = 1.0
 _LONGEST_BACKOFF_S = 0.25
 
@@ -68,7 +72,10 @@ class Lane:
 
     def _connect(self, in_doubt: bool) -> Channel:
         hello = Hello(ROUTE, self.generation, body=msgspec.msgpack.encode(self._id))
-        stream, answer = dial(self._address, self._secret, hello, self._check)
+        nearby = "unix" in _WAYS and dial_nearby(
+            nearby_name(self.generation), self._secret, hello, self._check
+        )
+        stream, answer = nearby or dial(self._address, self._secret, hello, self._check)
         self._channel = channel = Channel(stream)
         self.generation = answer.generation
         kind, _, client, _ = channel.next(self._check)
@@ -86,6 +93,11 @@ class Lane:
             self._progress(len(request) - len(channel.unsent))
             stream.wait_writable(self._check)
             sent = channel.flush()
+        if "yield" in _WAYS:
+            poller, since_ns = select.poll(), time.clock_gettime_ns(time.CLOCK_BOOTTIME)
+            poller.register(stream.read_fd, select.POLLIN)
+            while not poller.poll(0) and relax(since_ns):
+                pass
         stream.wait_readable(self._check)
         while not (frames := channel.receive()):
             self._progress(len(request) + channel.received_bytes - start_bytes)

@@ -84,3 +84,8 @@ class Delete(Write, tag=8):
 REQUEST = decoder_for(Get | MultiGet | Wait | NumKeys | Set | Add | CompareSet | Append | Delete)
 RESUME = decoder_for(int)
 """The body of a `Hello`, if any: the id that the client had on its last connection."""
+
+
+def nearby_name(generation: str) -> str:
+    """Of the Unix socket on which a store also listens."""
+    return f"oarlock-store-{generation}"

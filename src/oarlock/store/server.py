@@ -14,11 +14,11 @@ import time
 from collections.abc import Callable, Mapping
 
 from oarlock.errors import Cause, CorruptFrame, StoreLost
-from oarlock.store.protocol import RESUME, ROUTE, WELCOME
+from oarlock.store.protocol import RESUME, ROUTE, WELCOME, nearby_name
 from oarlock.store.state import Limits, Reply, State
 from oarlock.wire.channel import Channel
 from oarlock.wire.frames import HEADER_BYTES, Frame, encode, unpack
-from oarlock.wire.handshake import Admission, Answer, Gate, Hello
+from oarlock.wire.handshake import Admission, Answer, Gate, Hello, listen_nearby
 from oarlock.wire.loop import Connection, Loop
 from oarlock.wire.streams import Stream
 
@@ -71,6 +71,7 @@ class StoreServer:
         self._buffered: dict[_Client, int] = {}
         self._buffered_bytes = 0
         self.gate = Gate(loop, listener, secret, self._admit)
+        Gate(loop, listen_nearby(nearby_name(generation)), secret, self._admit)
 
     def end(self, cause: Cause) -> None:
         """From now on every waiter, request and handshake gets the first cause that was given."""

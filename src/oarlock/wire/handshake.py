@@ -1,4 +1,4 @@
-"""How a TCP connection opens. Nothing is decoded or allocated until both ends have proved the secret.
+"""How a connection opens. Nothing is decoded or allocated until both ends have proved the secret.
 
     listener: greeting (magic, versions, nonce)     dialler: greeting, proof
     listener: proof                                 dialler: `Hello` frame
@@ -16,6 +16,7 @@ import hmac
 import os
 import select
 import socket
+import struct
 import sys
 import time
 from collections.abc import Callable, Generator
@@ -77,6 +78,11 @@ def join_address(host: str, port: int) -> str:
 def listen(host: str, port: int) -> socket.socket:
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
     return socket.create_server((host, port), family=family, backlog=4096)
+
+
+def listen_nearby(name: str) -> socket.socket:
+    """A listener for `dial_nearby`. It is no file, so nothing of it outlives this process."""
+    return socket.create_server("\0" + name, family=socket.AF_UNIX, backlog=4096)
 
 
 def _greeting() -> bytes:
@@ -196,6 +202,28 @@ def dial(address: str, secret: bytes, hello: Hello, watch: Watch) -> tuple[Strea
         raise type(error)(f"{socket.gethostname()} could not connect to {address}: {error}") from None
 
 
+def dial_nearby(name: str, secret: bytes, hello: Hello, watch: Watch) -> tuple[Stream, Answer] | None:
+    """Like `dial`, over a Unix socket and so with no TLS. None if this user has no such listener here."""
+    try:
+        with socket.socket(socket.AF_UNIX) as sock:
+            sock.setblocking(False)
+            sock.connect("\0" + name)
+            # Anyone can take a free name, and could then relay the handshake and read what follows.
+            if (
+                struct.unpack("iII", sock.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[1]
+                != os.geteuid()
+            ):
+                return None
+            stream = Stream.of(sock)
+    except OSError:
+        return None
+    try:
+        return stream, _finish(_introduce(stream, secret, hello, watch), stream, watch)
+    except BaseException:
+        stream.close()
+        raise
+
+
 class Gate:
     """Accepts and authenticates connections on a loop. A bad one is dropped and affects no other."""
 
@@ -204,7 +232,7 @@ class Gate:
     ) -> None:
         self._loop, self._listener, self._secret, self._admit = loop, listener, secret, admit
         self._strangers: dict[Stream, float] = {}
-        self._tls_folder = tls.folder()
+        self._tls_folder = "" if listener.family == socket.AF_UNIX else tls.folder()
         self.dropped = 0
         listener.setblocking(False)
         self._resume()
