@@ -3,8 +3,8 @@
 from __future__ import annotations
 
 import contextlib
-import marshal
 from collections.abc import Iterable, Iterator
+from marshal import dumps
 from typing import Any
 
 from oarlock.controller.fetches import ErrorHandler, Fetches
@@ -21,6 +21,8 @@ from oarlock.membership.commands import INLINE_BYTES, NUMBERS, POSITIONAL, SEND,
 from oarlock.wire.values import Parcel
 
 _MAX_FUNCTIONS = 1024
+_FLAT = 2
+"""The last `marshal` version that keeps no table of repeated objects, which takes half of its time."""
 
 
 class Dispatcher:
@@ -54,7 +56,7 @@ class Dispatcher:
             if type(arg) not in NUMBERS and not is_short_text(arg):
                 break
         else:
-            if not kwargs and len(payload := marshal.dumps((known.command, args))) <= INLINE_BYTES:
+            if not kwargs and len(payload := dumps((known.command, args), _FLAT)) <= INLINE_BYTES:
                 number = self._issue(kind, POSITIONAL, payload, ranks)
                 return None if kind == SEND else Ref(self.fetches, self.issuer.freed, number, ranks, ())
         return self._with_refs(kind, ranks, known.command, args, kwargs)
@@ -72,7 +74,7 @@ class Dispatcher:
                 break
         else:
             plain = not kwargs or all(type(arg) in NUMBERS or is_short_text(arg) for arg in kwargs.values())
-            if plain and len(payload := marshal.dumps((fn, encoded, kwargs))) <= INLINE_BYTES:
+            if plain and len(payload := dumps((fn, encoded, kwargs), _FLAT)) <= INLINE_BYTES:
                 number = self._issue(kind, commands.WITH_REFS, payload, ranks)
                 return None if kind == SEND else self.ref(number, ranks, sources)
         return self._general(kind, ranks, (fn, args, kwargs))
@@ -85,7 +87,7 @@ class Dispatcher:
         else:
             with self.transfer() as transfer:
                 self.pusher.push(transfer, [(parcel, ranks.order)])
-                number = self._issue(kind, commands.STAGED, marshal.dumps(transfer), ranks)
+                number = self._issue(kind, commands.STAGED, dumps(transfer), ranks)
         return None if kind == SEND else self.ref(number, ranks, sources)
 
     @contextlib.contextmanager
@@ -96,7 +98,7 @@ class Dispatcher:
             yield transfer
         except BaseException:
             with contextlib.suppress(SessionEnded):
-                self._issue(commands.DISCARD, 0, marshal.dumps(transfer), self.sets.everyone)
+                self._issue(commands.DISCARD, 0, dumps(transfer), self.sets.everyone)
             raise
 
     def _define(self, fn: Any) -> Ref | None:

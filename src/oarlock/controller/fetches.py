@@ -136,6 +136,8 @@ class Fetches:
         request = self._await(needs, len(needs[-1][1].order) if rank is None else 1, rank, timeout_s)
         if request.error:
             self._mark_seen(request.error)
+        elif rank is not None and (reply := request.values[rank])[0] == PLAIN_VALUE:
+            return [marshal.loads(reply[1])]
         return self._open(request)
 
     def _open(self, request: Request) -> list[Any]:

@@ -6,6 +6,9 @@ the opposite order means that no acknowledgement overtakes an error.
 
 from __future__ import annotations
 
+import operator
+from itertools import compress
+
 from oarlock.membership.board import Board
 from oarlock.membership.timing import SILENCE_S
 from oarlock.wire.channel import Channel
@@ -25,8 +28,8 @@ class Replies:
         counted = self._board.replied_bytes.tolist()
         frames: list[Frame] = []
         if counted != self._counted:
-            self._counted = counted
-            for channel, due_bytes in zip(self._channels, counted, strict=True):
+            changed, self._counted = map(operator.ne, counted, self._counted), counted
+            for channel, due_bytes in compress(zip(self._channels, counted, strict=True), changed):
                 while (before := channel.received_bytes) < due_bytes:
                     frames += channel.receive()
                     if channel.received_bytes == before:

@@ -19,7 +19,7 @@ from oarlock.wire.values import load
 from oarlock.worker.lanes import Lanes
 from oarlock.worker.replier import Replier
 
-_QUESTIONS = commands.FETCH, commands.SYNC, commands.SUBSET
+_EAGER_COMMANDS = 4
 _IMPORT_REMEDY = (
     "Each host must be able to import that module. Install it there, or send it along with "
     "cloudpickle.register_pickle_by_value(module).\n"
@@ -30,6 +30,7 @@ class Runner:
     def __init__(self, standing: Standing, channel: Channel, replier: Replier, lanes: Lanes) -> None:
         self._standing, self._channel, self._replier, self._lanes = standing, channel, replier, lanes
         self._functions: dict[int, Callable[..., Any]] = {}
+        self._eager_until = 0
         self._handlers: dict[int, Callable[[int, int, bytes], None]] = {
             SEND: self._send,
             CALL: self._call,
@@ -51,11 +52,11 @@ class Runner:
             self._functions,
         )
         wait, receive, check = self._channel.stream.wait_readable, self._channel.receive, standing.check
-        finish, loads, kind, done = standing.done.finish, marshal.loads, SEND, 0
+        finish, loads, done = standing.done.finish, marshal.loads, 0
         while True:
             words[IDLE] = 1
-            # A controller that has just had an answer is likely to ask again at once.
-            wait(check, kind in _QUESTIONS)
+            # A controller that has just had an answer is likely to issue a command or two and ask again.
+            wait(check, done < self._eager_until)
             frames = receive()
             words[IDLE] = 0
             check()
@@ -140,6 +141,7 @@ class Runner:
         """The last worker to get here rings, so that a host answers once. A subset has no known last."""
         standing = self._standing
         standing.finish(number)
+        self._eager_until = number + _EAGER_COMMANDS
         if not standing.board.head[WATCHED] and (standing.targets or standing.done.reached(number, 0)):
             self._replier.ring()
 
