@@ -3,10 +3,10 @@
 Its owner mails it, on standard input, a TCP connection and one end of a socket pair. On that pair it first
 writes "+" and 32 bytes that identify the TLS session, or "-" and why it failed, and then the plain bytes.
 
-- Each connection has a thread, so a bulk transfer holds up no heartbeat.
+- One thread gives each ready connection a piece a turn, so a bulk transfer starves no heartbeat.
 - Each direction holds one piece at most, and reads no more until that has been taken.
 - A hangup on either side closes the other, once what came before it has been passed on.
-- The process exits when it has nothing to carry, and at most `_LAST_WORDS_S` after its owner.
+- The process exits when it has nothing to carry, and within 2 s of its owner.
 """
 
 from __future__ import annotations
@@ -21,16 +21,21 @@ import select
 import socket
 import ssl
 import sys
-import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Generator
 from typing import cast
 
 _FILES = "ca.crt", "tls.crt", "tls.key"
 _PIECE_BYTES, _RECORD_BYTES = 1 << 18, 1 << 15
-_IDLE_S, _LAST_WORDS_S = 1.0, 2.0
+_PATROL_S, _IDLE_S, _LAST_WORDS_S = 0.25, 1.0, 1.5
 _LINGER_S = 5.0
 """How long the far end may take nothing of what was written before a close."""
+_EAGER_S = 0.0002
+"""After moving bytes, the tunnel yields for this long before it sleeps, since an answer is likely."""
+_CROWDED_S, _SHY_S = 0.0015, 0.02
+"""A yield this long went to a process that does not yield back. For a while, the tunnel then just sleeps."""
+_ENDED = select.POLLHUP | select.POLLERR
+_Events = tuple[int, int]
 
 
 def load_context(folder: str, listening: bool) -> ssl.SSLContext:
@@ -64,14 +69,6 @@ def _context(listening: bool, versions: object, authority: str, certificate: str
     return context
 
 
-def _ready(waits: list[tuple[socket.socket, int]], timeout_s: float) -> dict[int, int]:
-    poller, wanted = select.poll(), dict[socket.socket, int]()
-    for sock, events in waits:
-        wanted[sock] = wanted.get(sock, 0) | events
-        poller.register(sock, wanted[sock])
-    return dict(poller.poll(timeout_s * 1000))
-
-
 class _Flow:
     """One direction. `convert` takes a buffer and the count of bytes in it, and may reuse the buffer."""
 
@@ -84,13 +81,18 @@ class _Flow:
         self.pending = memoryview(b"")
         self.wanted = True
 
-    def wait(self) -> tuple[socket.socket, int]:
-        return (self._sink, select.POLLOUT) if self.pending else (self._source, select.POLLIN)
+    def waits(self) -> _Events:
+        """What it waits for on its source and on its sink."""
+        return (0, 0) if not self.wanted else (0, select.POLLOUT) if self.pending else (select.POLLIN, 0)
 
     def advance(self) -> None:
         """Raises `EOFError` or `OSError` when the source has ended."""
         if not self.pending:
-            if not (count := self._source.recv_into(self.buffer, _PIECE_BYTES)):
+            try:
+                count = self._source.recv_into(self.buffer, _PIECE_BYTES)
+            except BlockingIOError:
+                return
+            if not count:
                 raise EOFError
             self.pending = self._convert(self.buffer, count)
         try:
@@ -129,17 +131,14 @@ class _Connection:
             return buffer[:at]
         raise EOFError
 
-    def _receive(self) -> int:
+    def _receive(self) -> Generator[_Events, _Events, int]:
         """The owner bounds this wait, by hanging up."""
-        ready = _ready([(self._network, select.POLLIN), (self._plain, 0)], -1)
-        if self._plain.fileno() in ready or not (
-            count := self._network.recv_into(self._inward.buffer, _PIECE_BYTES)
-        ):
+        _, owner_left = yield select.POLLIN, _ENDED
+        if owner_left or not (count := self._network.recv_into(self._inward.buffer, _PIECE_BYTES)):
             raise EOFError
         return count
 
-    def shake_hands(self) -> None:
-        self._network.settimeout(_LINGER_S)
+    def shake_hands(self) -> Generator[_Events, _Events, None]:
         while True:
             try:
                 self._tls.do_handshake()
@@ -147,26 +146,26 @@ class _Connection:
             except ssl.SSLWantReadError:
                 pass
             finally:
-                self._network.sendall(self._outgoing.read())  # After a failure, this is the alert.
-            self._incoming.write(self._inward.buffer[: self._receive()])
+                # A new connection has room for this. After a failure, it is the alert.
+                self._network.sendall(self._outgoing.read())
+            self._incoming.write(self._inward.buffer[: (yield from self._receive())])
         first = self._decrypt(self._inward.buffer, 0)
         # A dialler learns that its certificate was accepted only when the listener first speaks.
         while not (first or self._listening):
-            first = self._decrypt(self._inward.buffer, self._receive())
+            first = self._decrypt(self._inward.buffer, (yield from self._receive()))
         session = self._tls.get_channel_binding()
         assert session
         self._inward.pending = memoryview(b"+" + hashlib.sha256(session).digest() + first)
 
-    def carry(self) -> None:
-        self._network.setblocking(False)
-        while waits := {flow: flow.wait() for flow in (self._inward, self._outward) if flow.wanted}:
-            ready = _ready(list(waits.values()), _LINGER_S)
-            if not ready and _ready([(self._plain, 0)], 0):
-                return
-            for flow, (sock, events) in waits.items():
-                if ready.get(sock.fileno(), 0) & (events | select.POLLHUP | select.POLLERR):
-                    with contextlib.suppress(BlockingIOError):
-                        flow.advance()
+    def carry(self) -> Generator[_Events, _Events, None]:
+        inward, outward = self._inward, self._outward
+        while inward.wanted or outward.wanted:
+            (in_read, in_write), (out_read, out_write) = inward.waits(), outward.waits()
+            network, plain = yield in_read | out_write, out_read | in_write
+            if inward.wanted and (network if in_read else plain) & (in_read | in_write | _ENDED):
+                inward.advance()
+            if outward.wanted and (plain if out_read else network) & (out_read | out_write | _ENDED):
+                outward.advance()
 
 
 def _explain(error: OSError | ValueError) -> str:
@@ -180,33 +179,110 @@ def _explain(error: OSError | ValueError) -> str:
     return str(error)
 
 
-def _serve(letter: bytes, network: socket.socket, plain: socket.socket) -> None:
-    with network, plain, contextlib.suppress(EOFError, OSError):
+def _serve(letter: bytes, network: socket.socket, plain: socket.socket) -> Generator[_Events, _Events, None]:
+    """Yields the events to wait for on `network` and `plain`, and is sent those that came."""
+    network.setblocking(False)
+    plain.setblocking(False)
+    with contextlib.suppress(EOFError, OSError):
         try:
             connection = _Connection(network, plain, load_context(os.fsdecode(letter[1:]), letter[0] == 1))
-            connection.shake_hands()
+            yield from connection.shake_hands()
         except (ssl.SSLError, ValueError) as error:
             plain.send(b"-" + _explain(error).encode(errors="replace"))
         else:
-            connection.carry()
+            yield from connection.carry()
 
 
-def _take_mail(mailbox: socket.socket) -> None:
-    """Returns once no more can come: the owner has gone, or there has been nothing to do."""
-    while True:
-        if not _ready([(mailbox, select.POLLIN)], _IDLE_S):
-            if threading.active_count() == 1:
-                # Letters already sent are still read. The owner starts another tunnel for later ones.
-                mailbox.shutdown(socket.SHUT_RD)
-            continue
-        letter, fds, _, _ = socket.recv_fds(mailbox, 1 << 13, 2)
-        if not letter:
-            return
-        socks = [socket.socket(fileno=fd) for fd in fds]
-        with contextlib.suppress(RuntimeError):  # Out of threads or descriptors, the owner sees a hangup.
-            if len(socks) == 2:
-                threading.Thread(target=_serve, args=(letter, *socks), daemon=True).start()
-        del socks
+class _Task:
+    def __init__(self, letter: bytes, network_fd: int, plain_fd: int) -> None:
+        self.fds = network_fd, plain_fd
+        self.socks = [socket.socket(fileno=fd) for fd in self.fds]
+        self.steps = _serve(letter, *self.socks)
+        self.waits, self.moved_at = (0, 0), 0.0
+
+    @property
+    def abandoned(self) -> bool:
+        poller = select.poll()
+        poller.register(self.fds[1], 0)
+        return time.monotonic() - self.moved_at > _LINGER_S and bool(poller.poll(0))
+
+
+class _Tunnel:
+    def __init__(self, mailbox: socket.socket) -> None:
+        self._mailbox, self._epoll = mailbox, select.epoll()
+        self._tasks: dict[int, _Task] = {}
+        self._open = True
+        self._epoll.register(mailbox, select.POLLIN)
+
+    def run(self, owner: int) -> None:
+        busy_at = patrolled_at = shy_until = owned_at = now = time.monotonic()
+        while (self._open or self._tasks) and now - owned_at < _LAST_WORDS_S:
+            eager = shy_until <= now < busy_at + _EAGER_S
+            if ready := dict(self._epoll.poll(0 if eager else _PATROL_S)):
+                self._turn(ready)
+            elif eager:
+                os.sched_yield()
+                if time.monotonic() - now > _CROWDED_S:
+                    shy_until = time.monotonic() + _SHY_S
+            now = time.monotonic()
+            if ready:
+                busy_at = now
+            if os.getppid() == owner:
+                owned_at = now
+            if now - patrolled_at > _PATROL_S:
+                patrolled_at = now
+                for task in {task for task in self._tasks.values() if task.waits[0] & select.POLLOUT}:
+                    if task.abandoned:
+                        self._end(task)
+                if not self._tasks and now - busy_at > _IDLE_S:
+                    # Letters already sent are still read. The owner starts another tunnel for later ones.
+                    self._mailbox.shutdown(socket.SHUT_RD)
+
+    def _turn(self, ready: dict[int, int]) -> None:
+        mail = ready.pop(self._mailbox.fileno(), 0)
+        for task in {self._tasks[fd] for fd in ready}:
+            self._step(task, (ready.get(task.fds[0], 0), ready.get(task.fds[1], 0)))
+        if mail:
+            self._take_letter()
+
+    def _take_letter(self) -> None:
+        letter, fds, _, _ = socket.recv_fds(self._mailbox, 1 << 13, 2)
+        if len(fds) == 2:
+            task = _Task(letter, *fds)
+            self._tasks |= dict.fromkeys(fds, task)
+            self._step(task, None)
+        elif fds:
+            os.close(fds[0])  # There was no descriptor for the other, and the owner sees a hangup.
+        elif not letter:
+            self._open = False
+            self._epoll.unregister(self._mailbox)
+
+    def _step(self, task: _Task, came: _Events | None) -> None:
+        try:
+            waits = task.steps.send(came) if came else next(task.steps)
+        except StopIteration:
+            return self._end(task)
+        task.moved_at = time.monotonic()
+        if waits != task.waits:
+            self._wait(task, waits)
+
+    def _wait(self, task: _Task, waits: _Events) -> None:
+        # A socket that nothing waits on is taken out, or its hangup would be reported without end.
+        for fd, before, after in zip(task.fds, task.waits, waits, strict=True):
+            if after and not before:
+                self._epoll.register(fd, after)
+            elif before and not after:
+                self._epoll.unregister(fd)
+            elif after != before:
+                self._epoll.modify(fd, after)
+        task.waits = waits
+
+    def _end(self, task: _Task) -> None:
+        self._wait(task, (0, 0))
+        task.steps.close()
+        for sock in task.socks:
+            del self._tasks[sock.fileno()]
+            sock.close()
 
 
 def main() -> None:
@@ -215,14 +291,7 @@ def main() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
     with open("/proc/self/comm", "w") as name:
         name.write("oarlock-tunnel")
-    threading.stack_size(1 << 19)
-    _take_mail(socket.socket(fileno=0))
-    owner, overdue = int(sys.argv[1]), time.monotonic() + _LAST_WORDS_S
-    while threading.active_count() > 1 and (now := time.monotonic()) < overdue:
-        if os.getppid() == owner:
-            overdue = now + _LAST_WORDS_S
-        time.sleep(0.02)
-    os._exit(0)
+    _Tunnel(socket.socket(fileno=0)).run(owner=int(sys.argv[1]))
 
 
 if __name__ == "__main__":
