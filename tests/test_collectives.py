@@ -1,5 +1,6 @@
 """Every collective gives what NumPy would, in every layout and in any group."""
 
+import itertools
 import math
 import random
 import tracemalloc
@@ -13,6 +14,7 @@ from rig_proxy import proxied_session
 from rig_work import contribution, digest
 
 import oarlock
+from oarlock.collectives import loans
 
 LAYOUTS = [*rig.LAYOUTS, (1, 4, 2), (2, 2, 2, 1)]
 MOVES = ["broadcast", "scatter", "gather", "allgather", "alltoall"]
@@ -118,7 +120,7 @@ def scatters_like_allreduce(op, dtype, row, ranks):
 
 @pytest.mark.parametrize("layout", LAYOUTS, ids=str)
 def test_reduce_scatter_gives_the_bits_of_allreduce(layout):
-    cases = [("sum", NUMBERS[1], (400_001,), range(7)), ("avg", NUMBERS[4], (200_001,), range(7))]
+    cases = [("sum", NUMBERS[1], (400_001,), range(7)), ("avg", NUMBERS[4], (600_001,), range(7))]
     for seed in rig.seeds(120):
         chance = random.Random(seed)
         op, dtype = chance.choice(["sum", "sum", "avg", "max", "min", "prod"]), chance.choice(NUMBERS)
@@ -126,6 +128,25 @@ def test_reduce_scatter_gives_the_bits_of_allreduce(layout):
     with rig.open_session(7, layout) as session:
         refs = [(case, session.on(case[3]).call(scatters_like_allreduce, *case)) for case in cases]
         assert [case for case, ref in refs if not all(ref.gather(120))] == []
+
+
+@pytest.mark.parametrize("fault", ["forbidden", "damaged"])
+def test_large_rows_arrive_when_one_member_cannot_read_its_neighbours_memory(local, fault):
+    def spoil():
+        real, calls = loans.read_from, itertools.count()
+
+        def read_from(pid, address, into):
+            done = fault != "forbidden" and real(pid, address, into)
+            into[-1] ^= next(calls) % 3 == 2
+            return done
+
+        loans.read_from = read_from
+
+    local.on(2).call(spoil).get()
+    assert (
+        wrong_moves(local, [(name, NUMBERS[2], (400_001,), range(4), 1, "in place") for name in MOVES]) == []
+    )
+    assert all(local.call(scatters_like_allreduce, "sum", NUMBERS[2], (400_001,), range(4)).gather(60))
 
 
 def test_an_overflow_in_one_row_is_an_error_for_all(session):

@@ -19,7 +19,7 @@ from oarlock.collectives.meeting import Meeting
 from oarlock.collectives.moves import ALLGATHER, ALLTOALL, BROADCAST, GATHER, SCATTER, Move, Pattern
 from oarlock.collectives.reduce import Reduction
 from oarlock.collectives.reduce_scatter import ReduceScatter
-from oarlock.collectives.steps import NOTHING, Step, in_turn, roll_call
+from oarlock.collectives.steps import NOTHING, Step, roll_call
 from oarlock.wire.tensors import is_tensor, to_array, to_tensor
 
 _MAX_PLANS, _MAX_PLANNED_BYTES = 512, 8 << 30
@@ -183,9 +183,7 @@ class Group:
         what = f"{name} of {describe(dtype, shape)}"
         move = Move(meeting, pattern, root, math.prod(row) * dtype.itemsize)
         result = None if not move.receives else row if pattern.from_root else (self.size, *row)
-        return _Plan(
-            what, meeting.fingerprint(what), in_turn(meeting, move.steps()), dtype, result, move.sends
-        )
+        return _Plan(what, meeting.fingerprint(what), move.plan(), dtype, result, move.sends)
 
 
 def _native(array: np.ndarray) -> np.ndarray:

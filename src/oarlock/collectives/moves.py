@@ -10,9 +10,12 @@ from __future__ import annotations
 from collections.abc import Iterator
 from typing import NamedTuple
 
+import numpy as np
+
 from oarlock.collectives.arena import SLOT_BYTES
+from oarlock.collectives.loans import LOAN_BYTES, Round, by_loan
 from oarlock.collectives.meeting import Meeting
-from oarlock.collectives.steps import Pieces, Step, copy, cut, exchange, island_round, roll_call
+from oarlock.collectives.steps import Pieces, Step, copy, cut, exchange, in_turn, island_round, roll_call
 
 _WINDOW_BYTES = 1 << 20
 """How much of a row crosses at a time: little enough to be in cache still, after its checksum."""
@@ -48,7 +51,34 @@ class Move:
         self.sends = self._me == root or not pattern.from_root
         self.receives = self._me == root or not pattern.to_root
 
-    def steps(self) -> Iterator[Step]:
+    def plan(self) -> Step:
+        through_slots = in_turn(self._meeting, self._steps())
+        # A gather's senders fill their slots in parallel, which is faster than its root reading alone.
+        if self._far or len(self._near) == 1 or self._row_bytes < LOAN_BYTES or self._pattern is GATHER:
+            return through_slots
+        return by_loan(self._meeting, self._loans, through_slots)
+
+    def _loans(self, source: memoryview, out: memoryview) -> Iterator[Round]:
+        me, near, place = self._me, self._near, self._meeting.place
+        # Each starts at a different neighbour, so that they do not all pin one process's pages at once.
+        senders = (
+            [near.index(self._root)] if self._pattern.from_root else [*range(place, len(near)), *range(place)]
+        )
+        for start, stop in cut(0, self._row_bytes, LOAN_BYTES):
+            lent = [
+                (self._in_source(peer) + start, self._in_source(peer) + stop)
+                if self.sends and peer != me
+                else None
+                for peer in near
+            ]
+            wanted = {each: out[self._in_result(near[each]) :][start:stop] for each in senders}
+            own = wanted.pop(place, None)
+            yield lent, wanted
+            if own is not None:
+                # NumPy skips a copy onto the very same memory.
+                np.asarray(own)[:] = np.asarray(source[self._in_source(me) :][start:stop])
+
+    def _steps(self) -> Iterator[Step]:
         meeting, pattern = self._meeting, self._pattern
         if not self._far:
             yield from self._within_island(0, self._row_bytes)
