@@ -56,7 +56,7 @@ class Store:
 
     Without a `generation`, the constructor blocks until the store is up and binds to the one it finds,
     or raises `ChannelError` after `timeout_s`. `watch` is called before each request and while waiting,
-    and raises to give up.
+    and raises to give up. With `same_host`, it uses the store's Unix socket if it can, which is faster.
     """
 
     def __init__(
@@ -67,11 +67,12 @@ class Store:
         secret: bytes | None = None,
         timeout_s: float = 6.0,
         watch: Watch | None = None,
+        same_host: bool = False,
     ) -> None:
         split_address(address)
         if not timeout_s > 0:
             raise ValueError(f"timeout_s must be above zero, not {timeout_s!r}")
-        self.address = address
+        self.address, self._same_host = address, same_host
         self._secret = load_secret() if secret is None else secret
         self._timeout_s = timeout_s + (_WATCH_GRACE_S if watch else 0)
         self._status = _Status(generation, watch)
@@ -81,6 +82,8 @@ class Store:
             lane = self._new_lane()
             lane.exchange(_encode(p.NumKeys()), False)
             self._status.generation = lane.generation
+            if same_host:
+                lane.close()  # The Unix socket is named after the generation, which was not known.
             self._idle.append(lane)
 
     @property
@@ -166,7 +169,9 @@ class Store:
             return None
 
     def _new_lane(self) -> Lane:
-        lane = Lane(self.address, self._secret, self.generation, self._timeout_s, self._status.check)
+        lane = Lane(
+            self.address, self._secret, self.generation, self._timeout_s, self._status.check, self._same_host
+        )
         _lanes.add(lane)
         return lane
 

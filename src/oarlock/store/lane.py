@@ -36,10 +36,12 @@ class Unreachable(ChannelError):
 class Lane:
     """A client id and its connection. One thread uses it at a time."""
 
-    def __init__(self, address: str, secret: bytes, generation: str, timeout_s: float, watch: Watch) -> None:
+    def __init__(
+        self, address: str, secret: bytes, generation: str, timeout_s: float, watch: Watch, same_host: bool
+    ) -> None:
         self._channel: Channel | None = None
         self._address, self._secret, self._timeout_s, self._watch = address, secret, timeout_s, watch
-        self.generation = generation
+        self.generation, self._same_host = generation, same_host
         self._id = self._number = 0
         self._unfinished = False
         self._silent_s = self._ticked = 0.0
@@ -72,7 +74,7 @@ class Lane:
 
     def _connect(self, in_doubt: bool) -> Channel:
         hello = Hello(ROUTE, self.generation, body=msgspec.msgpack.encode(self._id))
-        nearby = "unix" in _WAYS and dial_nearby(
+        nearby = (self._same_host or "unix" in _WAYS) and dial_nearby(
             nearby_name(self.generation), self._secret, hello, self._check
         )
         stream, answer = nearby or dial(self._address, self._secret, hello, self._check)
