@@ -23,14 +23,20 @@ from oarlock.wire.streams import SLICE_S, Watch
 
 _OVERDUE_S = MAX_HOLD_S + 1.5
 """After this much silence, a new connection is tried."""
-_WAYS = os.environ.get("OARLOCK_STORE_WAYS", "")
-"""For comparing ways to get a reply sooner: "unix", "yield" or both."""
 _LONGEST_SLICE_S = 1.0
 _LONGEST_BACKOFF_S = 0.25
 
 
 class Unreachable(ChannelError):
     """Every attempt failed for the whole of the time allowed."""
+
+
+def _stay_awake(fd: int) -> None:
+    """Yields for a moment, or until there is input. Waking a client is most of what a reply costs a store."""
+    poller, since_ns = select.poll(), time.clock_gettime_ns(time.CLOCK_BOOTTIME)
+    poller.register(fd, select.POLLIN)
+    while not poller.poll(0) and relax(since_ns):
+        pass
 
 
 class Lane:
@@ -43,7 +49,7 @@ class Lane:
         self._address, self._secret, self._timeout_s, self._watch = address, secret, timeout_s, watch
         self.generation, self._same_host = generation, same_host
         self._id = self._number = 0
-        self._unfinished = False
+        self._unfinished = self._is_nearby = False
         self._silent_s = self._ticked = 0.0
         self._overdue_s = _OVERDUE_S
         self._most_moved_bytes = 0
@@ -74,10 +80,10 @@ class Lane:
 
     def _connect(self, in_doubt: bool) -> Channel:
         hello = Hello(ROUTE, self.generation, body=msgspec.msgpack.encode(self._id))
-        nearby = (self._same_host or "unix" in _WAYS) and dial_nearby(
-            nearby_name(self.generation), self._secret, hello, self._check
-        )
-        stream, answer = nearby or dial(self._address, self._secret, hello, self._check)
+        how = self._secret, hello, self._check
+        nearby = dial_nearby(nearby_name(self.generation), *how) if self._same_host else None
+        stream, answer = nearby or dial(self._address, *how)
+        self._is_nearby = bool(nearby)
         self._channel = channel = Channel(stream)
         self.generation = answer.generation
         kind, _, client, _ = channel.next(self._check)
@@ -95,11 +101,8 @@ class Lane:
             self._progress(len(request) - len(channel.unsent))
             stream.wait_writable(self._check)
             sent = channel.flush()
-        if "yield" in _WAYS:
-            poller, since_ns = select.poll(), time.clock_gettime_ns(time.CLOCK_BOOTTIME)
-            poller.register(stream.read_fd, select.POLLIN)
-            while not poller.poll(0) and relax(since_ns):
-                pass
+        if self._is_nearby:
+            _stay_awake(stream.read_fd)
         stream.wait_readable(self._check)
         while not (frames := channel.receive()):
             self._progress(len(request) + channel.received_bytes - start_bytes)

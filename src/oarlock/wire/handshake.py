@@ -85,6 +85,11 @@ def listen_nearby(name: str) -> socket.socket:
     return socket.create_server("\0" + name, family=socket.AF_UNIX, backlog=4096)
 
 
+def _is_another_user(sock: socket.socket) -> bool:
+    _, user, _ = struct.unpack("iII", sock.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))
+    return bool(user != os.geteuid())
+
+
 def _greeting() -> bytes:
     return _MAGIC + SOFTWARE.encode().ljust(56) + os.urandom(32)
 
@@ -209,10 +214,7 @@ def dial_nearby(name: str, secret: bytes, hello: Hello, watch: Watch) -> tuple[S
             sock.setblocking(False)
             sock.connect("\0" + name)
             # Anyone can take a free name, and could then relay the handshake and read what follows.
-            if (
-                struct.unpack("iII", sock.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[1]
-                != os.geteuid()
-            ):
+            if _is_another_user(sock):
                 return None
             stream = Stream.of(sock)
     except OSError:
@@ -243,7 +245,7 @@ class Gate:
 
     def _accept(self) -> None:
         try:
-            stream = Stream.of(self._listener.accept()[0])
+            sock = self._listener.accept()[0]
         except OSError as error:
             if error.errno not in (errno.EMFILE, errno.ENFILE):
                 return
@@ -253,6 +255,9 @@ class Gate:
                 self._loop.on_readable(self._listener.fileno(), None)
                 self._loop.after(0.1, self._resume)
             return
+        if sock.family == socket.AF_UNIX and _is_another_user(sock):
+            return sock.close()  # It would get in with no certificate.
+        stream = Stream.of(sock)
         if len(self._strangers) >= MAX_STRANGERS:
             self._drop(next(iter(self._strangers)))
         if self._tls_folder:
