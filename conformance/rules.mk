@@ -10,3 +10,4 @@ $(CONFORMANCE_VENV)/installed: pyproject.toml setup.py conformance/rules.mk $(NA
 
 conformance: $(CONFORMANCE_VENV)/installed
 	$(CONFORMANCE_VENV)/bin/python -m pytest -q conformance
+	$(CONFORMANCE_VENV)/bin/python -m pytest -q tests/test_docs.py

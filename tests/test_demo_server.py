@@ -51,9 +51,9 @@ class Served:
         count = self.session.call(lambda: sum(type(each).__name__ == "Cache" for each in gc.get_objects()))
         return set(count.gather())
 
-    def post(self, body=None, **query):
+    def post(self, body=None, headers=(), **query):
         client = self._stack.enter_context(closing(http.client.HTTPConnection("127.0.0.1", self.port, 60)))
-        client.request("POST", "/generate", json.dumps(query) if body is None else body)
+        client.request("POST", "/generate", json.dumps(query) if body is None else body, dict(headers))
         response = client.getresponse()
         response.client = client
         return response
@@ -119,6 +119,7 @@ def test_bad_input_gets_a_clear_error_and_takes_no_place(served, monkeypatch):
     ]:
         response = served.post(body)
         assert (response.status, message in response.read().decode()) == (status, True), body[:50]
+    assert served.post(b"\x1f\x8b damaged", {"Content-Encoding": "gzip"}).status == 400
     monkeypatch.setattr(server, "BODY_TIMEOUT_S", 0.1)
     with socket.create_connection(("127.0.0.1", served.port), 60) as stalled:
         stalled.sendall(b"POST /generate HTTP/1.1\r\nHost: x\r\nContent-Length: 9\r\n\r\n{")

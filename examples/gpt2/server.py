@@ -25,7 +25,8 @@ from .service import Service
 MAX_TEXTS = 64
 MAX_BODY_BYTES = 1 << 20
 BODY_TIMEOUT_S = 10
-SHUTDOWN_TIMEOUT_S = 5
+SHUTDOWN_TIMEOUT_S = 2.5
+"""aiohttp waits this long twice."""
 
 
 class Query(msgspec.Struct, forbid_unknown_fields=True):
@@ -100,10 +101,12 @@ def url_of(listener: socket.socket) -> str:
 
 
 async def serve(service: Service, listener: socket.socket, default_tokens: int, stop: asyncio.Event) -> None:
-    """Serves until `stop` is set, then gives the texts that are under way a few seconds to finish."""
+    """Serves until `stop` is set, then gives the texts that are under way 5 s to finish."""
     app = web.Application(client_max_size=MAX_BODY_BYTES)
     app.router.add_post("/generate", Endpoint(service, default_tokens).generate)
-    runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=SHUTDOWN_TIMEOUT_S)
+    runner = web.AppRunner(
+        app, handler_cancellation=True, auto_decompress=False, shutdown_timeout=SHUTDOWN_TIMEOUT_S
+    )
     await runner.setup()
     try:
         await web.SockSite(runner, listener).start()
