@@ -94,9 +94,9 @@ def collectives(history, generation):
             entered[call["number"]].add(rank)
             if call["ok"]:
                 finished[call["number"]].add(rank)
-                if job["salt"] not in references:
-                    references[job["salt"]] = work.exchanged(job, islands)
-                if call["digest"] != references[job["salt"]][rank]:
+                if (key := json.dumps(job)) not in references:
+                    references[key] = work.exchanged(job, islands)
+                if call["digest"] != references[key][rank]:
                     yield f"{log.name} holds a wrong result from {job}"
     confirmed = {call["number"] for call in generation.controller.calls("exchanged") if call["ok"]}
     for number, job in jobs.items():
