@@ -3,7 +3,7 @@ VENV ?= .venv
 BIN := $(VENV)/bin
 NATIVE := $(wildcard src/oarlock/native/*)
 
-.PHONY: install test lint
+.PHONY: install test lint sanitize
 
 install: $(VENV)/installed
 
@@ -20,5 +20,16 @@ lint: install
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
+
+# A copy of the package with instrumented C. Python's own allocator would hide overruns of small objects.
+# Tests that bound memory are left out, because the sanitizer holds on to what is freed.
+sanitize: install
+	rm -rf build/sanitize
+	CFLAGS='-g -fsanitize=address,undefined -fno-sanitize-recover=all -fno-wrapv' LDFLAGS=-fsanitize=address,undefined \
+		$(BIN)/python setup.py --quiet build --build-base build/sanitize --build-lib build/sanitize/lib
+	LD_PRELOAD="$$($(CC) -print-file-name=libasan.so) $$($(CC) -print-file-name=libstdc++.so)" \
+		ASAN_OPTIONS=detect_leaks=0 PYTHONMALLOC=malloc PYTHONPATH=$(CURDIR)/build/sanitize/lib \
+		$(BIN)/pytest -q -n auto -k 'not 512_mb and not 200_000' tests/test_native.py tests/test_wire_frames.py \
+		tests/test_reductions.py tests/test_commands.py tests/test_collectives.py
 
 include $(wildcard */rules.mk)

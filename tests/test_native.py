@@ -94,13 +94,13 @@ def test_an_island_refuses_damaged_and_mistagged_rounds():
     memory = memory[-memory.ctypes.data % 64 :][: 2 * 4224]
     first, second = (_native.Island(memory.data, 4224, 2, index) for index in range(2))
     out = bytearray(8)
-    first.post(b"abcd", 0, 4, 4, 10, 0)
+    first.post(b"abcd", 0, 4, 4, 10, 0, 0)
     assert first.collect(out, 0, 8, 4, 0, 0, 4) == 1
-    second.post(b"wxyz", 0, 4, 4, 10, 0)
+    second.post(b"wxyz", 0, 4, 4, 10, 0, 0)
     assert (first.collect(out, 0, 8, 4, 0, 0, 4), out) == (-1, b"abcdwxyz")
     memory[memory.tobytes().index(b"wxyz")] ^= 1
     with pytest.raises(Exception, match="checksum"):
         first.collect(out, 0, 8, 4, 0, 0, 4)
-    first.post(b"", 0, 0, 4, 10, 0)
-    second.post(b"", 0, 0, 4, 12, 0)
+    first.post(b"", 0, 0, 4, 10, 0, 0)
+    second.post(b"", 0, 0, 4, 12, 0, 0)
     assert first.collect(out, 0, 0, 4, 0, 0, 4) == 2 + 1
