@@ -1,0 +1,72 @@
+"""The Python examples in README.md and docs/ run.
+
+A page's `python` blocks run in order as one script, which must succeed and write nothing to standard error.
+It starts in an empty folder. If it mentions hosts, `hosts.txt` and `OARLOCK_HOSTS` name a local fleet of 4
+hosts with 8 slots each. `127.0.0.1:7421` stands for the address of a running `oarlock store`.
+
+A word after `python` changes that:
+
+- `python torch` runs only where PyTorch is installed, as it is for `make conformance`.
+- `python fragment` is checked only for syntax. It is for code that cannot run without the reader's own.
+"""
+
+import sys
+from contextlib import ExitStack
+from importlib.util import find_spec
+from pathlib import Path
+
+import pytest
+import rig
+from markdown_it import MarkdownIt
+
+import oarlock
+
+ROOT = Path(__file__).parents[1]
+STORE_ADDRESS = "127.0.0.1:7421"
+RUNS = {"python": True, "python torch": bool(find_spec("torch")), "python fragment": False}
+
+
+def examples(page):
+    blocks = MarkdownIt().parse(page.read_text(encoding="utf-8"))
+    return [block for block in blocks if block.type == "fence" and block.info.lower().startswith("py")]
+
+
+def script_of(page):
+    """Each line keeps its number in the page, so that a traceback points there."""
+    script = ""
+    for block in examples(page):
+        assert block.info in RUNS, f"{page.name}: ```{block.info} is not one of {list(RUNS)}"
+        compile("\n" * (block.map[0] + 1) + block.content, page, "exec")
+        if RUNS[block.info]:
+            script += "\n" * (block.map[0] + 1 - script.count("\n")) + block.content
+    return script
+
+
+PAGES = [page for page in [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))] if examples(page)]
+
+
+def run_page(page, folder):
+    script, settings = script_of(page), {"GLOO_SOCKET_IFNAME": "lo"}
+    with ExitStack() as stack:
+        if "hosts" in script:
+            fleet = stack.enter_context(oarlock.local_fleet(4, 8))
+            (folder / "hosts.txt").write_text("\n".join(fleet.hosts))
+            settings["OARLOCK_HOSTS"] = ",".join(fleet.hosts)
+        if STORE_ADDRESS in script:
+            store = stack.enter_context(rig.command_line("store", "--listen", "127.0.0.1:0"))
+            script = script.replace(STORE_ADDRESS, rig.address_in(store.line()))
+        (path := folder / f"{page.name}.py").write_text(script, encoding="utf-8")
+        with rig.Program(sys.executable, path, cwd=folder, env=rig.environment(**settings)) as program:
+            return program.output()
+
+
+@pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
+def test_the_examples_of_a_page_run(page, tmp_path):
+    run_page(page, tmp_path)
+
+
+def test_a_broken_example_fails_at_its_line_in_the_page(tmp_path):
+    page = tmp_path / "page.md"
+    page.write_text("```python\nx = 0\n```\n\n```python fragment\nabsent\n```\n\n```python\n1 / x\n```\n")
+    with pytest.raises(AssertionError, match=r"(?s)line 10.*ZeroDivisionError"):
+        run_page(page, tmp_path)
