@@ -17,6 +17,7 @@ _CORES = len(os.sched_getaffinity(0))
 def pytest_configure():
     # The suite neither reads nor makes the user's own secret.
     os.environ["OARLOCK_TOKEN"] = secrets.token_hex(16)
+    os.environ.pop("OARLOCK_TLS", None)
     # Each new interpreter would otherwise spin a thread on every core while NumPy loads.
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     adopt_orphans()

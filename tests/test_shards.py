@@ -162,18 +162,18 @@ def test_weights_stream_in_beside_steps_and_swap_at_one_command(session):
 def forbid_reading():
     from oarlock.worker import lanes
 
-    lanes._read_from = lambda *_: False
+    lanes.read_from = lambda *_: False
 
 
 def damage_reads():
     from oarlock.worker import lanes
 
-    def read_badly(pid, address, into, read=lanes._read_from):
+    def read_badly(pid, address, into, read=lanes.read_from):
         whole = read(pid, address, into)
         into[-1] ^= 1
         return whole
 
-    lanes._read_from = read_badly
+    lanes.read_from = read_badly
 
 
 @pytest.mark.parametrize("fault", [forbid_reading, damage_reads])

@@ -224,7 +224,7 @@ def test_closing_wakes_a_waiter_and_leaves_no_descriptor(server):
     assert set(os.listdir("/proc/self/fd")) <= set(before)
 
 
-def test_importing_the_store_loads_no_heavy_library():
+def test_importing_the_store_loads_no_optional_library():
     program = "import sys, oarlock.store.client, oarlock.store.server; print(*sys.modules)"
     loaded = subprocess.check_output([sys.executable, "-c", program], text=True).split()
-    assert not {"torch", "numpy", "rich", "cloudpickle"} & set(loaded)
+    assert not {"torch", "rich", "typer", "prometheus_client", "ssl"} & set(loaded)

@@ -6,6 +6,7 @@ Nothing here blocks for longer than `SLICE_S` without asking its `Watch` whether
 
 from __future__ import annotations
 
+import itertools
 import os
 import select
 import socket
@@ -123,6 +124,9 @@ def tcp_pair() -> tuple[Stream, Stream]:
         near = socket.create_connection(listener.getsockname(), timeout=5)
         while (accepted := listener.accept())[1] != near.getsockname():
             accepted[0].close()
+    # Left to itself the kernel grows these to many megabytes, all of which a relay would then read at once.
+    for sock, option in itertools.product((near, accepted[0]), (socket.SO_SNDBUF, socket.SO_RCVBUF)):
+        sock.setsockopt(socket.SOL_SOCKET, option, 1 << 18)
     return Stream.of(near), Stream.of(accepted[0])
 
 

@@ -7,7 +7,6 @@ only after every stripe has been verified and acknowledged.
 from __future__ import annotations
 
 import contextlib
-import ctypes
 import itertools
 import os
 import select
@@ -18,6 +17,7 @@ from collections.abc import Iterator
 import msgspec
 
 from oarlock.collectives.links import Links
+from oarlock.collectives.loans import read_from
 from oarlock.errors import ChannelError, CorruptFrame, SessionEnded
 from oarlock.membership import cargo
 from oarlock.membership.cargo import NOTE, WHOLE, Claim, Offer, Seal
@@ -30,13 +30,6 @@ from oarlock.wire.streams import Inbound, Outbound, Stream, Watch, read_frame, w
 from oarlock.worker.kept import Draft, Keeper
 
 _ENLARGE_BYTES = 16 << 20
-_libc = ctypes.CDLL(None)
-
-
-def _read_from(pid: int, address: int, into: memoryview) -> bool:
-    span = ctypes.c_size_t * 2
-    ours = span(ctypes.addressof(ctypes.c_char.from_buffer(into)), len(into))
-    return bool(_libc.process_vm_readv(pid, ours, 1, span(address, len(into)), 1, 0) == len(into))
 
 
 class _Lane:
@@ -150,7 +143,7 @@ class Lanes:
         note, whole = memoryview(bytearray(NOTE.size)), True
         for start, span in self._spans(offer):
             at, expected = NOTE.unpack(read_frame(Inbound(lane.stream, note, start), self._standing.check))
-            whole = whole and _read_from(offer.pid, at, span) and checksum(span) == expected
+            whole = whole and read_from(offer.pid, at, span) and checksum(span) == expected
             lane.answer()
         return WHOLE if whole else cargo.MISSING
 

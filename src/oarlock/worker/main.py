@@ -71,7 +71,10 @@ class _WorkerStore(Store):
 
     def __init__(self, standing: Standing, secret: bytes) -> None:
         spec = standing.spec
-        super().__init__(spec.store, generation=spec.generation, secret=secret, watch=standing.check)
+        same_host = spec.transport == "auto" and standing.rank in spec.parts[0].ranks
+        super().__init__(
+            spec.store, generation=spec.generation, secret=secret, watch=standing.check, same_host=same_host
+        )
         self._standing = standing
 
     def wait(self, keys: Iterable[str], timeout_s: float) -> None:
