@@ -146,7 +146,6 @@ def test_large_rows_arrive_when_one_member_cannot_read_its_neighbours_memory(loc
     assert (
         wrong_moves(local, [(name, NUMBERS[2], (400_001,), range(4), 1, "in place") for name in MOVES]) == []
     )
-    assert all(local.call(scatters_like_allreduce, "sum", NUMBERS[2], (400_001,), range(4)).gather(60))
 
 
 def test_an_overflow_in_one_row_is_an_error_for_all(session):

@@ -1,9 +1,7 @@
 """Lets neighbours read large rows straight from each other's memory, which is one copy and not two.
 
-A slot's cache lines must be taken back from their readers before each reuse, and between a processor's
-chiplets that costs more than the copy. So here only an address and a checksum pass through the island.
-A lender stays until everyone has read. If any read is forbidden or fails its checksum, all members learn
-that in the same round, and start again through the slots.
+Only an address and a checksum pass through the island. A lender stays until everyone has read. If any read
+is forbidden or fails its checksum, all learn that in the same round, and start again through the slots.
 """
 
 from __future__ import annotations
@@ -24,7 +22,7 @@ from oarlock.wire.values import bytes_of
 LOAN_BYTES = 512 << 10
 """Of one row in one round, and the shortest row that is lent."""
 
-Round: TypeAlias = tuple[list[tuple[int, int] | None], dict[int, memoryview]]
+Round: TypeAlias = tuple[dict[int, tuple[int, int]], dict[int, memoryview]]
 """By neighbour's place: the range of the source that it may read, and where to put what it lends."""
 
 _FLAGGED = -2
@@ -46,16 +44,13 @@ def by_loan(
     island, standing, pid = meeting.island, meeting.standing, os.getpid()
     lent, borrowed = np.zeros((2, len(meeting.neighbours), 3), np.uint64)
     reading = borrowed, 0, borrowed.nbytes, _NOTE_BYTES, meeting.place, 0, _NOTE_BYTES
-    closing: Round = [], {}
+    closing: Round = {}, {}
 
     def run(source: np.ndarray, out: np.ndarray) -> bool | None:
         data, base, whole = bytes_of(source), source.ctypes.data, True
         for ranges, wanted in itertools.chain(rounds(data, bytes_of(out)), [closing]):
-            notes = {
-                part: (pid, base + part[0], checksum(data[slice(*part)])) for part in set(ranges) if part
-            }
-            if notes:
-                lent[:] = [notes[part] if part else (0, 0, 0) for part in ranges]
+            for place, (start, stop) in ranges.items():
+                lent[place] = pid, base + start, checksum(data[start:stop])
             island.post(lent, 0, lent.nbytes, _NOTE_BYTES, meeting.tag, not whole, 0)
             if meeting.persist(island.collect(*reading), island.collect, *reading) == _FLAGGED:
                 return otherwise(source, out)

@@ -10,8 +10,6 @@ from __future__ import annotations
 from collections.abc import Iterator
 from typing import NamedTuple
 
-import numpy as np
-
 from oarlock.collectives.arena import SLOT_BYTES
 from oarlock.collectives.loans import LOAN_BYTES, Round, by_loan
 from oarlock.collectives.meeting import Meeting
@@ -53,8 +51,8 @@ class Move:
 
     def plan(self) -> Step:
         through_slots = in_turn(self._meeting, self._steps())
-        # A gather's senders fill their slots in parallel, which is faster than its root reading alone.
-        if self._far or len(self._near) == 1 or self._row_bytes < LOAN_BYTES or self._pattern is GATHER:
+        # Slots are faster where several would read the same pages, or a gather's root would read alone.
+        if self._far or len(self._near) == 1 or self._row_bytes < LOAN_BYTES or not self._pattern.dealt:
             return through_slots
         return by_loan(self._meeting, self._loans, through_slots)
 
@@ -65,18 +63,16 @@ class Move:
             [near.index(self._root)] if self._pattern.from_root else [*range(place, len(near)), *range(place)]
         )
         for start, stop in cut(0, self._row_bytes, LOAN_BYTES):
-            lent = [
-                (self._in_source(peer) + start, self._in_source(peer) + stop)
+            lent = {
+                each: (self._offsets[peer] + start, self._offsets[peer] + stop)
+                for each, peer in enumerate(near)
                 if self.sends and peer != me
-                else None
-                for peer in near
-            ]
+            }
             wanted = {each: out[self._in_result(near[each]) :][start:stop] for each in senders}
             own = wanted.pop(place, None)
             yield lent, wanted
             if own is not None:
-                # NumPy skips a copy onto the very same memory.
-                np.asarray(own)[:] = np.asarray(source[self._in_source(me) :][start:stop])
+                own[:] = source[self._in_source(me) :][start:stop]
 
     def _steps(self) -> Iterator[Step]:
         meeting, pattern = self._meeting, self._pattern

@@ -10,11 +10,10 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from oarlock._native import fold, width
+from oarlock._native import width
 from oarlock.collectives.arena import SLOT_BYTES
 from oarlock.collectives.crossing import Crossing, Scratch
 from oarlock.collectives.folds import WIDE_IN, WIDE_OUT, recipe_for
-from oarlock.collectives.loans import LOAN_BYTES, Round, by_loan
 from oarlock.collectives.meeting import Meeting
 from oarlock.collectives.reduce import Reduction
 from oarlock.collectives.steps import Step, cut, in_turn
@@ -42,8 +41,7 @@ class ReduceScatter:
         meeting = self._meeting
         reduce = in_turn(meeting, self._steps())
         if not self._can_overflow:
-            is_lent = len(meeting.islands) == 1 < self._count and self._items * self._size >= LOAN_BYTES
-            return by_loan(meeting, self._loans, reduce) if is_lent else reduce
+            return reduce
         flag = np.zeros(1, np.uint8)
         spread = Reduction(meeting, "max", flag.dtype, flag.shape).run
 
@@ -53,22 +51,6 @@ class ReduceScatter:
             return bool(flag[0])
 
         return run
-
-    def _loans(self, source: memoryview, out: memoryview) -> Iterator[Round]:
-        place, count, size, out_size = self._meeting.place, self._count, self._size, self._out_size
-        for start, stop in cut(0, self._items, min(LOAN_BYTES, _CROSSING_BYTES // 2 // count) // size):
-            ranges = [
-                ((row * self._items + start) * size, (row * self._items + stop) * size)
-                for row in range(count)
-            ]
-            part_bytes = (stop - start) * size
-            block = _partials.take(count * part_bytes)
-            parts = [block[row * part_bytes :][:part_bytes] for row in range(count)]
-            parts[place] = source[slice(*ranges[place])]
-            others = [*range(place + 1, count), *range(place)]
-            lent = [None if row == place else part for row, part in enumerate(ranges)]
-            yield lent, {row: parts[row] for row in others}
-            fold(self._recipe, out[start * out_size : stop * out_size], parts)
 
     def _steps(self) -> Iterator[Step]:
         meeting = self._meeting
@@ -130,8 +112,8 @@ class ReduceScatter:
 
         def run(source: np.ndarray, out: np.ndarray) -> bool:
             data = bytes_of(source) if alone else _partials.take(len(rows) * part_bytes)
-            for each in rounds:
-                each(source, np.asarray(data))
+            for fold in rounds:
+                fold(source, np.asarray(data))
             parts = {ranks[row]: data[at : at + part_bytes] for row, at in zip(rows, offsets, strict=True)}
             result = bytes_of(out)[start * self._out_size : stop * self._out_size]
             return crossing.gather_and_fold(parts, parts.pop(me), result)
