@@ -1,0 +1,23 @@
+# Flaws that the checks found
+
+The tests, the simulation and the fault check were each written apart from the runtime. These are the flaws of design
+that they found. Each has a test now.
+
+| Flaw | Found by | Why it happened | Fix |
+|---|---|---|---|
+| Healthy programs that used groups ended with `CollectiveMismatch`. | The membership simulation, seeds 2 and 32 | Two waiters with equal counts of shared collectives were taken to be in the same one. A peer that had moved on to a group *without* the waiter has an equal count too. | The peer's group must include the waiter. |
+| The controller crashed in the garbage collector after a failed push. | The fault check, 17 of 200 runs | See [channels.md](channels.md). | Parcels export no views. None in the next 1,100 runs. |
+| A child that user code forked returned into the command loop, and ran commands a second time. | A test of at-most-once | The pid was checked only on the error path, to keep a system call out of the loop. | The native call that marks a command done also compares a count of forks. |
+| A forked controller could issue commands with stale numbers. | The same | The same thrift. | An at-fork hook closes the window in the child. |
+| A cached function kept state in its own attributes, and missed new ones. | A test of capture at the call | The guards covered globals and closures, and looked at `__dict__` once. | A guard on `__dict__`, and no caching of code that could write to it. |
+| A skipped collective lost its traceback when hundreds of pipelined commands failed after it. | A test with a decode loop | The monitor kept the *newest* failures. A skip is always at the oldest unfinished command. | It keeps the oldest. |
+| A worker that waited for store keys, or for a blocked terminal, was declared stuck. | Tests of false alarms | Only collectives and replies showed their waits. | Both count as waiting on the runtime. |
+| The first fix for that let a worker poll the store for ever. | A test written against the fix | It used `busy`, and leaving `busy` is progress. | Only getting the keys is progress, so `command_timeout_s` applies. |
+| `session.call` was accepted just after `session.store` had raised `SessionEnded`. | The fault check, 1 of 200 runs | Two connections heard of the end at different moments. | The store's client tells the generation before it raises. |
+| One bad connection killed a worker's accepting thread, and the next push then waited for 600 s. | Fuzzing | That thread also shows that the GIL is free, and a held GIL excuses a silent lane. | It drops the connection, or ends the generation. |
+| `get(timeout_s)` ignored its timeout behind a full queue. | A test of limits | A fetch is a command, and waited for the window like any other. | The deadline covers that wait. |
+| A relay held 45 MiB of replies where the limit said 4. | A test of limits | It reads all that a worker has written, and the kernel had grown the socket's buffers. | Those buffers are fixed at 256 KiB. |
+| With `SIGCHLD` blocked in the starting thread, a dead worker was reported 5 s late, as frozen. | A test of odd environments | Signal masks survive `exec`. | Agents and relays clear theirs. |
+
+One finding changed the promise and not the code. Workers behind a frozen relay name that relay, even if something else
+failed first, because the relay is how they hear the verdict.
