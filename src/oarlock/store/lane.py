@@ -8,12 +8,10 @@
 from __future__ import annotations
 
 import os
-import select
 import time
 
 import msgspec
 
-from oarlock._native import relax
 from oarlock.errors import ChannelError, ChannelTimeout, CorruptFrame, Refused
 from oarlock.store.protocol import FORGOTTEN, MAX_HOLD_S, ROUTE, WELCOME, nearby_name
 from oarlock.wire.channel import Channel
@@ -31,14 +29,6 @@ class Unreachable(ChannelError):
     """Every attempt failed for the whole of the time allowed."""
 
 
-def _stay_awake(fd: int) -> None:
-    """Yields for a moment, or until there is input. Waking a client is most of what a reply costs a store."""
-    poller, since_ns = select.poll(), time.clock_gettime_ns(time.CLOCK_BOOTTIME)
-    poller.register(fd, select.POLLIN)
-    while not poller.poll(0) and relax(since_ns):
-        pass
-
-
 class Lane:
     """A client id and its connection. One thread uses it at a time."""
 
@@ -49,7 +39,7 @@ class Lane:
         self._address, self._secret, self._timeout_s, self._watch = address, secret, timeout_s, watch
         self.generation, self._same_host = generation, same_host
         self._id = self._number = 0
-        self._unfinished = self._is_nearby = False
+        self._unfinished = False
         self._silent_s = self._ticked = 0.0
         self._overdue_s = _OVERDUE_S
         self._most_moved_bytes = 0
@@ -83,7 +73,6 @@ class Lane:
         how = self._secret, hello, self._check
         nearby = dial_nearby(nearby_name(self.generation), *how) if self._same_host else None
         stream, answer = nearby or dial(self._address, *how)
-        self._is_nearby = bool(nearby)
         self._channel = channel = Channel(stream)
         self.generation = answer.generation
         kind, _, client, _ = channel.next(self._check)
@@ -101,8 +90,6 @@ class Lane:
             self._progress(len(request) - len(channel.unsent))
             stream.wait_writable(self._check)
             sent = channel.flush()
-        if self._is_nearby:
-            _stay_awake(stream.read_fd)
         stream.wait_readable(self._check)
         while not (frames := channel.receive()):
             self._progress(len(request) + channel.received_bytes - start_bytes)

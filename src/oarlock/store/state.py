@@ -27,6 +27,8 @@ _encode = msgspec.msgpack.Encoder().encode
 _COUNTER = re.compile(rb"-?[0-9]{1,19}")
 _KEY_OVERHEAD_BYTES = 200
 _SMALL_REPLY_BYTES = 256
+_WRITES = frozenset(p.Write.__subclasses__())
+_LEAST_COUNT, _GREATEST_COUNT = p.COUNTER_RANGE[0], p.COUNTER_RANGE[-1]
 _FORGOTTEN = p.REFUSED, _encode(p.FORGOTTEN)
 
 
@@ -65,6 +67,8 @@ class State:
         self.values: dict[str, bytes] = {}
         self.ended: Cause | None = None
         self._last_client = 0
+        self._last_counter = b"0", 0
+        """The last text that `add` wrote and its number, which saves parsing a counter that is in demand."""
         self._records: dict[int, _Record] = {}
         self._absent: OrderedDict[int, None] = OrderedDict()
         self._large_replies: dict[int, int] = {}
@@ -108,11 +112,10 @@ class State:
             return None
         try:
             request = unpack(payload, p.REQUEST)
-            if isinstance(request, p.Wait):
+            # Not `isinstance`, which is slow to say no about a class with a metaclass.
+            if (kind := type(request)) is p.Wait:
                 return self._wait(client, number, request, now)
-            reply = (
-                self._write(client, number, request) if isinstance(request, p.Write) else self._run(request)
-            )
+            reply = self._write(client, number, request) if kind in _WRITES else self._run(request)
         except (CorruptFrame, Refused) as error:
             reply = p.REFUSED, _encode(str(error))
         self._send(client, number, reply)
@@ -145,7 +148,8 @@ class State:
             return record.reply
         record.number = number
         record.reply = reply = self._run(request)
-        self.saved_reply_bytes -= self._large_replies.pop(client, 0)
+        if client in self._large_replies:
+            self.saved_reply_bytes -= self._large_replies.pop(client)
         if len(reply[1]) > _SMALL_REPLY_BYTES:
             self._charge_reply(client, len(reply[1]))
         return reply
@@ -187,13 +191,21 @@ class State:
                     self._release(client)
 
     def _add(self, request: p.Add) -> int:
-        text = self.values.get(request.key, b"0")
-        if not _COUNTER.fullmatch(text):
-            raise Refused(f"cannot add to {request.key!r}: its value is not a 64-bit integer in decimal")
-        total = int(text) + request.amount
-        if total not in p.COUNTER_RANGE:
-            raise Refused(f"cannot add to {request.key!r}: {total} overflows a 64-bit counter")
-        self._put(((request.key, b"%d" % total),))
+        key, (known_text, total) = request.key, self._last_counter
+        old = self.values.get(key)
+        if old is not known_text:
+            if not _COUNTER.fullmatch(text := b"0" if old is None else old):
+                raise Refused(f"cannot add to {key!r}: its value is not a 64-bit integer in decimal")
+            total = int(text)
+        total += request.amount
+        if not _LEAST_COUNT <= total <= _GREATEST_COUNT:
+            raise Refused(f"cannot add to {key!r}: {total} overflows a 64-bit counter")
+        new = b"%d" % total
+        if old and len(old) == len(new):
+            self.values[key] = new  # No size changes, and nobody waits for a key that exists.
+        else:
+            self._put(((key, new),))
+        self._last_counter = new, total
         return total
 
     def _compare_set(self, request: p.CompareSet) -> tuple[bool, bytes | None]:
