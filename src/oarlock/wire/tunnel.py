@@ -106,30 +106,36 @@ class _Flow:
                 self._source.shutdown(socket.SHUT_RD)
 
 
-class _Connection:
-    def __init__(self, network: socket.socket, plain: socket.socket, context: ssl.SSLContext) -> None:
-        self._network, self._plain = network, plain
-        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
-        self._listening = context.protocol == ssl.PROTOCOL_TLS_SERVER
-        self._tls = context.wrap_bio(self._incoming, self._outgoing, self._listening)
-        self._inward = _Flow(network, plain, self._decrypt)
-        self._outward = _Flow(plain, network, self._encrypt)
+class _Cipher:
+    """Apart from `_Connection`, so that no cycle keeps a closed connection's buffers."""
 
-    def _encrypt(self, buffer: memoryview, count: int) -> memoryview:
+    def __init__(self, context: ssl.SSLContext) -> None:
+        self.incoming, self.outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self.tls = context.wrap_bio(self.incoming, self.outgoing, context.protocol == ssl.PROTOCOL_TLS_SERVER)
+
+    def encrypt(self, buffer: memoryview, count: int) -> memoryview:
         at = 0
         while at < count:
-            at += self._tls.write(buffer[at:count])
-        return memoryview(self._outgoing.read())
+            at += self.tls.write(buffer[at:count])
+        return memoryview(self.outgoing.read())
 
-    def _decrypt(self, buffer: memoryview, count: int) -> memoryview:
-        self._incoming.write(buffer[:count])
-        at, read = 0, cast("Callable[[int, memoryview], int]", self._tls.read)
+    def decrypt(self, buffer: memoryview, count: int) -> memoryview:
+        self.incoming.write(buffer[:count])
+        at, read = 0, cast("Callable[[int, memoryview], int]", self.tls.read)
         try:
             while size := read(_RECORD_BYTES, buffer[at:]):
                 at += size
         except ssl.SSLWantReadError:
             return buffer[:at]
         raise EOFError
+
+
+class _Connection:
+    def __init__(self, network: socket.socket, plain: socket.socket, context: ssl.SSLContext) -> None:
+        self._network, self._plain = network, plain
+        self._cipher = _Cipher(context)
+        self._inward = _Flow(network, plain, self._cipher.decrypt)
+        self._outward = _Flow(plain, network, self._cipher.encrypt)
 
     def _receive(self) -> Generator[_Events, _Events, int]:
         """The owner bounds this wait, by hanging up."""
@@ -141,19 +147,19 @@ class _Connection:
     def shake_hands(self) -> Generator[_Events, _Events, None]:
         while True:
             try:
-                self._tls.do_handshake()
+                self._cipher.tls.do_handshake()
                 break
             except ssl.SSLWantReadError:
                 pass
             finally:
                 # A new connection has room for this. After a failure, it is the alert.
-                self._network.sendall(self._outgoing.read())
-            self._incoming.write(self._inward.buffer[: (yield from self._receive())])
-        first = self._decrypt(self._inward.buffer, 0)
+                self._network.sendall(self._cipher.outgoing.read())
+            self._cipher.incoming.write(self._inward.buffer[: (yield from self._receive())])
+        first = self._cipher.decrypt(self._inward.buffer, 0)
         # A dialler learns that its certificate was accepted only when the listener first speaks.
-        while not (first or self._listening):
-            first = self._decrypt(self._inward.buffer, (yield from self._receive()))
-        session = self._tls.get_channel_binding()
+        while not (first or self._cipher.tls.server_side):
+            first = self._cipher.decrypt(self._inward.buffer, (yield from self._receive()))
+        session = self._cipher.tls.get_channel_binding()
         assert session
         self._inward.pending = memoryview(b"+" + hashlib.sha256(session).digest() + first)
 
@@ -291,7 +297,9 @@ def main() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
     with open("/proc/self/comm", "w") as name:
         name.write("oarlock-tunnel")
-    _Tunnel(socket.socket(fileno=0)).run(owner=int(sys.argv[1]))
+    with socket.socket(fileno=0) as mailbox:
+        _Tunnel(mailbox).run(owner=int(sys.argv[1]))
+        os._exit(0)  # The kernel closes whatever is still being carried.
 
 
 if __name__ == "__main__":
