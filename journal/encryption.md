@@ -1,0 +1,41 @@
+# Encryption: where TLS ends
+
+The secret authenticates only a connection's opening, so whoever can change traffic can run code. TLS had to
+fit a system in which an agent authenticates a descriptor and hands it to a relay and on to a worker, native
+code reads and writes descriptors, agents and relays fork, and heartbeats cannot wait for the GIL.
+
+| Option | Outcome |
+|---|---|
+| `ssl` sockets in each process | Not built. A TLS session cannot be handed to another process, and heartbeats would need the GIL. |
+| Kernel TLS | Not built. It needs a kernel module and an OpenSSL built for it, and Python 3.11 cannot ask for it. |
+| A tunnel process with a thread for each connection | Built in bc2ed77, and removed. |
+| A tunnel process with one thread | Kept. |
+
+Each process that dials or accepts has its own tunnel, and mails it descriptors. So there is no plain port to
+protect, a generation's tunnels die with its process group, and the rest of the code sees ordinary sockets.
+
+## Threads or one loop
+
+The guess was that threads would encrypt a push's stripes on several cores, since `ssl` releases the GIL. But it
+decrypts one 16 KiB record a call, so the threads probably spent their time passing the GIL around. These are
+single runs of `oarlock bench` with 4 workers on 2 simulated hosts, on a 32-core machine with a load of 30 to 40:
+
+| Tunnel | Push to one worker, GB/s | 16 KiB allreduce, µs | Round trip, µs |
+|---|---|---|---|
+| A thread for each connection | 0.22 | 214 | 909 |
+| One loop, sleeping at once | 0.61 | 241 | 576 |
+| One loop, yielding for 0.2 ms | 0.69 | 86 | 393 |
+| One loop, yielding for 1 ms | 0.64 | 87 | 355 |
+
+In a push, a tunnel's time is about 40% socket calls and 40% OpenSSL, which encrypts 2.7 GB/s on one core here.
+One loop therefore caps what an agent or a controller can move. Several tunnels for one owner should lift the
+cap, and have not been tried.
+
+## Details that mattered
+
+- In the plain protocol the listener speaks first, and in TLS the dialler does. A plain dialler and a TLS listener
+  would wait for each other, so the listener first sends 8 bytes in the clear that say which it is.
+- In TLS 1.3 a dialler's handshake ends before its certificate has been judged. The tunnel gives its verdict only
+  after the listener's first bytes, or a rejected certificate would look like a hangup.
+- The proofs of the secret cover the TLS session. Otherwise anyone with a certificate could sit between two others.
+- A connection's buffers were once in a reference cycle, and a run of 100 sessions under TLS showed 34 MB of growth.
