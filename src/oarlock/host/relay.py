@@ -25,6 +25,7 @@ from oarlock.wire.frames import Frame, encode, pack, unpack
 from oarlock.wire.handshake import Hello, dial, join_address, listen, split_address
 from oarlock.wire.loop import Connection, Loop
 from oarlock.wire.mail import Mailbox
+from oarlock.wire.memory_files import memory_file
 from oarlock.wire.streams import SLICE_S, Stream, deadline
 
 _MAX_FAILURES = 256
@@ -58,7 +59,7 @@ class Relay:
         self._spec, self._part, self._secret, self._agent = spec, part, secret, agent
         self._loop = loop = Loop()
         on_child_exit(loop, self._reaped)
-        memory = os.memfd_create("oarlock-board")
+        memory = memory_file("oarlock-board")
         self._board = Board(memory, part, spec.size)
         self._doorbell = os.eventfd(0, os.EFD_NONBLOCK)
         self._crew = Crew(loop, spec, self._board, secret, self._doorbell, shelf)

@@ -7,7 +7,6 @@ that map it have gone. The agent never reads one. Workers check the bytes agains
 from __future__ import annotations
 
 import contextlib
-import fcntl
 import os
 import resource
 import socket
@@ -19,7 +18,7 @@ from oarlock.membership.cargo import DROP, FIND, KEEP
 from oarlock.wire.handshake import Hello
 from oarlock.wire.loop import Loop
 from oarlock.wire.mail import Mailbox
-from oarlock.worker.kept import SEALS
+from oarlock.wire.memory_files import is_sealed
 
 MAX_ENTRIES = 4096
 
@@ -77,7 +76,7 @@ class Shelf:
 
     def _keep(self, name: bytes, fd: int) -> None:
         size_bytes = os.fstat(fd).st_size
-        if fcntl.fcntl(fd, fcntl.F_GET_SEALS) & SEALS != SEALS or size_bytes > self.capacity_bytes:
+        if not is_sealed(fd) or size_bytes > self.capacity_bytes:
             return
         if name in self._entries:
             self._evict(name)

@@ -7,7 +7,6 @@ The shelf is a cache, so an agent that does not answer costs a resend and nothin
 from __future__ import annotations
 
 import contextlib
-import fcntl
 import os
 import queue
 import select
@@ -18,11 +17,11 @@ from oarlock.errors import ChannelError
 from oarlock.membership.cargo import DROP, FIND, KEEP, MISSING, NO_ROOM, Claim, names_of
 from oarlock.wire.handshake import Hello
 from oarlock.wire.mail import Mailbox
+from oarlock.wire.memory_files import memory_file, seal
 from oarlock.wire.pages import Pages, unmap
 from oarlock.wire.streams import Watch, deadline, wait_ready
 from oarlock.wire.values import allocate
 
-SEALS = fcntl.F_SEAL_SEAL | fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_GROW | fcntl.F_SEAL_WRITE
 _PATIENCE_S = 2.0
 _OWN_PAGES_BYTES = 8 << 20
 
@@ -32,7 +31,7 @@ class Draft:
 
     def __init__(self, name: str, size_bytes: int, pages: Pages) -> None:
         self.name, self.pages = name, pages
-        self.fd = os.memfd_create(f"oarlock-shard-{name}", os.MFD_ALLOW_SEALING | os.MFD_CLOEXEC)
+        self.fd = memory_file(f"oarlock-shard-{name}", sealable=True)
         weakref.finalize(self, os.close, self.fd)
         os.ftruncate(self.fd, size_bytes)
         pages.share(self.fd)
@@ -64,7 +63,7 @@ class Keeper:
         draft.pages.borrow(draft.fd)
         # Sealing fails while something else pins the pages. The shard is then used, but not kept.
         with contextlib.suppress(OSError):
-            fcntl.fcntl(draft.fd, fcntl.F_ADD_SEALS, SEALS)
+            seal(draft.fd)
             self._tell(KEEP, draft.name, draft.fd, watch)
 
     def claim(self, claim: Claim, watch: Watch) -> memoryview | bytes:
