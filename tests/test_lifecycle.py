@@ -285,6 +285,30 @@ def test_a_session_that_catches_ctrl_c_goes_on_correctly_or_has_ended(transport)
     assert rig.run(source, transport) == ""
 
 
+def test_ctrl_c_leaves_no_lock_held_against_other_threads():
+    source = """
+        import concurrent.futures, contextlib, random, signal, oarlock
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        session, chance = oarlock.Session(1), random.Random(0)
+        issuer, other = session._dispatcher.issuer, concurrent.futures.ThreadPoolExecutor(1)
+        locks, everyone = [issuer._lock, session._generation.results.lock], session._ranks
+
+        def is_free(lock):
+            return lock.acquire(True, 5) and not lock.release()
+
+        for attempt in range(1000):
+            with contextlib.suppress(KeyboardInterrupt):
+                signal.setitimer(signal.ITIMER_REAL, chance.uniform(0.0001, 0.0002))
+                while True:
+                    session.send(int)
+                    issuer.ask(oarlock.membership.commands.SYNC, b"", everyone, 5)
+                    session._dispatcher.fetches.raise_unseen()
+            assert all(other.map(is_free, locks)), attempt
+        session.close()
+    """
+    assert rig.run(source) == ""
+
+
 @pytest.mark.parametrize("ending", ["session.close()", "pass", "del session"])
 def test_a_clean_exit_prints_nothing_and_finishes_its_commands(ending, tmp_path):
     source = f"""

@@ -33,6 +33,7 @@ from oarlock.store.client import Store
 from oarlock.wire.channel import Channel
 from oarlock.wire.frames import Frame, pack, unpack
 from oarlock.wire.handshake import Hello, dial, join_address, split_address
+from oarlock.wire.locks import interruptible
 from oarlock.wire.loop import Connection, Loop
 from oarlock.wire.streams import SLICE_S, Stream, Watch, deadline
 
@@ -65,7 +66,8 @@ class Generation:
         self.python_stalled = False
         self.on_end: list[Callable[[], object]] = []
         self._chores: deque[Callable[[], object]] = deque()
-        self._bell, self._bell_lock = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC), threading.RLock()
+        self._bell = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
+        self._bell_lock = interruptible(threading.RLock())
         self._monitor: Connection | None = None
         self._ticked_at, self._store_silent_s = now_s(), 0.0
         self._outputs: list[Stream] = []

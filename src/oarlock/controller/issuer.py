@@ -23,6 +23,7 @@ from oarlock.membership.commands import FREE, MIN_COST_BYTES, SUBSET, SYNC, WIND
 from oarlock.membership.messages import Blocked
 from oarlock.membership.timing import PING_S
 from oarlock.wire.frames import HEADER_BYTES, encode
+from oarlock.wire.locks import interruptible
 
 _MARK_BYTES = WINDOW_BYTES // 8
 """Cost between two requests for an acknowledgement."""
@@ -46,7 +47,7 @@ os.register_at_fork(after_in_child=_disown_sessions)
 class Issuer:
     def __init__(self, generation: Generation, sets: RankSets) -> None:
         self._generation, self._sets, self._ports = generation, sets, generation.ports
-        self._lock = threading.RLock()
+        self._lock = interruptible(threading.RLock())
         self._expiry = math.inf
         self._pid = os.getpid()
         self.number = 0
@@ -62,7 +63,8 @@ class Issuer:
 
     def disown(self) -> None:
         """In a forked child: commands are refused, and no lock stays held by a thread that has gone."""
-        self._lock, self._generation.results.lock = threading.RLock(), threading.RLock()
+        self._lock = interruptible(threading.RLock())
+        self._generation.results.lock = interruptible(threading.RLock())
         self.refuse()
 
     def refuse(self) -> None:
@@ -94,7 +96,9 @@ class Issuer:
     def ask(self, kind: int, payload: bytes, ranks: Ranks, timeout_s: float) -> int:
         """Like `issue`, but raises `TimeoutError` rather than wait for longer behind a full queue."""
         expiry = time.monotonic() + timeout_s
-        if not self._lock.acquire(True, timeout_s + _GRACE_S):
+        # Ctrl-C can land just after a call, which would leave the lock held, but not just after unpacking.
+        (taken,) = map(self._lock.acquire, [True], [timeout_s + _GRACE_S])
+        if not taken:
             raise TimeoutError
         try:
             self._expiry = expiry

@@ -19,6 +19,7 @@ from oarlock.membership.timing import now_s
 from oarlock.wire.channel import Channel
 from oarlock.wire.frames import pack, unpack
 from oarlock.wire.handshake import Hello
+from oarlock.wire.locks import interruptible
 from oarlock.wire.streams import SLICE_S, Inbound, Watch, read_frame
 
 ANSWER_S = 3.0
@@ -42,7 +43,7 @@ class Lease:
         self.door, self.name, self.capacity = door, held.lease, held.capacity
         self.slots, self.free = 0, held.free
         self.open, self.went_silent = True, False
-        self._channel, self._lock = Channel(stream, 1 << 16), threading.RLock()
+        self._channel, self._lock = Channel(stream, 1 << 16), interruptible(threading.RLock())
         self._asked = self._carried_out = 0
         self._sent_at = now_s()
         self._unanswered_since: float | None = None

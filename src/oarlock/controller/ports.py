@@ -14,6 +14,7 @@ from oarlock.membership.messages import Ended, Part, Spec
 from oarlock.membership.timing import LINK_SILENCE_S
 from oarlock.wire.channel import Channel
 from oarlock.wire.frames import MESSAGE, unpack
+from oarlock.wire.locks import interruptible
 from oarlock.wire.loop import Loop
 from oarlock.wire.streams import Inbound, Stream, Watch, read_frame
 
@@ -55,7 +56,7 @@ class Ports:
         self._owner = owner
         self._hosts: list[_Host] = []
         self._pending: deque[bytes] = deque()
-        self._lock = threading.Lock()
+        self._lock = interruptible(threading.Lock())
         self.write: Callable[[bytes], object] = self._pending.append
         self.batching = False
         """While true, the loop flushes on a timer, and writers need not."""

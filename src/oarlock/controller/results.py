@@ -18,6 +18,7 @@ from oarlock.errors import Cause, CommandError, OarlockError
 from oarlock.membership import commands
 from oarlock.membership.messages import Failure, Spec
 from oarlock.wire.frames import Frame, unpack
+from oarlock.wire.locks import interruptible
 from oarlock.wire.values import allocate
 
 KEPT_ERRORS = 1000
@@ -42,7 +43,7 @@ class Request:
 class Results:
     def __init__(self, spec: Spec) -> None:
         self._spec = spec
-        self.lock = threading.RLock()
+        self.lock = interruptible(threading.RLock())
         self.done = [0] * spec.size
         self.requests: dict[int, Request] = {}
         self._ids = itertools.count(1)

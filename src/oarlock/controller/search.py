@@ -20,6 +20,7 @@ from oarlock.controller.doors import Door
 from oarlock.controller.lease import ANSWER_S, Lease, ask_all
 from oarlock.errors import ChannelError, FleetFull, OarlockError, Refused
 from oarlock.membership.leases import Take
+from oarlock.wire.locks import interruptible
 from oarlock.wire.streams import deadline
 
 FIRST_BATCH, _LARGEST_BATCH = 16, 64
@@ -39,7 +40,7 @@ class Survey:
     def __init__(self, secret: bytes, timeout_s: float = ANSWER_S) -> None:
         self._secret, self._timeout_s = secret, timeout_s
         self._answers: queue.SimpleQueue[tuple[str, Lease | Exception]] = queue.SimpleQueue()
-        self._lock, self._closed = threading.Lock(), False
+        self._lock, self._closed = interruptible(threading.Lock()), False
         self.pending: set[str] = set()
         self.offers: dict[str, Lease] = {}
         self.capacities: dict[str, int] = {}

@@ -29,6 +29,7 @@ from oarlock.errors import HostLost, SessionEnded
 from oarlock.membership.commands import CALL, SEND
 from oarlock.membership.messages import MemberStatus, Spec, Transport
 from oarlock.membership.timing import DEFAULT_STALL_S, KILL_AFTER_S
+from oarlock.wire.locks import interruptible
 
 MAX_WORKERS = 512
 CLOSE_TIMEOUT_S = 7.0
@@ -120,7 +121,8 @@ class Session(Workers):
 
     def _begin(self, placement: Placement, settings: Spec, on_error: ErrorHandler | None, count: int) -> None:
         self._placement, self._on_error, self._count = placement, on_error, count
-        self._closing, self._closed, self._replaced, self._pid = threading.RLock(), False, False, os.getpid()
+        self._closing = interruptible(threading.RLock())
+        self._closed, self._replaced, self._pid = False, False, os.getpid()
         with contextlib.ExitStack() as undo:
             undo.callback(placement.release)
             placement.acquire()

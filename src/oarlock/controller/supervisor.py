@@ -14,6 +14,7 @@ from typing import Any, Generic, Self, TypeVar
 
 from oarlock.controller.session import Session
 from oarlock.errors import ChannelError, FleetFull, OarlockError, SessionEnded
+from oarlock.wire.locks import interruptible
 
 _T = TypeVar("_T")
 _FIRST_BACKOFF_S, _MAX_BACKOFF_S = 0.1, 5.0
@@ -45,7 +46,7 @@ class Supervisor(Generic[_T]):
             raise ValueError(f"patience_s must be a finite number of seconds, not {patience_s!r}")
         self._set_up, self._patience_s, self._on_failure = set_up, patience_s, on_failure
         self._start = partial(Session, workers, **options)
-        self._lock, self._closed = threading.RLock(), threading.Event()
+        self._lock, self._closed = interruptible(threading.RLock()), threading.Event()
         self._session: Session | None = None
         self._ready: tuple[_T, float] | None = None
         self._backoff_s = 0.0
