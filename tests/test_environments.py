@@ -342,3 +342,14 @@ def test_hosts_whose_clocks_disagree_raise_no_alarm_and_still_notice_a_freeze():
                 part_of(session, "worker", 1).pause()
                 with rig.raises_within(8, oarlock.WorkerFrozen):
                     session.call(oarlock.rank).get()
+
+
+def test_a_session_starts_where_descriptors_must_be_closed_one_by_one(tmp_path):
+    """As on conda's Pythons, and before Linux 5.9."""
+    (tmp_path / "sitecustomize.py").write_text(
+        "import os; close = os.closerange\n"
+        "os.closerange = lambda low, high: any(close(fd, fd + 1) for fd in range(low, high))"
+    )
+    source = "import oarlock; print(oarlock.Session(2).call(oarlock.size).get())"
+    path = os.pathsep.join([str(tmp_path), *sys.path])
+    assert rig.run(source, under=["env", f"PYTHONPATH={path}"]) == "2\n"

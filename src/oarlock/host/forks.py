@@ -26,7 +26,8 @@ def fork(
     name: str, keep: Iterable[int], main: Callable[[], object], *, dies_with_parent: bool = False
 ) -> int:
     """Runs `main` in a child that holds no descriptor but `keep` and the standard three."""
-    parent = os.getpid()
+    # A generous bound will not do: on conda's Pythons, and before Linux 5.9, `closerange` tries each number.
+    parent, highest = os.getpid(), max(map(int, os.listdir("/proc/self/fd")))
     if pid := os.fork():
         return pid
     status = 1
@@ -43,7 +44,7 @@ def fork(
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
         signal.signal(signal.SIGINT, signal.SIG_DFL)
         start = 3
-        for fd in sorted({*keep, 1 << 30}):
+        for fd in sorted({*keep, highest + 1}):
             os.closerange(start, fd)
             start = max(start, fd + 1)
         main()

@@ -293,7 +293,7 @@ class _Tunnel:
 
 def main() -> None:
     hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    os.closerange(3, 1 << 30)
+    os.closerange(3, max(map(int, os.listdir("/proc/self/fd"))) + 1)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
     with open("/proc/self/comm", "w") as name:
         name.write("oarlock-tunnel")
