@@ -123,6 +123,29 @@ def test_a_local_class_makes_a_stateful_object_and_comes_back_as_itself(session)
     assert isinstance(counter.get(), Counter)
 
 
+def test_fetching_an_instance_leaves_its_class_as_it_was(local):
+    cell = {"__name__": "__main__"}
+    exec("scale = 1\nclass Model:\n    uses = 0\n    def step(self): return scale", cell)
+    model_class, step = cell["Model"], cell["Model"].step
+    model = local.call(model_class)
+    model_class.uses = 5
+    assert type(model.get()) is model_class
+    assert (model_class.uses, model_class.step) == (5, step)
+    cell["scale"] = 2
+    assert local.call(model_class.step, model).get() == model_class().step() == 2
+    assert local.call(lambda fresh: fresh.step(), local.call(model_class)).get() == 2
+
+
+def test_a_traceback_shows_the_file_and_line_of_a_function_sent_by_value(local):
+    def divide(by):
+        return 1 / by
+
+    with pytest.raises(
+        oarlock.CommandError, match=r'functions.py", line \d+, in divide\n +return 1 / by'
+    ):
+        local.call(divide, 0).get()
+
+
 def test_thousands_of_functions_are_never_mixed_up(session):
     functions = [functools.partial(int, n) if n % 7 == 0 else (lambda n=n: n) for n in range(2500)]
     futures = [session.call(each).fetch() for _ in range(2) for each in functions for _ in range(2)]

@@ -20,6 +20,7 @@ from typing import Any, Literal
 import cloudpickle
 import numpy as np
 
+from oarlock.wire.code import reduce_code, spare_original
 from oarlock.wire.tensors import is_tensor, reduce_tensor
 
 PLAIN = frozenset({int, float, str, bytes, bool, type(None)})
@@ -168,6 +169,10 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return _array, (self._stand_in([value], [value.nbytes]), value.dtype, value.shape, "C")
         if type(value) is _Bundle:
             return _unbundle, (self._stand_in(value.parts, value.lengths), *value.columns)
+        if type(value) is types.CodeType:
+            return reduce_code(value)
+        if isinstance(value, type):
+            return spare_original(value, super().reducer_override(value))
         return (is_tensor(value) and reduce_tensor(value)) or super().reducer_override(value)
 
 
