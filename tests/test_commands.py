@@ -195,6 +195,24 @@ def test_bad_settings_are_refused(settings):
         oarlock.Session(**{"workers": 2} | settings)
 
 
+@pytest.mark.parametrize(("name", "value"), [("on_error", "raise"), ("hosts", 2), ("stall_timeout_s", None)])
+def test_a_setting_of_the_wrong_type_is_named(name, value):
+    with pytest.raises((ValueError, TypeError), match=f"{name} must be"):
+        oarlock.Session(2, **{name: value})
+
+
+def test_a_command_that_captures_its_session_is_told_so(local):
+    with pytest.raises(TypeError, match="a session cannot be copied or sent"):
+        local.call(lambda: local.members)
+    assert repr(local) == "<Session of 4 workers, live>"
+
+
+def test_a_local_agent_that_cannot_start_is_named(monkeypatch):
+    monkeypatch.setattr("sys.executable", "false")
+    with pytest.raises(oarlock.ChannelError, match="the local agent did not start"):
+        oarlock.Session(2)
+
+
 def test_worker_calls_are_refused_outside_a_worker():
     for call in (oarlock.rank, oarlock.size, oarlock.store, lambda: oarlock.allreduce(1)):
         with pytest.raises(RuntimeError, match="only on a worker"):

@@ -140,9 +140,7 @@ def test_a_traceback_shows_the_file_and_line_of_a_function_sent_by_value(local):
     def divide(by):
         return 1 / by
 
-    with pytest.raises(
-        oarlock.CommandError, match=r'functions.py", line \d+, in divide\n +return 1 / by'
-    ):
+    with pytest.raises(oarlock.CommandError, match=r'functions.py", line \d+, in divide\n +return 1 / by'):
         local.call(divide, 0).get()
 
 

@@ -49,6 +49,8 @@ def _distinct(hosts: list[str], source: str) -> list[str]:
 
 def read_hosts(hosts: Hosts) -> list[str]:
     """Raises `ValueError` for a bad address, an empty list, or a file that cannot be read."""
+    if not isinstance(hosts, Iterable | os.PathLike):
+        raise TypeError(f"hosts must be addresses or a file, not {hosts!r}: local_fleet simulates hosts")
     if not isinstance(hosts, str | os.PathLike):
         return _distinct([parse_host(host) for host in hosts], "the host list")
     source = f"the hosts file {os.fspath(hosts)!r}"

@@ -82,7 +82,10 @@ class LocalPlacement(Placement):
             door = Door(agent.address, self.secret, "localhost")
         else:
             door = MailDoor(agent, self.secret, pipes=self._transport == "pipe")
-        self.leases[:] = [Lease(door, deadline(_LOCAL_START_S, "starting the local agent"))]
+        try:
+            self.leases[:] = [Lease(door, deadline(_LOCAL_START_S, "starting the local agent"))]
+        except ChannelError as error:
+            raise ChannelError(f"the local agent did not start ({error}): see its standard error") from None
         ask_all([(self.leases[0], Take(self._workers))])
         if not self.leases[0].open:
             raise ChannelError("the local agent died or froze as it started")

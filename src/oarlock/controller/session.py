@@ -6,6 +6,7 @@ import atexit
 import contextlib
 import logging
 import math
+import numbers
 import operator
 import os
 import secrets
@@ -13,7 +14,7 @@ import sys
 import threading
 from collections.abc import Callable, Iterable
 from types import TracebackType
-from typing import Any, Self, get_args
+from typing import Any, NoReturn, Self, get_args
 
 from oarlock.collectives import api
 from oarlock.collectives.folds import check_operation
@@ -42,6 +43,12 @@ class Workers:
     def __init__(self, dispatcher: Dispatcher, order: list[int]) -> None:
         self._dispatcher, self._order, self._ranks = dispatcher, order, dispatcher.sets.of(order)
         self._command = dispatcher.command
+
+    def __reduce__(self) -> NoReturn:
+        raise TypeError(
+            "a session cannot be copied or sent to workers: check that the command's function and arguments "
+            "do not refer to it, as a method of an object that holds it does"
+        )
 
     def call(self, fn: Callable[..., Any] | Ref, /, *args: Any, **kwargs: Any) -> Ref:
         """Has each worker run `fn` and keep the result. A `Ref` among the arguments becomes its value.
@@ -109,8 +116,10 @@ class Session(Workers):
             ("command_timeout_s", command_timeout_s),
             ("placement_timeout_s", placement_timeout_s),
         ):
-            if not 0 < seconds < math.inf:
+            if not isinstance(seconds, numbers.Real) or not 0 < float(seconds) < math.inf:
                 raise ValueError(f"{name} must be a positive, finite number of seconds, not {seconds!r}")
+        if on_error is not None and not callable(on_error):
+            raise TypeError(f"on_error must be a function that takes the error, not {on_error!r}")
         placement: Placement
         if hosts is None:
             placement = LocalPlacement(workers, transport)
@@ -142,6 +151,10 @@ class Session(Workers):
         self.generation = self._spec.generation
         super().__init__(Dispatcher(generation, on_error), list(range(self._spec.size)))
         atexit.register(self._close_at_exit)
+
+    def __repr__(self) -> str:
+        state = f"ended by {type(ending).__name__}" if (ending := self.ending) else "live"
+        return f"<Session of {self._spec.size} workers, {state}>"
 
     def on(self, ranks: int | Iterable[int]) -> Workers:
         """Addresses one rank or several. Their order is the order of `scatter`'s values."""
