@@ -166,14 +166,17 @@ def test_a_lost_worker_or_tunnel_is_an_error_in_time_and_a_restart_mends_it(vict
         kind = victim.removesuffix("'s")
         # Rank 0 dials rank 1, whose agent accepts.
         owner = Process(os.getpid()) if kind == "controller" else part_of(session, kind, kind != "worker")
-        (target,) = [owner] if victim == "worker" else tunnels_of(owner)
-        getattr(target, fault)()
+        targets = [owner] if victim == "worker" else tunnels_of(owner)
+        assert targets
+        for target in targets:
+            getattr(target, fault)()
         try:
             with rig.raises_within(rig.PROMISE_S, oarlock.SessionEnded):
                 while True:
                     rig.works(session)
         finally:
-            target.resume()
+            for target in targets:
+                target.resume()
         rig.works(session.restart())
 
 

@@ -34,7 +34,7 @@ class Door:
         self.address, self.secret, self.host = address, secret, host or address
 
     def open(self, hello: Hello, watch: Watch) -> Stream:
-        return dial(self.address, self.secret, hello, watch)[0]
+        return dial(self.address, self.secret, hello, watch, spread=hello.route == "lane")[0]
 
     def ends(self, stream: Stream) -> tuple[str, str]:
         """This end's IP address and the agent's, on a stream that `open` gave."""

@@ -86,7 +86,7 @@ class Agent:
         self._problem = ""
         self._counts: Counter[str] = Counter()
         self._shelf = Shelf(self._loop)
-        self._gate = Gate(self._loop, listener, secret, self._admit)
+        self._gate = Gate(self._loop, listener, secret, self._admit, spread=True)
 
     def serve_http(self, listener: socket.socket) -> None:
         from oarlock.host.metrics import MetricsServer  # Too slow to import for every local session.

@@ -191,14 +191,19 @@ def _finish(steps: Generator[None, None, _T], stream: Stream, watch: Watch) -> _
         return result
 
 
-def dial(address: str, secret: bytes, hello: Hello, watch: Watch) -> tuple[Stream, Answer]:
-    """Connects once. Raises `ChannelError` or `Refused`, naming both ends, or `SessionEnded`."""
+def dial(
+    address: str, secret: bytes, hello: Hello, watch: Watch, *, spread: bool = False
+) -> tuple[Stream, Answer]:
+    """Connects once. Raises `ChannelError` or `Refused`, naming both ends, or `SessionEnded`.
+
+    For `spread`, here and in `Gate`, see `tls.secure`.
+    """
     try:
         stream = _connect(address, watch)
         try:
             if folder := tls.folder():
                 _finish(_read_exactly(stream, len(_TLS_MAGIC), _TLS_MAGIC), stream, watch)
-                stream = tls.secure(stream, folder, listening=False)
+                stream = tls.secure(stream, folder, listening=False, spread=spread)
             return stream, _finish(_introduce(stream, secret, hello, watch), stream, watch)
         except BaseException:
             stream.close()
@@ -230,12 +235,18 @@ class Gate:
     """Accepts and authenticates connections on a loop. A bad one is dropped and affects no other."""
 
     def __init__(
-        self, loop: Loop, listener: socket.socket, secret: bytes, admit: Callable[[Hello], Admission]
+        self,
+        loop: Loop,
+        listener: socket.socket,
+        secret: bytes,
+        admit: Callable[[Hello], Admission],
+        *,
+        spread: bool = False,
     ) -> None:
         self._loop, self._listener, self._secret, self._admit = loop, listener, secret, admit
         self._strangers: dict[Stream, float] = {}
         self._tls_folder = "" if listener.family == socket.AF_UNIX else tls.folder()
-        self.dropped = 0
+        self._spread, self.dropped = spread, 0
         listener.setblocking(False)
         self._resume()
         loop.every(1, self._drop_overdue)
@@ -263,7 +274,7 @@ class Gate:
         if self._tls_folder:
             try:
                 _write_small(stream, _TLS_MAGIC)
-                stream = tls.secure(stream, self._tls_folder, listening=True)
+                stream = tls.secure(stream, self._tls_folder, listening=True, spread=self._spread)
             except ChannelError:
                 self.dropped += 1
                 return stream.close()

@@ -1,6 +1,6 @@
 """Puts TCP connections under TLS, when `OARLOCK_TLS` names a folder of certificates.
 
-TLS ends in this process's tunnel (see `tunnel.py`), and what comes back is a plain socket. So it can be
+TLS ends in a tunnel process (see `tunnel.py`), and what comes back is a plain socket. So it can be
 handed to another process or to native code, and needs no thread here and no GIL. A tunnel is started when
 one is needed. If it dies, its streams hang up, and the next connection starts another.
 """
@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import itertools
 import os
 import signal
 import socket
@@ -59,14 +60,18 @@ def ends(stream: Stream) -> tuple[str, str]:
         return sock.getsockname()[0], sock.getpeername()[0]
 
 
-def secure(network: Stream, folder: str, *, listening: bool) -> Tunnelled:
-    """Gives `network` to the tunnel and closes it here. Does not block. Raises `ChannelError`."""
+def secure(network: Stream, folder: str, *, listening: bool, spread: bool = False) -> Tunnelled:
+    """Gives `network` to the tunnel and closes it here. Does not block. Raises `ChannelError`.
+
+    A tunnel uses one core, so connections that may carry bulk data `spread` over several, in turn.
+    """
+    tunnel = next(_turns) if spread else _tunnels[0]
     try:
         with contextlib.closing(network):
             addresses = ends(network)
             near, far = socket_pair()
             with contextlib.closing(near), contextlib.closing(far):
-                _tunnel.mail(bytes([listening]) + os.fsencode(folder), [network.read_fd, far.read_fd])
+                tunnel.mail(bytes([listening]) + os.fsencode(folder), [network.read_fd, far.read_fd])
                 stream = Tunnelled([near.fds.pop()])
     except OSError as error:
         raise ChannelError(f"the TLS tunnel could not take the connection: {error.strerror}") from None
@@ -79,6 +84,7 @@ class _Tunnel:
         self._lock = threading.Lock()
         self._mailbox: Stream | None = None
         self._children: list[int] = []
+        os.register_at_fork(after_in_child=self._disown)
 
     def mail(self, letter: bytes, fds: list[int]) -> None:
         with self._lock:
@@ -117,7 +123,7 @@ class _Tunnel:
         if mailbox:
             mailbox.close()
 
-    def disown(self) -> None:
+    def _disown(self) -> None:
         """A forked child gets a tunnel of its own, and must not keep its parent's alive."""
         self._close()
         self._lock, self._children = threading.Lock(), []
@@ -130,5 +136,5 @@ def _reaped(pid: int) -> bool:
         return True
 
 
-_tunnel = _Tunnel()
-os.register_at_fork(after_in_child=_tunnel.disown)
+_tunnels = [_Tunnel() for _ in range(min(4, 1 + len(os.sched_getaffinity(0)) // 4))]
+_turns = itertools.cycle(_tunnels)
