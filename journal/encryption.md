@@ -9,7 +9,7 @@ code reads and writes descriptors, agents and relays fork, and heartbeats cannot
 | `ssl` sockets in each process | Not built. A TLS session cannot be handed to another process, and heartbeats would need the GIL. |
 | Kernel TLS | Not built. It needs a kernel module and an OpenSSL built for it, and Python 3.11 cannot ask for it. |
 | A tunnel process with a thread for each connection | Built in bc2ed77, and removed. |
-| A tunnel process with one thread | Kept. |
+| Tunnel processes with one thread each | Kept. |
 
 Each process that dials or accepts has its own tunnel, and mails it descriptors. So there is no plain port to
 protect, a generation's tunnels die with its process group, and the rest of the code sees ordinary sockets.
@@ -28,8 +28,10 @@ single runs of `oarlock bench` with 4 workers on 2 simulated hosts, on a 32-core
 | One loop, yielding for 1 ms | 0.64 | 87 | 355 |
 
 In a push, a tunnel's time is about 40% socket calls and 40% OpenSSL, which encrypts 2.7 GB/s on one core here.
-One loop therefore caps what an agent or a controller can move. Several tunnels for one owner should lift the
-cap, and have not been tried.
+One loop therefore caps what an agent can move. With 8 workers on an idle machine, a push reached 0.64 GB/s (0.51
+to 0.75) and `serve` 20 steps a second (18 to 23), short of the 25 that it offers. Yielding for 1 ms instead of
+0.2 did not help `serve`, and used two more cores. So an agent's connections and a push's stripes now take turns
+among up to four tunnels, which gave 2.5 GB/s and 53 steps a second, on the busy machine.
 
 ## Details that mattered
 
@@ -38,4 +40,3 @@ cap, and have not been tried.
 - In TLS 1.3 a dialler's handshake ends before its certificate has been judged. The tunnel gives its verdict only
   after the listener's first bytes, or a rejected certificate would look like a hangup.
 - The proofs of the secret cover the TLS session. Otherwise anyone with a certificate could sit between two others.
-- A connection's buffers were once in a reference cycle, and a run of 100 sessions under TLS showed 34 MB of growth.

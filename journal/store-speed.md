@@ -20,8 +20,11 @@ design until the idle runs reversed the order. The likely cause is that 64 yield
 core, or its sibling thread, which an idle machine would have left to it. That was not confirmed. Yielding
 also costs four times the CPU, so commit 414ec65 removed it.
 
-The gap between gets and adds, about 5 µs, was all Python. The same commit stopped parsing a counter that the
-last add wrote, and skips the accounting when its length is unchanged. docs/store.md has the result.
+An add took about 5 µs more than a get. The same commit stopped parsing a counter that the
+last add wrote, and skips the accounting when its length is unchanged. On a second idle machine, which was
+slower and noisier, adds went from 32 (24 to 34) to 36 (23 to 49) and gets stayed at 41. That gain is within the
+noise. So gets are at the edge of their aim, and adds reach theirs in three runs of six, but not at the median.
+TCPStore was not run again beside these. What remains is the waking, which one thread pays for once a reply.
 
 ## Who uses the Unix socket
 
