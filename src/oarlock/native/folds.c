@@ -36,8 +36,8 @@ static inline uint16_t to_brain(float f) { return (BITS(f) + 0x7fff + (BITS(f) >
     if (step == FIRST) EACH total[i] = widen(x[i].v);                                                  \
     else if (step <= AVG) EACH total[i] += widen(x[i].v);                                              \
     else if (step == PRODUCT) EACH total[i] = times(W, total[i], widen(x[i].v));                       \
-    else if (step == MAXIMUM) EACH { W v = widen(x[i].v); total[i] = (v > total[i]) | (v != v) ? v : total[i]; } \
-    else EACH { W v = widen(x[i].v); total[i] = (v < total[i]) | (v != v) ? v : total[i]; }
+    else if (step == MAXIMUM) EACH { W v = widen(x[i].v); total[i] = ((v > total[i]) | (v != v)) ? v : total[i]; } \
+    else EACH { W v = widen(x[i].v); total[i] = ((v < total[i]) | (v != v)) ? v : total[i]; }
 
 #define KERNEL(name, T, W, widen, times, finish)                                                       \
     CLONES static bool name(uint64_t recipe, char *out, const char **sources, size_t count, size_t items) { \
