@@ -393,6 +393,12 @@ def test_an_agent_can_be_restarted_at_once_on_its_port(number):
                         new.store.get("old")
 
 
+def test_the_command_line_shows_its_help_and_versions():
+    with rig.command_line("status", "--help") as helper, rig.command_line("version") as versions:
+        assert "stack" in helper.output()
+        assert versions.output().startswith(f"Oarlock {oarlock.__version__}, Python 3.")
+
+
 def test_the_command_line_runs_a_fleet_and_a_store_until_interrupted():
     with (
         rig.command_line("up", "--hosts", 2, "--slots", 2) as fleet,
@@ -404,6 +410,8 @@ def test_the_command_line_runs_a_fleet_and_a_store_until_interrupted():
             rig.works(session)
         with oarlock.Store(rig.address_in(server.line())) as store:
             assert store.add("count", 2) == 2
+        with pytest.raises(oarlock.Refused, match="it is an agent"):
+            oarlock.Store(hosts[0])
         for program in (fleet, server):
             program.process.send_signal(signal.SIGINT)
             assert program.finish(PROMISE_S)[::2] == (0, "")

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import os
+import platform
 import signal
 import socket
 import sys
@@ -19,6 +20,7 @@ from oarlock.errors import OarlockError
 from oarlock.host.fleet import local_fleet
 from oarlock.membership.leases import DEFAULT_PORT
 from oarlock.store.server import serve
+from oarlock.version import VERSION
 from oarlock.wire import tls
 from oarlock.wire.handshake import join_address, listen, split_address
 from oarlock.wire.secret import load_secret
@@ -87,6 +89,12 @@ def store(
     """Runs a store by itself, for programs that need only to rendezvous."""
     with contextlib.suppress(KeyboardInterrupt):
         serve(_listen(address, "store"), load_secret())
+
+
+@app.command()
+def version() -> None:
+    """Prints the versions of Oarlock and Python. All hosts need the same, but for Python's last number."""
+    print(f"Oarlock {VERSION}, Python {platform.python_version()}")
 
 
 def main() -> None:

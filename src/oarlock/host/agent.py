@@ -134,6 +134,8 @@ class Agent:
             return Answer(), self._tell_status
         if hello.route == "launch":
             return self._admit_launch(hello)
+        if not hello.generation:
+            return Answer(refusal=f"it is an agent, and does not serve {hello.route[:64]!r}"), None
         for lease in self._leases.values():
             run = lease.run
             if (
