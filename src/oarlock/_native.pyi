@@ -50,9 +50,6 @@ def resume_swap() -> int | list[int] | tuple[int, int, int]: ...
 def relax(since_ns: int, /) -> bool:
     """Yields the processor once, unless a wait that began at `since_ns` should now sleep instead."""
 
-def take_seat(index: int, /) -> None:
-    """Says which of the allowed processors, counted round and round, this thread moves to when crowded."""
-
 def beat(stamp: memoryview, lease: memoryview, period_ms: int, grace_ns: int, /) -> NoReturn:
     """Without the GIL, keeps writing the time to `stamp`. Ends the process `grace_ns` after `lease`."""
 

@@ -18,41 +18,8 @@ int64_t now_ns(void) {
     return now.tv_sec * 1000000000LL + now.tv_nsec;
 }
 
-/* Linux often wakes several workers on one processor while others idle, above all in a virtual machine, and
-   is slow to part them. So each has a seat, and moves there when it finds that it shares its processor. It is
-   never pinned: if somebody else is using the seat, the scheduler is left in charge for a while. */
-static _Thread_local int64_t seat = -1, stay_until_ns;
-enum { SHARED_NS = 4000, TAKEN_NS = 2000000, RETRY_NS = 1000000, GIVE_WAY_NS = 200000000 };
-
-static void go_to_seat(int64_t now, int64_t yield_ns) {
-    cpu_set_t allowed, only;
-    stay_until_ns = now + RETRY_NS;
-    if (sched_getaffinity(0, sizeof allowed, &allowed)) return;
-    int cpu = 0;
-    for (int skip = seat % CPU_COUNT(&allowed); !CPU_ISSET(cpu, &allowed) || skip--;) cpu++;
-    CPU_ZERO(&only);
-    CPU_SET(cpu, &only);
-    if (cpu != sched_getcpu() && !sched_setaffinity(0, sizeof only, &only)) {
-        sched_setaffinity(0, sizeof allowed, &allowed);
-        yield_ns = now_ns() - now;
-    }
-    if (yield_ns > TAKEN_NS) stay_until_ns = now + GIVE_WAY_NS;
-}
-
 /* Yields once and returns true, or returns false when it is time to sleep. */
-bool linger(int64_t until_ns) {
-    int64_t before = now_ns();
-    if (before >= until_ns) return false;
-    sched_yield();
-    int64_t after = now_ns();
-    if (seat >= 0 && after - before > SHARED_NS && after > stay_until_ns) go_to_seat(after, after - before);
-    return true;
-}
-
-FUNCTION(take_seat, "n") {
-    seat = getenv("NOSEAT") ? -1 : (int64_t)(n[0] & INT32_MAX);
-    Py_RETURN_NONE;
-}
+bool linger(int64_t until_ns) { return now_ns() < until_ns && !sched_yield(); }
 
 /* The bell's low bits say who sleeps, and the rest count rings, so that none is missed. */
 static void ring_bell(Counter *c, uint32_t whom) {
@@ -191,4 +158,4 @@ FUNCTION(ping, "nrn") {
     Py_RETURN_NONE;
 }
 
-PyMethodDef wait_functions[] = {EXPORT(relax), EXPORT(take_seat), EXPORT(beat), EXPORT(ping), {NULL}};
+PyMethodDef wait_functions[] = {EXPORT(relax), EXPORT(beat), EXPORT(ping), {NULL}};

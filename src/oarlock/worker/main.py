@@ -95,8 +95,6 @@ def run_worker(berth: Berth) -> None:
     beat = standing.words[BEAT_NS:], berth.board.head[LEASE_NS:], int(PING_S * 1000), int(ORPHAN_S * 1e9)
     threading.Thread(target=_native.beat, args=beat, name="oarlock-heartbeat", daemon=True).start()
     _adopt_surroundings(spec)
-    # Consecutive ranks get consecutive processors, from a start that differs between sessions.
-    _native.take_seat(_native.checksum(spec.generation.encode()) % 65536 + berth.rank)
     os.register_at_fork(after_in_child=lambda: in_collective.acquire(False))
     faulthandler.register(STACK_SIGNAL, berth.stacks, chain=False)
     links = Links(standing, berth.secret, berth.neighbours)
