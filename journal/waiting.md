@@ -38,3 +38,20 @@ it 1,000 wake-ups and costs the controller none. Only after a fetch or `sync` do
 
 The yield after a fetch was 200 µs at first. Waking 64 sleepers takes longer than that, so the first had gone back
 to sleep before the last answered, and every round trip paid for 64 wake-ups: 1,146 µs.
+
+## Choosing processors
+
+Beside other work, the slowest `serve` steps took 40 to 130 ms, and in those the 16 workers were on only 4 to 11 of 32
+processors. MPI pins its ranks, which we cannot do on a shared host, so we tried two softer ways. Both act when a
+yield takes long enough to show that the processor is shared. Figures are p99 in ms, from alternating runs beside a few
+busy processes.
+
+| | 16 workers on 2 hosts | Left alone, in the same rounds | 64 workers | Left alone |
+|---|---|---|---|---|
+| Move to a seat chosen by rank (`693cecb`) | 86, 23, 65 | 17, 19, 110 | 1,714, 1,619, 285 | 180, 99, 220 |
+| Move anywhere else, after a 1 ms yield | 21, 14, 15 | 15, 17, 19 | 62, 51, 98 | 82, 39, 53 |
+| The same, after a 10 µs yield | 27, 19, 21 | 15, 17, 19 | | |
+
+A seat is often where somebody else is running, and the scheduler knew that when we did not. Moving anywhere gave
+nothing beyond the noise, and was not committed. Workers stay where Linux puts them, so the tail of `serve` suffers
+when another busy process shares their cores.
