@@ -353,3 +353,30 @@ def test_a_session_starts_where_descriptors_must_be_closed_one_by_one(tmp_path):
     source = "import oarlock; print(oarlock.Session(2).call(oarlock.size).get())"
     path = os.pathsep.join([str(tmp_path), *sys.path])
     assert rig.run(source, under=["env", f"PYTHONPATH={path}"]) == "2\n"
+
+
+def test_a_python_built_for_old_systems_works(tmp_path):
+    """Conda's builds lack these names, whatever the kernel has."""
+    (tmp_path / "sitecustomize.py").write_text(
+        textwrap.dedent("""
+            import fcntl, os
+            for module in fcntl, os:
+                for name in dir(module):
+                    if any(part in name for part in ("SEAL", "MFD_", "memfd", "pidfd")):
+                        delattr(module, name)
+        """)
+    )
+    source = """
+        import os, numpy as np, oarlock
+
+        def step(x):
+            assert not hasattr(os, "memfd_create")
+            return float(oarlock.allreduce(x)[0])
+
+        for transport in "auto", "pipe", "tcp":
+            with oarlock.Session(2, transport=transport) as session:
+                strided = session.put(np.ones(1 << 22)[::2], keep=True)
+                print(session.call(step, strided).get())
+    """
+    path = os.pathsep.join([str(tmp_path), *sys.path])
+    assert rig.run(source, under=["env", f"PYTHONPATH={path}"]) == "2.0\n" * 3

@@ -15,6 +15,7 @@ from oarlock._native import Island
 from oarlock.errors import Refused
 from oarlock.membership.standing import Standing
 from oarlock.store.client import Store
+from oarlock.wire.memory_files import memory_file
 from oarlock.wire.rings import populate
 
 SLOT_BYTES = 512 << 10
@@ -28,7 +29,7 @@ def _stride(members: int) -> int:
 
 
 def create_arena(workers: int) -> int:
-    fd = os.memfd_create("oarlock-islands")
+    fd = memory_file("oarlock-islands")
     os.ftruncate(fd, MAX_REGIONS * workers * _stride(workers))
     return fd
 

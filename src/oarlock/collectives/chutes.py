@@ -9,6 +9,7 @@ import mmap
 import os
 from collections.abc import Sequence
 
+from oarlock.wire.memory_files import memory_file
 from oarlock.wire.rings import RingStream
 from oarlock.wire.streams import SLICE_S, Stream, Watch
 
@@ -43,6 +44,6 @@ class Chute(RingStream):
 
 def chute_pair() -> tuple[Stream, Stream]:
     """The writing end, and the descriptor from which another process makes the reading end."""
-    far = Stream([os.memfd_create("oarlock-chute")])
+    far = Stream([memory_file("oarlock-chute")])
     os.ftruncate(far.read_fd, _MEMORY_BYTES)
     return Chute(far.read_fd), far

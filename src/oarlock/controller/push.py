@@ -24,6 +24,7 @@ from oarlock.controller.stripes import JOINED_SPAN_BYTES, Exchange
 from oarlock.errors import Cause, ChannelError, LinkFailed, Refused
 from oarlock.membership.cargo import MISSING, WHOLE, Claim, Offer, Request, Seal, names_of, seated
 from oarlock.wire.handshake import Hello, split_address
+from oarlock.wire.locks import interruptible
 from oarlock.wire.pages import HUGE_BYTES
 from oarlock.wire.streams import Stream
 from oarlock.wire.values import SPAN_BYTES, Parcel
@@ -86,7 +87,7 @@ class Pusher:
         """Whether workers read this process's memory. The first stripe that they cannot read ends that."""
         self.polite_until = 0.0
         self._idle: list[tuple[int, Stream]] = []
-        self._lock = threading.Lock()
+        self._lock = interruptible(threading.Lock())
 
     def push(
         self,
@@ -141,7 +142,7 @@ class _Push:
         self._pusher, self._transfer, self._progress = pusher, transfer, progress
         self._generation = pusher.generation
         self._abandoned, self._number = False, pusher.issuer.number
-        self._lock = threading.Lock()
+        self._lock = interruptible(threading.Lock())
         self._sent_bytes = self._total_bytes = 0
 
     def deliver(self, parcels: list[tuple[Parcel, list[int]]], keep: bool) -> None:

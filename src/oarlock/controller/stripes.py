@@ -21,6 +21,7 @@ from oarlock.membership.cargo import NOTE, WHOLE, Offer, Request
 from oarlock.membership.commands import CHUNK
 from oarlock.membership.timing import LINK_SILENCE_S, now_s
 from oarlock.wire.frames import MESSAGE, checksum
+from oarlock.wire.memory_files import memory_file
 from oarlock.wire.pages import Pages
 from oarlock.wire.streams import SLICE_S, Inbound, Stream, Watch, write_frame
 from oarlock.wire.values import SPAN_BYTES, Parcel
@@ -53,7 +54,7 @@ def _spans(parcel: Parcel, cuts: list[int]) -> Generator[tuple[int, memoryview]]
             else:
                 # Writing to a memory file is the one way to join many small arrays without holding the GIL.
                 if fd < 0:
-                    fd, pages = os.memfd_create("oarlock-scratch"), Pages(_AHEAD * slot_bytes)
+                    fd, pages = memory_file("oarlock-scratch"), Pages(_AHEAD * slot_bytes)
                     os.ftruncate(fd, len(scratch := pages.view()))
                     pages.share(fd)
                     pages.enlarge(0, len(scratch))

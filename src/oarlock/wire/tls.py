@@ -17,6 +17,7 @@ import sys
 import threading
 
 from oarlock.errors import ChannelError, Refused
+from oarlock.wire.locks import interruptible
 from oarlock.wire.streams import Stream, socket_pair
 
 _PROGRAM = os.path.join(os.path.dirname(os.path.abspath(__file__)), "tunnel.py")
@@ -81,7 +82,7 @@ def secure(network: Stream, folder: str, *, listening: bool, spread: bool = Fals
 
 class _Tunnel:
     def __init__(self) -> None:
-        self._lock = threading.Lock()
+        self._lock = interruptible(threading.Lock())
         self._mailbox: Stream | None = None
         self._children: list[int] = []
         os.register_at_fork(after_in_child=self._disown)
@@ -126,7 +127,7 @@ class _Tunnel:
     def _disown(self) -> None:
         """A forked child gets a tunnel of its own, and must not keep its parent's alive."""
         self._close()
-        self._lock, self._children = threading.Lock(), []
+        self._lock, self._children = interruptible(threading.Lock()), []
 
 
 def _reaped(pid: int) -> bool:
