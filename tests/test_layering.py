@@ -1,0 +1,60 @@
+"""Imports point left only, as docs/architecture.md says, and form no cycle."""
+
+import ast
+import graphlib
+import importlib.util
+from pathlib import Path
+
+import oarlock
+
+PACKAGE = Path(oarlock.__file__).parent
+LAYERS = [
+    ("errors", "version", "_native"),
+    ("wire",),
+    ("store",),
+    ("membership",),
+    ("collectives",),
+    ("worker", "controller"),
+    ("host",),
+    ("__init__",),
+    ("cli",),
+    ("__main__",),
+]
+"""Parts in one layer may not import each other."""
+LEVELS = {part: level for level, parts in enumerate(LAYERS) for part in parts}
+FILES = [*PACKAGE.rglob("*.py"), *PACKAGE.rglob("*.pyi")]
+MODULES = {path.relative_to(PACKAGE).with_suffix("").parts: path for path in FILES}
+
+
+def _module_of(name):
+    """The module that a dotted name is, or is in."""
+    parts = tuple(name.split(".")[1:])
+    return next(each for each in (parts, parts[:-1], (*parts[:-1], "__init__")) if each in MODULES)
+
+
+def _imports(path):
+    """Includes those inside functions."""
+    names = []
+    for node in ast.walk(ast.parse(path.read_bytes())):
+        if isinstance(node, ast.Import):
+            names += [alias.name for alias in node.names]
+        elif isinstance(node, ast.ImportFrom):
+            package = ".".join(path.relative_to(PACKAGE.parent).parent.parts)
+            source = importlib.util.resolve_name("." * node.level + (node.module or ""), package)
+            names += [f"{source}.{alias.name}" for alias in node.names]
+    return {_module_of(name) for name in names if name.partition(".")[0] == "oarlock"}
+
+
+def test_imports_point_left_only():
+    assert {module[0] for module in MODULES} == set(LEVELS)
+    assert not [
+        f"{'.'.join(module)} imports {'.'.join(target)}"
+        for module, path in MODULES.items()
+        for target in _imports(path)
+        if target[0] != module[0] and LEVELS[target[0]] >= LEVELS[module[0]]
+    ]
+
+
+def test_no_modules_import_each_other_in_a_cycle():
+    order = graphlib.TopologicalSorter({module: _imports(path) for module, path in MODULES.items()})
+    assert set(order.static_order()) == set(MODULES)
