@@ -144,6 +144,15 @@ def test_a_traceback_shows_the_file_and_line_of_a_function_sent_by_value(local):
         local.call(divide, 0).get()
 
 
+def test_a_scripts_object_that_travels_only_by_name_gets_a_remedy(local, monkeypatch):
+    script = sys.modules["__main__"]
+    monkeypatch.setattr(script, "cached", None, raising=False)
+    exec("cached = cache(lambda: 1)", {"__name__": "__main__", "cache": functools.cache}, vars(script))
+    script.cached.__qualname__ = "cached"
+    with pytest.raises(oarlock.CommandError, match="Move it to a module"):
+        local.call(script.cached).get()
+
+
 def test_thousands_of_functions_are_never_mixed_up(session):
     functions = [functools.partial(int, n) if n % 7 == 0 else (lambda n=n: n) for n in range(2500)]
     futures = [session.call(each).fetch() for _ in range(2) for each in functions for _ in range(2)]

@@ -24,6 +24,10 @@ _IMPORT_REMEDY = (
     "Each host must be able to import that module. Install it there, or send it along with "
     "cloudpickle.register_pickle_by_value(module).\n"
 )
+_SCRIPT_REMEDY = (
+    "That object travels only by name, as a function under functools.cache does, and workers do not run the "
+    "controller's script. Move it to a module that they can import.\n"
+)
 
 
 class Runner:
@@ -165,8 +169,11 @@ class Runner:
         while frames and frames.tb_frame.f_code.co_filename == __file__:
             frames = frames.tb_next
         text = "".join(traceback.format_exception(type(error), error, frames))
-        if isinstance(error, ImportError) and frames and frames.tb_frame.f_code is load.__code__:
-            text += _IMPORT_REMEDY
+        if frames and frames.tb_frame.f_code is load.__code__:
+            if isinstance(error, ImportError):
+                text += _IMPORT_REMEDY
+            elif isinstance(error, AttributeError) and "'__main__'" in str(error):
+                text += _SCRIPT_REMEDY
         return Failure(standing.rank, number, number, clip(text))
 
     def _report(self, number: int, error: BaseException) -> Failure:
