@@ -1,5 +1,8 @@
 """Property tests of how values become bytes, with no processes involved."""
 
+import marshal
+import operator
+
 import ml_dtypes
 import numpy as np
 import pytest
@@ -8,6 +11,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from hypothesis.extra import numpy as arrays
 
+from oarlock.wire import flat
 from oarlock.wire.values import Parcel, allocate, load
 
 thorough = settings(max_examples=len(rig.seeds(300)), deadline=None, database=None, print_blob=True)
@@ -123,3 +127,27 @@ def test_contiguous_memory_is_not_copied_before_it_is_sent():
         array = np.zeros((500, 500), order=order)
         parcel = Parcel(array)
         assert np.shares_memory(np.frombuffer(parcel.read(4096, 8192), np.uint8), array)
+
+
+@pytest.mark.parametrize(
+    "dtype",
+    [*"?bBhHiIlLqQefdgFDG", ">f4", "M8[s]", "m8[ns]", "S3", "U2", "V5", "i4,f8", "O", ml_dtypes.bfloat16,
+     np.dtype(ml_dtypes.bfloat16).newbyteorder(), ml_dtypes.float8_e4m3fn, np.dtype("f4", metadata={"a": 1})],
+)  # fmt: skip
+def test_the_shortcut_for_small_arrays_is_exact_or_declines(dtype):
+    for shape in [(), (0,), (3, 2)]:
+        array = np.zeros(shape, dtype)
+        if array.size and not array.dtype.hasobject:
+            np.frombuffer(array, np.uint8)[:] = np.arange(array.nbytes) % 2
+        if shortened := flat.flatten(array, 1 << 20):
+            copy = flat.unflatten(marshal.loads(marshal.dumps(shortened, flat.MARSHAL_VERSION)))
+            assert (copy.dtype, copy.dtype.metadata, copy.shape) == (array.dtype, array.dtype.metadata, shape)
+            assert copy.tobytes() == array.tobytes()
+            assert copy.flags.writeable
+        else:
+            assert not array.size or not any(dtype is common for common in ("f", ml_dtypes.bfloat16))
+
+
+def test_an_array_passed_twice_arrives_as_one_every_time(local):
+    array = np.ones(3)
+    assert [local.call(operator.is_, array, array).get() for _ in range(4)] == [True] * 4

@@ -17,12 +17,11 @@ from oarlock.controller.refs import Ref
 from oarlock.controller.results import Need
 from oarlock.errors import SessionEnded
 from oarlock.membership import commands
-from oarlock.membership.commands import INLINE_BYTES, NUMBERS, POSITIONAL, SEND, is_short_text
+from oarlock.membership.commands import INLINE_BYTES, POSITIONAL, SEND
+from oarlock.wire.flat import MARSHAL_VERSION, NUMBERS, flatten, is_short_text
 from oarlock.wire.values import Parcel
 
 _MAX_FUNCTIONS = 1024
-_FLAT = 2
-"""The last `marshal` version that keeps no table of repeated objects, which takes half of its time."""
 
 
 class Dispatcher:
@@ -56,7 +55,7 @@ class Dispatcher:
             if type(arg) not in NUMBERS and not is_short_text(arg):
                 break
         else:
-            if not kwargs and len(payload := dumps((known.command, args), _FLAT)) <= INLINE_BYTES:
+            if not kwargs and len(payload := dumps((known.command, args), MARSHAL_VERSION)) <= INLINE_BYTES:
                 number = self._issue(kind, POSITIONAL, payload, ranks)
                 return None if kind == SEND else Ref(self.fetches, self.issuer.freed, number, ranks, ())
         return self._with_refs(kind, ranks, known.command, args, kwargs)
@@ -64,17 +63,21 @@ class Dispatcher:
     def _with_refs(
         self, kind: int, ranks: Ranks, fn: int, args: tuple[Any, ...], kwargs: dict[str, Any]
     ) -> Any:
-        encoded, sources = list(args), tuple[Need, ...]()
+        sources: tuple[Need, ...] = ()
+        encoded, room_bytes = list(args), INLINE_BYTES
         for index, arg in enumerate(args):
             if type(arg) is Ref:
                 if arg.holders is not ranks or arg.sources:
                     sources += self.sources([arg], ranks)
                 encoded[index] = (arg.command,)
             elif type(arg) not in NUMBERS and not is_short_text(arg):
-                break
+                # An array that is passed twice must arrive as one, which takes pickle.
+                if not (flat := flatten(arg, room_bytes)) or any(arg is other for other in args[:index]):
+                    break
+                encoded[index], room_bytes = flat, room_bytes - arg.nbytes
         else:
             plain = not kwargs or all(type(arg) in NUMBERS or is_short_text(arg) for arg in kwargs.values())
-            if plain and len(payload := dumps((fn, encoded, kwargs), _FLAT)) <= INLINE_BYTES:
+            if plain and len(payload := dumps((fn, encoded, kwargs), MARSHAL_VERSION)) <= INLINE_BYTES:
                 number = self._issue(kind, commands.WITH_REFS, payload, ranks)
                 return None if kind == SEND else self.ref(number, ranks, sources)
         return self._general(kind, ranks, (fn, args, kwargs))

@@ -22,6 +22,7 @@ from oarlock.controller.results import Need, Request
 from oarlock.errors import CommandError, SessionEnded
 from oarlock.membership.commands import FETCH, PLAIN_VALUE, SYNC
 from oarlock.membership.timing import PING_S
+from oarlock.wire.flat import unflatten
 from oarlock.wire.values import load
 
 ErrorHandler: TypeAlias = Callable[[CommandError], object]
@@ -137,7 +138,7 @@ class Fetches:
         if request.error:
             self._mark_seen(request.error)
         elif rank is not None and (reply := request.values[rank])[0] == PLAIN_VALUE:
-            return [marshal.loads(reply[1])]
+            return [unflatten(marshal.loads(reply[1]))]
         return self._open(request)
 
     def _open(self, request: Request) -> list[Any]:
@@ -146,7 +147,9 @@ class Fetches:
                 self._results.claim(error)
             raise error.with_traceback(None)
         parcels = (request.values[rank] for rank in sorted(request.values))
-        return [marshal.loads(data) if kind == PLAIN_VALUE else load(data) for kind, data in parcels]
+        return [
+            unflatten(marshal.loads(data)) if kind == PLAIN_VALUE else load(data) for kind, data in parcels
+        ]
 
     def fetch(self, needs: list[Need], rank: int) -> Fetch:
         future = Fetch(self._mark_seen)

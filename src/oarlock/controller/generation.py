@@ -54,9 +54,6 @@ class _SessionStore(Store):
 
 class Generation:
     def __init__(self, spec: Spec, placement: Placement) -> None:
-        # Freeing one large block teaches glibc to keep such blocks, so that each step's buffers are not
-        # mapped, faulted in and unmapped again. These bytes are never touched.
-        bytes(16 << 20)
         spec.direct = spec.transport == "auto" and isinstance(placement.leases[0].door, MailDoor)
         self.spec, self._secret, self._leases = spec, placement.secret, list(placement.leases)
         self.loop, self.results = Loop(), Results(spec)

@@ -71,13 +71,5 @@ def resolve(command: int) -> Any:
     return held[command]
 
 
-NUMBERS = frozenset({int, float, bool, type(None)})
-"""These exact types and short text need no pickle: `marshal` carries them faithfully, and far faster."""
-
-
-def is_short_text(value: Any) -> bool:
-    return type(value) in (str, bytes) and len(value) <= 1 << 16
-
-
 def identity(value: Any) -> Any:
     return value

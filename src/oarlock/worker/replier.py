@@ -11,6 +11,7 @@ import msgspec
 from oarlock.membership import commands
 from oarlock.membership.messages import Failure, Wait
 from oarlock.membership.standing import Standing
+from oarlock.wire.flat import MARSHAL_VERSION, NUMBERS, flatten, is_short_text
 from oarlock.wire.frames import HEADER_BYTES, encode_header
 from oarlock.wire.streams import Outbound, Stream
 from oarlock.wire.values import Parcel
@@ -33,8 +34,10 @@ class Replier:
     @staticmethod
     def prepare(value: Any) -> bytes | Parcel:
         """The step that runs user code, and so may raise."""
-        plain = type(value) in commands.NUMBERS or commands.is_short_text(value)
-        if plain and len(marshalled := marshal.dumps(value)) <= commands.REPLY_CHUNK_BYTES:
+        limit_bytes = commands.REPLY_CHUNK_BYTES
+        plain = type(value) in NUMBERS or is_short_text(value)
+        flat = value if plain else flatten(value, limit_bytes)
+        if (plain or flat) and len(marshalled := marshal.dumps(flat, MARSHAL_VERSION)) <= limit_bytes:
             return marshalled
         return Parcel(value)
 

@@ -15,6 +15,7 @@ from oarlock.membership.commands import CALL, POSITIONAL, SEND, held, resolve, s
 from oarlock.membership.messages import Failure
 from oarlock.membership.standing import Standing
 from oarlock.wire.channel import Channel
+from oarlock.wire.flat import unflatten
 from oarlock.wire.values import load
 from oarlock.worker.lanes import Lanes
 from oarlock.worker.replier import Replier
@@ -90,7 +91,7 @@ class Runner:
             return self._functions[function](*args)
         if form == commands.WITH_REFS:
             function, args, kwargs = marshal.loads(payload)
-            args = [resolve(arg[0]) if type(arg) is tuple else arg for arg in args]
+            args = [resolve(arg[0]) if type(arg) is tuple else unflatten(arg) for arg in args]
         else:
             function, args, kwargs = load(self._block(form, payload))
         return (self._functions[function] if type(function) is int else function)(*args, **kwargs)
