@@ -25,12 +25,8 @@ class Links:
     def dial(self, peer: int, route: str, body: bytes = b"", one_way: bool = False) -> Stream:
         """A new stream to `peer`, whose process need not be ready for it. Ends the generation on failure."""
         standing, spec = self._standing, self._standing.spec
-        hello, overdue = Hello(route, spec.generation, peer, body), deadline(LINK_SILENCE_S, "connecting")
-
-        def watch() -> None:
-            standing.check()
-            overdue()
-
+        hello = Hello(route, spec.generation, peer, body)
+        watch = deadline(LINK_SILENCE_S, "connecting", standing.check)
         try:
             if spec.transport != "tcp" and (mailbox := self._neighbours.get(peer)):
                 make_pair = pipe_pair if spec.transport == "pipe" else chute_pair if one_way else socket_pair

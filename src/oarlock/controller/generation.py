@@ -93,13 +93,7 @@ class Generation:
         return store, wait_for_members(store)
 
     def _bounded(self, what: str) -> Watch:
-        overdue = deadline(LINK_SILENCE_S, what)
-
-        def watch() -> None:
-            self.check()
-            overdue()
-
-        return watch
+        return deadline(LINK_SILENCE_S, what, self.check)
 
     def door_of(self, rank: int) -> Door:
         return self._leases[self.spec.parts.index(self.spec.part_of(rank))].door

@@ -55,14 +55,12 @@ class Survey:
         # A thread each, since resolving a name blocks.
         threading.Thread(target=self._probe, args=(host,), name="oarlock-probe", daemon=True).start()
 
+    def _check(self) -> None:
+        if self._closed:
+            raise ChannelError("it is no longer needed")
+
     def _probe(self, host: str) -> None:
-        overdue = deadline(self._timeout_s, "its answer")
-
-        def watch() -> None:
-            if self._closed:
-                raise ChannelError("it is no longer needed")
-            overdue()
-
+        watch = deadline(self._timeout_s, "its answer", self._check)
         answer: Lease | Exception
         try:
             answer = Lease(Door(host, self._secret), watch)

@@ -24,11 +24,13 @@ Watch: TypeAlias = Callable[[], None]
 """Called after each slice of a wait in which nothing moved. It raises to give up."""
 
 
-def deadline(timeout_s: float, what: str) -> Watch:
-    """A watch that raises `ChannelTimeout` once `timeout_s` has passed from now."""
+def deadline(timeout_s: float, what: str, first: Watch | None = None) -> Watch:
+    """A watch that calls `first`, and raises `ChannelTimeout` once `timeout_s` has passed from now."""
     expiry = time.monotonic() + timeout_s
 
     def watch() -> None:
+        if first:
+            first()
         if time.monotonic() >= expiry:
             raise ChannelTimeout(f"{what} took more than {timeout_s:g} s")
 

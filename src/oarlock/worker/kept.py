@@ -100,10 +100,4 @@ class Keeper:
 
 
 def _patiently(watch: Watch) -> Watch:
-    overdue = deadline(_PATIENCE_S, "the shelf")
-
-    def both() -> None:
-        watch()
-        overdue()
-
-    return both
+    return deadline(_PATIENCE_S, "the shelf", watch)
