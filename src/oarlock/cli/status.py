@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import itertools
 import os
 from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -20,7 +19,7 @@ from oarlock.controller.hosts import hosts_from_env, hosts_in_setting, parse_hos
 from oarlock.controller.lease import ANSWER_S
 from oarlock.errors import OarlockError
 from oarlock.membership.leases import HOST_STATUS, HostStatus
-from oarlock.membership.messages import STATUS, MemberStatus
+from oarlock.membership.messages import STATUS, MemberStatus, spans
 from oarlock.wire.frames import decoder_for
 from oarlock.wire.handshake import Hello
 from oarlock.wire.secret import load_secret
@@ -86,13 +85,6 @@ def _printable(text: str) -> str:
     return "".join(c if c.isprintable() or c == "\n" else ascii(c)[1:-1] for c in text)
 
 
-def _spans(ranks: Iterable[int]) -> str:
-    """Such as "0-3,7"."""
-    runs = itertools.groupby(enumerate(sorted(ranks)), lambda pair: pair[1] - pair[0])
-    spans = [[rank for _, rank in run] for _, run in runs]
-    return ",".join(f"{span[0]}-{span[-1]}" if span[1:] else str(span[0]) for span in spans)
-
-
 def _print_table(headings: Sequence[str], rows: Iterable[Iterable[object]]) -> None:
     table = Table(*headings, box=None, pad_edge=False)
     for row in rows:
@@ -128,7 +120,15 @@ def _print_members(members: list[MemberStatus]) -> None:
     _print_table(
         ("rank", "host", "state", "command", "quiet", "waiting in", "waiting for"),
         (
-            (m.rank, m.host, m.state, m.command, f"{m.quiet_s:.1f} s", m.waiting_in, _spans(m.waiting_for))
+            (
+                m.rank,
+                m.host,
+                m.state,
+                m.command,
+                f"{m.quiet_s:.1f} s",
+                m.waiting_in,
+                spans(m.waiting_for, ","),
+            )
             for m in members
         ),
     )

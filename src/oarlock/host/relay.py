@@ -233,11 +233,10 @@ class Relay:
             self._leave_when_empty()
         elif rank is not None:
             report = self._board.rows[rank - self._part.first].report()
-            command = report.done + (not report.idle)
-            when = f"{'after' if report.idle else 'during'} command {command}"
+            when = f"{'after' if report.idle else 'during'} command {report.command}"
             text = f"{self._spec.name(rank)} {describe_exit(code)} {when}"
             self._tell_monitor(
-                Fault(Cause.of(WorkerLost, text, rank=rank, host=self._part.host, command=command))
+                Fault(Cause.of(WorkerLost, text, rank=rank, host=self._part.host, command=report.command))
             )
 
     def _tell_monitor(self, fault: Fault) -> None:

@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from oarlock.errors import Cause, CollectiveMismatch, LinkFailed, SessionEnded, WorkerStuck
-from oarlock.membership.messages import Failure, MemberStatus, Spec, Wait, WorkerReport
+from oarlock.membership.messages import Failure, MemberStatus, Spec, Wait, WorkerReport, spans
 
 _KEPT_FAILURES = 64
 _MISMATCH_WAIT_S = 0.5
@@ -33,15 +33,8 @@ class _Worker:
         return not self.report.wait and (not self.report.idle or self.report.python_stalled)
 
 
-def _spans(ranks: list[int]) -> str:
-    runs: list[list[int]] = []
-    for rank in ranks:
-        if runs and runs[-1][-1] == rank - 1:
-            runs[-1].append(rank)
-        else:
-            runs.append([rank])
-    text = ", ".join(f"{run[0]}-{run[-1]}" if len(run) > 1 else str(run[0]) for run in runs)
-    return f"ranks {text}" if len(ranks) > 1 else f"rank {text}"
+def _named(ranks: list[int]) -> str:
+    return f"{'ranks' if len(ranks) > 1 else 'rank'} {spans(ranks, ', ')}"
 
 
 class Blame:
@@ -86,7 +79,7 @@ class Blame:
             report.rank,
             self._spec.part_of(report.rank).host,
             "waiting" if wait else "idle" if report.idle else "busy" if report.busy else "running",
-            report.done + (not report.idle),
+            report.command,
             round(now - worker.moved_at, 2),
             wait.what if wait else "",
             wait.peers if wait else [],
@@ -138,12 +131,12 @@ class Blame:
         for rank in members:
             theirs = self._workers[rank].report.wait
             if theirs and theirs.command == wait.command:
-                passed[theirs.what + (f" among {_spans(theirs.group)}" if theirs.group else "")].append(rank)
+                passed[theirs.what + (f" among {_named(theirs.group)}" if theirs.group else "")].append(rank)
         if self._mismatch_since is None:
             self._mismatch_since = now
         if sum(map(len, passed.values())) < len(members) and now - self._mismatch_since < _MISMATCH_WAIT_S:
             return None
-        lines = "".join(f"\n  {_spans(ranks)}: {what}" for what, ranks in passed.items())
+        lines = "".join(f"\n  {_named(ranks)}: {what}" for what, ranks in passed.items())
         odd_one = min(reversed(passed.values()), key=len)[0]
         text = f"differs from the others in a collective of command {wait.command}:{lines}"
         return self._cause(CollectiveMismatch, odd_one, wait.command, text)

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import itertools
+from collections.abc import Iterable
 from typing import Literal, TypeAlias
 
 from msgspec import Struct
@@ -10,6 +12,13 @@ from oarlock.errors import Cause, StoreLost
 from oarlock.wire.frames import decoder_for
 
 Transport: TypeAlias = Literal["auto", "pipe", "tcp"]
+
+
+def spans(ranks: Iterable[int], separator: str) -> str:
+    """Ranks for people, such as "0-3,7"."""
+    runs = itertools.groupby(enumerate(sorted(ranks)), lambda pair: pair[1] - pair[0])
+    lists = ([rank for _, rank in run] for _, run in runs)
+    return separator.join(f"{run[0]}-{run[-1]}" if run[1:] else str(run[0]) for run in lists)
 
 
 class Part(Struct, frozen=True):
@@ -101,6 +110,11 @@ class WorkerReport(Struct, array_like=True):
     wait: Wait | None = None
     sent: list[int] = []
     """How many messages it has begun to send to each rank. Empty if none."""
+
+    @property
+    def command(self) -> int:
+        """The command that it is in or, when idle, the last that it finished."""
+        return self.done + (not self.idle)
 
 
 class Failure(Struct, tag=True):

@@ -35,9 +35,9 @@ class Monitor:
             self.blame.observe(worker, now)
             if worker.silent_s >= SILENCE_S:
                 text = f"{self._spec.name(worker.rank)} is frozen: no heartbeat for {SILENCE_S:g} s"
-                command = worker.done + (not worker.idle)
                 self.fault(
-                    Cause.of(WorkerFrozen, text, rank=worker.rank, host=part.host, command=command), now
+                    Cause.of(WorkerFrozen, text, rank=worker.rank, host=part.host, command=worker.command),
+                    now,
                 )
         return None if self.cause else Pong(report.sent_ns, now - self._controller_heard)
 
