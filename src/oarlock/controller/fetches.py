@@ -1,6 +1,6 @@
 """Brings results and errors to the user. An error is never lost: some caller or callback gets each one.
 
-Future callbacks and `on_error` are user code, so they run on a thread that nothing else depends on.
+Future callbacks and `on_error` are user code, so they never run on the thread that reads the links.
 """
 
 from __future__ import annotations

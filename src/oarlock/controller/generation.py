@@ -20,8 +20,9 @@ import msgspec
 from oarlock import _native
 from oarlock.controller.direct import DirectPort
 from oarlock.controller.doors import Door, MailDoor
+from oarlock.controller.lease import Lease
 from oarlock.controller.output import Output
-from oarlock.controller.placement import Lease, Placement
+from oarlock.controller.placement import Placement
 from oarlock.controller.ports import Ports
 from oarlock.controller.results import Results
 from oarlock.errors import Cause, ChannelError, HostLost, Refused, SessionClosed, SessionEnded

@@ -14,8 +14,7 @@ from collections.abc import Sequence
 
 from oarlock.controller.doors import Door, LocalAgent, MailDoor, local_secret
 from oarlock.controller.hosts import Hosts, read_hosts
-from oarlock.controller.lease import Lease as Lease
-from oarlock.controller.lease import Renewer, ask_all
+from oarlock.controller.lease import Lease, Renewer, ask_all
 from oarlock.controller.search import Search, Survey
 from oarlock.errors import ChannelError
 from oarlock.membership.leases import Stop, Take

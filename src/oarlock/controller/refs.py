@@ -49,9 +49,8 @@ class Ref(Handle):
 
         Raises `CommandError` if the command failed on any worker, `SessionEnded`, or `TimeoutError`.
         """
-        return self.fetches.get([*self.sources, (self.command, self.holders)], self._holder(rank), timeout_s)[
-            0
-        ]
+        needs = [*self.sources, (self.command, self.holders)]
+        return self.fetches.get(needs, self._holder(rank), timeout_s)[0]
 
     def gather(self, timeout_s: float | None = None) -> list[Any]:
         """Like `get`, for every worker that holds a value, in rank order."""

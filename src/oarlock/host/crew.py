@@ -38,14 +38,8 @@ class Crew:
     def __init__(
         self, loop: Loop, spec: Spec, board: Board, secret: bytes, doorbell: int, shelf: Mailbox
     ) -> None:
-        self._loop, self._spec, self._board, self._secret, self._doorbell = (
-            loop,
-            spec,
-            board,
-            secret,
-            doorbell,
-        )
-        self._shelf = shelf
+        self._loop, self._spec, self._board = loop, spec, board
+        self._secret, self._doorbell, self._shelf = secret, doorbell, shelf
         self._arena = create_arena(board.part.count)
         self.notes, self._notes_in = Mailbox.pair()
         pairs = {rank: Mailbox.pair() for rank in board.part.ranks}

@@ -1,4 +1,4 @@
-"""The vocabulary between the controller and workers: commands down, replies up, and bulk lanes.
+"""The vocabulary between the controller and workers: commands down, and replies up.
 
 Every worker sees every command number, so a gap is always detectable. docs/wire-format.md has the layouts.
 """

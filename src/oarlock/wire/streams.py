@@ -199,12 +199,8 @@ class Inbound:
         if self._limit_bytes:
             self.payload = memoryview(bytearray(fields[3]))
         elif fields[3] != len(self.payload) or fields[2] != self._number:
-            raise UnexpectedFrame(f"frame {fields[2]} of {fields[3]} bytes is not the one that was due")
+            raise CorruptFrame(f"frame {fields[2]} of {fields[3]} bytes is not the one that was due")
         return fields
-
-
-class UnexpectedFrame(CorruptFrame):
-    """A sound frame, but not the one that the reader was waiting for."""
 
 
 def write_frame(stream: Stream, kind: int, number: int, payload: bytes | memoryview, watch: Watch) -> None:

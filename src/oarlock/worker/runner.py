@@ -50,12 +50,8 @@ class Runner:
 
     def run(self) -> None:
         """Raises `SessionEnded`, or `ChannelError` if the command stream fails."""
-        standing, words, handlers, functions = (
-            self._standing,
-            self._standing.words,
-            self._handlers,
-            self._functions,
-        )
+        standing, words = self._standing, self._standing.words
+        handlers, functions = self._handlers, self._functions
         wait, receive, check = self._channel.stream.wait_readable, self._channel.receive, standing.check
         finish, loads, done = standing.done.finish, marshal.loads, 0
         while True:
