@@ -22,8 +22,8 @@ from oarlock.wire.values import bytes_of
 _OVERFLOWED = -2
 _ONE_ROUND_BYTES = 16 << 10
 """Up to this much in all, every member folds everything, which saves a second round of waiting."""
-_LANE_BYTES = 16 << 10
-"""The least that is worth a stream of its own."""
+_LANE_BYTES = 4 << 10
+"""The least that is worth a lane, for each stream that the lane needs."""
 _CROSSING_BYTES = 4 << 20
 """What a lane carries at a time: enough to hide a network's round trip."""
 
@@ -58,7 +58,7 @@ class Reduction:
             self._crossing = Crossing(meeting, list(meeting.ranks), recipe, 1)
             self.run = self._between_loners
         elif len(islands) > 1:
-            lanes = max(1, min(min(map(len, islands)), size_bytes // _LANE_BYTES))
+            lanes = max(1, min(min(map(len, islands)), size_bytes // (_LANE_BYTES * (len(islands) - 1))))
             lane = [island[min(meeting.place, lanes - 1)] for island in islands]
             self._crossing = Crossing(meeting, lane, recipe | WIDE_IN, lanes)
             self._wide_size = width(recipe | WIDE_IN, False)
