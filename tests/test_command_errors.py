@@ -192,3 +192,22 @@ def test_a_child_forked_by_user_code_never_acts_as_the_worker(local, leave, tmp_
     for _ in range(50):
         local.on(0).call(note).get(timeout_s=20)
     assert (tmp_path / "pids").read_text().split() == [str(local.members[0].pid)] * 50
+
+
+def test_an_error_is_reported_when_the_fetch_that_awaited_it_gets_an_ending_instead(errors):
+    with (
+        pytest.raises(oarlock.WorkerStuck),
+        rig.open_session(2, "auto", stall_timeout_s=1, on_error=errors.append) as session,
+    ):
+        session.call(lambda: (work.fail_on([1]), oarlock.recv(1))).get()
+    assert [error.rank for error in errors] == [1]
+
+
+def test_an_error_is_reported_when_the_fetch_that_awaited_it_times_out(local, errors, gate):
+    with pytest.raises(TimeoutError):
+        local.call(lambda: (work.fail_on([1]), gate.wait([0]))).get(timeout_s=1)
+    until(lambda: errors)
+    gate.open()
+    with pytest.raises(CommandError):
+        local.sync()
+    assert [error.rank for error in errors] == [1]

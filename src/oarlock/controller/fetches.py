@@ -84,8 +84,11 @@ class Fetches:
     def _take_unreported(self, count: int) -> list[CommandError]:
         if not count:
             return []
-        awaited = self._results.is_awaited()
-        return [error for _ in range(count) if not awaited(error := self._results.unreported.popleft())]
+        unreported, awaited = self._results.unreported, self._results.is_awaited()
+        errors = [unreported.popleft() for _ in range(count)]
+        # A fetch that awaits one may yet time out, or get the generation's ending instead.
+        unreported.extendleft(filter(awaited, reversed(errors)))
+        return [error for error in errors if not awaited(error)]
 
     def _report(self, errors: list[CommandError]) -> None:
         for error in errors:
@@ -143,8 +146,6 @@ class Fetches:
 
     def _open(self, request: Request) -> list[Any]:
         if error := request.error:
-            with self._results.lock:
-                self._results.claim(error)
             raise error.with_traceback(None)
         parcels = (request.values[rank] for rank in sorted(request.values))
         return [

@@ -99,6 +99,8 @@ class Results:
     def _settle(self, request: Request, error: OarlockError | None) -> None:
         del self.requests[request.id]
         request.error = error
+        if isinstance(error, CommandError) and request.count and error in self.unreported:
+            self.unreported.remove(error)  # A fetch has it, so it need not be reported as well.
         request.on_settled()
 
     def hear(self, frame: Frame) -> None:
@@ -153,8 +155,3 @@ class Results:
         fetches = (request for request in self.requests.values() if request.count)
         awaited = {id(self.failed.get(command)) for request in fetches for command, _ in request.needs}
         return lambda error: id(error) in awaited
-
-    def claim(self, error: OarlockError | None) -> None:
-        """A fetch has this error, so it need not be reported as well."""
-        if isinstance(error, CommandError) and error in self.unreported:
-            self.unreported.remove(error)
