@@ -1,11 +1,13 @@
 """An exception fails its command and those that use its result. It is never lost, and the session lives."""
 
+import gc
 import logging
 import os
 import pickle
 import sys
 import threading
 import time
+import weakref
 
 import numpy as np
 import pytest
@@ -211,3 +213,17 @@ def test_an_error_is_reported_when_the_fetch_that_awaited_it_times_out(local, er
     with pytest.raises(CommandError):
         local.sync()
     assert [error.rank for error in errors] == [1]
+
+
+@pytest.mark.parametrize("how", ["get", "fetch", "sync"])
+def test_a_caught_error_does_not_keep_the_callers_refs_alive(local, how):
+    def serve():
+        shard = local.put(1)
+        failed = local.call(lambda shard: work.fail_on([0]), shard)
+        try:
+            local.sync() if how == "sync" else failed.get() if how == "get" else failed.fetch().result(60)
+        except CommandError:
+            return weakref.ref(shard)
+
+    shard = serve()
+    until(lambda: (gc.collect(), shard() is None)[1])

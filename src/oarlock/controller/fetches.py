@@ -6,6 +6,7 @@ Future callbacks and `on_error` are user code, so they never run on the thread t
 from __future__ import annotations
 
 import contextlib
+import copy
 import logging
 import marshal
 import queue
@@ -93,7 +94,7 @@ class Fetches:
     def _report(self, errors: list[CommandError]) -> None:
         for error in errors:
             try:
-                self._on_error(error)
+                self._on_error(copy.copy(error))
             except Exception:
                 _log.exception("on_error raised")
 
@@ -146,7 +147,8 @@ class Fetches:
 
     def _open(self, request: Request) -> list[Any]:
         if error := request.error:
-            raise error.with_traceback(None)
+            # The original is kept, and a traceback on it would keep the caller's refs and arrays too.
+            raise copy.copy(error)
         parcels = (request.values[rank] for rank in sorted(request.values))
         return [
             unflatten(marshal.loads(data)) if kind == PLAIN_VALUE else load(data) for kind, data in parcels
@@ -189,7 +191,7 @@ class Fetches:
             first = unseen.pop(min(unseen)) if unseen else None
         self._report(errors)
         if first:
-            raise first.with_traceback(None)
+            raise copy.copy(first)
 
     def close(self, timeout_s: float) -> None:
         with self._results.lock:

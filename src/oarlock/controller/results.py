@@ -148,8 +148,10 @@ class Results:
             self.failed[self._detailed.popleft()] = self._forgotten
 
     def mark_seen(self, error: BaseException | None) -> None:
-        if isinstance(error, CommandError) and self.unseen.get(error.command) is error:
-            del self.unseen[error.command]
+        if isinstance(error, CommandError):
+            kept = self.unseen.get(error.command)
+            if kept and kept.args == error.args:
+                del self.unseen[error.command]
 
     def is_awaited(self) -> Callable[[CommandError], bool]:
         fetches = (request for request in self.requests.values() if request.count)
