@@ -227,3 +227,16 @@ def test_a_caught_error_does_not_keep_the_callers_refs_alive(local, how):
 
     shard = serve()
     until(lambda: (gc.collect(), shard() is None)[1])
+
+
+def test_callbacks_that_exit_do_not_stop_later_futures_or_errors(errors, gate):
+    with rig.open_session(1, "auto", on_error=lambda error: sys.exit(errors.append(error))) as session:
+        session.call(lambda: gate.wait([0])).fetch().add_done_callback(sys.exit)
+        gate.open()
+        for _ in range(2):
+            session.send(work.fail_on, [0])
+        until(lambda: len(errors) == 2)
+        assert session.call(int, 3).fetch().result(60) == 3
+        for _ in range(2):
+            with pytest.raises(CommandError):
+                session.sync()

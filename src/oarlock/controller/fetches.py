@@ -69,7 +69,10 @@ class Fetches:
 
     def _run_errands(self) -> None:
         while errand := self._errands.get():
-            errand()
+            try:
+                errand()
+            except BaseException:  # Such as `sys.exit`. Later futures and errors still need this thread.
+                _log.exception("a future's callback raised")
             del errand
 
     def _report_ripe(self) -> None:
@@ -95,7 +98,7 @@ class Fetches:
         for error in errors:
             try:
                 self._on_error(copy.copy(error))
-            except Exception:
+            except (Exception, SystemExit):
                 _log.exception("on_error raised")
 
     def _mark_seen(self, error: BaseException | None) -> None:
@@ -160,7 +163,7 @@ class Fetches:
         def deliver(request: Request) -> None:
             try:
                 (value,) = self._open(request)
-            except Exception as error:
+            except BaseException as error:
                 future.set_exception(error)
             else:
                 future.set_result(value)
