@@ -240,3 +240,10 @@ def test_callbacks_that_exit_do_not_stop_later_futures_or_errors(errors, gate):
         for _ in range(2):
             with pytest.raises(CommandError):
                 session.sync()
+
+
+def test_calling_a_ref_to_a_number_is_an_error_and_runs_no_other_function(local):
+    local.call(oarlock.size)
+    defined = local.call(oarlock.size).command - 1
+    with pytest.raises(CommandError, match="'int' object is not callable"):
+        local.call(local.put(defined)).get()

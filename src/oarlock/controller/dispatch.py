@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import operator
 from collections.abc import Iterable, Iterator
 from marshal import dumps
 from typing import Any
@@ -50,6 +51,10 @@ class Dispatcher:
         except (KeyError, TypeError, ValueError):
             known = None
         if known is None and (known := self._define(fn)) is None:
+            if isinstance(
+                fn, Ref
+            ):  # If its value were an int, a worker would take it for a function's number.
+                fn, args = operator.call, (fn, *args)
             return self._general(kind, ranks, (fn, args, kwargs))
         for arg in args:
             if type(arg) not in NUMBERS and not is_short_text(arg):
