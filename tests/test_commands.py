@@ -326,3 +326,20 @@ def test_a_forked_controller_cannot_disturb_its_parents_session(session):
     until(lambda: not child.alive, 10)
     rig.works(session)
     assert os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) == 0
+
+
+def test_a_forked_controller_cannot_push_or_restart(local):
+    for _ in range(2):  # The second makes `put` known to the workers, so the child's goes straight to a lane.
+        local.on(0).put(np.ones(200_000)).get()
+    if not (pid := os.fork()):
+        try:
+            for attempt in (lambda: local.on(0).put(np.ones(150_000)), local.restart):
+                with pytest.raises(RuntimeError, match="forked"):
+                    attempt()
+            os._exit(0)
+        finally:
+            os._exit(1)
+    child = Process(pid)
+    until(lambda: not child.alive, 10)
+    assert local.on(0).put(np.ones(300_000)).get(timeout_s=60).sum() == 300_000
+    assert os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) == 0

@@ -100,6 +100,7 @@ class Dispatcher:
 
     @contextlib.contextmanager
     def transfer(self) -> Iterator[int]:
+        self._generation.refuse_if_forked()
         self._generation.check()
         transfer = next(self.pusher.transfers)
         try:

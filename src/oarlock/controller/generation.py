@@ -60,7 +60,7 @@ class Generation:
         self.loop, self.results = Loop(), Results(spec)
         self.ports = (DirectPort if spec.direct else Ports)(self)
         self.cause: Cause | None = None
-        self.end_seen = False
+        self.end_seen, self.pid = False, os.getpid()
         self.python_stalled = False
         self.on_end: list[Callable[[], object]] = []
         self._chores: deque[Callable[[], object]] = deque()
@@ -227,6 +227,11 @@ class Generation:
     def check(self) -> None:
         if self.cause:
             self._raise()
+
+    def refuse_if_forked(self) -> None:
+        """A child shares its parent's links and counters, so whatever it sent would corrupt them."""
+        if os.getpid() != self.pid:
+            raise RuntimeError("a session cannot be used in a process forked from its controller")
 
     def _raise(self) -> NoReturn:
         assert self.cause

@@ -49,7 +49,6 @@ class Issuer:
         self._generation, self._sets, self._ports = generation, sets, generation.ports
         self._lock = interruptible(threading.RLock())
         self._expiry = math.inf
-        self._pid = os.getpid()
         self.number = 0
         self.freed: deque[int] = deque()
         """Results whose refs have gone. Appending takes no lock, so a finalizer may do it."""
@@ -138,8 +137,7 @@ class Issuer:
             self._repaid = self._marks.popleft()[1]
 
     def _make_room(self, cost: int) -> None:
-        if os.getpid() != self._pid:
-            raise RuntimeError("a session cannot be used in a process forked from its controller")
+        self._generation.refuse_if_forked()
         if self._generation.cause:
             self._generation.check()
         if self._spent + cost > self._marked + _MARK_BYTES and self._spent > self._marked:

@@ -131,7 +131,7 @@ class Session(Workers):
     def _begin(self, placement: Placement, settings: Spec, on_error: ErrorHandler | None, count: int) -> None:
         self._placement, self._on_error, self._count = placement, on_error, count
         self._closing = interruptible(threading.RLock())
-        self._closed, self._replaced, self._pid = False, False, os.getpid()
+        self._closed = self._replaced = False
         with contextlib.ExitStack() as undo:
             undo.callback(placement.release)
             placement.acquire()
@@ -190,7 +190,7 @@ class Session(Workers):
 
         Raises the first error that nobody has seen, including an ending that left commands unfinished.
         """
-        if os.getpid() != self._pid:
+        if os.getpid() != self._generation.pid:
             return
         with self._closing:
             if self._closed:
@@ -226,6 +226,7 @@ class Session(Workers):
         Lost hosts are replaced, and the others keep their ranks. Raises what `Session` does; it then
         holds no slots, and can be called again.
         """
+        self._generation.refuse_if_forked()
         with self._closing:
             if self._replaced:
                 raise RuntimeError("this session was restarted already: use the session that that returned")
@@ -263,7 +264,7 @@ class Session(Workers):
         """Closes the session. When an exception is on its way out, nothing is waited for or raised."""
         if error is None:
             self.close()
-        elif os.getpid() == self._pid:
+        elif os.getpid() == self._generation.pid:
             with self._closing:
                 why = f"the controller left the session because of {type(error).__name__}"
                 self._shut_down(why, gently=not isinstance(error, KeyboardInterrupt))
