@@ -343,3 +343,26 @@ def test_a_forked_controller_cannot_push_or_restart(local):
     until(lambda: not child.alive, 10)
     assert local.on(0).put(np.ones(300_000)).get(timeout_s=60).sum() == 300_000
     assert os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) == 0
+
+
+@pytest.mark.parametrize("transport", ["auto", "pipe"])
+def test_a_command_from_a_signal_handler_gets_a_number_of_its_own(transport):
+    source = """
+        import signal, sys, oarlock
+        with oarlock.Session(1, transport=sys.argv[1]) as session:
+            log, sent = session.call(list), []
+
+            def interrupt(*_):
+                sent.append(session.send(list.append, log, 0))
+                if len(sent) < 1000:
+                    signal.setitimer(signal.ITIMER_REAL, 0.0002)
+
+            signal.signal(signal.SIGALRM, interrupt)
+            interrupt()
+            while len(sent) < 1000:
+                for _ in range(100):
+                    session.send(int)
+                session.sync()
+            print(len(log.get()))
+    """
+    assert rig.run(source, transport).strip() == "1000"

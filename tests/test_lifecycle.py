@@ -415,3 +415,22 @@ def test_the_command_line_runs_a_fleet_and_a_store_until_interrupted():
         for program in (fleet, server):
             program.process.send_signal(signal.SIGINT)
             assert program.finish(PROMISE_S)[::2] == (0, "")
+
+
+@pytest.mark.parametrize("where", ["local", "fleet"])
+def test_a_signal_handler_can_close_the_session_wherever_it_interrupts(where):
+    source = """
+        import signal, sys, oarlock
+        with oarlock.local_fleet(1, 1) as fleet:
+            for attempt in range(12):
+                session = oarlock.Session(1, hosts=fleet.hosts if sys.argv[1] == "fleet" else None)
+                signal.signal(signal.SIGALRM, lambda *_: session.close())
+                signal.setitimer(signal.ITIMER_REAL, 0.02 + attempt / 1000)
+                try:
+                    while True:
+                        session.call(int).get()
+                except oarlock.SessionClosed:
+                    session.close()
+        print("closed")
+    """
+    assert rig.run(source, where).strip() == "closed"

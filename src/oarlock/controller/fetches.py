@@ -119,6 +119,10 @@ class Fetches:
         return self._issuer.ask(kind, payload, ranks, timeout_s)
 
     def _await(self, needs: list[Need], count: int, rank: int | None, timeout_s: float | None) -> Request:
+        if self._generation.is_interrupted():
+            raise RuntimeError(
+                "a signal handler or a finalizer cannot wait for a session that it interrupted"
+            )
         settled = threading.Lock()
         settled.acquire()
         request = Request(needs, count, settled.release)

@@ -34,7 +34,7 @@ from oarlock.store.client import Store
 from oarlock.wire.channel import Channel
 from oarlock.wire.frames import Frame, pack, unpack
 from oarlock.wire.handshake import Hello, dial, join_address, split_address
-from oarlock.wire.locks import interruptible
+from oarlock.wire.locks import holding, interruptible
 from oarlock.wire.loop import Connection, Loop
 from oarlock.wire.streams import SLICE_S, Stream, Watch, deadline
 
@@ -66,6 +66,7 @@ class Generation:
         self._chores: deque[Callable[[], object]] = deque()
         self._bell = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
         self._bell_lock = interruptible(threading.RLock())
+        self._is_reading, self._is_ringing = holding(self.results.lock), holding(self._bell_lock)
         self._monitor: Connection | None = None
         self._ticked_at, self._store_silent_s = now_s(), 0.0
         self._outputs: list[Stream] = []
@@ -73,6 +74,7 @@ class Generation:
         self.loop.on_readable(self._bell, self._do_chores)
         self._thread = threading.Thread(target=self._run, name="oarlock-io", daemon=True)
         self._thread.start()
+        self._loop_ident = self._thread.ident
 
     def start(self) -> tuple[Store, list[Member]]:
         """Launches every part, and blocks until all workers have joined."""
@@ -228,6 +230,15 @@ class Generation:
         if self.cause:
             self._raise()
 
+    def is_interrupted(self) -> bool:
+        """Whether the caller, a signal handler or a finalizer, has stopped work that any wait depends on."""
+        return (
+            self._is_reading()
+            or self.ports.is_writing()
+            or self._is_ringing()
+            or threading.get_ident() == self._loop_ident
+        )
+
     def refuse_if_forked(self) -> None:
         """A child shares its parent's links and counters, so whatever it sent would corrupt them."""
         if os.getpid() != self.pid:
@@ -257,6 +268,7 @@ class Generation:
         """Stops the loop, once it has passed the ending on, and closes the links that it read."""
         self.soon(self.loop.stop)
         self._thread.join()
+        self._loop_ident = None  # Another thread may get it.
         with self._bell_lock:
             os.close(self._bell)
             self._bell = -1

@@ -80,10 +80,13 @@ class Issuer:
         with self._lock:
             if self.freed:
                 self._free()
-            if self._spent + cost > self._limit:
-                self._make_room(cost)
-            number = self.number + 1
-            frame = encode(kind, form, number, payload)
+            number = 0
+            # Again if a command took the number: the runtime's, a finalizer's or a signal handler's.
+            while number <= self.number:
+                number = self.number + 1
+                if self._spent + cost > self._limit:
+                    self._make_room(cost)
+                frame = encode(kind, form, number, payload)
             # No signal handler can run between these statements and the write, which is native.
             self._spent += cost
             self.number = ranks.last = number
@@ -108,16 +111,18 @@ class Issuer:
 
     def _emit(self, kind: int, payload: bytes) -> None:
         """One of the runtime's own commands, for which there is room already."""
-        frame = encode(kind, 0, self.number + 1, payload)
-        self._spent += max(MIN_COST_BYTES, len(frame))
-        self.number += 1
+        number, cost = 0, max(MIN_COST_BYTES, HEADER_BYTES + len(payload))
+        while number <= self.number:
+            frame = encode(kind, 0, number := self.number + 1, payload)
+        self._spent += cost
+        self.number = number
         self._ports.write(frame)
 
     def _free(self) -> None:
         count = min(len(self.freed), _FREE_AT_ONCE)
         if self._spent + (cost := MIN_COST_BYTES + 16 * count) > self._limit:
             self._make_room(cost)
-        self._emit(FREE, marshal.dumps([self.freed.popleft() for _ in range(count)]))
+        self._emit(FREE, marshal.dumps([self.freed.popleft() for _ in range(count) if self.freed]))
 
     def _free_when_idle(self) -> None:
         if self.freed and not self._generation.cause and self._lock.acquire(False):

@@ -14,7 +14,7 @@ from oarlock.membership.messages import Ended, Part, Spec
 from oarlock.membership.timing import LINK_SILENCE_S
 from oarlock.wire.channel import Channel
 from oarlock.wire.frames import MESSAGE, unpack
-from oarlock.wire.locks import interruptible
+from oarlock.wire.locks import holding, interruptible
 from oarlock.wire.loop import Loop
 from oarlock.wire.streams import Inbound, Stream, Watch, read_frame
 
@@ -56,7 +56,8 @@ class Ports:
         self._owner = owner
         self._hosts: list[_Host] = []
         self._pending: deque[bytes] = deque()
-        self._lock = interruptible(threading.Lock())
+        self._lock = interruptible(threading.RLock())
+        self.is_writing = holding(self._lock)
         self.write: Callable[[bytes], object] = self._pending.append
         self.batching = False
         """While true, the loop flushes on a timer, and writers need not."""
@@ -94,6 +95,10 @@ class Ports:
             self._owner.loop.after(_BATCH_S, self._flush_batch)
 
     def flush(self) -> None:
+        if (
+            self.is_writing()
+        ):  # A finalizer or a signal handler, whose frames must not overtake those in hand.
+            return self._owner.soon(self.flush)
         with self._lock:
             try:
                 take = self._pending.popleft

@@ -189,9 +189,12 @@ class Session(Workers):
         """Gives earlier commands `timeout_s` to finish, then kills what is left and frees the slots.
 
         Raises the first error that nobody has seen, including an ending that left commands unfinished.
+        In a signal handler or a finalizer, it may return at once and finish on another thread.
         """
         if os.getpid() != self._generation.pid:
             return
+        if self._generation.is_interrupted():
+            return threading.Thread(target=self.close, args=[timeout_s], name="oarlock-close").start()
         with self._closing:
             if self._closed:
                 return

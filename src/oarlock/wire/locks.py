@@ -8,17 +8,18 @@ from __future__ import annotations
 
 import operator
 import sys
+from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
 _L = TypeVar("_L")
 
 
 class _Guarded:
-    __slots__ = ("_exit", "_takings", "acquire", "release")
+    __slots__ = ("_exit", "_is_owned", "_takings", "acquire", "release")
 
     def __init__(self, lock: Any) -> None:
         self.acquire, self.release, self._exit = lock.acquire, lock.release, lock.__exit__
-        self._takings = iter(lock.acquire, None)
+        self._takings, self._is_owned = iter(lock.acquire, None), getattr(lock, "_is_owned", None)
 
     def __enter__(self) -> None:
         for _ in self._takings:
@@ -31,3 +32,8 @@ class _Guarded:
 def interruptible(lock: _L) -> _L:
     """A `Lock` or `RLock`, with only `with`, `acquire` and `release`."""
     return cast(_L, _Guarded(lock)) if sys.version_info >= (3, 14) else lock
+
+
+def holding(lock: Any) -> Callable[[], bool]:
+    """Tells whether the calling thread holds an `RLock`, as it may in a signal handler or a finalizer."""
+    return cast("Callable[[], bool]", lock._is_owned)
