@@ -380,3 +380,18 @@ def test_a_python_built_for_old_systems_works(tmp_path):
     """
     path = os.pathsep.join([str(tmp_path), *sys.path])
     assert rig.run(source, under=["env", f"PYTHONPATH={path}"]) == "2.0\n" * 3
+
+
+def test_a_thread_can_push_and_restart_after_the_main_thread_has_returned():
+    source = """
+        import sys, threading, numpy as np, oarlock
+
+        def serve():
+            threading.main_thread().join()
+            with oarlock.Session(2, hosts=sys.argv[1:]).restart() as session:
+                print(session.call(np.sum, session.put(np.ones(4 << 20), keep=True)).gather())
+
+        threading.Thread(target=serve).start()
+    """
+    with rig.fleet_of(1, 1) as hosts:
+        assert rig.run(source, *hosts).count("4194304") == 2

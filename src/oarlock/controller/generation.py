@@ -12,7 +12,6 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NoReturn
 
 import msgspec
@@ -37,6 +36,7 @@ from oarlock.wire.handshake import Hello, dial, join_address, split_address
 from oarlock.wire.locks import holding, interruptible
 from oarlock.wire.loop import Connection, Loop
 from oarlock.wire.streams import SLICE_S, Stream, Watch, deadline
+from oarlock.wire.threads import Pool
 
 
 class _SessionStore(Store):
@@ -82,7 +82,7 @@ class Generation:
         store_port = self._launch(spec.parts[0], self._leases[0])
         spec.store = join_address(split_address(spec.parts[0].address)[0], store_port)
         self._attend_monitor()
-        with ThreadPoolExecutor(min(len(spec.parts), 32)) as pool:
+        with Pool(32, "oarlock-launch") as pool:
             try:
                 list(pool.map(self._launch, spec.parts[1:], self._leases[1:]))
             except BaseException as error:

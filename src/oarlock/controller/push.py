@@ -13,7 +13,7 @@ import threading
 import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
+from concurrent.futures import FIRST_EXCEPTION, wait
 from dataclasses import dataclass, replace
 from functools import partial
 
@@ -27,6 +27,7 @@ from oarlock.wire.handshake import Hello, split_address
 from oarlock.wire.locks import interruptible
 from oarlock.wire.pages import HUGE_BYTES
 from oarlock.wire.streams import Stream
+from oarlock.wire.threads import Pool
 from oarlock.wire.values import SPAN_BYTES, Parcel
 
 Progress = Callable[[int, int], object]
@@ -81,7 +82,7 @@ class Pusher:
 
     def __init__(self, generation: Generation, issuer: Issuer) -> None:
         self.generation, self.issuer, self.cores = generation, issuer, usable_cores()
-        self.threads = ThreadPoolExecutor(_THREADS, "oarlock-push")
+        self.threads = Pool(_THREADS, "oarlock-push")
         self.transfers = itertools.count(1)
         self.lends = generation.spec.transport == "auto" and isinstance(generation.door_of(0), MailDoor)
         """Whether workers read this process's memory. The first stripe that they cannot read ends that."""

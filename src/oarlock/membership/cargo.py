@@ -10,13 +10,13 @@ import contextlib
 import os
 import struct
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 
 from msgspec import Struct
 from xxhash import xxh3_128
 
 from oarlock.wire.frames import decoder_for
 from oarlock.wire.streams import Watch
+from oarlock.wire.threads import Pool
 
 NOTE = struct.Struct("<QI")
 """The address of a span in the controller's memory, and its checksum. An empty answer frees it."""
@@ -102,7 +102,7 @@ def names_of(shards: Sequence[tuple[int, Spans]], threads: int, watch: Watch) ->
         return state.digest()
 
     leaves = [(index, at) for index, shard in enumerate(shards) for at in range(0, shard[0], _LEAF_BYTES)]
-    roots, pool = [xxh3_128() for _ in shards], ThreadPoolExecutor(threads, "oarlock-hash")
+    roots, pool = [xxh3_128() for _ in shards], Pool(threads, "oarlock-hash")
     try:
         for (index, _), each in zip(leaves, pool.map(digest, leaves), strict=True):
             roots[index].update(each)
