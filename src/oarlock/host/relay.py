@@ -175,8 +175,7 @@ class Relay:
 
     def _report(self) -> None:
         if self._monitor and not self._ended:
-            sent_ns, rows = now_ns(), self._board.rows[: len(self._crew.channels)]
-            workers = [row.report() for row in rows]
+            sent_ns, workers = now_ns(), self._board.reports()[: len(self._crew.channels)]
             self._crew.printer.excuse(workers)
             # After the board, so that a command reported as done has its failure in the same report.
             self._hear_workers()
@@ -232,7 +231,7 @@ class Relay:
         if self._ended:
             self._leave_when_empty()
         elif rank is not None:
-            report = self._board.rows[rank - self._part.first].report()
+            report = self._board.reports()[rank - self._part.first]
             when = f"{'after' if report.idle else 'during'} command {report.command}"
             text = f"{self._spec.name(rank)} {describe_exit(code)} {when}"
             self._tell_monitor(

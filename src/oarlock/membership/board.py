@@ -27,7 +27,7 @@ LEASE_NS, ENDED = 0, 1
 WATCHED = 8
 """Set while the controller is itself watching `done`, so that workers need not ring for it."""
 # Words of a row. Those that different threads write, or that others poll, have a cache line each.
-DONE = 0  # A native counter, which fills the line.
+# The first line is a native counter: see `Board.done`.
 IDLE, PROGRESS, WAITING, BUSY_UNTIL_NS, ENTERED, ENTERED_IN, IN_GROUPS, JOINED = range(8, 16)
 BEAT_NS, PYTHON_BEAT_NS = 16, 17
 HAS_SENT = 23
@@ -70,10 +70,8 @@ class Row:
         _write_note(self._wait, wait)
         self.words[WAITING] = 1
 
-    def report(self) -> WorkerReport:
+    def report(self, done: int) -> WorkerReport:
         words, now = self.words, now_ns()
-        # `done` is read before the counts: a collective that they lack was then really skipped.
-        done = words[DONE]
         return WorkerReport(
             self.rank,
             done,
@@ -115,6 +113,11 @@ class Board:
     def done(self, index: int = 0) -> Counters:
         """Each worker's last finished command, as seen by the worker at `index`."""
         return Counters(self._rows, self._row_bytes, self.part.count, index, self.head[LEASE_NS:])
+
+    def reports(self) -> list[WorkerReport]:
+        # `done` is read before the counts: a collective that they lack was then really skipped. It is read
+        # natively, because ARM lets later loads overtake a plain one.
+        return [row.report(done) for row, done in zip(self.rows, self.done().values(), strict=True)]
 
     def command_ring(self) -> RingStream:
         """Read by every worker. The controller's window, which is no larger, keeps it from overflowing."""
