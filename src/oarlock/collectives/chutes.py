@@ -10,13 +10,12 @@ import os
 from collections.abc import Sequence
 
 from oarlock.wire.memory_files import memory_file
-from oarlock.wire.rings import RingStream
-from oarlock.wire.streams import SLICE_S, Stream, Watch
+from oarlock.wire.rings import SLICE_NS, YIELD_NS, RingStream
+from oarlock.wire.streams import Stream, Watch
 
 _MEMORY_BYTES = 1 << 20
 _READ_BYTES = 64 << 10
 """A ring hands over new bytes, which are copied again. This many are still in cache for that."""
-_YIELD_NS, _SLICE_NS = 1_000_000, int(SLICE_S * 1e9)
 
 
 class Chute(RingStream):
@@ -36,8 +35,8 @@ class Chute(RingStream):
         return total
 
     def wait_readable(self, watch: Watch, eager: bool = False) -> None:
-        yield_ns = _YIELD_NS
-        while not self.ring.wait(False, yield_ns, 0, _SLICE_NS):
+        yield_ns = YIELD_NS
+        while not self.ring.wait(False, yield_ns, 0, SLICE_NS):
             yield_ns = 0
             watch()
 

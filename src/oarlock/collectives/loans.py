@@ -15,7 +15,7 @@ from typing import TypeAlias
 import numpy as np
 
 from oarlock._native import checksum
-from oarlock.collectives.meeting import Meeting
+from oarlock.collectives.meeting import FLAGGED, Meeting
 from oarlock.collectives.steps import Step
 from oarlock.wire.values import bytes_of
 
@@ -25,7 +25,6 @@ LOAN_BYTES = 512 << 10
 Round: TypeAlias = tuple[dict[int, tuple[int, int]], dict[int, memoryview]]
 """By neighbour's place: the range of the source that it may read, and where to put what it lends."""
 
-_FLAGGED = -2
 _NOTE_BYTES = 24
 _libc = ctypes.CDLL(None)
 
@@ -52,7 +51,7 @@ def by_loan(
             for place, (start, stop) in ranges.items():
                 lent[place] = pid, base + start, checksum(data[start:stop])
             island.post(lent, 0, lent.nbytes, _NOTE_BYTES, meeting.tag, not whole, 0)
-            if meeting.persist(island.collect(*reading), island.collect, *reading) == _FLAGGED:
+            if meeting.persist(island.collect(*reading), island.collect, *reading) == FLAGGED:
                 return otherwise(source, out)
             standing.check()
             for place, into in wanted.items():

@@ -32,6 +32,8 @@ from oarlock.wire.streams import SLICE_S
 
 _MIX = 0x9E3779B97F4A7C15
 _MASK = (1 << 62) - 1
+FLAGGED = -2
+"""An island's status when a member set its round's flag, or an integer did not fit."""
 _HUNG_UP, _DAMAGED, _UNEXPECTED = 2, 4, 5
 _T = TypeVar("_T")
 in_collective = threading.Lock()

@@ -16,10 +16,9 @@ from oarlock._native import width
 from oarlock.collectives.arena import SLOT_BYTES
 from oarlock.collectives.crossing import Crossing, Scratch
 from oarlock.collectives.folds import WIDE_IN, WIDE_OUT, recipe_for, result_type
-from oarlock.collectives.meeting import Meeting
+from oarlock.collectives.meeting import FLAGGED, Meeting
 from oarlock.wire.values import bytes_of
 
-_OVERFLOWED = -2
 _ONE_ROUND_BYTES = 16 << 10
 """Up to this much in all, every member folds everything, which saves a second round of waiting."""
 _LANE_BYTES = 4 << 10
@@ -98,7 +97,7 @@ class Reduction:
         args = self._recipe, 0, piece_bytes, self._count, out, 0
         if (status := island.fold_into(*args)) >= 0:
             status = meeting.persist(status, island.fold_into, *args)
-        return status == _OVERFLOWED
+        return status == FLAGGED
 
     def _within_island(self, source: np.ndarray, out: np.ndarray) -> bool:
         meeting, overflowed = self._meeting, False
@@ -112,7 +111,7 @@ class Reduction:
                 meeting.persist(status, island.fold_and_post, *folding)
             if (status := island.collect(out, *collecting)) >= 0:
                 status = meeting.persist(status, island.collect, out, *collecting)
-            overflowed |= status == _OVERFLOWED
+            overflowed |= status == FLAGGED
         return overflowed
 
     def _between_loners(self, source: np.ndarray, out: np.ndarray) -> bool:
@@ -151,5 +150,5 @@ class Reduction:
                 collecting = out, start * out_size, stop * out_size, piece_bytes, 0, 0, piece_bytes
                 if (status := island.collect(*collecting)) >= 0:
                     status = meeting.persist(status, island.collect, *collecting)
-                overflowed |= status == _OVERFLOWED
+                overflowed |= status == FLAGGED
         return overflowed

@@ -14,12 +14,11 @@ from oarlock._native import width
 from oarlock.collectives.arena import SLOT_BYTES
 from oarlock.collectives.crossing import Crossing, Scratch
 from oarlock.collectives.folds import WIDE_IN, WIDE_OUT, recipe_for
-from oarlock.collectives.meeting import Meeting
+from oarlock.collectives.meeting import FLAGGED, Meeting
 from oarlock.collectives.reduce import Reduction
 from oarlock.collectives.steps import Step, cut, in_turn
 from oarlock.wire.values import bytes_of
 
-_OVERFLOWED = -2
 _CROSSING_BYTES = 4 << 20
 """Of all rows together, at a time."""
 
@@ -78,7 +77,7 @@ class ReduceScatter:
                 if (status := fold_into(recipe, row, piece_bytes, items, out, at)) >= 0:
                     status = meeting.persist(status, fold_into, recipe, row, piece_bytes, items, out, at)
             # Of several rows none can overflow, because they stay wide.
-            return status == _OVERFLOWED
+            return status == FLAGGED
 
         return run
 

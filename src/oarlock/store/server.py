@@ -70,7 +70,7 @@ class StoreServer:
         self._clients: dict[int, _Client] = {}
         self._buffered: dict[_Client, int] = {}
         self._buffered_bytes = 0
-        self.gate = Gate(loop, listener, secret, self._admit)
+        Gate(loop, listener, secret, self._admit)
         Gate(loop, listen_nearby(nearby_name(generation)), secret, self._admit)
 
     def end(self, cause: Cause) -> None:

@@ -10,12 +10,12 @@ import mmap
 from collections.abc import Sequence
 
 from oarlock._native import Ring
-from oarlock.wire.streams import Stream, Watch
+from oarlock.wire.streams import SLICE_S, Stream, Watch
 
 _MADV_POPULATE_WRITE = 23
 _LINE_BYTES = 128
 _READ_BYTES = 1 << 19
-_YIELD_NS, _DOZE_NS, _SLICE_NS = 1_000_000, 1_000_000, 20_000_000
+YIELD_NS, _DOZE_NS, SLICE_NS = 1_000_000, 1_000_000, int(SLICE_S * 1e9)
 
 
 def populate(mapping: mmap.mmap, start: int, size_bytes: int) -> None:
@@ -42,11 +42,11 @@ class RingStream(Stream):
 
     def wait_readable(self, watch: Watch, eager: bool = False) -> None:
         """A reader that has just had something dozes first: a writer need not wake it, and may add more."""
-        ready = self.ring.wait(False, eager * _YIELD_NS, _DOZE_NS, _SLICE_NS)
+        ready = self.ring.wait(False, eager * YIELD_NS, _DOZE_NS, SLICE_NS)
         while not ready:
             watch()
-            ready = self.ring.wait(False, 0, 0, _SLICE_NS)
+            ready = self.ring.wait(False, 0, 0, SLICE_NS)
 
     def wait_writable(self, watch: Watch) -> None:
-        while not self.ring.wait(True, _YIELD_NS, 0, _SLICE_NS):
+        while not self.ring.wait(True, YIELD_NS, 0, SLICE_NS):
             watch()

@@ -132,7 +132,7 @@ class _Cipher:
 
 class _Connection:
     def __init__(self, network: socket.socket, plain: socket.socket, context: ssl.SSLContext) -> None:
-        self._network, self._plain = network, plain
+        self._network = network
         self._cipher = _Cipher(context)
         self._inward = _Flow(network, plain, self._cipher.decrypt)
         self._outward = _Flow(plain, network, self._cipher.encrypt)
