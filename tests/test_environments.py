@@ -1,11 +1,13 @@
 """Oarlock works where people run it: scripts, notebooks, containers, and hosts with odd names."""
 
+import io
 import json
 import os
 import re
 import subprocess
 import sys
 import textwrap
+import threading
 import time
 
 import pytest
@@ -395,3 +397,20 @@ def test_a_thread_can_push_and_restart_after_the_main_thread_has_returned():
     """
     with rig.fleet_of(1, 1) as hosts:
         assert rig.run(source, *hosts).count("4194304") == 2
+
+
+def test_close_waits_for_a_slow_terminal_to_take_the_workers_output(monkeypatch):
+    begun = threading.Event()
+
+    class Slow(io.StringIO):
+        def write(self, text):
+            begun.set()
+            time.sleep(3 if not self.tell() else 0.01)
+            return super().write(text)
+
+    monkeypatch.setattr(sys, "stdout", terminal := Slow())
+    session = oarlock.Session(1, transport="pipe")
+    session.send(print, "\n".join(["x" * 99] * 6000))
+    assert begun.wait(60)
+    session.close(60)
+    assert terminal.getvalue().count("\n") == 6000

@@ -88,8 +88,8 @@ class Generation:
             except BaseException as error:
                 self.leave(f"the controller gave up starting the session: {error!r}")
                 raise
-        output, self._outputs = Output(self._outputs), []
-        self._cleanup.callback(output.close, PING_S)
+        self._output, self._outputs = Output(self._outputs), []
+        self._cleanup.callback(self._output.close, PING_S)
         self.soon(lambda: self.loop.every(PING_S, self._tick_ports))
         store = _SessionStore(self, self._secret)
         self._cleanup.callback(store.close)
@@ -257,6 +257,11 @@ class Generation:
             except ChannelError as error:
                 self.fail(self.spec.store_lost(f"gave no status: {error}"))
         return status
+
+    def await_output(self) -> None:
+        """Lets a slow terminal take what workers have printed, unless the generation ends first."""
+        while self._output.is_behind and not self.cause:
+            time.sleep(SLICE_S / 4)
 
     def await_exit(self) -> None:
         """Gives the workers of an ended generation a moment to exit by themselves."""

@@ -3,8 +3,10 @@
 from __future__ import annotations
 
 import contextlib
+import math
 import sys
 import threading
+import time
 
 from oarlock.wire.channel import Channel
 from oarlock.wire.frames import Frame
@@ -12,6 +14,7 @@ from oarlock.wire.loop import Connection, Loop
 from oarlock.wire.streams import Stream
 
 _MAX_LINE_BYTES = 1 << 16
+_LONGEST_GAP_S = 0.05
 
 
 class Output:
@@ -20,9 +23,15 @@ class Output:
     def __init__(self, streams: list[Stream]) -> None:
         self._loop = Loop()
         self._partial: dict[tuple[int, int], bytes] = {}
+        self._behind_until = 0.0
         self._links = [Connection(self._loop, Channel(each), self._hear, self._lose) for each in streams]
         self._thread = threading.Thread(target=self._run, name="oarlock-output", daemon=True)
         self._thread.start()
+
+    @property
+    def is_behind(self) -> bool:
+        """Whether printing takes most of this thread's time, so that more output is probably queued."""
+        return time.monotonic() < self._behind_until
 
     def _run(self) -> None:
         self._loop.run()
@@ -33,12 +42,15 @@ class Output:
         self._loop.close()
 
     def _hear(self, frames: list[Frame]) -> None:
+        self._behind_until, start = math.inf, time.monotonic()
         for _, rank, fd, data in frames:
             *lines, rest = (self._partial.get((rank, fd), b"") + data).split(b"\n")
             if len(rest) > _MAX_LINE_BYTES:
                 lines, rest = [*lines, rest], b""
             self._partial[rank, fd] = rest
             _print(rank, fd, lines)
+        now = time.monotonic()
+        self._behind_until = now + min(now - start, _LONGEST_GAP_S)
 
     def _lose(self, error: Exception) -> None:
         if not any(link.open for link in self._links):

@@ -218,6 +218,7 @@ class Session(Workers):
         generation.soon(lambda: generation.loop.after(timeout_s, lambda: generation.leave(text)))
         try:
             self._dispatcher.fetches.sync(self._ranks)
+            generation.await_output()
         except SessionEnded as error:
             if error.cause != text:
                 raise
