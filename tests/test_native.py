@@ -18,13 +18,13 @@ UFUNCS = {"sum": np.add, "avg": np.add, "max": np.maximum, "min": np.minimum, "p
 
 CRC_CHECK = """
 import random
-from oarlock._native import checksum, copy
+from oarlock._native import checksum, encode
 assert checksum(b"123456789") == 0xE3069283
 data, state = random.Random(1).randbytes(3000), 0xFFFFFFFF
 for size in range(len(data) - 3):
-    part, copied = memoryview(data)[3 : 3 + size], bytearray(size)
-    assert checksum(part) == copy(copied, part) == state ^ 0xFFFFFFFF, size
-    assert copied == part
+    frame = encode(0, 0, 0, part := memoryview(data)[3 : 3 + size])
+    assert checksum(part) == int.from_bytes(frame[24:28], "little") == state ^ 0xFFFFFFFF, size
+    assert frame[32:] == part
     state ^= data[3 + size]
     for _ in range(8):
         state = state >> 1 ^ 0x82F63B78 * (state & 1)

@@ -11,9 +11,6 @@ _Bytes: TypeAlias = Buffer | np.ndarray
 def checksum(data: _Bytes, /) -> int:
     """CRC32C. Like the functions below, it releases the GIL from 512 KiB up."""
 
-def copy(to: _Bytes, source: _Bytes, /) -> int:
-    """Copies between buffers of one length, and returns the checksum of what it copied."""
-
 def verify(payload: _Bytes, expected: int, /) -> None:
     """Raises `CorruptFrame` unless the checksum is as expected."""
 

@@ -43,11 +43,6 @@ FUNCTION(verify, "rn") { return sum(buffer->buf, buffer->len, NULL) == n[0] ? Py
 FUNCTION(encode, "nnnr") { return build(buffer, n, true); }
 FUNCTION(encode_header, "nnnr") { return build(buffer, n, false); }
 
-FUNCTION(copy, "wr") {
-    REQUIRE(buffer[0].len == buffer[1].len);
-    return PyLong_FromUnsignedLong(sum(buffer[1].buf, buffer[1].len, buffer[0].buf));
-}
-
 FUNCTION(decode_header, "rn") {
     Header h;
     REQUIRE(buffer->len == sizeof h);
@@ -71,5 +66,5 @@ FUNCTION(split, "rn") {
     return frames ? Py_BuildValue("Nn", frames, at) : NULL;
 }
 
-PyMethodDef frame_functions[] = {EXPORT(checksum), EXPORT(verify),        EXPORT(encode), EXPORT(encode_header),
-                                 EXPORT(copy),     EXPORT(decode_header), EXPORT(split),  {NULL}};
+PyMethodDef frame_functions[] = {EXPORT(checksum),      EXPORT(verify), EXPORT(encode), EXPORT(encode_header),
+                                 EXPORT(decode_header), EXPORT(split),  {NULL}};

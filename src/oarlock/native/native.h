@@ -6,8 +6,11 @@
 #include <stdint.h>
 
 #define MIN(a, b) ((a) < (b) ? (a) : (b))
+#define MAX(a, b) ((a) > (b) ? (a) : (b))
 #define MAX_SOURCES 512
-enum { YIELD_NS = 1000000, SLICE_NS = 20000000 };
+/* A wait yields for YIELD_NS before it sleeps. Inside a collective it first yields for up to PATIENCE_NS:
+   one sleeper's slow wake-up would send the others to sleep too, round after round. */
+enum { YIELD_NS = 1000000, PATIENCE_NS = 15000000, SLICE_NS = 20000000 };
 
 typedef struct {
     char magic[3];
@@ -31,7 +34,7 @@ typedef struct {
     PyObject_HEAD
     Py_buffer memory, lease;
     size_t stride, count, index;
-    int64_t position, forks;
+    int64_t position, forks, overdue;
 } Shared;
 
 static inline Counter *counter(Shared *self, size_t i) { return (Counter *)((char *)self->memory.buf + i * self->stride); }

@@ -17,6 +17,7 @@ enum { GOING, LANDED, HUNG_UP, BROKEN, DAMAGED, UNEXPECTED };
 static Flight flights[2 * MAX_SOURCES];
 static size_t flying;
 static uint64_t tag, flags;
+static int64_t yield_until_ns;
 
 static int advance(Flight *f) {
     size_t in_header = MIN(f->moved, sizeof(Header)), in_data = f->moved - in_header;
@@ -55,15 +56,15 @@ FUNCTION(resume_swap, "") {
     bool moved = false;
     size_t i = 0;
     PyThreadState *thread = PyEval_SaveThread();
-    int64_t start = now_ns(), latest = start;
+    int64_t start = now_ns();
     for (bool first = true; flying && outcome <= LANDED && now_ns() < start + SLICE_NS; first = false) {
         for (i = 0; i < flying; i++) ready[i] = (struct pollfd){flights[i].fd, flights[i].reading ? POLLIN : POLLOUT, first};
-        if (!first && !poll(ready, flying, 0) && !linger(latest + YIELD_NS)) poll(ready, flying, SLICE_NS / 1000000);
+        if (!first && !poll(ready, flying, 0) && !linger(yield_until_ns)) poll(ready, flying, SLICE_NS / 1000000);
         size_t kept = 0;
         for (i = 0; i < flying; i++) {
             size_t before = flights[i].moved;
             if ((outcome = ready[i].revents ? advance(&flights[i]) : GOING) > LANDED) break;
-            if (flights[i].moved > before) moved = true, latest = now_ns();
+            if (flights[i].moved > before) moved = true, yield_until_ns = MAX(yield_until_ns, now_ns() + YIELD_NS);
             if (outcome == GOING) flights[kept++] = flights[i];
         }
         if (outcome <= LANDED) flying = kept;
@@ -80,7 +81,7 @@ FUNCTION(resume_swap, "") {
 FUNCTION(swap, "ornnn") {
     PyObject *sends, *receives;
     if (!PyArg_ParseTuple(object, "O!O!", &PyDict_Type, &sends, &PyDict_Type, &receives)) return NULL;
-    flying = 0, tag = n[1], flags = n[2];
+    flying = 0, tag = n[1], flags = n[2], yield_until_ns = now_ns() + PATIENCE_NS;
     REQUIRE(board(sends, false, buffer, n[0]) && board(receives, true, buffer, n[0]));
     return resume_swap_body(self, buffer, n, object);
 }

@@ -59,7 +59,11 @@ static long await_for(Shared *self, int64_t target, int64_t yield_ns, int64_t li
     return i < self->count ? (long)i : -1;
 }
 
-long await_all(Shared *self, int64_t target) { return await_for(self, target, YIELD_NS, SLICE_NS); }
+long await_all(Shared *self, int64_t target) {
+    long lagging = await_for(self, target, self->overdue == target ? 0 : PATIENCE_NS, SLICE_NS);
+    if (lagging >= 0) self->overdue = target;
+    return lagging;
+}
 
 FUNCTION(reached, "nn") {
     REQUIRE(n[1] <= SLICE_NS);
