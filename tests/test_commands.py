@@ -366,3 +366,17 @@ def test_a_command_from_a_signal_handler_gets_a_number_of_its_own(transport):
             print(len(log.get()))
     """
     assert rig.run(source, transport).strip() == "1000"
+
+
+def test_a_command_from_the_loops_own_thread_is_refused_and_cannot_deadlock(local):
+    """That is where the garbage collector may run a finalizer."""
+    refusals = []
+
+    def finalizer():
+        with pytest.raises(RuntimeError, match="finalizer") as refusal:
+            local.send(int)
+        refusals.append(refusal)
+
+    local._generation.soon(finalizer)
+    until(lambda: refusals)
+    rig.works(local)

@@ -74,7 +74,7 @@ class Generation:
         self.loop.on_readable(self._bell, self._do_chores)
         self._thread = threading.Thread(target=self._run, name="oarlock-io", daemon=True)
         self._thread.start()
-        self._loop_ident = self._thread.ident
+        self.loop_ident = self._thread.ident
 
     def start(self) -> tuple[Store, list[Member]]:
         """Launches every part, and blocks until all workers have joined."""
@@ -236,7 +236,7 @@ class Generation:
             self._is_reading()
             or self.ports.is_writing()
             or self._is_ringing()
-            or threading.get_ident() == self._loop_ident
+            or threading.get_ident() == self.loop_ident
         )
 
     def refuse_if_forked(self) -> None:
@@ -273,7 +273,7 @@ class Generation:
         """Stops the loop, once it has passed the ending on, and closes the links that it read."""
         self.soon(self.loop.stop)
         self._thread.join()
-        self._loop_ident = None  # Another thread may get it.
+        self.loop_ident = None  # Another thread may get it.
         with self._bell_lock:
             os.close(self._bell)
             self._bell = -1

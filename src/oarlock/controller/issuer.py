@@ -14,6 +14,7 @@ import threading
 import time
 import weakref
 from collections import deque
+from threading import get_ident
 
 from oarlock.controller.generation import Generation
 from oarlock.controller.ranks import Ranks, RankSets
@@ -74,6 +75,9 @@ class Issuer:
 
     def issue(self, kind: int, form: int, payload: bytes, ranks: Ranks) -> int:
         """Returns the command's number. Blocks while the window is full, and raises `SessionEnded`."""
+        if get_ident() == self._generation.loop_ident:
+            # The collector ran a finalizer on the one thread that can reopen a full window.
+            raise RuntimeError("a finalizer cannot issue commands: hand the call to a thread, or drop a Ref")
         if ranks.mask:
             kind, payload = SUBSET, b"%b%c%b" % (ranks.mask, kind, payload)
         cost = MIN_COST_BYTES if len(payload) < _SMALL_BYTES else len(payload) + HEADER_BYTES
