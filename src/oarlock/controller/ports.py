@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import threading
 from collections import deque
 from collections.abc import Callable
@@ -82,6 +83,8 @@ class Ports:
         )
 
     def start_batching(self) -> None:
+        if os.environ.get("OARLOCK_NO_BATCHES"):
+            return self.flush()
         self.batching = True
         self.flush()
         self._owner.soon(lambda: self._owner.loop.after(_BATCH_S, self._flush_batch))
