@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import os
 import threading
 from collections import deque
 from collections.abc import Callable
@@ -83,8 +82,6 @@ class Ports:
         )
 
     def start_batching(self) -> None:
-        if os.environ.get("OARLOCK_NO_BATCHES"):
-            return self.flush()
         self.batching = True
         self.flush()
         self._owner.soon(lambda: self._owner.loop.after(_BATCH_S, self._flush_batch))
