@@ -21,3 +21,18 @@ that they found. Each has a test now.
 
 One finding changed the promise and not the code. Workers behind a frozen relay name that relay, even if something else
 failed first, because the relay is how they hear the verdict.
+
+A review of the whole source, and a trial as a new user, then found these. Each was reproduced, and has a test.
+
+| Flaw | Fix |
+|---|---|
+| Fetching an instance of a script's class overwrote that class on the controller, so later commands used old globals. | Classes that come back are matched, not rebuilt. |
+| Calling a `Ref` whose value was an integer ran the function with that number. | A ref is never taken for a function's number. |
+| An error was dropped as soon as a fetch awaited it, and so was lost if the fetch then timed out. | It is dropped only when a fetch gets it. |
+| Caught errors kept the caller's frames, and so their refs: 480 MiB on a worker after 30 errors. | Callers get a copy of the error. |
+| `close` from a signal handler hung in 11 of 24 runs, and a finalizer's command could deadlock the I/O thread. | Calls notice that they interrupted the runtime. |
+| Ctrl-C could leave a lock held. | Locks that the caller's thread takes are safe to interrupt. |
+| No session started on conda's Python, which lacks `os.memfd_create`. | The call goes through libc. |
+
+Still open: the controller keeps about 80 bytes for each failed command until the generation ends, and each group keeps
+1 MiB of slots for each member for as long.

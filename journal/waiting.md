@@ -29,12 +29,38 @@ slow as a wake-up, which makes the others' yields long, which makes them shy too
 `pause` instructions before the first yield gave 5-7%; 300 lost 35% at 64 workers. Older kernels treat a yield
 differently, and we could not measure them.
 
+## Longer inside a collective
+
+On a machine whose hypervisor was taking cores away, `serve` on two hosts fell to 18 steps a second, where spinning
+MPICH kept 52. Our reading is that whenever a member lost its core for over 1 ms the rest slept, and their slow wake-ups
+put everyone to sleep again in the next round. Collectives now yield for 15 ms (`19fc0cb`), once for each wait. We could
+not make the hypervisor do it again. On a calmer machine, in three alternating runs:
+
+| Yield for | 16 on 2 hosts: p99, ms | Steps a second | 64 workers: p99, ms | Steps a second |
+|---|---|---|---|---|
+| 1 ms | 53, 48, 40 | 90, 86, 97 | 221, 264, 173 | 11, 35, 27 |
+| **15 ms** | 50, 43, 46 | 97, 105, 113 | 143, 169, 85 | 34, 41, 30 |
+
+## Between commands
+
+A step on a schedule ran at about half the speed of the same step back to back. We take it that a virtual processor
+which idles for long loses its place and its caches on the host, but did not confirm that. `serve`, three seeds:
+
+| Between commands | 16 on 2 hosts: p50, ms | p99 | Cores | 16 on one: p50 | p99 | Cores |
+|---|---|---|---|---|---|---|
+| Doze for 1 ms | 16, 13, 15 | 45, 40, 45 | 6.8 | 11, 11, 10 | 32, 33, 33 | 4.0 |
+| **20 naps of 80 µs, then doze** | 14, 10, 11 | 38, 34, 40 | 7.8 | 8, 9, 7 | 32, 29, 36 | 6.1 |
+| Yield for 3 ms, which under load is for ever | 8, 8, 8 | 29, 31, 40 | 16.3 | 6, 5, 5 | 22, 21, 21 | 16.2 |
+
+Spinning is quickest, and is the very price that we set out not to pay; it was not committed. Naps are used only where
+a host has more cores than the session has workers there.
+
 ## What it costs neighbours
 
-A wait burns at most 1 ms, and only on a core that nobody else wants. Between commands a worker does not even do
+A wait burns at most 15 ms, and only on a core that nobody else wants. Between commands a worker does not even do
 that: after a `send` it *dozes* for 1 ms, without asking to be woken, so a stream of 20,000 commands a second costs
-it 1,000 wake-ups and costs the controller none. Only after a fetch or `sync` does it yield first. Under `serve`,
-16 workers and their controller used 3 to 4 cores, where 16 spinning ranks use 16.
+it timer wake-ups and costs the controller none. Only after a fetch or `sync` does it yield first. Under `serve`,
+16 workers and their controller use about 6 cores, where 16 spinning ranks use 16.
 
 The yield after a fetch was 200 µs at first. Waking 64 sleepers takes longer than that, so the first had gone back
 to sleep before the last answered, and every round trip paid for 64 wake-ups: 1,146 µs.

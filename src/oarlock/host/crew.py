@@ -13,6 +13,7 @@ from functools import partial
 from typing import TextIO
 
 from oarlock.collectives.arena import create_arena
+from oarlock.controller.doors import usable_cores
 from oarlock.errors import ChannelError
 from oarlock.host.forks import Forwarder, fork
 from oarlock.membership.board import BEAT_NS, IDLE, JOINED, PYTHON_BEAT_NS, Board
@@ -28,6 +29,8 @@ from oarlock.worker.main import STACK_SIGNAL, Berth, run_worker
 
 _MAX_OUTPUT_BYTES = 1 << 20
 _STACK_S = 0.2
+_NAPS = 20
+"""Between commands, where each worker has a core to itself."""
 
 
 def _text_file(fd: int) -> TextIO:
@@ -55,7 +58,9 @@ class Crew:
     def _streams(self, index: int) -> tuple[Stream, Stream, Stream]:
         """The relay's end, and a worker's ends for commands and for replies."""
         if self._spec.transport == "auto":
-            return self._board.reply_ring(index), self._board.command_ring(), self._board.reply_ring(index)
+            commands = self._board.command_ring()
+            commands.naps = _NAPS if self._board.part.count < usable_cores() else 0
+            return self._board.reply_ring(index), commands, self._board.reply_ring(index)
         ours, theirs = (tcp_pair if self._spec.transport == "tcp" else pipe_pair)()
         return ours, theirs, theirs
 

@@ -15,6 +15,7 @@ from oarlock.wire.streams import SLICE_S, Stream, Watch
 _MADV_POPULATE_WRITE = 23
 _LINE_BYTES = 128
 _READ_BYTES = 1 << 19
+_NAP_NS = 80_000
 YIELD_NS, _DOZE_NS, SLICE_NS = 1_000_000, 1_000_000, int(SLICE_S * 1e9)
 
 
@@ -28,6 +29,8 @@ class RingStream(Stream):
     def __init__(self, memory: memoryview, *, bounded: bool) -> None:
         super().__init__([])
         self.ring = Ring(memory, _LINE_BYTES, 1 + bounded, 0)
+        self.naps = 0
+        """Short dozes before the long one. They keep a processor from idling deeply, for a tenth of it."""
 
     def read(self) -> bytes | None:
         return self.ring.read(_READ_BYTES)
@@ -42,6 +45,10 @@ class RingStream(Stream):
 
     def wait_readable(self, watch: Watch, eager: bool = False) -> None:
         """A reader that has just had something dozes first: a writer need not wake it, and may add more."""
+        for _ in range(self.naps):
+            if self.ring.wait(False, eager * YIELD_NS, _NAP_NS, 0):
+                return
+            eager = False
         ready = self.ring.wait(False, eager * YIELD_NS, _DOZE_NS, SLICE_NS)
         while not ready:
             watch()
