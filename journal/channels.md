@@ -17,7 +17,7 @@ has had a bug in just this place.
 
 ## The checksum
 
-The baseline used XXH3 from the `xxhash` package. The shared-memory path needs the sum from C, in the same pass as
+The baseline used XXH3 from the `xxhash` package. The shared-memory path needs the sum from C, beside
 the copy, and that package offers no C interface. Copying in its 7,000-line header would have made C a third of the
 source. CRC32C takes 70 lines, has published test vectors, and detects every error of up to 32 adjacent bits. With
 512-bit carry-less multiplication it measured 48 GB/s by itself and 47 GB/s while copying (256 KiB, in cache, on a

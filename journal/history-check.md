@@ -46,5 +46,10 @@ removed from a copy of the runtime, and the matching seeds among the first 300 w
   second faults now strike in the same instant as the first.
 - A missing page kills a worker only where it copies the array itself. Where the kernel does, the write fails with
   `EFAULT` and the ending is `LinkFailed`, half a second later. These runs have their own row in the report.
+- The 10 s bound first ran from the fault whatever else happened. But a stuck worker or a silent link shows only once
+  somebody waits, and a second fault, such as a pause, can put that off. Since 72fb4f3 the length of such a fault
+  does not count. That commit also lets workers name their own frozen relay, so it relaxed two checks.
+- The traffic first drew from 509 groups, and each keeps its buffers until the generation ends. Since 7527be7 it
+  reuses a few, so a soak says nothing about programs that keep making new groups.
 - Placement may pass over a host that is slow to answer and take the spare, so a fault once froze an idle agent.
   Faults now follow the hosts that the session really has.

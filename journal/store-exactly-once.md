@@ -59,4 +59,4 @@ On loopback, on a 32-core EPYC virtual machine that was running other work:
 | 64 processes connect at once, each sets a key and waits for all 64 | 30, 31 and 43 ms in three runs |
 | A frozen store raises `StoreLost`, with defaults | 6.01 s |
 
-Throughput is in [store-throughput.md](store-throughput.md).
+Throughput is in [store-throughput.md](store-throughput.md) and [store-speed.md](store-speed.md).

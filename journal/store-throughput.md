@@ -1,6 +1,7 @@
 # Store: where a request's time goes
 
-The aim, with 64 client processes, is 44,000 gets and 49,000 adds a second. The first version missed both.
+The first version aimed at 44,000 gets and 49,000 adds a second with 64 client processes, and missed both.
+[store-speed.md](store-speed.md) has the later work, with aims taken from the TCPStore figures below.
 
 Each client ran a closed loop over loopback TCP for 1 s a run, with 64-byte values, on a 32-core EPYC virtual
 machine that was running other work. The figures are rough: medians and ranges of five interleaved runs, with
@@ -19,8 +20,8 @@ first, and the likely cause is that glibc maps fresh memory for each block over 
 | This store, 64 KiB reads | 32,900 (29,600 to 46,600) | 29,200 (28,200 to 45,200) |
 | A bare epoll echo in Python, as a ceiling | 46,300 (37,800 to 58,500) | 46,200 (42,500 to 60,900) |
 
-The same echo over Unix sockets was 16 to 35% faster than over TCP, in two runs of each. The store does not
-use them.
+The same echo over Unix sockets was 16 to 35% faster than over TCP, in two runs of each. The store later
+took them up for clients on its own host.
 
 ## Yielding before sleeping
 
