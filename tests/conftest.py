@@ -3,6 +3,7 @@
 import contextlib
 import os
 import secrets
+import signal
 from pathlib import Path
 
 import pytest
@@ -20,6 +21,8 @@ def pytest_configure():
     os.environ.pop("OARLOCK_TLS", None)
     # Each new interpreter would otherwise spin a thread on every core while NumPy loads.
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    # A shell starts background jobs with Ctrl-C ignored, and our children would inherit that.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
     adopt_orphans()
 
 

@@ -1,5 +1,7 @@
 """Damage is caught on every transport, shared memory included, before user code can see it."""
 
+import os
+
 import numpy as np
 import pytest
 import rig
@@ -8,7 +10,10 @@ from rig import MB
 from rig_proxy import proxied_session
 
 import oarlock
+from oarlock.collectives import api
+from oarlock.collectives import meeting as meetings
 from oarlock.controller import stripes
+from oarlock.wire import frames
 from oarlock.wire.frames import checksum
 
 
@@ -68,3 +73,24 @@ def test_a_contribution_damaged_in_shared_memory_fails_the_reduction(session, re
     with pytest.raises(oarlock.LinkFailed, match="checksum"):
         session.call(reduce).get()
     assert not (tmp_path / "seen").exists()
+
+
+def test_a_damaged_contribution_in_a_pipe_is_never_summed():
+    def step():
+        x = np.ones(1000, "float32")
+        oarlock.allreduce(x)
+        if oarlock.rank() == 0:
+            # A frame with the right tag and length, one bit of which changes after its checksum is taken.
+            meeting = api.context.world._meeting
+
+            def swap_badly(views, fds, kind, tag, flags):
+                frame = bytearray(frames.encode(kind, flags, tag, views[0][1]))
+                frame[-1] ^= 1
+                os.write(fds[1][1], frame)
+                meeting.disagree(1)
+
+            meetings.swap = swap_badly
+        return oarlock.allreduce(x)
+
+    with rig.open_session(2, "pipe") as session, pytest.raises(oarlock.LinkFailed, match="checksum"):
+        session.call(step).get()
