@@ -14,6 +14,7 @@ that they found. Each has a test now.
 | A worker that waited for store keys, or for a blocked terminal, was declared stuck. | Tests of false alarms | Only collectives and replies showed their waits. | Both count as waiting on the runtime. |
 | The first fix for that let a worker poll the store for ever. | A test written against the fix | It used `busy`, and leaving `busy` is progress. | Only getting the keys is progress, so `command_timeout_s` applies. |
 | `session.call` was accepted just after `session.store` had raised `SessionEnded`. | The fault check, 1 of 200 runs | Two connections heard of the end at different moments. | The store's client tells the generation before it raises. |
+| The end of a generation reached the controller as a `CommandError`. | The fault check, seed 1007 | Behind a slow link, a worker's store client heard of the end while its lease still held. | Its own generation's ending is never a command's error. |
 | One bad connection killed a worker's accepting thread, and the next push then waited for 600 s. | Fuzzing | That thread also shows that the GIL is free, and a held GIL excuses a silent lane. | It drops the connection, or ends the generation. |
 | `get(timeout_s)` ignored its timeout behind a full queue. | A test of limits | A fetch is a command, and waited for the window like any other. | The deadline covers that wait. |
 | A relay held 45 MiB of replies where the limit said 4. | A test of limits | It reads all that a worker has written, and the kernel had grown the socket's buffers. | Those buffers are fixed at 256 KiB. |

@@ -247,3 +247,13 @@ def test_calling_a_ref_to_a_number_is_an_error_and_runs_no_other_function(local)
     defined = local.call(oarlock.size).command - 1
     with pytest.raises(CommandError, match="'int' object is not callable"):
         local.call(local.put(defined)).get()
+
+
+def test_an_ending_that_a_worker_hears_before_its_relay_is_not_a_command_error(errors):
+    def hear_first():
+        raise oarlock.StoreLost(oarlock.store().generation, "heard early")
+
+    with rig.open_session(2, "auto", on_error=errors.append) as session:
+        with pytest.raises(oarlock.StoreLost, match="heard early"):
+            session.on(1).call(hear_first).get()
+        assert not errors

@@ -85,8 +85,12 @@ class Standing:
 
     def fail(self, text: str, kind: type[SessionEnded] = LinkFailed) -> NoReturn:
         """Ends the generation, and raises the first cause, which may be another."""
-        host, text = self.board.part.host, f"{self.spec.name(self.rank)} {text}"
-        fault, told = Fault(Cause.of(kind, text, rank=self.rank, host=host, command=self.command)), False
+        text, host = f"{self.spec.name(self.rank)} {text}", self.board.part.host
+        self.end(Cause.of(kind, text, rank=self.rank, host=host, command=self.command))
+
+    def end(self, cause: Cause) -> NoReturn:
+        """Offers `cause` to the monitor, and waits for the verdict, or for the lease to run out."""
+        fault, told = Fault(cause), False
         while True:
             told = told or self.tell(fault)
             self.check()

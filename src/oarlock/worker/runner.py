@@ -8,7 +8,7 @@ import traceback
 from collections.abc import Callable
 from typing import Any
 
-from oarlock.errors import SessionEnded, clip
+from oarlock.errors import Cause, SessionEnded, clip
 from oarlock.membership import commands
 from oarlock.membership.board import IDLE, WATCHED
 from oarlock.membership.commands import CALL, POSITIONAL, SEND, held, resolve, spoiled
@@ -159,7 +159,8 @@ class Runner:
         standing = self._standing
         standing.end_if_forked(error.code if isinstance(error, SystemExit) and type(error.code) is int else 1)
         if isinstance(error, SessionEnded) and error.generation == standing.spec.generation:
-            standing.check()
+            # The store's client can hear of the end before the relay does. That is no error of the command.
+            standing.end(Cause.behind(error))
         if isinstance(error, commands.Poisoned):
             return Failure(standing.rank, number, error.failure.root, error.failure.traceback)
         frames = error.__traceback__
