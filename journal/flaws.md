@@ -37,5 +37,7 @@ A review of the whole source, and a trial as a new user, then found these. Each 
 | Ctrl-C could leave a lock held. | Locks that the caller's thread takes are safe to interrupt. |
 | No session started on conda's Python, which lacks `os.memfd_create`. | The call goes through libc. |
 
-Still open: the controller keeps about 80 bytes for each failed command until the generation ends, and each group keeps
+Still open: nobody watches an agent, so a frozen one is found only by a connection that times out, 7 s after somebody
+needs it. With a second fault that delays the need, seed 1605 takes 11.5 s. The relay should watch its agent, and dials
+to a silent one should fail at once. A worker's memory grew by 8% over the soak, for no known reason. The controller keeps about 80 bytes for each failed command until the generation ends, and each group keeps
 1 MiB of slots for each member for as long.
