@@ -37,7 +37,26 @@ A review of the whole source, and a trial as a new user, then found these. Each 
 | Ctrl-C could leave a lock held. | Locks that the caller's thread takes are safe to interrupt. |
 | No session started on conda's Python, which lacks `os.memfd_create`. | The call goes through libc. |
 
-Still open: nobody watches an agent, so a frozen one is found only by a connection that times out, 7 s after somebody
-needs it. With a second fault that delays the need, seed 1605 takes 11.5 s. The relay should watch its agent, and dials
-to a silent one should fail at once. A worker's memory grew by 8% over the soak, for no known reason. The controller keeps about 80 bytes for each failed command until the generation ends, and each group keeps
+## A frozen agent, needed late
+
+Seed 1605 pauses a worker for 3.9 s during a push and freezes the agent. The error came after 11.1 to 11.5 s. Nobody
+watched the agent, so it was found only by a connection that timed out, and that clock started when the pause ended:
+two bounds ran one after the other.
+
+| Option | Outcome |
+|---|---|
+| Stop excusing a push's dial while a worker cannot run Python | 11.1 s. The dial still starts late. |
+| End the generation whenever its agent is silent | Not built. It is the simplest, but one frozen agent would end every session on its host, though none may ever need it. |
+| Give each relay a port, so that nothing needs the agent | Not built. Each host would need a range of ports open, and not one. |
+| The relay times its agent's silence, a slow dial *knocks* at the monitor, and the monitor ends the generation when it has both | 6.4 to 6.7 s in six runs. Kept. |
+
+The limit is the 6.5 s that a dial always had, now counted from the agent's last word. So a crowded host raises no alarm
+that a dial at that moment would not have raised. Knocks go to the monitor, and not the news of a silent agent to every
+dialler, because that leaves one judge and sends nothing while dials are quick.
+
+Looking for other paths showed one that the seed does not take. With `"auto"` and `"pipe"`, a local session mailed a
+new lane to its agent and wrote into it at once, so the wait looked like a silent link. It now waits for the agent's
+answer, as a TCP dial does.
+
+Still open: a worker's memory grew by 8% over the soak, for no known reason. The controller keeps about 80 bytes for each failed command until the generation ends, and each group keeps
 1 MiB of slots for each member for as long.

@@ -9,16 +9,19 @@ import secrets
 import socket
 import subprocess
 import sys
+from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 
 from oarlock.errors import Refused
+from oarlock.membership.knocks import knocking
+from oarlock.membership.messages import Knock
 from oarlock.wire import tls
 from oarlock.wire.channel import Channel
 from oarlock.wire.frames import unpack
-from oarlock.wire.handshake import Hello, dial, join_address, listen
+from oarlock.wire.handshake import Hello, await_admission, dial, join_address, listen
 from oarlock.wire.mail import Mailbox
 from oarlock.wire.secret import load_secret, token_path
 from oarlock.wire.streams import Stream, Watch, deadline, pipe_pair, socket_pair
@@ -32,8 +35,14 @@ class Door:
 
     def __init__(self, address: str, secret: bytes, host: str = "") -> None:
         self.address, self.secret, self.host = address, secret, host or address
+        self.on_knock: Callable[[Knock], object] | None = None
+        """Set while a generation runs behind this door."""
 
     def open(self, hello: Hello, watch: Watch) -> Stream:
+        """Blocks until the agent has admitted the stream. Raises `ChannelError` or `Refused`."""
+        return self._dial(hello, knocking(hello.rank, self.on_knock, watch) if self.on_knock else watch)
+
+    def _dial(self, hello: Hello, watch: Watch) -> Stream:
         return dial(self.address, self.secret, hello, watch, spread=hello.route == "lane")[0]
 
     def ends(self, stream: Stream) -> tuple[str, str]:
@@ -52,8 +61,14 @@ class MailDoor(Door):
         super().__init__(agent.address, secret, "localhost")
         self.mailbox, self._make_pair = agent.mailbox, pipe_pair if pipes else socket_pair
 
-    def open(self, hello: Hello, watch: Watch) -> Stream:
-        return self.mailbox.dial(hello, self._make_pair, watch)
+    def _dial(self, hello: Hello, watch: Watch) -> Stream:
+        stream = self.mailbox.dial(hello, self._make_pair, watch)
+        try:
+            await_admission(stream, watch)
+        except BaseException:
+            stream.close()
+            raise
+        return stream
 
     def ends(self, stream: Stream) -> tuple[str, str]:
         return "127.0.0.1", "127.0.0.1"

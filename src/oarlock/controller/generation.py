@@ -82,6 +82,8 @@ class Generation:
         store_port = self._launch(spec.parts[0], self._leases[0])
         spec.store = join_address(split_address(spec.parts[0].address)[0], store_port)
         self._attend_monitor()
+        for lease in self._leases:
+            lease.door.on_knock = self.tell_monitor
         with Pool(32, "oarlock-launch") as pool:
             try:
                 list(pool.map(self._launch, spec.parts[1:], self._leases[1:]))
@@ -281,6 +283,8 @@ class Generation:
         self.loop.close()
 
     def clean_up(self) -> None:
+        for lease in self._leases:
+            lease.door.on_knock = None
         for stream in self._outputs:
             stream.close()
         self._cleanup.close()

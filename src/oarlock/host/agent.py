@@ -121,7 +121,9 @@ class Agent:
             self._quitting = True
             return self._patrol()
         if letter and letter[1]:
-            (_, taker), stream = self._admit(letter[0]), Stream(letter[1])
+            (answer, taker), stream = self._admit(letter[0]), Stream(letter[1])
+            with contextlib.suppress(ChannelError):  # The taker finds that its dialler has gone.
+                stream.write([pack(answer)])
             (taker or Stream.close)(stream)
 
     def _admit(self, hello: Hello) -> Admission:
@@ -250,6 +252,7 @@ class Agent:
             while letter := run.relay.mailbox.receive():
                 run.silent_s = 0
                 run.spec.store = run.spec.store or letter[0].body.decode(errors="replace")
+                run.relay.mailbox.offer(Hello("alive"))
         except ChannelError:
             # The store, in the same group, may still have to tell the other hosts.
             self._loop.on_readable(run.relay.mailbox.fd, None)

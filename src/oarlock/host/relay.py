@@ -16,7 +16,17 @@ from oarlock.host.crew import Crew
 from oarlock.host.forks import describe_exit, fork, on_child_exit
 from oarlock.membership.board import Board
 from oarlock.membership.commands import WINDOW_BYTES, Ack, Launched
-from oarlock.membership.messages import FROM_MONITOR, TO_RELAY, Ended, Failure, Fault, Part, Report, Spec
+from oarlock.membership.messages import (
+    FROM_MONITOR,
+    TO_RELAY,
+    Ended,
+    Failure,
+    Fault,
+    Knock,
+    Part,
+    Report,
+    Spec,
+)
 from oarlock.membership.replies import Replies
 from oarlock.membership.service import Service
 from oarlock.membership.timing import KILL_AFTER_S, PING_S, SILENCE_S, STORE_SILENCE_S, now_ns, now_s
@@ -81,7 +91,8 @@ class Relay:
         self._workers: list[Connection] = []
         self._failures: list[Failure] = []
         self._received_bytes = 0
-        self._answered_at, self._alert_until = now_s(), 0.0
+        self._answered_at = self._agent_heard_at = now_s()
+        self._alert_until = 0.0
         self._started = self._gathering = self._ended = False
 
     def _start_store(self, interface: str) -> None:
@@ -179,7 +190,7 @@ class Relay:
             self._crew.printer.excuse(workers)
             # After the board, so that a command reported as done has its failure in the same report.
             self._hear_workers()
-            self._monitor.post(pack(Report(sent_ns, workers, self._failures)))
+            self._monitor.post(pack(Report(sent_ns, workers, self._failures, now_s() - self._agent_heard_at)))
             self._failures = []
 
     def _report_while_alert(self) -> None:
@@ -193,7 +204,7 @@ class Relay:
         for _ in range(_MAX_FAILURES * 2):
             if not (letter := self._crew.notes.receive()):
                 return
-            if isinstance(note := unpack(letter[0].body, TO_RELAY), Fault):
+            if not isinstance(note := unpack(letter[0].body, TO_RELAY), Failure):
                 self._tell_monitor(note)
             elif len(self._failures) < _MAX_FAILURES:
                 self._failures.append(note)
@@ -217,6 +228,8 @@ class Relay:
         except ChannelError:
             self._loop.on_readable(self._agent.fd, None)
             return self._fault(HostLost, "lost its agent, which has died")
+        if letter:
+            self._agent_heard_at = now_s()
         if letter and letter[1]:
             hello, stream = letter[0], Stream(letter[1])
             if hello.route == "output":
@@ -238,9 +251,9 @@ class Relay:
                 Fault(Cause.of(WorkerLost, text, rank=rank, host=self._part.host, command=report.command))
             )
 
-    def _tell_monitor(self, fault: Fault) -> None:
+    def _tell_monitor(self, message: Knock | Fault) -> None:
         if self._monitor and not self._ended:
-            self._monitor.post(pack(fault))
+            self._monitor.post(pack(message))
 
     def _fault(self, kind: type[SessionEnded], text: str) -> None:
         host = self._part.host

@@ -132,6 +132,7 @@ class Report(Struct, tag=True):
     sent_ns: int
     workers: list[WorkerReport]
     failures: list[Failure] = []
+    agent_silent_s: float = 0
 
     def fits(self, part: Part, size: int) -> bool:
         """Whether it speaks only for `part`, and only of ranks that exist."""
@@ -153,6 +154,12 @@ class Blocked(Struct, tag=True):
     """The ranks whose full queues hold the controller up. Empty when it is free again."""
 
     ranks: list[int]
+
+
+class Knock(Struct, tag=True):
+    """Somebody is still waiting for an agent to let a new connection through to `rank`."""
+
+    rank: int
 
 
 class Fault(Struct, tag=True):
@@ -192,7 +199,7 @@ class MemberStatus(Struct, frozen=True):
     waiting_for: list[int] = []
 
 
-TO_MONITOR = decoder_for(Report | Blocked | Fault)
+TO_MONITOR = decoder_for(Report | Blocked | Knock | Fault)
 FROM_MONITOR = decoder_for(Pong | Tick | Ended)
-TO_RELAY = decoder_for(Failure | Fault)
+TO_RELAY = decoder_for(Failure | Knock | Fault)
 STATUS = decoder_for(list[MemberStatus])

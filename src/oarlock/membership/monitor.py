@@ -8,7 +8,7 @@ from __future__ import annotations
 from oarlock.errors import Cause, ControllerLost, HostLost, LinkFailed, WorkerFrozen
 from oarlock.membership.blame import Blame
 from oarlock.membership.messages import Part, Pong, Report, Spec
-from oarlock.membership.timing import SILENCE_S
+from oarlock.membership.timing import LINK_SILENCE_S, SILENCE_S
 
 LINK_DOUBT_S = 0.5
 """A dying process breaks its links first, so a broken link waits this long for a better explanation."""
@@ -19,6 +19,7 @@ class Monitor:
         self._spec = spec
         self._controller_heard = now
         self._heard = dict.fromkeys(spec.parts, now)
+        self._agent_silent_s = dict.fromkeys(spec.parts, 0.0)
         self._broken_link: tuple[Cause, float] | None = None
         self.blame = Blame(spec, now)
         self.cause: Cause | None = None
@@ -28,7 +29,7 @@ class Monitor:
 
     def hear_host(self, part: Part, report: Report, now: float) -> Pong | None:
         """Returns the answer that renews the host's lease, unless the generation is over."""
-        self._heard[part] = now
+        self._heard[part], self._agent_silent_s[part] = now, report.agent_silent_s
         for failure in report.failures:
             self.blame.note(failure)
         for worker in report.workers:
@@ -40,6 +41,16 @@ class Monitor:
                     now,
                 )
         return None if self.cause else Pong(report.sent_ns, now - self._controller_heard)
+
+    def hear_knock(self, rank: int, now: float) -> None:
+        """A dial's patience runs from when the agent went silent, however much later the dial began."""
+        for part, silent_s in self._agent_silent_s.items():
+            if rank in part.ranks and silent_s >= LINK_SILENCE_S:
+                text = (
+                    f"the agent on {part.host} is frozen: no heartbeat for {silent_s:.1f} s, "
+                    f"and a new connection to rank {rank} needs it"
+                )
+                self.fault(Cause.of(HostLost, text, rank=part.first, host=part.host), now)
 
     def lose_controller(self, how: str, now: float) -> None:
         self.fault(Cause.of(ControllerLost, f"the controller {how}"), now)

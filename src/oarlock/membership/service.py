@@ -6,7 +6,7 @@ import socket
 from collections.abc import Callable
 
 from oarlock.errors import CorruptFrame
-from oarlock.membership.messages import TO_MONITOR, Blocked, Ended, Fault, Part, Spec, Tick
+from oarlock.membership.messages import TO_MONITOR, Blocked, Ended, Fault, Knock, Part, Spec, Tick
 from oarlock.membership.monitor import Monitor
 from oarlock.membership.timing import KILL_AFTER_S, PING_S, now_s
 from oarlock.store.server import StoreServer
@@ -83,6 +83,8 @@ class Service:
             self._monitor.fault(message.cause, now_s())
         elif isinstance(message, Blocked):
             self._monitor.blame.blocking = message.ranks
+        elif isinstance(message, Knock):
+            self._monitor.hear_knock(message.rank, now_s())
         elif not part or not message.fits(part, self._spec.size):
             raise CorruptFrame("a report names ranks that are not the host's")
         elif pong := self._monitor.hear_host(part, message, now_s()):

@@ -13,7 +13,7 @@ import msgspec
 
 from oarlock.errors import Cause, ChannelError, HostLost, LinkFailed, SessionEnded
 from oarlock.membership.board import BUSY_UNTIL_NS, LEASE_NS, PROGRESS, WAITING, Board
-from oarlock.membership.messages import Failure, Fault, Spec, Wait
+from oarlock.membership.messages import Failure, Fault, Knock, Spec, Wait
 from oarlock.membership.timing import SILENCE_S, VERDICT_WAIT_S, now_ns
 from oarlock.wire.handshake import Hello
 from oarlock.wire.mail import Mailbox
@@ -77,7 +77,7 @@ class Standing:
         self.words[WAITING] = 0
         self.words[PROGRESS] += 1
 
-    def tell(self, message: Failure | Fault) -> bool:
+    def tell(self, message: Failure | Knock | Fault) -> bool:
         """Tries to pass a message to the monitor, without blocking."""
         with contextlib.suppress(ChannelError):
             return self._relay.offer(Hello("note", body=msgspec.msgpack.encode(message)))

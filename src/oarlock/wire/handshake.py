@@ -173,6 +173,10 @@ def _introduce(stream: Stream, secret: bytes, hello: Hello, watch: Watch) -> Gen
     if not hmac.compare_digest(proof, _proof(secret, b"listener", theirs, ours)):
         raise Refused("the two ends have different secrets: give both the same OARLOCK_TOKEN or token file")
     write_frame(stream, MESSAGE, 0, msgspec.msgpack.encode(hello), watch)
+    return (yield from _read_answer(stream))
+
+
+def _read_answer(stream: Stream) -> Generator[None, None, Answer]:
     answer: Answer = unpack((yield from _read_message(stream)), _ANSWER)
     if answer.ended:
         raise answer.ended.error(answer.generation)
@@ -189,6 +193,11 @@ def _finish(steps: Generator[None, None, _T], stream: Stream, watch: Watch) -> _
     except StopIteration as finished:
         result: _T = finished.value
         return result
+
+
+def await_admission(stream: Stream, watch: Watch) -> None:
+    """The last step of a handshake alone, for a stream that was mailed. Raises what `dial` does."""
+    _finish(_read_answer(stream), stream, watch)
 
 
 def dial(

@@ -1,0 +1,45 @@
+"""The wait for a frozen agent runs from when it froze, and not from when somebody came to need it."""
+
+import contextlib
+import threading
+import time
+
+import numpy as np
+import pytest
+import rig
+from rig import MB, PROMISE_S
+from rig_processes import part_of
+
+import oarlock
+
+pytestmark = pytest.mark.long
+
+
+@contextlib.contextmanager
+def needed_late(session):
+    """Freezes the last host's agent. The block starts 4 s later, and must end the generation in time."""
+    agent, began = part_of(session, "agent", 3), time.monotonic()
+    agent.pause()
+    try:
+        time.sleep(4)
+        with rig.raises_within(PROMISE_S, oarlock.HostLost, began) as caught:
+            yield
+    finally:
+        agent.resume()
+    assert f"the agent on {session.members[3].host} is frozen" in str(caught.value)
+
+
+def test_a_push_that_needs_a_frozen_agent_fails_in_time(session):
+    with needed_late(session):
+        session.on(3).put(np.ones(MB))
+
+
+def test_an_agent_that_was_frozen_for_long_may_then_pause_under_a_push(session):
+    agent = part_of(session, "agent", 3)
+    agent.pause()
+    time.sleep(7.5)
+    agent.resume()
+    time.sleep(1)
+    agent.pause()
+    threading.Timer(4, agent.resume).start()
+    assert session.call(len, session.put(np.ones(MB))).gather() == [MB] * 4
