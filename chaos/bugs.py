@@ -8,6 +8,7 @@ import copy
 import itertools
 import os
 import subprocess
+import threading
 import time
 from collections.abc import Callable
 from types import SimpleNamespace
@@ -58,6 +59,15 @@ def torn_array(put, session, value, keep):
     return put(session, np.concatenate([value[:-100], np.zeros_like(value[-100:])]), keep=keep)
 
 
+@bug("arrays", "an old fetched array changed", oarlock.Ref, "get")
+def reply_buffer_reused(get, ref, *args):
+    value = get(ref, *args)
+    if isinstance(value, np.ndarray):
+        _memory.get(threading.get_ident(), np.empty(0)).fill(0)
+        _memory[threading.get_ident()] = value
+    return value
+
+
 @bug("store", "outside", oarlock.Store, "add")
 def add_counted_twice(add, store, key, amount):
     if key.startswith("chaos/") and next(_calls) % 5 == 0:
@@ -93,6 +103,16 @@ def one_wrong_bit(allreduce, x, op, out=None):
     if oarlock.rank() == 1 and next(_calls) == 3:
         result.view(np.uint8)[-2] ^= 1
     return result
+
+
+@bug("reductions", "{'dtype'", oarlock, "allreduce")
+def folded_backwards(allreduce, x, op, out=None):
+    """Only in 16-bit sums, where rounding hides the order unless values cancel."""
+    if op != "sum" or x.itemsize != 2 or x.dtype.kind in "iu" or len(x) % 4096 == 0:
+        return allreduce(x, op, out=out)
+    out = np.empty_like(x) if out is None else out
+    out[:] = np.add.accumulate(oarlock.allgather(x)[::-1].astype(np.float32))[-1]
+    return out
 
 
 @bug("reductions", "wrong result", oarlock, "allreduce", KILL_IN_A_SUM)

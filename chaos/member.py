@@ -6,8 +6,8 @@ import threading
 import time
 
 import oarlock
-from chaos import traps, work
-from chaos.record import Recorder, digest
+from chaos import chains, traps, work
+from chaos.record import Hoard, Recorder, digest
 
 
 class Member:
@@ -20,6 +20,9 @@ class Member:
         self.born = self.written = time.monotonic()
         self.faults = [fault for fault in faults if fault["rank"] == self.rank]
         self.last = self.unwritten = self.verbose = 0
+        self.results = Hoard(self.recorder, "result", chains.TURNS)
+        self.arguments = Hoard(self.recorder, "argument", 2)
+        self.shards = Hoard(self.recorder, "shard", 1)
         if ticks:
             threading.Thread(target=self.recorder.tick, daemon=True).start()
 
@@ -58,6 +61,7 @@ class Member:
 
     def reduce(self, number, job, result):
         noises = work.noise(job, self.rank)
+        self.arguments.hold(result)
         with self.recorder.call("reduce", number=number) as outcome:
             outcome.update(turns=0, trail=work.extend("", result))
             self.stand_at("before-sum")
@@ -71,6 +75,17 @@ class Member:
         self.stand_at("after-sum")
         return result
 
+    def chain(self, number, turns):
+        results = []
+        with self.recorder.call("chain", number=number) as outcome:
+            try:
+                chains.run(turns, self.rank, self.size, oarlock.allreduce, results)
+            finally:
+                outcome.update(turns=len(results), trail=list(map(digest, results)))
+        for result in results:
+            self.results.hold(result)
+        return results[-1]
+
     def exchange(self, number, job):
         if self.rank in job["ranks"]:
             with self.recorder.call("exchange", number=number) as outcome:
@@ -78,8 +93,10 @@ class Member:
                 fault = self.due("exchange")
                 outcome["digest"] = digest(traps.during(fault, call) if fault else call())
 
-    def receive(self, number, value, kept):
+    def receive(self, number, value, kept, hold):
         self.recorder.write("received", number=number, digest=digest(value))
+        if hold:
+            self.shards.hold(value[1:])  # This view outlives the ref. Other shards are freed with theirs.
         if not kept:
             return value
         self.stand_at("kept")

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 PR_SET_CHILD_SUBREAPER = 36
+SYS_PIDFD_SEND_SIGNAL, SYS_PIDFD_OPEN = 424, 434
 GONE = (FileNotFoundError, ProcessLookupError, PermissionError)
 
 
@@ -24,6 +25,21 @@ class Process(NamedTuple):
 def adopt_orphans():
     """So that nothing can leave the run by losing its parent."""
     ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+
+
+def _syscall(*arguments):
+    """Pythons built for old systems, such as conda's, lack their own calls for pidfds."""
+    if (result := ctypes.CDLL(None, use_errno=True).syscall(*map(ctypes.c_long, arguments))) < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return result
+
+
+def open_pidfd(pid):
+    return _syscall(SYS_PIDFD_OPEN, pid, 0)
+
+
+def send_signal(pidfd, number):
+    _syscall(SYS_PIDFD_SEND_SIGNAL, pidfd, number, 0, 0)
 
 
 def alive():

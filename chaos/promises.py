@@ -32,6 +32,7 @@ def verdict(history):
     for generation in history.generations:
         for log in generation.logs:
             checked.update(call["call"] for call in log.calls("reduce", "exchange", "store") if call["ok"])
+            checked["chained"] += sum(call.get("turns", 0) for call in log.calls("chain"))
             checked["array"] += sum(1 for _ in log.events("received"))
             checked["command"] += sum(event["consecutive_before"] + 1 for event in log.events("ran"))
     if not checked["reduce"]:

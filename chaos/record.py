@@ -4,6 +4,7 @@ An event is one write(2), so it survives SIGKILL. A call is recorded before it i
 Times are the writer's CLOCK_MONOTONIC, and compare across processes only on one machine.
 """
 
+import collections
 import itertools
 import math
 import os
@@ -68,6 +69,20 @@ class _Call:
 
     def __exit__(self, kind, error, traceback):
         self._recorder.write("end", id=self._number, error=error and describe(error), **self._outcome)
+
+
+class Hoard:
+    """Holds the last few arrays that the runtime handed over, and records what became of each."""
+
+    def __init__(self, recorder, what, count):
+        self._recorder, self._what, self._count = recorder, what, count
+        self._held = collections.deque()
+
+    def hold(self, array):
+        self._held.append((array, digest(array)))
+        if len(self._held) > self._count:
+            old, before = self._held.popleft()
+            self._recorder.write("held", what=self._what, before=before, after=digest(old))
 
 
 class Log:

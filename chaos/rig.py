@@ -84,7 +84,7 @@ class Rig:
             self.recorder.write("exit", pid=pid)
 
         try:
-            self._pidfds[pid] = pidfd = os.pidfd_open(pid)
+            self._pidfds[pid] = pidfd = processes.open_pidfd(pid)
         except ProcessLookupError:
             self._pidfds[pid] = None
             ended()
@@ -96,7 +96,7 @@ class Rig:
             self.watch(pid)
             if pid not in self.exited:
                 with contextlib.suppress(ProcessLookupError):
-                    signal.pidfd_send_signal(self._pidfds[pid], number)
+                    processes.send_signal(self._pidfds[pid], number)
 
     def census(self):
         """Each host's processes, its agent first."""

@@ -46,7 +46,7 @@ def show_violations(verdict):
 def show_checked(checked):
     print(
         f"Checked {checked['command']:,} commands, {checked['reduce']:,} reducing commands, "
-        f"{checked['exchange']:,} other collectives, "
+        f"{checked['chained']:,} chained reductions, {checked['exchange']:,} other collectives, "
         f"{checked['array']:,} pushed arrays and {checked['store']:,} store requests, over all processes."
     )
 

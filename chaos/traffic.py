@@ -3,6 +3,7 @@
 A command takes its number and is issued under one lock, so the numbers give the order of issue.
 """
 
+import collections
 import contextlib
 import itertools
 import operator
@@ -16,9 +17,9 @@ import numpy as np
 
 import chaos
 import oarlock
-from chaos import work
+from chaos import chains, work
 from chaos.member import Member, dispatch_aside
-from chaos.record import digest
+from chaos.record import Hoard, digest
 
 cloudpickle.register_pickle_by_value(chaos)  # Other hosts need no copy of the checker.
 
@@ -26,6 +27,7 @@ STEP_S = 0.04
 BURST_S = 0.01
 GROUPS = 8  # A group keeps its buffers until the generation ends, so a long run must reuse a few.
 KEPT_BYTES = (1 << 20) + 13
+CHAIN_BYTES = 6 << 20
 SALTS = 509  # Steps repeat after this many, so that a long run needs few references.
 
 
@@ -63,6 +65,7 @@ class Traffic:
         self._lock = threading.Lock()
         self._number = 0
         self._threads = []
+        self._fetched = collections.defaultdict(lambda: Hoard(recorder, "fetched array", 2))
 
     @contextlib.contextmanager
     def attempt(self):
@@ -91,6 +94,7 @@ class Traffic:
                 ("store_wait", 0),
                 ("store_client", 0.01),
                 ("store_client", 0.01),
+                ("chain", 0.1),
             ]:
                 label = f"{name}{len(self._threads)}"
                 thread = threading.Thread(target=self._repeat, args=(name, label, gap_s), name=label)
@@ -161,9 +165,14 @@ class Traffic:
                 return self._number, self.session.call(self.member, method, self._number, *args)
 
     def _reduce(self, rng, job):
-        number, ref = self._issue("reduce", job, work.opening(job), job=job)
-        with self.recorder.call("result", number=number) as outcome:
-            outcome["digest"] = digest(ref.get(rng.randrange(self.size)))
+        number, ref = self._issue("reduce", job, opening := work.opening(job), job=job)
+        opening[:] = 0  # It was captured at the call.
+        self._fetch("result", number, ref, rng.randrange(self.size))
+
+    def _fetch(self, call, number, ref, rank):
+        with self.recorder.call(call, number=number, rank=rank) as outcome:
+            outcome["digest"] = digest(array := ref.get(rank))
+        self._fetched[threading.get_ident()].hold(array)
 
     def _step(self, rng, serial, label):
         salt = self.seed * SALTS + serial % SALTS
@@ -179,6 +188,11 @@ class Traffic:
         length = int(self.load["large_bytes"] * rng.uniform(0.5, 1)) // np.dtype(work.DTYPES[dtype]).itemsize
         job = dict(scale="large", salt=rng.getrandbits(40), dtype=dtype, op=op, rounds=1)
         self._reduce(rng, dict(job, batch=1, length=length))
+
+    def _chain(self, rng, serial, label):
+        most_bytes = CHAIN_BYTES if self.size <= 16 else self.load["large_bytes"]
+        turns = chains.draw(random.Random(f"{self.seed}/{label}/{serial % SALTS}"), self.size, most_bytes)
+        self._fetch("result", *self._issue("chain", turns, job=turns), rng.randrange(self.size))
 
     def _exchange(self, rng, serial, label):
         pick = random.Random(f"{self.seed}/{serial % GROUPS}")
@@ -229,10 +243,8 @@ class Traffic:
             pushed = push(value, keep=keep)
         for array in arrays:
             array[:] = 0  # The buffer is ours again.
-        number, ref = self._issue("receive", pushed, keep, digests=digests)
-        rank = rng.randrange(self.size)
-        with self.recorder.call("fetch", number=number, rank=rank) as outcome:
-            outcome["digest"] = digest(ref.get(rank))
+        number, ref = self._issue("receive", pushed, keep, not keep and salt % 3 != 0, digests=digests)
+        self._fetch("fetch", number, ref, rng.randrange(self.size))
 
     def _store_in_workers(self, rng, serial, label):
         ranks = rng.sample(range(self.size), min(self.size, 8))

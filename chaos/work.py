@@ -19,7 +19,7 @@ VERBS = [
     "allreduce", "reduce_scatter", "broadcast", "scatter", "gather", "allgather", "alltoall", "barrier",
     "pipeline",
 ]  # fmt: skip
-FOLDS = {"sum": np.add, "avg": np.add, "max": np.maximum, "min": np.minimum}
+FOLDS = {"sum": np.add, "avg": np.add, "max": np.maximum, "min": np.minimum, "prod": np.multiply}
 
 
 def tile(base, length):

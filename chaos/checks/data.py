@@ -3,7 +3,9 @@
 import json
 from collections import defaultdict
 
-from chaos import work
+from chaos import chains, work
+
+REFERENCES = {"reduce": work.reference, "chain": chains.reference}
 
 
 def _issued(generation, method):
@@ -22,6 +24,10 @@ def whole_arrays(history, generation):
         sent = digests[rank % len(digests)]
         if event["digest"] != sent:
             yield f"{who} got {event['digest']} from command {event['number']}, but {sent} was sent"
+    for log in generation.logs:
+        for event in log.events("held"):
+            if event["before"] != event["after"]:
+                yield f"an old {event['what']} changed while {log.name} held it: {event['before']}"
 
 
 def order(history, generation):
@@ -51,28 +57,34 @@ def _islands(generation):
     return list(islands.values())
 
 
+def _expected(generation):
+    """For each reducing command: a worker's trail after each number of turns, the last result, the job."""
+    islands, references, expected = _islands(generation), {}, {}
+    for call in generation.controller.calls("issue"):
+        if call["method"] in REFERENCES:
+            if (key := json.dumps(call["job"])) not in references:
+                references[key] = REFERENCES[call["method"]](call["job"], islands)
+            expected[call["number"]] = (*references[key], call["job"])
+    return expected
+
+
 def reductions(history, generation):
-    islands, references = _islands(generation), {}
-
-    def reference(job):
-        key = json.dumps(job)
-        if key not in references:
-            references[key] = work.reference(job, islands)
-        return references[key]
-
-    expected = {number: reference(call["job"]) for number, call in _issued(generation, "reduce").items()}
+    expected = _expected(generation)
     claimed, entered_by_all, finished_by_all = set(), set(expected), set(expected)
     for log in generation.workers.values():
         entered, finished = set(), set()
-        for call in log.calls("reduce"):
+        for call in log.calls(*REFERENCES):
             number, turns = call["number"], call.get("turns", 0)
             entered.add(number)
             if call["ok"]:
                 finished.add(number)
             if turns:
                 claimed.add(number)
-            if "trail" in call and call["trail"] != expected[number][0][turns]:
-                yield f"{log.name} holds a wrong result from the first {turns} reductions of command {number}"
+            trails, _, job = expected[number]
+            if "trail" in call and call["trail"] != trails[turns]:
+                if call["call"] == "chain":
+                    job = next(job[at] for at in range(turns) if call["trail"][at] != trails[turns][at])
+                yield f"{log.name} holds a wrong result from command {number}, after {turns} turns: {job}"
         entered_by_all &= entered
         finished_by_all &= finished
     for number in claimed - entered_by_all:

@@ -89,7 +89,11 @@ def delays(history, generation):
         found = {}
         for log in generation.logs:
             end = min(told[log.name], _last_sign(history, generation, log))
-            done = [c["end"] for c in log.calls("reduce", "result", "start") if c["ok"] and c["end"] <= end]
+            done = [
+                c["end"]
+                for c in log.calls("reduce", "chain", "result", "start")
+                if c["ok"] and c["end"] <= end
+            ]
             begin = max(done) if done else log.first("hello")["t"]
             found[log.name] = _running_s(begin, end, pauses(history, generation, log))
         return found
