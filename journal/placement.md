@@ -21,8 +21,15 @@ These were weighed but not built, so they have no numbers:
 | Take hosts in one global order | It cannot deadlock, but everyone queues at the same hosts, and a silent one delays them all. |
 | Split a lost host's ranks over smaller gaps | It would change the order of float sums in the middle of a run. |
 
-**A batch ends after 0.1 s without an answer,** not at a timeout. Late answers still count, so a slow network costs
-extra questions and never a false `FleetFull`.
+**A batch ends after 0.1 s without an answer,** not at a timeout. Late answers still count, so a slow network never
+causes a false `FleetFull`. At first it did cause a flood of questions, just when the network could least carry them. The
+next batch now waits up to 1 s while most of the last is unanswered, which costs a mostly silent fleet that second.
+Placing 16 workers, with 900 names for 20 agents and every connection delayed (one run each):
+
+| Delay | 0 | 0.3 s | 0.7 s | 1.5 s | 2.5 s |
+|---|---|---|---|---|---|
+| Without the wait: hosts asked, seconds | 16, 0.04 | 112, 0.66 | 240, 1.39 | 304, 2.38 | 304, 3.33 |
+| With it | 16, 0.03 | 16, 0.32 | 16, 0.74 | 48, 1.62 | 112, 2.62 |
 
 **The first 16 hosts follow from the machine and command line,** so that a restarted controller finds its kept shards.
 The rest are random. The worry was that identical controllers would collide; the "same command" row shows the price.

@@ -109,19 +109,21 @@ def test_a_session_takes_the_fewest_hosts_and_the_tightest_fit(rooms, slots, sha
     assert search.fewest_hosts(rooms, slots) == shares
 
 
-def test_a_large_fleet_is_not_contacted_in_full(wide, monkeypatch):
+@pytest.mark.parametrize("delay_s", [0, 0.7])
+def test_a_large_fleet_is_not_contacted_in_full_even_on_a_slow_network(wide, monkeypatch, delay_s):
     # Every name leads to one of the real agents, which have room for far more than is asked.
     asked, resolve = [], socket.getaddrinfo
 
     def resolve_to_loopback(name, port, **options):
         asked.append(name)
+        time.sleep(delay_s)
         return resolve("127.0.0.1", port, **options)
 
     monkeypatch.setattr(socket, "getaddrinfo", resolve_to_loopback)
     hosts = [f"h{i}:{wide[i % 20].split(':')[1]}" for i in range(900)]
     with placed(16, hosts) as parts:
         assert [count for _, count in parts] == [8, 8]
-    assert len(asked) < 300
+    assert len(asked) < 200
 
 
 def test_the_same_program_lands_on_the_same_hosts_again(wide, monkeypatch):

@@ -29,6 +29,8 @@ _ENOUGH_SEEN = 256
 """After this many hosts, a placement that fits is taken even if one on fewer hosts might exist."""
 _QUIET_S = 0.1
 """A batch is over when no answer has come for this long. Its stragglers still count when they answer."""
+_SLOW_S = 1.0
+"""How long the next batch is held back while most of this one has not answered."""
 _MAX_BACKOFF_S = 0.5
 _MAX_PROBLEMS_SHOWN = 8
 _random = random.SystemRandom()  # Forked or seeded controllers must not all choose alike.
@@ -142,7 +144,7 @@ class Search:
         survey, backoff_s = self._survey, 0.02
         with contextlib.closing(survey):
             while True:
-                for seen in self._batches():
+                for seen in self._batches(overdue):
                     if shares := self._take(seen):
                         return [survey.offers.pop(host) for host in self._hosts if host in shares]
                 for lease in survey.offers.values():
@@ -151,15 +153,21 @@ class Search:
                 time.sleep(_random.uniform(0, backoff_s))
                 backoff_s = min(2 * backoff_s, _MAX_BACKOFF_S)
 
-    def _batches(self) -> Iterator[int]:
-        """Asks ever more hosts, and after each batch yields how many it has asked."""
-        order, seen, size = self._order, 0, FIRST_BATCH
+    def _batches(self, overdue: float) -> Iterator[int]:
+        """Asks ever more hosts, and whenever answers pause yields how many it has asked."""
+        survey, order, seen, size = self._survey, self._order, 0, FIRST_BATCH
         while batch := order[seen : seen + size]:
             for host in batch:
-                self._survey.ask(host)
-            self._survey.settle([host for host in batch if host not in self._doubted], _QUIET_S)
+                survey.ask(host)
+            awaited = {host for host in batch if host not in self._doubted}
             seen, size = seen + len(batch), min(2 * size, _LARGEST_BATCH)
-            yield seen
+            patience = min(overdue, time.monotonic() + _SLOW_S)
+            while True:
+                survey.settle(awaited, _QUIET_S)
+                yield seen
+                # When most are late the network is slow, and more questions would only slow it further.
+                if 2 * len(awaited & survey.pending) <= len(awaited) or time.monotonic() >= patience:
+                    break
 
     def _plan(self, seen: int, preference: list[str]) -> dict[str, int]:
         offers = self._survey.offers
