@@ -64,10 +64,11 @@ def serve_for_a_second(serving, end, serve=fleet_driver._Serving.serve):
 
 @pytest.mark.parametrize(("host", "passed"), [("lost", True), ("sound", False)])
 def test_only_sessions_on_lost_hosts_may_err(host, passed):
-    generations = [Generation([host], 101, 102, 110), Generation(["spare"], 116, 117, 130)]
+    generations = [Generation([host], 101, 102, 109), Generation(["spare"], 116, 117, 130)]
     record = Record(0, 8, generations, [Failure(115, "HostLost", "why", host, 0)])
     results = Results(Load(1, 100, 30, 0, 1, 8, 8), 3, 24, [8], [record])
     figures = summarize([results], Fault(110, ["lost"]))
     assert figures["passed"] == passed
     if passed:
         assert (figures["fault_to_error_s_worst"], figures["fault_to_serving_s_worst"]) == (5, 7)
+        assert (figures["answer_to_error_s_worst"], figures["answer_to_answer_s_worst"]) == (6, 8)

@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import contextlib
 import math
+import socket
 import time
 from concurrent.futures import Future
 from functools import partial
@@ -88,7 +89,9 @@ def _read_machine() -> tuple[str, float, float, float]:
     user, nice, system, _, _, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
     kib = {line.split()[0]: int(line.split()[1]) for line in Path("/proc/meminfo").read_text().splitlines()}
     used_mib = (kib["MemTotal:"] - kib["MemAvailable:"]) / 1024
-    return boot_id(), time.monotonic(), (user + nice + system + irq + softirq) / 100, used_mib
+    # Virtual machines that were restored from one snapshot share a boot id.
+    name = f"{socket.gethostname()} {boot_id()}"
+    return name, time.monotonic(), (user + nice + system + irq + softirq) / 100, used_mib
 
 
 class _Serving:

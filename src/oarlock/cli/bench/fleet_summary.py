@@ -50,12 +50,17 @@ def _was_hit(record: Record, fault: Fault) -> bool:
 
 
 def _recovery(hit: list[Record], fault: Fault) -> Figures:
-    errors_s, recoveries_s = [], []
+    errors_s, recoveries_s, silences_s, outages_s = [], [], [], []
     for record in hit:
         if times := [failure.at for failure in record.failures if failure.at >= fault.at]:
             errors_s.append(times[0] - fault.at)
             if again := _answers_from(record, times[-1]):
                 recoveries_s.append(again - fault.at)
+            # These need no fault time, which is vague when hosts do not all go at one moment.
+            lasts = (generation.last_answer_at for generation in record.generations)
+            if last := max((at for at in lasts if at and at <= times[0]), default=None):
+                silences_s.append(times[0] - last)
+                outages_s += [again - last] if again else []
     return {
         "lost_hosts": len(fault.hosts),
         "sessions_on_lost_hosts": len(hit),
@@ -63,6 +68,8 @@ def _recovery(hit: list[Record], fault: Fault) -> Figures:
         "of_those_not_serving_again": len(hit) - len(recoveries_s),
         **_spread("fault_to_error_s", errors_s),
         **_spread("fault_to_serving_s", recoveries_s),
+        **_spread("answer_to_error_s", silences_s),
+        **_spread("answer_to_answer_s", outages_s),
     }
 
 
@@ -86,6 +93,9 @@ def summarize(parts: Sequence[Results], fault: Fault | None) -> Figures:
         if record.failed_steps and not record.failures
     ]
     firsts_s = [at - run.load.start_at for record in records if (at := _answers_from(record, 0))]
+    starts_s = [
+        record.generations[0].started_at - run.load.start_at for record in records if record.generations
+    ]
     machines = {name: usage for record in records for name, usage in record.machines.items()}
     figures: Figures = {
         "benchmark": "fleet",
@@ -97,6 +107,7 @@ def summarize(parts: Sequence[Results], fault: Fault | None) -> Figures:
         "filled": sum(run.sizes) / run.slots,
         "sessions_missing": sorted(set(range(len(run.sizes))) - {record.index for record in records}),
         "sessions_never_serving": len(records) - len(firsts_s),
+        **_spread("workers_up_s", starts_s),
         **_spread("first_serve_s", firsts_s),
         "rate": run.load.rate,
         **_spread("commands_per_s", [record.commands_per_s for record in records], min),
