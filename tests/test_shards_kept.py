@@ -51,10 +51,10 @@ def entries(pid):
 
 def plant(name, data):
     """In a worker: gives the shelf other bytes under a name."""
-    from oarlock.worker.kept import Keeper
+    from oarlock.worker.kept import Draft, Keeper
 
     keeper = next(each for each in gc.get_objects() if type(each) is Keeper)
-    draft = keeper.draft(name, len(data))
+    draft = Draft(name, len(data))
     draft.pages.view()[:] = data
     keeper.keep(draft, lambda: None)
 

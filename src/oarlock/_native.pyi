@@ -89,6 +89,9 @@ class Island:
     """
 
     def __new__(cls, memory: memoryview, stride: int, count: int, index: int, /) -> Island: ...
+    def resume(self) -> None:
+        """Carries on from this member's counter, after other memory has been mapped at the same address."""
+
     def post(
         self, data: _Bytes, start: int, stop: int, piece_bytes: int, tag: int, flag: int, step: int, /
     ) -> None:

@@ -3,15 +3,18 @@
 from __future__ import annotations
 
 import operator
+import threading
+import weakref
 from collections.abc import Iterable
 from contextlib import AbstractContextManager
 from typing import Any
 
 from oarlock.collectives.arena import Arena
-from oarlock.collectives.group import Group
+from oarlock.collectives.group import Group, Plans
 from oarlock.collectives.letters import Letters
 from oarlock.collectives.links import Links
 from oarlock.collectives.meeting import Meeting
+from oarlock.collectives.subsets import Counts, SubsetMeeting
 from oarlock.membership.standing import Standing
 from oarlock.store.client import Store
 
@@ -20,22 +23,27 @@ class Context:
     def __init__(self, standing: Standing, store: Store, links: Links, arena: Arena) -> None:
         self.standing, self.store, self._links, self._arena = standing, store, links, arena
         self._letters = Letters(standing, links)
-        self._groups: dict[tuple[int, ...], Group] = {}
-        self.world = self.group(range(standing.size))
+        self._plans, self._counts, self._making = Plans(), Counts(), threading.Lock()
+        everybody = tuple(range(standing.size))
+        self.world = Group(Meeting(standing, links, arena, everybody), self._letters, self._plans)
+        self._groups = weakref.WeakValueDictionary({everybody: self.world})
 
     def group(self, ranks: Iterable[int]) -> Group:
         standing, members = self.standing, tuple(sorted(map(operator.index, ranks)))
-        if members in self._groups:
-            return self._groups[members]
+        if found := self._groups.get(members):
+            return found
         if standing.rank not in members:
             raise ValueError(f"rank {standing.rank} is not in {list(members)}: only members can use a group")
         if members[0] < 0 or members[-1] >= standing.size or len(set(members)) < len(members):
             raise ValueError(
                 f"a group needs distinct ranks from 0 to {standing.size - 1}, not {list(members)}"
             )
-        # Of two threads that get here at once both must use one group, since it counts the island's rounds.
-        made = Group(Meeting(standing, self._links, self._arena, members), self._letters)
-        return self._groups.setdefault(members, made)
+        # Two threads that get here at once must use one group, since it counts its collectives.
+        with self._making:
+            if not (found := self._groups.get(members)):
+                meeting = SubsetMeeting(standing, self._links, self._arena, members, self._counts)
+                found = self._groups[members] = Group(meeting, self._letters, self._plans)
+        return found
 
 
 context: Context | None = None

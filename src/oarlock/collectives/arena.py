@@ -1,64 +1,153 @@
-"""A host's shared memory for collectives: one region for each group, made once and reused.
+"""A host's shared memory for collectives: a region for each set of its workers that has met lately.
 
-It has no name and is sparse, so only the slots that are used take memory, and none outlives the workers.
+Groups with the same members on this host share one island. That of all the host's workers lasts for the
+generation. Of the others each worker holds the `HELD` that it used last, and lets go of the rest by itself.
+
+All of an island's state is in its region, so a member that comes back carries on from its own counter. The
+last to let go clears the region. No member is then part-way through a collective, and none lags by a whole
+one, because nobody finishes a round before all have posted it. So all start again from round zero.
+
+The memory has no name and is sparse, so only the slots that are used take any, and none outlives the workers.
 """
 
 from __future__ import annotations
 
+import contextlib
+import fcntl
 import mmap
 import os
-from collections.abc import Sequence
+import time
+import weakref
+from collections.abc import Iterator
 
-from xxhash import xxh3_128_hexdigest
+import numpy as np
 
 from oarlock._native import Island
-from oarlock.errors import Refused
 from oarlock.membership.standing import Standing
-from oarlock.store.client import Store
 from oarlock.wire.memory_files import memory_file
-from oarlock.wire.rings import populate
+from oarlock.wire.pages import Pages
 
 SLOT_BYTES = 512 << 10
 """What one member posts in one round. Small enough that a round stays in the cores' caches."""
-MAX_REGIONS = 4096
+HELD = 16
+_LINE_BYTES = 128
+_RETRY_S = 50e-6
+
+
+def _whole_pages(size_bytes: int) -> int:
+    return -(-size_bytes // mmap.PAGESIZE) * mmap.PAGESIZE
 
 
 def _stride(members: int) -> int:
     """A counter and two slots, with room for each piece's checksum and padding."""
-    return -(-(128 + 2 * (SLOT_BYTES + 128 * members + 128)) // mmap.PAGESIZE) * mmap.PAGESIZE
+    return _whole_pages(128 + 2 * (SLOT_BYTES + 128 * members + 128))
+
+
+def _entry(workers: int) -> np.dtype:
+    """A region's members, as a bit for each of the host's workers, and how many of them hold it."""
+    return np.dtype([("members", f"S{-(-workers // 8)}"), ("holders", "i4")])
+
+
+def _offset(workers: int, region: int) -> int:
+    """First come a line for each worker and the table of regions. The whole host's region has no entry."""
+    head_bytes = _whole_pages(workers * (_LINE_BYTES + HELD * _entry(workers).itemsize))
+    return head_bytes + region * workers * _stride(workers)
 
 
 def create_arena(workers: int) -> int:
     fd = memory_file("oarlock-islands")
-    os.ftruncate(fd, MAX_REGIONS * workers * _stride(workers))
+    os.ftruncate(fd, _offset(workers, workers * HELD + 1))
     return fd
 
 
+class Seat:
+    """This worker's place on an island. Its addresses never change, whatever memory is behind them."""
+
+    def __init__(self, places: tuple[int, ...], place: int) -> None:
+        self.places, self.region = places, -1
+        self.stride, self.index = _stride(len(places)), places.index(place)
+        self.pages = Pages(len(places) * self.stride, huge=False)
+        self.island = Island(memory := self.pages.view(), self.stride, len(places), self.index)
+        self.rounds = memory.cast("q")[:: self.stride // 8]
+        """Each member's round number."""
+
+
 class Arena:
-    def __init__(self, fd: int, standing: Standing, store: Store) -> None:
-        self._fd, self._standing, self._store = fd, standing, store
+    """`enter` and `leave` are only for the one thread that is in a collective."""
 
-    def _region(self, group: Sequence[int]) -> int:
-        """Members agree on a free region through the store, and none waits for another to do it."""
-        if len(group) == self._standing.size:
-            return 0
-        prefix = f"oarlock/regions/{self._standing.board.part.first}"
-        key = f"{prefix}/{xxh3_128_hexdigest(repr(group).encode())}"
+    def __init__(self, fd: int, standing: Standing) -> None:
+        self._fd, self._standing = fd, standing
+        self._first, self._workers = standing.board.part.first, standing.board.part.count
+        self._place = standing.rank - self._first
+        head = Pages(_offset(self._workers, 0), huge=False)
+        head.share(fd)
+        lines_bytes, memory = self._workers * _LINE_BYTES, head.view()
+        self._inside = memory[:lines_bytes].cast("q")[:: _LINE_BYTES // 8]
+        """The region that each worker may be reading, or zero."""
+        table = np.frombuffer(memory, _entry(self._workers), self._workers * HELD, lines_bytes)
+        self._members, self._holders = table["members"], table["holders"]
+        self._seats = weakref.WeakValueDictionary[tuple[int, ...], Seat]()
+        self._held: dict[Seat, None] = {}
+        """The least recently used first."""
+        self._alone, self._everybody = self.seat([standing.rank]), self.seat(standing.board.part.ranks)
+        self._alone.region = self._everybody.region = 0
+        if standing.spec.transport == "auto" and self._workers > 1:
+            self._everybody.pages.share(fd, _offset(self._workers, 0))
+            self._everybody.pages.populate(self._place * self._everybody.stride, self._everybody.stride)
+
+    def seat(self, ranks: list[int] | range) -> Seat:
+        """The one seat among these neighbours. If its `region` is not zero, use it only after `enter`."""
+        places = tuple(rank - self._first for rank in ranks)
+        return self._seats.get(places) or self._seats.setdefault(places, Seat(places, self._place))
+
+    def enter(self, seat: Seat) -> None:
+        held = self._held
+        if seat.region > 0:
+            del held[seat]
+        else:
+            if len(held) == HELD:
+                self._let_go(next(iter(held)))
+            self._take(seat)
+        held[seat] = None
+        self._inside[self._place] = seat.region
+
+    def leave(self) -> None:
+        self._inside[self._place] = 0
+
+    def _take(self, seat: Seat) -> None:
+        members = sum(1 << place for place in seat.places).to_bytes(self._members.itemsize, "little")
+        with self._table():
+            # An entry is free when nobody holds it, and there is one for each hold.
+            found = np.flatnonzero((self._members == members) & (self._holders > 0))
+            entry = int(found[0] if len(found) else self._holders.argmin())
+            self._members[entry] = members
+            self._holders[entry] += 1
+        seat.region = entry + 1
+        seat.pages.share(self._fd, _offset(self._workers, seat.region))
+        seat.island.resume()
+
+    def _let_go(self, seat: Seat) -> None:
+        """Frees this worker's slots too, unless a slow member may still be reading its last round."""
+        if all(self._inside[place] != seat.region for place in seat.places):
+            seat.pages.erase(seat.index * seat.stride + mmap.PAGESIZE, seat.stride - mmap.PAGESIZE)
+        with self._table():
+            self._holders[seat.region - 1] -= 1
+            if not self._holders[seat.region - 1]:
+                seat.pages.erase(0, len(seat.places) * seat.stride)
+        seat.pages.unshare()
+        seat.region = -1
+        del self._held[seat]
+
+    @contextlib.contextmanager
+    def _table(self) -> Iterator[None]:
+        """Nobody waits for anything while holding this lock, and the lease bounds the wait for it."""
+        while True:
+            with contextlib.suppress(BlockingIOError):
+                fcntl.lockf(self._fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            self._standing.check()
+            time.sleep(_RETRY_S)
         try:
-            region = int(self._store.get(key))
-        except KeyError:
-            region = int(self._store.compare_set(key, None, b"%d" % self._store.add(prefix, 1))[1] or 0)
-        if region >= MAX_REGIONS:
-            raise Refused("this host has run out of shared memory for groups: reuse groups")
-        return region
-
-    def island(self, group: Sequence[int], members: Sequence[int]) -> tuple[Island, memoryview]:
-        """The island of this worker's neighbours in `group`, and a view of each one's round number."""
-        workers, stride = self._standing.board.part.count, _stride(len(members))
-        offset = self._region(group) * workers * _stride(workers)
-        mapping = mmap.mmap(self._fd, len(members) * stride, offset=offset)
-        memory, index = memoryview(mapping), members.index(self._standing.rank)
-        island = Island(memory, stride, len(members), index)
-        if len(members) > 1:
-            populate(mapping, index * stride, stride)
-        return island, memory.cast("q")[:: stride // 8]
+            yield
+        finally:
+            fcntl.lockf(self._fd, fcntl.LOCK_UN)

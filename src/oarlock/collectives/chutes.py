@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import mmap
 import os
+import threading
 from collections.abc import Sequence
 
 from oarlock.wire.memory_files import memory_file
@@ -21,7 +22,23 @@ _READ_BYTES = 64 << 10
 class Chute(RingStream):
     def __init__(self, fd: int) -> None:
         """`fd` stays the caller's."""
-        super().__init__(memoryview(mmap.mmap(fd, _MEMORY_BYTES)), bounded=True)
+        self._mapping = mmap.mmap(fd, _MEMORY_BYTES)
+        super().__init__(memoryview(self._mapping), bounded=True)
+        self._positions = memoryview(self._mapping).cast("q")[:32:16]
+        """The ring's two counters: the bytes written, and the bytes read."""
+        self._writing, self._tidied_at = threading.Lock(), 0
+
+    def write(self, buffers: Sequence[bytes | bytearray | memoryview]) -> int:
+        with self._writing:
+            return RingStream.write(self, buffers)
+
+    def tidy(self) -> None:
+        """Frees the pages of an empty ring, unless it has gone all the way round since last time."""
+        with self._writing:
+            written, read = self._positions
+            if written == read and written - self._tidied_at < _MEMORY_BYTES:
+                self._mapping.madvise(mmap.MADV_REMOVE, mmap.PAGESIZE)
+            self._tidied_at = written
 
     def read_into(self, buffers: Sequence[memoryview]) -> int | None:
         total, read = 0, self.ring.read
@@ -41,8 +58,18 @@ class Chute(RingStream):
             watch()
 
 
+_written_here: list[Chute] = []
+
+
+def tidy_chutes() -> None:
+    """Any thread may call this. Only a ring's writer can know that it stays empty meanwhile."""
+    for chute in _written_here:
+        chute.tidy()
+
+
 def chute_pair() -> tuple[Stream, Stream]:
     """The writing end, and the descriptor from which another process makes the reading end."""
     far = Stream([memory_file("oarlock-chute")])
     os.ftruncate(far.read_fd, _MEMORY_BYTES)
-    return Chute(far.read_fd), far
+    _written_here.append(near := Chute(far.read_fd))
+    return near, far

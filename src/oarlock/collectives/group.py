@@ -22,7 +22,7 @@ from oarlock.collectives.reduce_scatter import ReduceScatter
 from oarlock.collectives.steps import NOTHING, Step, roll_call
 from oarlock.wire.tensors import is_tensor, to_array, to_tensor
 
-_MAX_PLANS, _MAX_PLANNED_BYTES = 512, 8 << 30
+_MAX_PLANS, _MAX_PLANNED_BYTES = 1024, 8 << 30
 """A plan has a step for each round, which makes it about a 300th of its array."""
 _REDUCE_SCATTER = Pattern("reduce_scatter", dealt=True)
 _ndarray = np.ndarray
@@ -38,6 +38,23 @@ class _Plan(NamedTuple):
     sends: bool
 
 
+class Plans:
+    """One budget for the plans of all a worker's groups. It keeps a group alive while that has any."""
+
+    def __init__(self) -> None:
+        self._planners: set[Group] = set()
+        self._count = self._planned_bytes = 0
+
+    def make_room(self, planner: Group, size_bytes: int) -> None:
+        if self._count >= _MAX_PLANS or self._planned_bytes > _MAX_PLANNED_BYTES:
+            self._count = self._planned_bytes = 0
+            while self._planners:
+                self._planners.pop()._forget_plans()
+        self._planners.add(planner)
+        self._count += 1
+        self._planned_bytes += size_bytes
+
+
 class Group:
     """Some of a session's workers, from `oarlock.group`. Ranks and roots are always the session's ranks.
 
@@ -45,8 +62,8 @@ class Group:
     something else. It returns a new array, or `out`, whose contents are unspecified after a failure.
     """
 
-    def __init__(self, meeting: Meeting, letters: Letters) -> None:
-        self._meeting, self._letters = meeting, letters
+    def __init__(self, meeting: Meeting, letters: Letters, budget: Plans) -> None:
+        self._meeting, self._letters, self._budget = meeting, letters, budget
         self.ranks = meeting.ranks
         """The members, ascending. Rows of arrays are in this order."""
         self.rank = self.ranks.index(meeting.standing.rank)
@@ -54,8 +71,8 @@ class Group:
         self.size = len(self.ranks)
         self._reductions: dict[tuple[str, np.dtype, tuple[int, ...]], Reduction] = {}
         self._plans: dict[tuple[object, ...], _Plan] = {}
-        self._planned_bytes = 0
         self._barrier = "barrier", meeting.fingerprint("barrier"), roll_call(meeting), NOTHING, NOTHING
+        budget.make_room(self, 0)
 
     def __repr__(self) -> str:
         return f"oarlock.group({list(self.ranks)})"
@@ -73,7 +90,7 @@ class Group:
             if not source.dtype.isnative:
                 return self.allreduce(_native(source), op, out=out)
             plan = Reduction(self._meeting, op, source.dtype, source.shape)
-            self._make_room(source.nbytes)
+            self._budget.make_room(self, source.nbytes)
             self._reductions[op, source.dtype, source.shape] = plan
         if out is None:
             result = np.empty(source.shape, plan.result)
@@ -122,6 +139,10 @@ class Group:
         """Blocks for the next value from `source`. Another `tag`, or a misfit with `out`, is a mismatch."""
         return self._letters.receive(self._member(source, "source"), tag, out)
 
+    def _forget_plans(self) -> None:
+        self._reductions.clear()
+        self._plans.clear()
+
     def _member(self, rank: int, name: str) -> int:
         if (rank := operator.index(rank)) not in self.ranks:
             members = f"0 to {self.size - 1}" if self.ranks[-1] < self.size else list(self.ranks)
@@ -138,7 +159,7 @@ class Group:
         if (plan := self._plans.get(key)) is None:
             if pattern is _REDUCE_SCATTER and not x.dtype.isnative:
                 return self._perform(pattern, option, _native(x), out)
-            self._make_room(x.nbytes if pattern.dealt or pattern.from_root else x.nbytes * self.size)
+            self._budget.make_room(self, x.nbytes * (1 if pattern.dealt or pattern.from_root else self.size))
             plan = self._plans[key] = self._plan(pattern, option, x.dtype, x.shape)
         what, fingerprint, run, dtype, shape, sends = plan
         source = np.asarray(x, order="C") if sends else NOTHING
@@ -149,13 +170,6 @@ class Group:
         if self._meeting.attend(what, fingerprint, run, source, result):
             raise _overflow(what)
         return result if out is None or out is result else deliver(result, out)
-
-    def _make_room(self, size_bytes: int) -> None:
-        if len(self._reductions) + len(self._plans) >= _MAX_PLANS or self._planned_bytes > _MAX_PLANNED_BYTES:
-            self._reductions.clear()
-            self._plans.clear()
-            self._planned_bytes = 0
-        self._planned_bytes += size_bytes
 
     def _root(self, root: int | None) -> int:
         return self.ranks[0] if root is None else self._member(root, "root")

@@ -58,7 +58,8 @@ class Meeting:
         """The members that share memory, in the order in which they fold. `ranks` is ascending."""
         self.neighbours = next(island for island in self.islands if standing.rank in island)
         self.place = self.neighbours.index(standing.rank)
-        self.island, self._rounds = arena.island(ranks, self.neighbours)
+        self.seat = arena.seat(self.neighbours)
+        self.island, self._rounds = self.seat.island, self.seat.rounds
 
     def fingerprint(self, what: str) -> int:
         return xxh3_64_intdigest(f"{self.standing.spec.generation} {self.ranks} {what}".encode())

@@ -8,6 +8,8 @@ so nobody can succeed when members disagree.
 from __future__ import annotations
 
 import math
+from collections.abc import Callable
+from types import MethodType
 from typing import NamedTuple
 
 import numpy as np
@@ -55,7 +57,7 @@ class Reduction:
         islands, size_bytes = meeting.islands, self._count * dtype.itemsize
         if len(islands) == len(meeting.ranks):
             self._crossing = Crossing(meeting, list(meeting.ranks), recipe, 1)
-            self.run = self._between_loners
+            self._way = Reduction._between_loners
         elif len(islands) > 1:
             lanes = max(1, min(min(map(len, islands)), size_bytes // (_LANE_BYTES * (len(islands) - 1))))
             lane = [island[min(meeting.place, lanes - 1)] for island in islands]
@@ -65,9 +67,9 @@ class Reduction:
             step = max(1, _CROSSING_BYTES // (rounds[0].piece * self._wide_size))
             self._batches = [rounds[at : at + step] for at in range(0, len(rounds), step)]
             self._in_lane = meeting.place < lanes
-            self.run = self._across_islands
+            self._way = Reduction._across_islands
         elif size_bytes * len(meeting.ranks) <= _ONE_ROUND_BYTES:
-            self.run = self._in_one_round
+            self._way = Reduction._in_one_round
         else:
             size, out_size = self._size, self._out_size
             self._steps = [
@@ -78,7 +80,12 @@ class Reduction:
                 )
                 for start, stop, piece, mine in self._rounds(len(meeting.ranks))
             ]
-            self.run = self._within_island
+            self._way = Reduction._within_island
+
+    @property
+    def run(self) -> Callable[[np.ndarray, np.ndarray], bool]:
+        """Bound afresh, so that a dropped plan is no cycle, which would wait for a full collection."""
+        return MethodType(self._way, self)
 
     def _rounds(self, owners: int) -> list[_Round]:
         rounds, step = [], SLOT_BYTES // max(self._size, self._out_size)

@@ -114,4 +114,9 @@ FUNCTION(collect, "wnnnnnn") {
     return PyLong_FromLong(status);
 }
 
-PyMethodDef island_methods[] = {EXPORT(post), EXPORT(fold_and_post), EXPORT(fold_into), EXPORT(collect), {NULL}};
+FUNCTION(resume, "") {
+    self->position = counter(self, self->index)->value, self->overdue = 0;
+    Py_RETURN_NONE;
+}
+
+PyMethodDef island_methods[] = {EXPORT(resume), EXPORT(post), EXPORT(fold_and_post), EXPORT(fold_into), EXPORT(collect), {NULL}};

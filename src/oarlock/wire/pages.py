@@ -1,7 +1,7 @@
 """Large mappings, on huge pages where the kernel allows. Each lasts as long as any view of it.
 
 They are made through libc because `mmap.mmap` holds a descriptor for each, cannot be aligned or replaced in
-place, and is unmapped by whichever thread drops it.
+place, and keeps the GIL while it advises the kernel.
 """
 
 from __future__ import annotations
@@ -10,12 +10,12 @@ import ctypes
 import mmap
 import os
 import weakref
-from collections.abc import Callable
 
 import numpy as np
 
 HUGE_BYTES = 2 << 20
-_MAP_FIXED, _MADV_COLLAPSE = 0x10, 25
+_MAP_FIXED, _MADV_FREE, _MADV_POPULATE_WRITE, _MADV_COLLAPSE = 0x10, 8, 23, 25
+_ANONYMOUS = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
 _RELEASE_BYTES = 32 << 20
 
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -25,14 +25,14 @@ _libc.madvise.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)
 _libc.munmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t)
 
 
-def _map(address: int, size_bytes: int, flags: int, fd: int) -> int:
-    mapped: int = _libc.mmap(address, size_bytes, mmap.PROT_READ | mmap.PROT_WRITE, flags, fd, 0)
+def _map(address: int, size_bytes: int, flags: int, fd: int = -1, offset: int = 0) -> int:
+    mapped: int = _libc.mmap(address, size_bytes, mmap.PROT_READ | mmap.PROT_WRITE, flags, fd, offset)
     if mapped == -1:
         raise MemoryError(f"cannot map {size_bytes} bytes: {os.strerror(ctypes.get_errno())}")
     return mapped
 
 
-def unmap(address: int, size_bytes: int) -> None:
+def _unmap(address: int, size_bytes: int) -> None:
     """Drops the pages in steps first, since `munmap` would lock the address space for all of them."""
     for start in range(0, size_bytes, _RELEASE_BYTES):
         _libc.madvise(address + start, min(_RELEASE_BYTES, size_bytes - start), mmap.MADV_DONTNEED)
@@ -40,30 +40,48 @@ def unmap(address: int, size_bytes: int) -> None:
 
 
 class Pages:
-    """Private memory, until a file is mapped over it. When dropped, it calls `release` to unmap it."""
+    """Private memory, until a file is mapped over it."""
 
-    def __init__(self, size_bytes: int, release: Callable[[int, int], None] = unmap) -> None:
-        reserved_bytes = size_bytes + HUGE_BYTES
-        base = _map(0, reserved_bytes, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1)
-        weakref.finalize(self, release, base, reserved_bytes).atexit = False
-        self._address, self._size_bytes = base + -base % HUGE_BYTES, size_bytes
+    def __init__(self, size_bytes: int, huge: bool = True) -> None:
+        reserved_bytes = size_bytes + huge * HUGE_BYTES
+        base = _map(0, reserved_bytes, _ANONYMOUS)
+        weakref.finalize(self, _unmap, base, reserved_bytes).atexit = False
+        self._address, self.size_bytes = base + huge * (-base % HUGE_BYTES), size_bytes
         self.__array_interface__ = {"data": (self._address, False), "shape": (size_bytes,), "typestr": "|u1"}
-        self._advise(mmap.MADV_HUGEPAGE)
+        if huge:
+            self._advise(mmap.MADV_HUGEPAGE)
 
     def _advise(self, advice: int) -> None:
-        _libc.madvise(self._address, self._size_bytes, advice)
+        _libc.madvise(self._address, self.size_bytes, advice)
 
     def view(self) -> memoryview:
         return np.asarray(self).data
 
-    def share(self, fd: int) -> None:
+    def offer(self) -> None:
+        """Lets the kernel take any private page that it needs, until that page is next written."""
+        self._advise(_MADV_FREE)
+
+    def share(self, fd: int, offset: int = 0) -> None:
         """From now on, views read and write the file. It stays the caller's, and must be long enough."""
-        _map(self._address, self._size_bytes, mmap.MAP_SHARED | _MAP_FIXED, fd)
+        _map(self._address, self.size_bytes, mmap.MAP_SHARED | _MAP_FIXED, fd, offset)
         self._advise(mmap.MADV_DONTFORK)
+
+    def unshare(self) -> None:
+        """From now on, views are of private zeros."""
+        _map(self._address, self.size_bytes, _ANONYMOUS | _MAP_FIXED)
+
+    def populate(self, start: int, size_bytes: int) -> None:
+        """Faults whole pages in now, where the kernel can."""
+        _libc.madvise(self._address + start, size_bytes, _MADV_POPULATE_WRITE)
+
+    def erase(self, start: int, size_bytes: int) -> None:
+        """Frees whole pages of the shared file, which then read as zeros. Raises `OSError`."""
+        if _libc.madvise(self._address + start, size_bytes, mmap.MADV_REMOVE):
+            raise OSError(code := ctypes.get_errno(), os.strerror(code))
 
     def borrow(self, fd: int) -> None:
         """From now on, views read the file, and a write goes to a private copy of its page."""
-        _map(self._address, self._size_bytes, mmap.MAP_PRIVATE | _MAP_FIXED, fd)
+        _map(self._address, self.size_bytes, mmap.MAP_PRIVATE | _MAP_FIXED, fd)
         self._advise(mmap.MADV_HUGEPAGE)
 
     def enlarge(self, start: int, stop: int) -> None:

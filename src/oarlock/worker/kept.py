@@ -1,4 +1,4 @@
-"""A worker's side of the shelf: the memory that a push arrives in, and kept shards taken in its place.
+"""A worker's side of the shelf: shards on their way there, and kept shards taken in a push's place.
 
 A kept shard is used only after its bytes have been hashed to its name, and only through a private mapping.
 The shelf is a cache, so an agent that does not answer costs a resend and nothing else.
@@ -8,9 +8,7 @@ from __future__ import annotations
 
 import contextlib
 import os
-import queue
 import select
-import threading
 import weakref
 
 from oarlock.errors import ChannelError
@@ -18,46 +16,27 @@ from oarlock.membership.cargo import DROP, FIND, KEEP, MISSING, NO_ROOM, Claim, 
 from oarlock.wire.handshake import Hello
 from oarlock.wire.mail import Mailbox
 from oarlock.wire.memory_files import memory_file, seal
-from oarlock.wire.pages import Pages, unmap
+from oarlock.wire.pages import Pages
 from oarlock.wire.streams import Watch, deadline, wait_ready
-from oarlock.wire.values import allocate
+from oarlock.worker.memory import Memory
 
 _PATIENCE_S = 2.0
-_OWN_PAGES_BYTES = 8 << 20
 
 
 class Draft:
     """A shard that is still arriving, in a file that is not yet sealed."""
 
-    def __init__(self, name: str, size_bytes: int, pages: Pages) -> None:
-        self.name, self.pages = name, pages
+    def __init__(self, name: str, size_bytes: int) -> None:
+        self.name, self.pages = name, Pages(size_bytes)
         self.fd = memory_file(f"oarlock-shard-{name}", sealable=True)
         weakref.finalize(self, os.close, self.fd)
         os.ftruncate(self.fd, size_bytes)
-        pages.share(self.fd)
+        self.pages.share(self.fd)
 
 
 class Keeper:
-    def __init__(self, shelf: Mailbox, threads: int) -> None:
-        self._shelf, self._threads = shelf, threads
-        self._dropped: queue.SimpleQueue[tuple[int, int]] = queue.SimpleQueue()
-        self._sweeping = threading.Lock()
-
-    def _pages(self, size_bytes: int) -> Pages:
-        """Memory that a thread of its own frees, because freeing gigabytes would hold up commands."""
-        if self._sweeping.acquire(False):
-            threading.Thread(target=self._sweep, name="oarlock-sweep", daemon=True).start()
-        return Pages(size_bytes, lambda *mapping: self._dropped.put(mapping))
-
-    def _sweep(self) -> None:
-        while True:
-            unmap(*self._dropped.get())
-
-    def block(self, size_bytes: int) -> memoryview:
-        return allocate(size_bytes) if size_bytes < _OWN_PAGES_BYTES else self._pages(size_bytes).view()
-
-    def draft(self, name: str, size_bytes: int) -> Draft:
-        return Draft(name, size_bytes, self._pages(size_bytes))
+    def __init__(self, shelf: Mailbox, memory: Memory, threads: int) -> None:
+        self._shelf, self._memory, self._threads = shelf, memory, threads
 
     def keep(self, draft: Draft, watch: Watch) -> None:
         draft.pages.borrow(draft.fd)
@@ -72,9 +51,9 @@ class Keeper:
         for fd in fds:
             try:
                 if os.fstat(fd).st_size == claim.size_bytes:
-                    pages = self._pages(claim.size_bytes)
+                    pages = Pages(claim.size_bytes)
                     pages.borrow(fd)
-                    if self._name_of(view := pages.view(), watch) == claim.name:
+                    if self._name_of(view := self._memory.view(pages), watch) == claim.name:
                         return view
                 self._tell(DROP, claim.name, fd, watch)
             finally:

@@ -28,6 +28,7 @@ from oarlock.wire.frames import MESSAGE, checksum, unpack
 from oarlock.wire.mail import Mailbox
 from oarlock.wire.streams import Inbound, Outbound, Stream, Watch, read_frame, write_frame
 from oarlock.worker.kept import Draft, Keeper
+from oarlock.worker.memory import Memory
 
 _ENLARGE_BYTES = 16 << 20
 
@@ -64,7 +65,8 @@ class Lanes:
     def __init__(self, standing: Standing, links: Links, shelf: Mailbox) -> None:
         self._standing, self._links = standing, links
         threads = len(os.sched_getaffinity(0)) // standing.board.part.count
-        self._keeper = Keeper(shelf, min(max(threads, 1), 8))
+        self._memory = Memory(standing.rank / standing.size)
+        self._keeper = Keeper(shelf, self._memory, min(max(threads, 1), 8))
         self._lock = threading.Lock()
         self._blocks: dict[int, memoryview] = {}
         self._drafts: dict[int, Draft] = {}
@@ -76,8 +78,8 @@ class Lanes:
     def discard(self, transfer: int) -> None:
         with self._lock:
             self._discarded.add(transfer)
-            self._blocks.pop(transfer, None)
             self._drafts.pop(transfer, None)
+            self._blocks.pop(transfer, None)
 
     def accept(self, stream: Stream) -> None:
         threading.Thread(target=self._serve, args=(stream,), name="oarlock-lane", daemon=True).start()
@@ -125,10 +127,10 @@ class Lanes:
         """Where each span of a stripe starts, and its destination."""
         with self._unless_discarded(transfer := offer.transfer):
             if transfer not in self._blocks and offer.name:
-                self._drafts[transfer] = self._keeper.draft(offer.name, offer.size_bytes)
-                self._blocks[transfer] = self._drafts[transfer].pages.view()
+                self._drafts[transfer] = Draft(offer.name, offer.size_bytes)
+                self._blocks[transfer] = self._memory.view(self._drafts[transfer].pages)
             elif transfer not in self._blocks:
-                self._blocks[transfer] = self._keeper.block(offer.size_bytes)
+                self._blocks[transfer] = self._memory.block(offer.size_bytes)
             block, draft = self._blocks[transfer], self._drafts.get(transfer)
         enlarged = offer.cuts[0]
         for start, stop in itertools.pairwise(offer.cuts):

@@ -105,7 +105,7 @@ def run_worker(berth: Berth) -> None:
         try:
             store = _WorkerStore(standing, berth.secret)
             join(store, Member(berth.rank, berth.board.part.host, os.getpid()), spec.size)
-            api.context = api.Context(standing, store, links, Arena(berth.arena, standing, store))
+            api.context = api.Context(standing, store, links, Arena(berth.arena, standing))
             standing.words[JOINED] = 1
             replier = Replier(standing, berth.replies, berth.doorbell)
             Runner(standing, Channel(berth.commands), replier, lanes).run()
