@@ -121,6 +121,33 @@ def test_past_1000_errors_old_commands_still_count_as_failed(local, errors):
         local.close()
 
 
+def test_failures_are_forgotten_once_nothing_depends_on_them(local, errors, gate):
+    kept, root, awaited = (local.call(work.fail_on, [3]) for _ in range(3))
+    heir = local.on(0).call(abs, root)
+    del root
+    # Rank 3 lags, and reports these long after rank 2 has.
+    local.on(3).send(gate.wait)
+    future = local.call(work.fail_on, [2]).fetch(0)
+    for _ in range(1500):
+        local.send(work.fail_on, [2, 3])
+    until(lambda: len(errors) >= 1503)
+    gate.open()
+    total = local.on(0).put(0)
+    for _ in range(60):
+        for _ in range(100):
+            local.send(work.fail_on, [1])
+            total = local.on(0).call(max, total, local.call(work.fail_on, [1]))
+        local.call(int).get()
+    until(lambda: len(errors) >= 13_503)
+    assert len({error.command for error in errors}) == len(errors) <= 13_504
+    assert len(local._generation.results.failed) < 5000
+    for fail in (kept.get, heir.get, awaited.gather, total.get, future.result):
+        with pytest.raises(oarlock.CommandError):
+            fail()
+    with contextlib.suppress(oarlock.CommandError):
+        local.close()
+
+
 def test_one_held_worker_slows_even_commands_for_other_ranks(local, gate):
     local.on(0).send(gate.wait)
     issued = []

@@ -37,7 +37,12 @@ class Dispatcher:
         self._sightings: dict[int, bool] = {}
 
     def ref(self, command: int, ranks: Ranks, sources: tuple[Need, ...] = ()) -> Ref:
-        return Ref(self.fetches, self.issuer.freed, command, ranks, sources)
+        """The caller still holds the refs that `sources` came from, so none of those is forgotten yet."""
+        ref = Ref(self.fetches, self.issuer.freed, command, ranks, sources)
+        if sources:
+            with self._generation.results.lock:
+                self._generation.results.heirs.add(ref)
+        return ref
 
     def command(self, kind: int, ranks: Ranks, fn: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
         """Issues a SEND, or a CALL and returns its ref."""
@@ -142,4 +147,7 @@ class Dispatcher:
                     raise ValueError(f"ranks {lacking} do not hold the result of command {ref.command}")
                 needs.add((ref.command, ref.holders))
         results = self._generation.results
-        return tuple(n for n in needs if n[1].lowest(results.done) < n[0] or n[0] in results.failed)
+        # `done` is read before `failed`, which is written first. One failure is enough to fail a result.
+        unconfirmed = [need for need in needs if need[1].lowest(results.done) < need[0]]
+        failed = [need for need in needs if need[0] in results.failed]
+        return (min(failed, key=operator.itemgetter(0)),) if failed else tuple(unconfirmed)

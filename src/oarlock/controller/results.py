@@ -2,6 +2,8 @@
 
 A request succeeds only when every worker that got its command, or a command that fed it, has finished that
 command without error. Errors always arrive before the acknowledgement that covers them.
+
+A failure is remembered for as long as a ref or a request depends on it, or another rank may yet report it.
 """
 
 from __future__ import annotations
@@ -9,9 +11,10 @@ from __future__ import annotations
 import heapq
 import itertools
 import threading
+import weakref
 from collections import deque
 from collections.abc import Callable
-from typing import TypeAlias
+from typing import Protocol, TypeAlias
 
 from oarlock.controller.ranks import Ranks
 from oarlock.errors import Cause, CommandError, OarlockError
@@ -26,6 +29,12 @@ KEPT_ERRORS = 1000
 
 Need: TypeAlias = tuple[int, Ranks]
 """A command, and the ranks that must have finished it."""
+
+
+class Heir(Protocol):
+    """A ref that fails if any of its sources does."""
+
+    sources: tuple[Need, ...]
 
 
 class Request:
@@ -50,6 +59,10 @@ class Results:
         self._queues: dict[Ranks, list[tuple[int, int]]] = {}
         self._arriving: dict[int, tuple[memoryview, int]] = {}
         self.failed: dict[int, CommandError] = {}
+        self.heirs: weakref.WeakSet[Heir] = weakref.WeakSet()
+        self._released: set[int] = set()
+        """Failed commands that have no ref of their own."""
+        self._sweep_at = KEPT_ERRORS
         self._detailed: deque[int] = deque()
         self._forgotten = CommandError(-1, "?", -1, f"It failed more than {KEPT_ERRORS} errors ago.")
         self.unseen: dict[int, CommandError] = {}
@@ -107,6 +120,8 @@ class Results:
         kind, rank, number, payload = frame
         if kind == commands.FAILURE:
             return self._fail(unpack(payload, commands.FAILURE_REPORT))
+        if kind == commands.RELEASED:
+            return self._release(number)
         if not (request := self.requests.get(number)):
             self._arriving.pop(rank, None)
             return
@@ -144,8 +159,20 @@ class Results:
             self.unreported.append(error)
         self.failed[failure.command] = error
         self._detailed.append(failure.command)
-        if len(self._detailed) > KEPT_ERRORS:
-            self.failed[self._detailed.popleft()] = self._forgotten
+        if len(self._detailed) > KEPT_ERRORS and (oldest := self._detailed.popleft()) in self.failed:
+            self.failed[oldest] = self._forgotten
+
+    def _release(self, command: int) -> None:
+        self._released.add(command)
+        if len(self._released) < self._sweep_at:
+            return
+        needs = [request.needs for request in self.requests.values()], [heir.sources for heir in self.heirs]
+        wanted, reached = {command for each in itertools.chain(*needs) for command, _ in each}, min(self.done)
+        for command in [each for each in self._released - wanted if each <= reached]:
+            self._released.remove(command)
+            self.failed.pop(command, None)
+        # In step with what was looked at, so that sweeping costs a constant for each failure.
+        self._sweep_at = KEPT_ERRORS + 2 * len(self._released) + len(self.requests) + len(self.heirs)
 
     def mark_seen(self, error: BaseException | None) -> None:
         if isinstance(error, CommandError):

@@ -17,7 +17,7 @@ SEND, CALL, DEFINE, SCATTER, FETCH, FREE, DISCARD, SYNC, SUBSET = range(1, 10)
 # The detail of a SEND, CALL or DEFINE says how its payload is written.
 POSITIONAL, WITH_REFS, PARCEL, STAGED = range(4)
 # Kinds of frame from a worker. The detail is its rank, and the number is the fetch's id.
-PLAIN_VALUE, VALUE, VALUE_START, VALUE_CHUNK, NO_VALUE, FAILURE = range(16, 22)
+PLAIN_VALUE, VALUE, VALUE_START, VALUE_CHUNK, NO_VALUE, FAILURE, RELEASED = range(16, 23)
 # Kinds of frame on other channels.
 OUTPUT, CHUNK = 32, 33
 

@@ -31,6 +31,10 @@ class Replier:
         self._write(kind, number, msgspec.msgpack.encode(failure))
         self.ring()
 
+    def release(self, command: int) -> None:
+        """Says that no ref names a failed command, or none does any longer."""
+        self._write(commands.RELEASED, command, b"")
+
     @staticmethod
     def prepare(value: Any) -> bytes | Parcel:
         """The step that runs user code, and so may raise."""

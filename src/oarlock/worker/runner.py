@@ -71,7 +71,7 @@ class Runner:
                         function, args = loads(payload)
                         functions[function](*args)
                     except BaseException as error:
-                        self._report(number, error)
+                        self._report_unnamed(number, error)
                 else:
                     handlers[kind](form, number, payload)
                 # Each check of the lease covers one command's result and the next one's start.
@@ -96,7 +96,7 @@ class Runner:
         try:
             self._evaluate(form, payload)
         except BaseException as error:
-            self._report(number, error)
+            self._report_unnamed(number, error)
 
     def _call(self, form: int, number: int, payload: bytes) -> None:
         try:
@@ -124,8 +124,9 @@ class Runner:
     def _free(self, form: int, number: int, payload: bytes) -> None:
         for command in marshal.loads(payload):
             held.pop(command, None)
-            spoiled.pop(command, None)
             self._functions.pop(command, None)
+            if spoiled.pop(command, None):
+                self._replier.release(command)
 
     def _fetch(self, form: int, number: int, payload: bytes) -> None:
         fetch, command, rank = marshal.loads(payload)
@@ -179,6 +180,10 @@ class Runner:
         self._standing.tell(failure)
         self._replier.failure(commands.FAILURE, number, failure)
         return failure
+
+    def _report_unnamed(self, number: int, error: BaseException) -> None:
+        self._report(number, error)
+        self._replier.release(number)
 
 
 @functools.lru_cache(1024)
