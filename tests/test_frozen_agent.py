@@ -43,3 +43,9 @@ def test_an_agent_that_was_frozen_for_long_may_then_pause_under_a_push(session):
     agent.pause()
     threading.Timer(4, agent.resume).start()
     assert session.call(len, session.put(np.ones(MB))).gather() == [MB] * 4
+
+
+@pytest.mark.parametrize("layout", ["tcp", "hosts"])
+def test_a_first_collective_that_needs_a_frozen_agent_fails_in_time(session):
+    with needed_late(session):
+        rig.works(session)

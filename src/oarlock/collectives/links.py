@@ -7,6 +7,7 @@ import threading
 
 from oarlock.collectives.chutes import Chute, chute_pair
 from oarlock.errors import ChannelError, Refused
+from oarlock.membership.knocks import knocking
 from oarlock.membership.standing import Standing
 from oarlock.membership.timing import LINK_SILENCE_S
 from oarlock.wire.handshake import Hello, dial
@@ -31,7 +32,9 @@ class Links:
             if spec.transport != "tcp" and (mailbox := self._neighbours.get(peer)):
                 make_pair = pipe_pair if spec.transport == "pipe" else chute_pair if one_way else socket_pair
                 return mailbox.dial(hello, make_pair, watch)
-            return dial(spec.part_of(peer).address, self._secret, hello, watch)[0]
+            return dial(
+                spec.part_of(peer).address, self._secret, hello, knocking(peer, standing.tell, watch)
+            )[0]
         except (ChannelError, Refused, OSError) as error:
             standing.fail(f"could not reach {spec.name(peer)}: {error}")
 
