@@ -6,7 +6,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from chaos import bugs, outside, plan, runs, soak
+from chaos import bugs, outside, pairs, plan, runs, soak
 from chaos.promises import PROMISES
 
 
@@ -17,6 +17,7 @@ def _options():
     add("--runs", type=int, default=100, help="how many seeds to run (default 100)")
     add("--seed", type=int, default=0, help="the first seed (default 0)")
     add("--seeds", help="exactly these seeds, separated by commas")
+    add("--pairs", action="store_true", help="run the fixed pairs of faults, or those that --seeds names")
     add("--only", default="", help="skip seeds whose description lacks this text, such as 'kill worker'")
     add("--jobs", type=int, default=cores, help="runs at once (default: one a core)")
     add("--records", type=Path, help="where records go (default: a new temporary folder)")
@@ -30,7 +31,13 @@ def _options():
     add("--hogs", type=int, default=cores // 2, help="CPU hogs in a soak (default: half the cores)")
     add("--workers", type=int, default=64, help="with --hosts or --soak (default 64)")
     add("--transport", choices=["auto", "pipe", "tcp"], default="auto", help="with --hosts or --soak")
-    return parser.parse_args()
+    add("--tls", action="store_true", help="TLS in every run. With --hosts, OARLOCK_TLS gives the files.")
+    options = parser.parse_args()
+    if options.tls and options.hosts and not os.environ.get("OARLOCK_TLS"):
+        parser.error("--tls with --hosts needs OARLOCK_TLS, here and for every agent")
+    if options.tls and (options.soak or options.plant):
+        parser.error("--tls does not apply to --soak or --plant")
+    return options
 
 
 def main():
@@ -55,8 +62,12 @@ def main():
         return soak.run(options.workers, options.transport, options.soak, options.hogs, options.seed, records)
     if options.plant:
         return runs.run_all([bugs.planted(options.plant)], records, 1, options.keep)
-    seeds = range(options.seed, options.seed + options.runs)
-    plans = map(plan.draw, map(int, options.seeds.split(",")) if options.seeds else seeds)
+    seeds = range(pairs.COUNT) if options.pairs else range(options.seed, options.seed + options.runs)
+    plans = map(
+        (pairs if options.pairs else plan).draw,
+        map(int, options.seeds.split(",")) if options.seeds else seeds,
+    )
+    plans = (drawn | {"tls": True} if options.tls else drawn for drawn in plans)
     chosen = [drawn for drawn in plans if options.only in plan.summary(drawn)]
     return runs.run_all(chosen, records, options.jobs, options.keep)
 

@@ -45,12 +45,14 @@ def bug(promise, evidence, owner, name, *faults):
 
 
 def planted(name):
-    return plan(0, 0, 3, "pipe", BUGS[name].faults, bug=name, duration_s=1)
+    tls = BUGS[name].promise == "secrecy"
+    return plan(0, int(tls), 3, "pipe", BUGS[name].faults, bug=name, duration_s=1, tls=tls)
 
 
 _calls = itertools.count(1)
 _memory = {}
 KILL_IN_A_SUM = fault("kill", "worker", "phase", rank=2, place="small", fraction=0, after_s=0.1)
+STUCK = fault("stuck", "worker", "user", place="before-sum")
 PAUSE = fault("pause", "worker", "user", place="before-sum", length_s=3, expect="survives")
 
 
@@ -140,6 +142,23 @@ def late_error(get, ref, *args):
         raise
 
 
+@bug("times", "the docs say 1 s", oarlock.SessionEnded, "__init__", KILL_IN_A_SUM)
+def death_told_slowly(make, *args, **kwargs):
+    time.sleep(max(_memory.setdefault("due", time.monotonic() + 1.2) - time.monotonic(), 0))
+    make(*args, **kwargs)
+
+
+@bug("times", "the docs say 8 s", oarlock.Session, "__init__", STUCK)
+def patience_past_8_s(start, session, *args, **kwargs):
+    start(session, *args, stall_timeout_s=8.2, **kwargs)
+
+
+@bug("bound", "had the error after", oarlock.Session, "__init__", STUCK, PAUSE | {"index": 1, "rank": 1})
+def patience_behind_a_pause(start, session, *args, **kwargs):
+    """Rank 2 waits for rank 0 all along, so rank 1's pause excuses nothing."""
+    start(session, *args, stall_timeout_s=10.1, **kwargs)
+
+
 @bug("cause", "different first causes", oarlock.Ref, "get", KILL_IN_A_SUM)
 def wrong_blame(get, ref, *args):
     try:
@@ -159,6 +178,11 @@ def command_after_the_end(send, session, *args):
 @bug("alarms", "WorkerStuck", oarlock.Session, "__init__", PAUSE)
 def impatience(start, session, *args, **kwargs):
     start(session, *args, stall_timeout_s=1, **kwargs)
+
+
+@bug("secrecy", "plain text", os.environ, "get")
+def tls_setting_ignored(get, name, *default):
+    return "" if name == "OARLOCK_TLS" else get(name, *default)
 
 
 @bug("leftovers", "process sleep", oarlock.Session, "close")

@@ -67,6 +67,7 @@ class Member:
             self.stand_at("before-sum")
             for turn in range(job["rounds"]):
                 x = work.tile(work.contribution(result, noises, turn, self.size), job["length"])
+                outcome["entered"] = time.monotonic()
                 if fault := self.due(job["scale"]):
                     result = traps.reduce_with(fault, x, job["op"])
                 else:
@@ -78,8 +79,13 @@ class Member:
     def chain(self, number, turns):
         results = []
         with self.recorder.call("chain", number=number) as outcome:
+
+            def allreduce(x, op, out):
+                outcome["entered"] = time.monotonic()
+                return oarlock.allreduce(x, op, out=out)
+
             try:
-                chains.run(turns, self.rank, self.size, oarlock.allreduce, results)
+                chains.run(turns, self.rank, self.size, allreduce, results)
             finally:
                 outcome.update(turns=len(results), trail=list(map(digest, results)))
         for result in results:
@@ -91,6 +97,7 @@ class Member:
             with self.recorder.call("exchange", number=number) as outcome:
                 call = functools.partial(work.exchange, job, self.rank)
                 fault = self.due("exchange")
+                outcome["entered"] = time.monotonic()
                 outcome["digest"] = digest(traps.during(fault, call) if fault else call())
 
     def receive(self, number, value, kept, hold):

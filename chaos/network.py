@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 CONTROLLER = -1  # The controller's host.
 SLOW_BYTES_PER_S = 1 << 20
 SLOW_DELAY_S = 0.01
+READABLE = b"OARLOCK\n", b"chaos/register"  # A greeting, and a key.
 
 
 @dataclass(eq=False)
@@ -49,8 +50,13 @@ class Tripwire:
 
 
 class Network:
-    def __init__(self, address, seed):
-        self.address = address
+    """`plain` gets the kinds of link that carried readable text. `on_held(index, link, upstream)` is called
+    when a rule first holds something in one direction."""
+
+    def __init__(self, address, seed, on_held):
+        self.address, self._on_held = address, on_held
+        self.plain = set()
+        self._holding = set()
         self.links = []
         self.tripwires = []
         self._rules = {}
@@ -102,6 +108,8 @@ class Network:
         loop = asyncio.get_running_loop()
         try:
             while data := await loop.sock_recv(source, 1 << 17):
+                if any(text in data[:256] for text in READABLE):
+                    self.plain.add(link.kind)
                 for wire in [w for w in self.tripwires if (w.kind, w.upstream) == (link.kind, upstream)]:
                     if len(data) <= wire.left:
                         wire.left -= len(data)
@@ -119,6 +127,10 @@ class Network:
             link.cut()
 
     async def _held(self, link, upstream):
+        for index, (effect, applies) in self._rules.items():
+            if effect == "hold" and (index, upstream) not in self._holding and applies(link, upstream):
+                self._holding.add((index, upstream))
+                self._on_held(index, link, upstream)
         while self._under("hold", link, upstream):
             await self._changed.wait()
 

@@ -22,7 +22,7 @@ import msgspec
 
 import oarlock
 from chaos import processes, runs
-from chaos.checks import failure
+from chaos.checks import facts, timing
 from chaos.promises import verdict
 from chaos.record import History, Recorder
 from chaos.traffic import Traffic, start
@@ -67,7 +67,7 @@ def _collect(host, remote, folder, recorder, patience_s):
         with contextlib.suppress(oarlock.OarlockError), _alone_on(host) as session:
             files, left = session.call(_read_records, remote, ranks).get()
             if left:
-                time.sleep(failure.BOUND_S)
+                time.sleep(timing.BOUND_S)
                 files, left = session.call(_read_records, remote, ranks).get()
             for name, data in files.items():
                 (folder / Path(name).name).write_bytes(zlib.decompress(data))
@@ -113,7 +113,7 @@ def _drive(hosts, workers, transport, deadline, seed, folder, remote):
             old.close()
             usable = hosts if time.monotonic() > deadline else _reachable(hosts) or hosts
         old.probe()
-        errors = failure.errors(History(folder).generations[-1].controller)
+        errors = facts.errors(History(folder).generations[-1].controller)
         ending = "{type}: {text}".format(**errors[0]["error"]) if errors else "closed"
         print(f"{time.monotonic() - began:6.1f} s  generation {epoch} {ending}", flush=True)
     if old:
@@ -124,8 +124,8 @@ def _drive(hosts, workers, transport, deadline, seed, folder, remote):
 def _show(history):
     print("\nSeconds from each process's last finished reduction to its error or exit, on its own clock:")
     for generation in history.generations:
-        if delays := sorted(failure.delays(history, generation).values()):
-            cause = failure.errors(generation.controller)[0]["error"]["type"]
+        if delays := sorted(timing.delays(history, generation).values()):
+            cause = facts.errors(generation.controller)[0]["error"]["type"]
             spread = f"{delays[0]:.2f} to {delays[-1]:.2f}"
             print(f"  generation {generation.epoch}: {cause}, {len(delays)} processes, {spread}")
     for generation in history.generations:
@@ -147,7 +147,7 @@ def run(hosts, workers, transport, duration_s, patience_s, seed, records):
     recorder = Recorder(folder, "conductor")
     recorder.write("run", one_clock=False)
     threading.Thread(target=recorder.tick, daemon=True).start()
-    print(f"Records: {folder}", flush=True)
+    print(f"TLS is {'on' if os.environ.get('OARLOCK_TLS') else 'off'}. Records: {folder}", flush=True)
     _drive(hosts, workers, transport, time.monotonic() + duration_s, seed, folder, remote)
     with ThreadPoolExecutor(len(hosts)) as pool:
         print(*pool.map(lambda host: _collect(host, remote, folder, recorder, patience_s), hosts), sep="\n")

@@ -9,6 +9,7 @@ import random
 from chaos.traps import BUSY_S
 
 SURVIVABLE_S = 4.0
+FIRST_TLS_SEED = 2000  # Lower seeds keep the meaning that they had before runs could use TLS.
 PROCESSES = ["worker", "worker", "rank0", "relay", "agent", "store", "controller", "host"]
 # (hosts, workers on each) and their odds. No hosts is a session that brings its own agent.
 LAYOUTS = {
@@ -37,7 +38,8 @@ def plan(seed, hosts, each, transport, faults, **fields):
     workers = max(hosts, 1) * each
     load = dict(rounds=4, commands_per_s=1000, large_bytes=(2 << 20) if workers <= 16 else (1 << 20))
     layout = dict(hosts=hosts, each=each, workers=workers, transport=transport)
-    rest = dict(load=load, recovery="restart", spare=False, eager=False, duration_s=0.5, hogs=0, bug="")
+    rest = dict(load=load, recovery="restart", spare=False, eager=False, duration_s=0.5, hogs=0)
+    rest.update(bug="", tls=False)
     return {"seed": seed, **layout, "faults": faults, **rest, **fields}
 
 
@@ -145,6 +147,7 @@ def draw(seed):
         # Otherwise the first fault often ends the generation before the second reaches its point.
         second.update(point="together", place=None)
         second["expect"] = _expect(second["kind"], second["target"], "together", second["link"])
+    drawn["tls"] = seed >= FIRST_TLS_SEED and bool(hosts) and rng.random() < 0.25
     return drawn
 
 
@@ -157,4 +160,5 @@ def summary(plan):
         f"{label(f)} at {f['point']}" + (f" ({f['place']})" if f["place"] else "") for f in plan["faults"]
     )
     where = f"{plan['hosts']} hosts" if plan["hosts"] else "a local session"
-    return f"{plan['workers']} workers on {where}, {plan['transport']}: {faults or 'no faults'}"
+    how = plan["transport"] + (" with TLS" if plan["tls"] else "")
+    return f"{plan['workers']} workers on {where}, {how}: {faults or 'no faults'}"

@@ -3,7 +3,7 @@
 import itertools
 from collections import Counter
 
-from chaos.checks import data, failure, store
+from chaos.checks import data, failure, store, timing
 from chaos.plan import label
 
 PROMISES = {
@@ -12,11 +12,13 @@ PROMISES = {
     "order": (data.order, "Each worker runs its commands in the order of issue, at most once."),
     "reductions": (data.reductions, "A reduction gives the promised bits to every member, or an error."),
     "collectives": (data.collectives, "So do the other collectives, groups, and send and recv."),
-    "bound": (failure.bounded, "Everyone has the error within 10 s, and no call hangs."),
+    "bound": (timing.bounded, "Everyone has the error within 10 s, and no call hangs."),
+    "times": (timing.as_documented, "So within 8 s, or 1 s after a death or damage, or is gone 1 s later."),
     "cause": (failure.first_cause, "Everyone who can reach the store names the same, true, first cause."),
     "fencing": (failure.fencing, "The end is one-way: nothing joins, runs or is accepted after it."),
     "alarms": (failure.no_false_alarm, "A survivable fault ends nothing, and a new generation can start."),
     "leftovers": (failure.nothing_left, "No process, port, memory or file outlives its generation."),
+    "secrecy": (failure.nothing_readable, "With TLS, no link between hosts carries plain text."),
 }
 SHOWN = 3
 
@@ -37,11 +39,12 @@ def verdict(history):
             checked["command"] += sum(event["consecutive_before"] + 1 for event in log.events("ran"))
     if not checked["reduce"]:
         violations.setdefault("alarms", []).append("no reduction ever succeeded")
-    delays = failure.delays(history, history.generations[0]) if history.generations else {}
+    delays = timing.delays(history, history.generations[0]) if history.generations else {}
     return {
         "violations": violations,
         "faults": [label(fault) for fault in history.faults],
         "points": [fault["point"] for fault in history.faults],
         "detection_s": max(delays.values(), default=None),
         "checked": checked,
+        "lag_s": (history.conductor.first("finished") or {}).get("lag_s", 0),
     }

@@ -7,9 +7,11 @@ Signals go through pidfds, so a reused process id is never hit.
 import asyncio
 import contextlib
 import os
+import re
 import resource
 import secrets
 import signal
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -20,6 +22,14 @@ from chaos.network import CONTROLLER
 
 ROOT = Path(__file__).resolve().parent.parent
 LINGER_S = 10
+
+
+def make_certificates(folder):
+    """Follows the recipe in docs/security.md, and returns the folder for `OARLOCK_TLS`."""
+    recipe = re.search(r"```sh\n(.*?)```", (ROOT / "docs/security.md").read_text(), re.S)[1]
+    folder.mkdir()
+    subprocess.run(["sh", "-ec", recipe], cwd=folder, check=True, capture_output=True)
+    return folder / "tls"
 
 
 class Rig:
@@ -40,6 +50,7 @@ class Rig:
         self._environment = os.environ | {
             "PYTHONPATH": os.pathsep.join(map(str, paths)),
             "OARLOCK_TOKEN": secrets.token_hex(16),
+            "OARLOCK_TLS": str(make_certificates(folder / "keys")) if plan["tls"] else "",
             "OPENBLAS_NUM_THREADS": "1",
             "PYTHONFAULTHANDLER": "1",
             "TMPDIR": str(self._temporary),

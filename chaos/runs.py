@@ -14,6 +14,7 @@ from chaos.plan import summary
 from chaos.rig import ROOT
 
 PATIENCE_S = 300
+CROWDED_S = 0.2
 
 
 def run(plan, folder):
@@ -67,6 +68,10 @@ def run_all(plans, records, jobs, keep):
                 failed.append(plan["seed"])
                 print(f"FAILED seed {plan['seed']}: {summary(plan)}\n    records: {folder}")
                 show_violations(verdict)
+                if verdict.get("lag_s", 0) > CROWDED_S:
+                    print(
+                        f"    The machine was crowded: the checker itself ran {verdict['lag_s']:.1f} s late."
+                    )
             elif not keep:
                 shutil.rmtree(folder)
             if done % 50 == 0:

@@ -25,7 +25,6 @@ cloudpickle.register_pickle_by_value(chaos)  # Other hosts need no copy of the c
 
 STEP_S = 0.04
 BURST_S = 0.01
-GROUPS = 8  # A group keeps its buffers until the generation ends, so a long run must reuse a few.
 KEPT_BYTES = (1 << 20) + 13
 CHAIN_BYTES = 6 << 20
 SALTS = 509  # Steps repeat after this many, so that a long run needs few references.
@@ -195,10 +194,9 @@ class Traffic:
         self._fetch("result", *self._issue("chain", turns, job=turns), rng.randrange(self.size))
 
     def _exchange(self, rng, serial, label):
-        pick = random.Random(f"{self.seed}/{serial % GROUPS}")
-        count = self.size if serial % 2 else pick.randint(1, self.size)
-        ranks = sorted(pick.sample(range(self.size), count))
         rng = random.Random(f"{self.seed}/{serial % SALTS}")
+        count = rng.choice([self.size, rng.randint(1, self.size)])
+        ranks = sorted(rng.sample(range(self.size), count))
         length = int(2 ** rng.uniform(8, 20)) // count**2 + 1
         job = dict(verb=rng.choice(work.VERBS), ranks=ranks, root=rng.choice(ranks), length=length)
         job.update(salt=rng.getrandbits(32), rounds=0)

@@ -39,9 +39,11 @@ class Trial:
         self.recorder = Recorder(folder, "conductor")
         self.recorder.write("run", one_clock=True)
         self.rig = Rig(plan, folder, self.recorder)
-        self.network = Network(f"{self.rig.subnet}.200", plan["seed"])
+        self.network = Network(f"{self.rig.subnet}.200", plan["seed"], self.note_silence)
         self.strikes = Strikes(self.rig, self.network, self.recorder, self.strike_companions)
-        self.proxied = any(f["kind"] in LINK_KINDS or f["point"].endswith("bytes") for f in self.faults)
+        on_links = any(f["kind"] in LINK_KINDS or f["point"].endswith("bytes") for f in self.faults)
+        self.proxied = on_links or plan["tls"]
+        self.lag_s = 0
         self.heard = Counter()
         self.workers = set()
         self.armed = set()
@@ -135,6 +137,11 @@ class Trial:
             trip = lambda link: self.strikes.strike(fault, link)  # noqa: E731
             self.network.tripwires.append(Tripwire(fault["link"], fault["upstream"], fault["count"], trip))
 
+    def note_silence(self, index, link, upstream):
+        hosts = dict(enumerate(self.rig.hosts))  # The controller's is None.
+        sender, to = hosts.get(link.sender(upstream)), hosts.get(link.sender(not upstream))
+        self.recorder.write("silent", index=index, sender=sender, to=to)
+
     def enrol(self, pid):
         if pid not in self.workers:
             self.workers.add(pid)
@@ -176,6 +183,12 @@ class Trial:
                     role = process.name[8:].rstrip("0123456789") if process.of_a_generation else "agent"
                     sizes[role] += processes.memory_bytes(process.pid)
             self.recorder.write("memory", sizes=sizes)
+
+    async def measure_lag(self):
+        while True:
+            due = time.monotonic() + 0.05
+            await asyncio.sleep(0.05)
+            self.lag_s = max(self.lag_s, time.monotonic() - due)
 
     async def first_generation(self):
         strikes = self.strikes
@@ -226,6 +239,7 @@ class Trial:
 
     async def run(self):
         server = await asyncio.start_unix_server(self.answer, "\0" + self.rig.line, backlog=4096)
+        lag = asyncio.create_task(self.measure_lag())
         try:
             await self.rig.start_agents()
             hog = ("-S", "-c", "while True: pass")
@@ -238,7 +252,10 @@ class Trial:
             await self.second_generation()
             await self.rig.audit()
         finally:
-            self.recorder.write("finished")
+            lag.cancel()
+            for kind in self.network.plain if self.plan["tls"] else ():
+                self.recorder.write("plain", link=kind)
+            self.recorder.write("finished", lag_s=self.lag_s)
             await self.rig.clear()
             server.close()
 

@@ -34,20 +34,51 @@ def sample():
     """For each kind of fault, the first seed with a small layout."""
     chosen = {}
     for drawn in map(plan.draw, range(2000)):
-        if drawn["workers"] <= 3 and drawn["load"]["large_bytes"] <= 2 << 20 and len(drawn["faults"]) == 1:
+        if drawn["workers"] <= 4 and len(drawn["faults"]) == 1:
             chosen.setdefault(drawn["faults"][0]["kind"], drawn)
     assert chosen.keys() == plan.KINDS.keys()
     return list(chosen.values())
 
 
-def test_every_promise_holds_under_every_kind_of_fault(tmp_path):
-    plans = sample()
+def broken(plans, verdicts, but=None):
+    found = ({name: texts for name, texts in v["violations"].items() if name != but} for v in verdicts)
+    return {f"{p['seed']}, {plan.summary(p)}": wrong for p, wrong in zip(plans, found, strict=True) if wrong}
+
+
+def with_tls():
+    plans = (drawn | {"tls": True} for drawn in sample() if drawn["hosts"])
+    return [
+        drawn
+        for drawn in plans
+        if drawn["faults"][0]["kind"] in ("kill", "freeze", "cut", "corrupt", "oneway")
+    ]
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("choose", [sample, with_tls])
+def test_every_promise_holds_under_every_kind_of_fault(choose, tmp_path):
+    """Other tests crowd the machine meanwhile, so the tighter times have a test of their own."""
+    plans = choose()
     verdicts = run_all(plans, tmp_path)
-    broken = {p["seed"]: v["violations"] for p, v in zip(plans, verdicts, strict=True) if v["violations"]}
-    assert broken == {}
-    assert sum(bool(found["faults"]) for found in verdicts) >= len(plans) - 2
+    assert broken(plans, verdicts, but="times") == {}
+    assert sum(bool(found["faults"]) for found in verdicts) >= max(len(plans) - 2, 1)
 
 
+@pytest.mark.alone
+def test_errors_come_within_the_documented_times(tmp_path):
+    faults = [
+        plan.fault("stuck", "worker", "user", place="before-sum"),
+        plan.fault("freeze", "worker", "phase", place="small"),
+        plan.fault("kill", "worker", "phase", place="small"),
+        plan.fault("corrupt", "link", "bytes", link="peer"),
+    ]
+    plans = [plan.plan(0, 2, 1, "auto", [fault]) for fault in faults]
+    verdicts = run_all(plans, tmp_path)
+    assert broken(plans, verdicts) == {}
+    assert all(found["detection_s"] for found in verdicts)
+
+
+@pytest.mark.long
 def test_each_planted_bug_is_found_by_its_check(tmp_path):
     assert {bug.promise for bug in bugs.BUGS.values()} == set(PROMISES)
     verdicts = run_all([bugs.planted(name) for name in bugs.BUGS], tmp_path)

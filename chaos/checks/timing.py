@@ -1,0 +1,180 @@
+"""Checks that errors come in time.
+
+On one machine, times run from the recorded fault. Across machines the faults are unknown and clocks differ,
+so each process is timed on its own clock from its last finished reduction, which needed every member and so
+came before the fault. Time for which a process was itself stopped never counts against it.
+"""
+
+import math
+
+from chaos.checks.facts import errors, faults_of, pauses, pid_of
+from chaos.plan import STOPS
+
+BOUND_S = 10
+TOLD_S, AT_ONCE_S, KILLED_AFTER_S = 8, 1, 1
+SHOWN_BY_WAITING = {
+    "WorkerStuck": ["stuck"],
+    "CollectiveMismatch": ["raise"],
+    "LinkFailed": ["blackhole", "oneway"],
+}
+
+
+def _running_s(begin, end, stopped):
+    total_s = end - begin
+    for since, to in sorted(stopped):
+        total_s -= max(min(end, to) - max(begin, since), 0)
+        begin = max(begin, to)
+    return total_s
+
+
+def _last_sign(history, generation, log):
+    if history.one_clock:
+        return history.exits.get(pid_of(generation, log)) or history.conductor.first("finished")["t"]
+    return max(event["t"] for event in log.events("tick", "begin", "end", "ran", "hello"))
+
+
+def _fatal_at(history):
+    """When the clock starts: at the first fault that must end the generation, or else at the last."""
+    fatal = [fault["t"] for fault in history.faults if fault["expect"] == "ends"]
+    return min(fatal) if fatal else max(fault["t"] for fault in history.faults)
+
+
+def _entered(generation, ranks):
+    """When the first of `ranks` entered a collective from which it never returned with a result."""
+    logs = [log for rank, log in generation.workers.items() if rank in ranks]
+    calls = (call for log in logs for call in errors(log) if call["error"]["ending"])
+    return min((call.get("entered", math.inf) for call in calls), default=math.inf)
+
+
+def _silences(history, fault):
+    """When the proxy first held bytes in each direction."""
+    return [event for event in history.conductor.events("silent") if event["index"] == fault["index"]]
+
+
+def _ranks_on(generation, *hosts):
+    return [rank for rank in generation.workers if generation.hosts[rank] in hosts]
+
+
+def _awaited_at(history, generation, fault):
+    """When somebody began to wait for a stuck worker or a silent link. Until then neither is a failure."""
+    if fault["target"] == "link":
+        moments = [
+            max(e["t"], _entered(generation, _ranks_on(generation, e["to"])))
+            if fault["link"] == "peer"
+            else e["t"]
+            for e in _silences(history, fault)
+        ]
+        return min(moments, default=math.inf)
+    others = generation.workers.keys() - {fault["rank"]}
+    moments = [_entered(generation, others)]
+    if fault["place"] == "after-sum":  # Others wait as soon as they have finished the same command.
+        own = generation.workers[fault["rank"]].calls("reduce")
+        number = max(call["number"] for call in own if call["end"] <= fault["t"])
+        calls = (call for rank in others for call in generation.workers[rank].calls("reduce"))
+        moments += [call["end"] for call in calls if call["number"] == number and call["ok"]]
+    return min(moments)
+
+
+def _shown_by_waiting(history, generation):
+    """The faults that only a wait can show, if one such ended the generation."""
+    cause = next((call["error"]["type"] for call in errors(generation.controller)), None)
+    kinds = SHOWN_BY_WAITING.get(cause, [])
+    return [fault for fault in history.faults if fault["kind"] in kinds and fault["target"] != "host-links"]
+
+
+def _onset(history, generation):
+    """When the failure that ended the generation began to be one."""
+    moments = (_awaited_at(history, generation, fault) for fault in _shown_by_waiting(history, generation))
+    awaited = min(moments, default=math.inf)
+    return max(_fatal_at(history), awaited) if awaited < math.inf else _fatal_at(history)
+
+
+def _held_up(history, generation):
+    """What does not count of a passing fault: the part before the onset, which it may have put off.
+
+    A link cannot be told from a silent one while a process at its end is held, so that counts for nothing.
+    """
+    if not (passing := [fault for fault in faults_of(history, generation) if fault["length_s"]]):
+        return []
+    onset, ends = _onset(history, generation), set()
+    for fault in _shown_by_waiting(history, generation):
+        for silence in _silences(history, fault):
+            hosts = silence["sender"], silence["to"]
+            logs = [generation.workers[rank] for rank in _ranks_on(generation, *hosts)]
+            ends.update(pid_of(generation, log) for log in logs + [generation.controller] * (None in hosts))
+    return [(f["t"], f["healed"] if ends & set(f["pids"]) else min(f["healed"], onset)) for f in passing]
+
+
+def delays(history, generation, excused=()):
+    """For each survivor, the seconds until it had the error or was gone. Empty if the generation lived."""
+    told = {log.name: (errors(log) or [{"end": math.inf}])[0]["end"] for log in generation.logs}
+    controller = generation.controller
+    if not history.one_clock:
+        if told[controller.name] == math.inf or not generation.start["ok"]:
+            return {}
+        found = {}
+        for log in generation.logs:
+            end = min(told[log.name], _last_sign(history, generation, log))
+            done = [
+                c["end"]
+                for c in log.calls("reduce", "chain", "result", "start")
+                if c["ok"] and c["end"] <= end
+            ]
+            begin = max(done) if done else log.first("hello")["t"]
+            found[log.name] = _running_s(begin, end, pauses(history, generation, log))
+        return found
+    faults = faults_of(history, generation)
+    lost = {pid for f in faults if f["kind"] in ("kill", "stuck", "freeze") for pid in f["pids"]}
+    fatal = any(fault["expect"] == "ends" for fault in faults)
+    own = pid_of(generation, controller)
+    if not faults or not (fatal or own in lost or told[controller.name] < math.inf):
+        return {}
+    excused = [*excused, *_held_up(history, generation)]
+    names = {pid_of(generation, log): log.name for log in generation.logs}
+    found = {}
+    for pid in {own, *(event["pid"] for event in history.conductor.events("worker"))} - lost:
+        end = told.get(names.get(pid), math.inf)
+        if pid != own:
+            end = min(end, history.exits.get(pid, math.inf))
+        stopped = [(f["t"], f["healed"]) for f in faults if f["kind"] in STOPS and pid in f["pids"]]
+        delay_s = _running_s(_fatal_at(history), end, stopped + excused)
+        found[names.get(pid, f"process {pid}")] = max(delay_s, 0)
+    return found
+
+
+def bounded(history, generation):
+    for who, delay_s in delays(history, generation).items():
+        if delay_s > BOUND_S:
+            yield f"{who} had the error {'never' if delay_s == math.inf else f'after {delay_s:.1f} s'}"
+    slowed = [(f["t"], f["healed"]) for f in faults_of(history, generation) if f["expect"] == "survives"]
+    slowed += _held_up(history, generation)
+    stuck = {pid for fault in history.faults if fault["kind"] == "stuck" for pid in fault["pids"]}
+    for log in generation.logs:
+        if history.one_clock and pid_of(generation, log) in stuck:
+            continue
+        excused = pauses(history, generation, log) + slowed
+        last_sign = _last_sign(history, generation, log)
+        for call in log.calls():
+            # With unknown faults, a slow success may be a slow link, and `delays` has timed the errors.
+            if not history.one_clock and call["end"] < math.inf and call["call"] not in ("close", "probe"):
+                continue
+            if (took_s := _running_s(call["begin"], min(call["end"], last_sign), excused)) > BOUND_S:
+                yield f"{log.name} was in {call['call']} for {took_s:.1f} s"
+    if generation is history.generations[-1] and history.conductor.first("hung"):
+        yield "the controller did not finish"
+
+
+def as_documented(history, generation):
+    """The times that the docs give, which leave 2 s of slack inside the bound."""
+    faults = faults_of(history, generation)
+    if not faults:
+        return
+    late = delays(history, generation, [(-math.inf, _onset(history, generation))])
+    told = {log.name for log in generation.logs if errors(log)}
+    # Before the start has succeeded, the controller may still be looking for hosts.
+    at_once = len(faults) == 1 and faults[0]["kind"] in ("kill", "cut", "corrupt") and generation.start["ok"]
+    for who, delay_s in late.items():
+        limit_s = (AT_ONCE_S if at_once else TOLD_S) + (0 if who in told else KILLED_AFTER_S)
+        if delay_s > limit_s:
+            what = "had the error" if who in told else "was gone"
+            yield f"{who} {what} after {delay_s:.2f} s, and the docs say {limit_s} s"
