@@ -241,7 +241,7 @@ class Traffic:
             pushed = push(value, keep=keep)
         for array in arrays:
             array[:] = 0  # The buffer is ours again.
-        number, ref = self._issue("receive", pushed, keep, not keep and salt % 3 != 0, digests=digests)
+        number, ref = self._issue("receive", pushed, keep, announce and salt % 3 != 0, digests=digests)
         self._fetch("fetch", number, ref, rng.randrange(self.size))
 
     def _store_in_workers(self, rng, serial, label):

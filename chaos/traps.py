@@ -63,7 +63,7 @@ def _scribble(fault):
 
 def _rot(fault):
     """Files each shard that this worker holds again, with one wrong bit. docs/shards.md gives the way."""
-    from oarlock.worker.kept import Keeper
+    from oarlock.worker.kept import Draft, Keeper
 
     keeper = next(each for each in gc.get_objects() if type(each) is Keeper)
     mapped = set(re.findall(r"oarlock-shard-(\w+)", Path("/proc/self/maps").read_text()))
@@ -75,7 +75,7 @@ def _rot(fault):
             if name in mapped:
                 data = bytearray(entry.read_bytes())
                 data[int(fault["fraction"] * len(data))] ^= 1
-                draft = keeper.draft(name, len(data))
+                draft = Draft(name, len(data))
                 draft.pages.view()[:] = data
                 keeper.keep(draft, lambda: None)
 
