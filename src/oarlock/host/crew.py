@@ -1,8 +1,13 @@
-"""A relay's workers: forks them, wires them up, and passes on what they print."""
+"""A relay's workers: forks them, wires them up, and passes on what they print.
+
+A fork takes milliseconds, so the relay forks a few nurseries, which fork the workers side by side and then
+exit. The relay adopts the workers, and none starts before that. Until then its nursery beats for it.
+"""
 
 from __future__ import annotations
 
 import contextlib
+import math
 import os
 import select
 import signal
@@ -15,8 +20,8 @@ from typing import TextIO
 from oarlock.collectives.arena import create_arena
 from oarlock.controller.doors import usable_cores
 from oarlock.errors import ChannelError
-from oarlock.host.forks import Forwarder, fork
-from oarlock.membership.board import BEAT_NS, IDLE, JOINED, PYTHON_BEAT_NS, Board
+from oarlock.host.forks import Forwarder, adopt_orphans, describe_exit, fork
+from oarlock.membership.board import BEAT_NS, IDLE, JOINED, PID, PYTHON_BEAT_NS, Board, Row
 from oarlock.membership.commands import OUTPUT
 from oarlock.membership.messages import Spec, WorkerReport
 from oarlock.membership.timing import now_ns
@@ -48,8 +53,11 @@ class Crew:
         pairs = {rank: Mailbox.pair() for rank in board.part.ranks}
         self._inboxes = {rank: pair[0] for rank, pair in pairs.items()}
         self.mail = {rank: Forwarder(loop, pair[1]) for rank, pair in pairs.items()}
-        self.ranks: dict[int, int] = {}
+        self._neighbours = {rank: pair[1] for rank, pair in pairs.items()}
+        self._ranks: dict[int, int] = {}
         """Of the living workers, by pid."""
+        self._nurseries: dict[int, list[Row]] = {}
+        adopt_orphans()
         self.channels: list[Channel] = []
         self.printer = Printer(loop)
         readable, self._stacks_in = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
@@ -64,10 +72,32 @@ class Crew:
         ours, theirs = (tcp_pair if self._spec.transport == "tcp" else pipe_pair)()
         return ours, theirs, theirs
 
-    def start_next(self) -> None:
-        row = self._board.rows[len(self.channels)]
+    def start_some(self) -> None:
+        """Forks the next nursery. Each has one worker fewer than the last, so that all finish together."""
+        rows = self._board.rows[len(self.channels) :]
+        rows, relay = rows[: round(math.sqrt(2 * len(rows)))], os.getpid()
+
+        def show_life() -> None:
+            for row in rows:
+                row.words[BEAT_NS] = row.words[PYTHON_BEAT_NS] = now_ns()
+
+        def nurse() -> None:
+            for row, (fds, main) in zip(rows, births, strict=True):
+                show_life()
+                try:
+                    row.words[PID] = fork(f"oarlock-rank{row.rank}", fds, main, guardian=relay)
+                except OSError as error:
+                    os._exit(error.errno or 1)
+
+        with contextlib.ExitStack() as theirs:
+            show_life()
+            births = [self._prepare(row, theirs) for row in rows]
+            kept = {fd for fds, _ in births for fd in fds}
+            self._nurseries[fork("oarlock-nursery", kept, nurse, guardian=relay)] = rows
+
+    def _prepare(self, row: Row, theirs: contextlib.ExitStack) -> tuple[list[int], Callable[[], None]]:
+        """A worker's descriptors, and what it runs. `theirs` gets the ends that the relay must close."""
         ours, commands, replies = self._streams(len(self.channels))
-        neighbours = {rank: forwarder.mailbox for rank, forwarder in self.mail.items()}
         inbox = self._inboxes.pop(row.rank)
         berth = Berth(
             self._spec,
@@ -82,7 +112,7 @@ class Crew:
             inbox,
             self._notes_in,
             self._shelf,
-            neighbours,
+            self._neighbours,
         )
         (out, out_end), (err, err_end) = os.pipe(), os.pipe()
 
@@ -93,16 +123,29 @@ class Crew:
             sys.stdout, sys.stderr = _text_file(1), _text_file(2)
             run_worker(berth)
 
-        row.words[BEAT_NS] = row.words[PYTHON_BEAT_NS] = now_ns()
         row.words[IDLE] = 1
-        pid = fork(f"oarlock-rank{row.rank}", [*berth.fds(), out_end, err_end], main, dies_with_parent=True)
-        self.ranks[pid] = row.rank
         self.channels.append(Channel(ours))
-        commands.close()
-        inbox.close()
+        theirs.callback(commands.close)
+        theirs.callback(inbox.close)
         for fd, source, end in ((1, out, out_end), (2, err, err_end)):
-            os.close(end)
+            theirs.callback(os.close, end)
             self.printer.add(row.rank, fd, Stream([source]))
+        return [*berth.fds(), out_end, err_end], main
+
+    @property
+    def is_empty(self) -> bool:
+        return not self._ranks and not self._nurseries
+
+    def reaped(self, pid: int, code: int) -> int | None:
+        """The rank of the child, if it was a worker. Raises `OSError` if it was a nursery that failed.
+
+        A nursery is reaped before its workers, which become the relay's children only as it exits.
+        """
+        rows = self._nurseries.pop(pid, [])
+        self._ranks.update((row.words[PID], row.rank) for row in rows if row.words[PID])
+        if rows and code:
+            raise OSError(os.strerror(code) if code > 1 else f"its nursery {describe_exit(code)}")
+        return self._ranks.pop(pid, None)
 
     def send_stack(self, rank: int, asker: Stream) -> None:
         """Answers with a worker's Python stacks. A signal handler writes them, so no GIL is needed."""
@@ -112,7 +155,7 @@ class Crew:
 
     def _ask_for_stack(self) -> None:
         self._stacks.read()
-        for pid, rank in self.ranks.items():
+        for pid, rank in self._ranks.items():
             # Before it has a handler, the signal would kill the worker.
             if rank == self._askers[0][0] and self._board.rows[rank - self._board.part.first].words[JOINED]:
                 os.kill(pid, STACK_SIGNAL)
@@ -126,7 +169,7 @@ class Crew:
             self._ask_for_stack()
 
     def kill(self) -> None:
-        for pid in self.ranks:
+        for pid in (*self._nurseries, *self._ranks):
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
 

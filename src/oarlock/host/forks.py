@@ -8,6 +8,7 @@ import gc
 import os
 import signal
 import sys
+import time
 import traceback
 from collections import deque
 from collections.abc import Callable, Iterable
@@ -22,10 +23,12 @@ libc = ctypes.CDLL(None)
 _PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_SET_CHILD_SUBREAPER = 1, 15, 36
 
 
-def fork(
-    name: str, keep: Iterable[int], main: Callable[[], object], *, dies_with_parent: bool = False
-) -> int:
-    """Runs `main` in a child that holds no descriptor but `keep` and the standard three."""
+def fork(name: str, keep: Iterable[int], main: Callable[[], object], *, guardian: int = 0) -> int:
+    """Runs `main` in a child that holds no descriptor but `keep` and the standard three.
+
+    The child dies with `guardian`, a pid. If that is not the caller's, it must be of the ancestor that
+    adopts orphans, and `main` starts only when the caller has exited.
+    """
     # A generous bound will not do: on conda's Pythons, and before Linux 5.9, `closerange` tries each number.
     parent, highest = os.getpid(), max(map(int, os.listdir("/proc/self/fd")))
     if pid := os.fork():
@@ -35,10 +38,6 @@ def fork(
         # Inherited objects must never be finalized: the descriptors that they would close get reused.
         gc.freeze()
         libc.prctl(_PR_SET_NAME, name.encode())
-        if dies_with_parent:
-            libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-            if os.getppid() != parent:
-                os._exit(1)
         signal.set_wakeup_fd(-1)
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
@@ -47,6 +46,12 @@ def fork(
         for fd in sorted({*keep, highest + 1}):
             os.closerange(start, fd)
             start = max(start, fd + 1)
+        if guardian:
+            while guardian != parent == os.getppid():
+                time.sleep(0.001)
+            libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+            if os.getppid() != guardian:
+                os._exit(1)
         main()
         status = 0
     except BaseException:

@@ -122,12 +122,12 @@ class Relay:
         loop.run()
 
     def _start_workers(self) -> None:
-        """Forks one worker a turn, so that reports keep going out on a crowded host."""
+        """Forks one nursery a turn, so that reports keep going out on a crowded host."""
         if self._ended:
             return
         if len(self._crew.channels) < self._part.count:
             try:
-                self._crew.start_next()
+                self._crew.start_some()
             except OSError as error:
                 return self._fault(HostLost, f"could not start a worker: {error}")
             return self._loop.after(0, self._start_workers)
@@ -240,7 +240,11 @@ class Relay:
                 self._crew.mail[hello.rank].forward(hello, stream)
 
     def _reaped(self, pid: int, code: int) -> None:
-        rank = self._crew.ranks.pop(pid, None)
+        rank = None
+        try:
+            rank = self._crew.reaped(pid, code)
+        except OSError as error:
+            self._fault(HostLost, f"could not start a worker: {error}")
         if self._ended:
             self._leave_when_empty()
         elif rank is not None:
@@ -271,7 +275,7 @@ class Relay:
         self._loop.after(0, self._leave_when_empty)
 
     def _leave_when_empty(self) -> None:
-        if self._crew.ranks:
+        if not self._crew.is_empty:
             return
         self._crew.printer.drain()
         if self._crew.printer.backlog_bytes:

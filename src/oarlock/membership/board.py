@@ -29,7 +29,7 @@ WATCHED = 8
 # Words of a row. Those that different threads write, or that others poll, have a cache line each.
 # The first line is a native counter: see `Board.done`.
 IDLE, PROGRESS, WAITING, BUSY_UNTIL_NS, ENTERED, ENTERED_IN, IN_GROUPS, JOINED = range(8, 16)
-BEAT_NS, PYTHON_BEAT_NS = 16, 17
+BEAT_NS, PYTHON_BEAT_NS, PID = 16, 17, 18
 HAS_SENT = 23
 _PAIRS = 24
 
