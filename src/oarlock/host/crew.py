@@ -38,15 +38,6 @@ _NAPS = 20
 """Between commands, where each worker has a core to itself."""
 
 
-_BROOD = 4
-_Birth = tuple[Row, list[int], Callable[[], None]]
-
-
-def _show_life(births: list[_Birth]) -> None:
-    for row, _, _ in births:
-        row.words[BEAT_NS] = row.words[PYTHON_BEAT_NS] = now_ns()
-
-
 def _text_file(fd: int) -> TextIO:
     return open(fd, "w", buffering=1, encoding="utf-8", errors="backslashreplace", closefd=False)
 
@@ -65,7 +56,7 @@ class Crew:
         self._neighbours = {rank: pair[1] for rank, pair in pairs.items()}
         self._ranks: dict[int, int] = {}
         """Of the living workers, by pid."""
-        self._unborn = list(board.rows)
+        self._nurseries: dict[int, list[Row]] = {}
         adopt_orphans()
         self.channels: list[Channel] = []
         self.printer = Printer(loop)
@@ -81,29 +72,30 @@ class Crew:
         ours, theirs = (tcp_pair if self._spec.transport == "tcp" else pipe_pair)()
         return ours, theirs, theirs
 
-    def start(self) -> None:
-        """Returns after one fork. Raises `OSError`."""
-        with contextlib.ExitStack() as theirs:
-            self._nursery([self._prepare(row, theirs) for row in self._board.rows], os.getpid())
+    def start_some(self) -> None:
+        """Forks the next nursery. Each has one worker fewer than the last, so that all finish together."""
+        rows = self._board.rows[len(self.channels) :]
+        rows, relay = rows[: round(math.sqrt(2 * len(rows)))], os.getpid()
 
-    def _nursery(self, births: list[_Birth], relay: int) -> None:
+        def show_life() -> None:
+            for row in rows:
+                row.words[BEAT_NS] = row.words[PYTHON_BEAT_NS] = now_ns()
+
         def nurse() -> None:
-            try:
-                while len(births) > _BROOD:
-                    _show_life(births)
-                    half = len(births) // 2
-                    self._nursery(births[half:], relay)
-                    del births[half:]
-                for row, fds, main in births:
-                    _show_life(births)
+            for row, (fds, main) in zip(rows, births, strict=True):
+                show_life()
+                try:
                     row.words[PID] = fork(f"oarlock-rank{row.rank}", fds, main, guardian=relay)
-            except OSError as error:
-                os._exit(error.errno or 1)
+                except OSError as error:
+                    os._exit(error.errno or 1)
 
-        _show_life(births)
-        fork("oarlock-nursery", {fd for _, fds, _ in births for fd in fds}, nurse)
+        with contextlib.ExitStack() as theirs:
+            show_life()
+            births = [self._prepare(row, theirs) for row in rows]
+            kept = {fd for fds, _ in births for fd in fds}
+            self._nurseries[fork("oarlock-nursery", kept, nurse, guardian=relay)] = rows
 
-    def _prepare(self, row: Row, theirs: contextlib.ExitStack) -> _Birth:
+    def _prepare(self, row: Row, theirs: contextlib.ExitStack) -> tuple[list[int], Callable[[], None]]:
         """A worker's descriptors, and what it runs. `theirs` gets the ends that the relay must close."""
         ours, commands, replies = self._streams(len(self.channels))
         inbox = self._inboxes.pop(row.rank)
@@ -138,20 +130,21 @@ class Crew:
         for fd, source, end in ((1, out, out_end), (2, err, err_end)):
             theirs.callback(os.close, end)
             self.printer.add(row.rank, fd, Stream([source]))
-        return row, [*berth.fds(), out_end, err_end], main
+        return [*berth.fds(), out_end, err_end], main
 
     @property
     def is_empty(self) -> bool:
-        return not self._ranks
+        return not self._ranks and not self._nurseries
 
     def reaped(self, pid: int, code: int) -> int | None:
         """The rank of the child, if it was a worker. Raises `OSError` if it was a nursery that failed.
 
         A nursery is reaped before its workers, which become the relay's children only as it exits.
         """
-        for row in [row for row in self._unborn if row.words[PID]]:
-            self._unborn.remove(row)
-            self._ranks[row.words[PID]] = row.rank
+        rows = self._nurseries.pop(pid, [])
+        self._ranks.update((row.words[PID], row.rank) for row in rows if row.words[PID])
+        if rows and code:
+            raise OSError(os.strerror(code) if code > 1 else f"its nursery {describe_exit(code)}")
         return self._ranks.pop(pid, None)
 
     def send_stack(self, rank: int, asker: Stream) -> None:
@@ -176,7 +169,7 @@ class Crew:
             self._ask_for_stack()
 
     def kill(self) -> None:
-        for pid in self._ranks:
+        for pid in (*self._nurseries, *self._ranks):
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
 

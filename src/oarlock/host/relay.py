@@ -125,10 +125,12 @@ class Relay:
         """Forks one nursery a turn, so that reports keep going out on a crowded host."""
         if self._ended:
             return
-        try:
-            self._crew.start()
-        except OSError as error:
-            return self._fault(HostLost, f"could not start a worker: {error}")
+        if len(self._crew.channels) < self._part.count:
+            try:
+                self._crew.start_some()
+            except OSError as error:
+                return self._fault(HostLost, f"could not start a worker: {error}")
+            return self._loop.after(0, self._start_workers)
         if self._spec.transport != "auto":
             for channel in self._crew.channels:
                 self._workers.append(Connection(self._loop, channel, lambda _: None, lambda _: None))
