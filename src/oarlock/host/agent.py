@@ -318,7 +318,9 @@ def main() -> None:
     agent = Agent(socket.socket(fileno=listener), slots, load_secret(), mailbox)
     if http >= 0:
         agent.serve_http(socket.socket(fileno=http))
-    importlib.import_module("ml_dtypes")  # Once here, instead of in every worker that meets bfloat16.
+    # Once here, instead of in every worker that meets bfloat16 and every relay that looks up an address.
+    for module in ("ml_dtypes", "encodings.idna"):
+        importlib.import_module(module)
     gc.freeze()
     agent.run()
     os._exit(0)

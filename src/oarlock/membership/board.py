@@ -1,8 +1,8 @@
 """Shared memory on which a host's workers show their state, so that watching them needs no GIL.
 
 Every word has one writer: the relay for the lease, the controller for `WATCHED`, and a worker for its own
-row once it has started. Anything longer than a word is written as a frame, so a reader that catches it
-half-written sees a bad checksum and ignores it.
+row once it has started. Before that, the row is written by whoever starts it. Anything longer than a word
+is written as a frame, so a reader that catches it half-written sees a bad checksum and ignores it.
 The memory has no name, and goes when its last process does.
 """
 
