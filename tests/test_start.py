@@ -1,0 +1,40 @@
+"""A start that goes wrong between the relay and its workers is an error in time, and leaves nothing."""
+
+import os
+
+import pytest
+import rig
+
+import oarlock
+
+_MISHAP = """
+import errno, os, signal
+from pathlib import Path
+
+def fork(real=os.fork, forks=[]):
+    if Path("/proc/self/comm").read_text() == "oarlock-nursery\\n":
+        forks.append(1)
+        if len(forks) == 2:
+            {}
+    return real()
+
+os.fork = fork
+"""
+
+
+@pytest.mark.parametrize(
+    ("mishap", "kind", "text"),
+    [
+        ("raise OSError(errno.ENOMEM, '')", oarlock.HostLost, "could not start a worker: Cannot allocate"),
+        ("signal.raise_signal(signal.SIGKILL)", oarlock.HostLost, "its nursery was killed by SIGKILL"),
+        pytest.param(
+            "signal.raise_signal(signal.SIGSTOP)", oarlock.WorkerFrozen, "is frozen", marks=pytest.mark.long
+        ),
+    ],
+)
+def test_a_nursery_that_stops_between_two_workers_fails_the_start(mishap, kind, text, tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(_MISHAP.format(mishap))
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    with rig.raises_within(rig.PROMISE_S, kind) as caught:
+        oarlock.Session(6)
+    assert text in str(caught.value)
