@@ -58,5 +58,14 @@ Looking for other paths showed one that the seed does not take. With `"auto"` an
 new lane to its agent and wrote into it at once, so the wait looked like a silent link. It now waits for the agent's
 answer, as a TCP dial does.
 
+## Another first cause behind a frozen relay
+
+Workers heard the verdict only through their relay. When that froze just after some other fault (seed 327), they named
+the relay and everybody else named the fault. At first we wrote that into the promise, which was wrong: they can still
+reach the store. Asking it when the lease runs out would pass that seed, but not its relatives: after a kill the store
+is gone within about a second, and the lease lasts five. So the relay opens one more connection to the monitor, which its
+workers inherit and only peek at. The verdict waits there in the kernel, whether or not the store still lives. It costs
+one handshake for each host, and nothing while the lease holds.
+
 Still open: a worker's memory grew by 8% over the soak, for no known reason. The controller keeps about 80 bytes for each failed command until the generation ends, and each group keeps
 1 MiB of slots for each member for as long.

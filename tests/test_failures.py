@@ -65,6 +65,21 @@ def test_one_of_64_stopped_for_30_s_inside_an_allreduce_fails_everyone(layout, g
             session.sync()
 
 
+@pytest.mark.long
+def test_workers_behind_a_frozen_relay_name_the_first_cause_after_the_store_has_gone(gate, tmp_path):
+    with rig.open_session(4, (2, 2)) as session:
+        ref, store = start_summing(session, tmp_path, gate, 1000), part_of(session, "store")
+        gate.open()
+        time.sleep(0.1)
+        began = time.monotonic()
+        part_of(session, "relay", 3).pause()
+        part_of(session, "worker", 0).kill()
+        with pytest.raises(oarlock.WorkerLost) as caught:
+            ref.get()
+        assert not survivors(lambda: [store], AT_ONCE_S)
+        rig.assert_all_saw(caught.value, tmp_path, {1, 2, 3}, began)
+
+
 @pytest.mark.parametrize(
     ("part", "fault", "kind"),
     [
@@ -91,8 +106,8 @@ def test_losing_any_part_ends_the_generation_for_good(session, part, fault, kind
     error = caught.value
     assert error.generation == session.generation
     assert error.host == session.members[0 if part == "store" else 3].host
-    # Workers die with their relay, and a host that has lost its relay can only guess at the cause.
-    neighbours = [m.rank for m in session.members if m.host == session.members[3].host]
+    # Workers die with their relay.
+    neighbours = [m.rank for m in session.members if m.host == session.members[3].host and fault == "kill"]
     rig.assert_all_saw(
         error, tmp_path, set(range(4)) - set({"worker": [3], "relay": neighbours}.get(part, [])), began
     )

@@ -58,6 +58,8 @@ class Crew:
         """Of the living workers, by pid."""
         self._nurseries: dict[int, list[Row]] = {}
         adopt_orphans()
+        self.notice = -1
+        """The monitor's connection to the workers. Set before any starts."""
         self.channels: list[Channel] = []
         self.printer = Printer(loop)
         readable, self._stacks_in = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
@@ -109,6 +111,7 @@ class Crew:
             self._arena,
             self._doorbell,
             self._stacks_in,
+            self.notice,
             inbox,
             self._notes_in,
             self._shelf,

@@ -109,11 +109,15 @@ class Relay:
         loop.on_readable(self._agent.fd, self._hear_agent)
         loop.on_readable(self._crew.notes.fd, self._hear_workers)
         try:
-            hello = Hello("relay", spec.generation, self._part.first)
-            stream, _ = dial(spec.store, self._secret, hello, deadline(STORE_SILENCE_S, "connecting"))
+            watch = deadline(STORE_SILENCE_S, "connecting")
+            notice, stream = (
+                dial(spec.store, self._secret, Hello(route, spec.generation, self._part.first), watch)[0]
+                for route in ("notice", "relay")
+            )
         except (ChannelError, Refused, SessionEnded) as error:
             self._end(spec.store_lost(f"cannot be reached: {error}"))
         else:
+            self._crew.notice = notice.read_fd
             lost = spec.store_lost("has died or been disconnected")
             self._monitor = Connection(loop, Channel(stream), self._hear_monitor, lambda _: self._end(lost))
             self._report()

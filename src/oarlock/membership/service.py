@@ -27,7 +27,7 @@ class Service:
         self._seats: set[tuple[str, int]] = set()
         self._audience: list[Connection] = []
         self._announced = False
-        guests = dict.fromkeys(("relay", "controller", "heartbeat"), self._admit_member)
+        guests = dict.fromkeys(("relay", "notice", "controller", "heartbeat"), self._admit_member)
         self._store = StoreServer(
             self._loop, listener, secret, spec.generation, {**guests, "status": self._admit_onlooker}
         )
@@ -46,10 +46,16 @@ class Service:
     def _admit_member(self, hello: Hello) -> Admission:
         part = next((part for part in self._spec.parts if part.first == hello.rank), None)
         seat = hello.route, hello.rank
-        if not hello.generation or seat in self._seats or (hello.route == "relay") != bool(part):
+        if not hello.generation or seat in self._seats or (hello.route in ("relay", "notice")) != bool(part):
             return Answer(refusal=f"this generation has no free place for a {hello.route}"), None
         self._seats.add(seat)
+        if hello.route == "notice":
+            return Answer(self._spec.generation), self._promise_notice
         return Answer(self._spec.generation), lambda stream: self._attend(stream, hello.route, part)
+
+    def _promise_notice(self, stream: Stream) -> None:
+        """Carries only the verdict. It is told before the controller, which may then kill this process."""
+        self._audience.insert(0, Connection(self._loop, Channel(stream), lambda _: None, lambda _: None))
 
     def _attend(self, stream: Stream, route: str, part: Part | None) -> None:
         def hear(frames: list[Frame]) -> None:

@@ -5,25 +5,29 @@ from __future__ import annotations
 import contextlib
 import math
 import os
+import socket
 import time
 from collections.abc import Iterator
 from typing import NoReturn
 
 import msgspec
 
-from oarlock.errors import Cause, ChannelError, HostLost, LinkFailed, SessionEnded
+from oarlock.errors import Cause, ChannelError, LinkFailed, SessionEnded
 from oarlock.membership.board import BUSY_UNTIL_NS, LEASE_NS, PROGRESS, WAITING, Board
-from oarlock.membership.messages import Failure, Fault, Knock, Spec, Wait
-from oarlock.membership.timing import SILENCE_S, VERDICT_WAIT_S, now_ns
+from oarlock.membership.messages import FROM_MONITOR, Failure, Fault, Knock, Spec, Wait
+from oarlock.membership.timing import VERDICT_WAIT_S, now_ns
+from oarlock.wire.frames import Decoder, unpack
 from oarlock.wire.handshake import Hello
 from oarlock.wire.mail import Mailbox
 from oarlock.wire.streams import SLICE_S
 
+_NOTICE_BYTES = 1 << 16
+
 
 class Standing:
-    def __init__(self, spec: Spec, rank: int, board: Board, relay: Mailbox) -> None:
+    def __init__(self, spec: Spec, rank: int, board: Board, relay: Mailbox, notice: int) -> None:
         self.spec, self.rank, self.board, self._relay = spec, rank, board, relay
-        self.size = spec.size
+        self._notice, self.size = notice, spec.size
         self.row = board.rows[rank - board.part.first]
         self.words = self.row.words
         self._head = board.head
@@ -59,14 +63,25 @@ class Standing:
             lease_ns = self._head[LEASE_NS]
             if lease_ns > now_ns():
                 return
-            if lease_ns and now_ns() > lease_ns + VERDICT_WAIT_S * 1e9:
-                part = self.board.part
-                text = f"the relay on {part.host} is frozen or cut off: no lease for {SILENCE_S:g} s"
-                self._cause = Cause.of(HostLost, text, rank=part.first, host=part.host)
+            if noticed := self._read_notice():
+                self._cause = noticed
+            elif lease_ns and now_ns() > lease_ns + VERDICT_WAIT_S * 1e9:
+                self._cause = self.spec.store_lost("is frozen or cut off")
                 # A relay that wakes now must not revive a worker that has already raised this.
                 self.tell(Fault(self._cause))
             time.sleep(0.002)
         raise cause.error(self.spec.generation)
+
+    def _read_notice(self) -> Cause | None:
+        """The verdict, straight from the monitor, in case the relay is frozen.
+
+        A host's workers share the connection, so each only peeks. The bytes stay after the store has gone.
+        """
+        with contextlib.suppress(OSError, ChannelError), socket.socket(fileno=os.dup(self._notice)) as sock:
+            for frame in Decoder().feed(sock.recv(_NOTICE_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT)):
+                cause: Cause = unpack(frame[3], FROM_MONITOR).cause
+                return cause
+        return None
 
     def stall(self, wait: Wait) -> None:
         """Shows what this worker is blocked on, until `moved`, and checks the lease."""

@@ -49,6 +49,8 @@ class Berth:
     doorbell: int
     stacks: int
     """Where to write this process's Python stacks on `STACK_SIGNAL`."""
+    notice: int
+    """A connection on which the monitor sends its verdict, and nothing else."""
     inbox: Mailbox
     relay: Mailbox
     shelf: Mailbox
@@ -62,6 +64,7 @@ class Berth:
             self.arena,
             self.doorbell,
             self.stacks,
+            self.notice,
             *(each.fd for each in mailboxes),
         ]
 
@@ -91,7 +94,7 @@ class _WorkerStore(Store):
 
 def run_worker(berth: Berth) -> None:
     spec = berth.spec
-    standing = Standing(spec, berth.rank, berth.board, berth.relay)
+    standing = Standing(spec, berth.rank, berth.board, berth.relay, berth.notice)
     beat = standing.words[BEAT_NS:], berth.board.head[LEASE_NS:], int(PING_S * 1000), int(ORPHAN_S * 1e9)
     threading.Thread(target=_native.beat, args=beat, name="oarlock-heartbeat", daemon=True).start()
     _adopt_surroundings(spec)
