@@ -90,9 +90,9 @@ def test_integers_are_exact_or_flagged(dtype, op):
 
 
 def test_an_island_refuses_damaged_and_mistagged_rounds():
-    memory = np.zeros(2 * 4224 + 64, np.uint8)
-    memory = memory[-memory.ctypes.data % 64 :][: 2 * 4224]
-    first, second = (_native.Island(memory.data, 4224, 2, index) for index in range(2))
+    memory = np.zeros(2 * 8320 + 64, np.uint8)
+    memory = memory[-memory.ctypes.data % 64 :][: 2 * 8320]
+    first, second = (_native.Island(memory.data, 8320, 2, index) for index in range(2))
     out = bytearray(8)
     first.post(b"abcd", 0, 4, 4, 10, 0, 0)
     assert first.collect(out, 0, 8, 4, 0, 0, 4) == 1

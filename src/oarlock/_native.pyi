@@ -102,8 +102,20 @@ class Island:
     ) -> int:
         """Folds the first `items` of every member's piece number `piece` into `out[at:]`."""
 
-    def fold_and_post(self, recipe: int, piece: int, piece_bytes: int, items: int, /) -> int:
-        """The same, starting the next round with the result as its only piece."""
+    def fold_mine(
+        self, source: _Bytes, mine: _Bytes, tag: int, recipe: int, start: int, stop: int, piece: int, /
+    ) -> int:
+        """Deals elements `start` to `stop` out, `piece` to a member, and folds this one's into `mine`."""
+
+    def share_mine(
+        self, mine: _Bytes, out: _Bytes, tag: int, flag: int, size: int, start: int, stop: int, piece: int, /
+    ) -> int:
+        """Fills elements `start` to `stop` of `out`, which have `size` bytes, with every member's `mine`."""
+
+    def reduce(
+        self, source: _Bytes, out: _Bytes, tag: int, recipe: int, start: int, stop: int, piece: int, /
+    ) -> int:
+        """`fold_mine` and then `share_mine`. All three post once, and are called again until done."""
 
     def collect(
         self, out: _Bytes, start: int, stop: int, piece_bytes: int, piece: int, first: int, step: int, /

@@ -31,6 +31,7 @@ SLOT_BYTES = 512 << 10
 """What one member posts in one round. Small enough that a round stays in the cores' caches."""
 HELD = 16
 _LINE_BYTES = 128
+_SUMS_BYTES = 2048
 _RETRY_S = 50e-6
 
 
@@ -39,8 +40,8 @@ def _whole_pages(size_bytes: int) -> int:
 
 
 def _stride(members: int) -> int:
-    """A counter and two slots, with room for each piece's checksum and padding."""
-    return _whole_pages(128 + 2 * (SLOT_BYTES + 128 * members + 128))
+    """A counter and two slots, each with its checksums and room to pad its pieces."""
+    return _whole_pages(_LINE_BYTES + 2 * (_SUMS_BYTES + SLOT_BYTES + 64 * members))
 
 
 def _entry(workers: int) -> np.dtype:

@@ -17,9 +17,10 @@ from oarlock.collectives.folds import result_type
 from oarlock.collectives.letters import Letters, describe
 from oarlock.collectives.meeting import Meeting
 from oarlock.collectives.moves import ALLGATHER, ALLTOALL, BROADCAST, GATHER, SCATTER, Move, Pattern
-from oarlock.collectives.reduce import Reduction
+from oarlock.collectives.reduce import plan_allreduce
 from oarlock.collectives.reduce_scatter import ReduceScatter
-from oarlock.collectives.steps import NOTHING, Step, roll_call
+from oarlock.collectives.steps import NOTHING, roll_call
+from oarlock.collectives.turns import Step
 from oarlock.wire.tensors import is_tensor, to_array, to_tensor
 
 _MAX_PLANS, _MAX_PLANNED_BYTES = 1024, 8 << 30
@@ -69,7 +70,7 @@ class Group:
         self.rank = self.ranks.index(meeting.standing.rank)
         """This worker's position in `ranks`."""
         self.size = len(self.ranks)
-        self._reductions: dict[tuple[str, np.dtype, tuple[int, ...]], Reduction] = {}
+        self._reductions: dict[tuple[str, np.dtype, tuple[int, ...]], _Plan] = {}
         self._plans: dict[tuple[object, ...], _Plan] = {}
         self._barrier = "barrier", meeting.fingerprint("barrier"), roll_call(meeting), NOTHING, NOTHING
         budget.make_room(self, 0)
@@ -85,19 +86,17 @@ class Group:
         if type(x) is not _ndarray and is_tensor(x):
             return _with_tensor(lambda x, out: self.allreduce(x, op, out=out), x, out)
         source = np.asarray(x, order="C")
-        plan = self._reductions.get((op, source.dtype, source.shape))
+        plan = self._reductions.get((op, source.dtype, shape := source.shape))
         if plan is None:
             if not source.dtype.isnative:
                 return self.allreduce(_native(source), op, out=out)
-            plan = Reduction(self._meeting, op, source.dtype, source.shape)
+            plan = self._plan_allreduce(op, source.dtype, source.shape)
             self._budget.make_room(self, source.nbytes)
             self._reductions[op, source.dtype, source.shape] = plan
-        if out is None:
-            result = np.empty(source.shape, plan.result)
-        else:
-            result = destination(out, plan.result, source.shape, source)
-        if self._meeting.attend(plan.what, plan.fingerprint, plan.run, source, result):
-            raise _overflow(plan.what)
+        what, fingerprint, run, dtype, _, _ = plan
+        result = np.empty(shape, dtype) if out is None else destination(out, dtype, shape, source)
+        if self._meeting.attend(what, fingerprint, run, source, result):
+            raise _overflow(what)
         return result if out is None or out is result else deliver(result, out)
 
     def reduce_scatter(self, x: Any, op: str = "sum", *, out: Any = None) -> Any:
@@ -180,6 +179,11 @@ class Group:
             raise TypeError(f"{pattern.name} needs an array: x may be None only away from the root, with out")
         row = as_array(out)
         return np.broadcast_to(row, (self.size, *row.shape)) if pattern.dealt else row
+
+    def _plan_allreduce(self, op: str, dtype: np.dtype, shape: tuple[int, ...]) -> _Plan:
+        run = plan_allreduce(self._meeting, op, dtype, math.prod(shape))
+        what = f"allreduce({op}) of {dtype} {shape}"
+        return _Plan(what, self._meeting.fingerprint(what), run, result_type(op, dtype), shape, True)
 
     def _plan(self, pattern: Pattern, option: Any, dtype: np.dtype, shape: tuple[int, ...]) -> _Plan:
         meeting, name = self._meeting, pattern.name

@@ -16,7 +16,7 @@ import numpy as np
 
 from oarlock._native import checksum
 from oarlock.collectives.meeting import FLAGGED, Meeting
-from oarlock.collectives.steps import Step
+from oarlock.collectives.turns import Step
 from oarlock.wire.values import bytes_of
 
 LOAN_BYTES = 512 << 10

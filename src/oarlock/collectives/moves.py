@@ -13,7 +13,8 @@ from typing import NamedTuple
 from oarlock.collectives.arena import SLOT_BYTES
 from oarlock.collectives.loans import LOAN_BYTES, Round, by_loan
 from oarlock.collectives.meeting import Meeting
-from oarlock.collectives.steps import Pieces, Step, copy, cut, exchange, in_turn, island_round, roll_call
+from oarlock.collectives.steps import Pieces, copy, exchange, island_round, roll_call
+from oarlock.collectives.turns import Step, cut, in_turn
 
 _WINDOW_BYTES = 1 << 20
 """How much of a row crosses at a time: little enough to be in cache still, after its checksum."""

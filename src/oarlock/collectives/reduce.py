@@ -7,9 +7,9 @@ so nobody can succeed when members disagree.
 
 from __future__ import annotations
 
-import math
-from collections.abc import Callable
-from types import MethodType
+import functools
+import itertools
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -17,16 +17,17 @@ import numpy as np
 from oarlock._native import width
 from oarlock.collectives.arena import SLOT_BYTES
 from oarlock.collectives.crossing import Crossing, Scratch
-from oarlock.collectives.folds import WIDE_IN, WIDE_OUT, recipe_for, result_type
+from oarlock.collectives.folds import WIDE_IN, WIDE_OUT, recipe_for
 from oarlock.collectives.meeting import FLAGGED, Meeting
+from oarlock.collectives.turns import Step, cut, in_turn
 from oarlock.wire.values import bytes_of
 
 _ONE_ROUND_BYTES = 16 << 10
 """Up to this much in all, every member folds everything, which saves a second round of waiting."""
+_PIECE_BYTES = 1 << 10
+"""The least that is worth fetching from every other member."""
 _LANE_BYTES = 4 << 10
 """The least that is worth a lane, for each stream that the lane needs."""
-_CROSSING_BYTES = 4 << 20
-"""What a lane carries at a time: enough to hide a network's round trip."""
 
 _partials, _results = Scratch(), Scratch()
 
@@ -40,122 +41,107 @@ class _Round(NamedTuple):
     mine: int
 
 
-class Reduction:
-    """One operation on one dtype and shape, planned once and run many times.
+def plan_allreduce(meeting: Meeting, op: str, dtype: np.dtype, items: int) -> Step:
+    """The step takes C-contiguous arrays that are either the same memory or apart."""
+    recipe, members = recipe_for(op, dtype, len(meeting.ranks)), len(meeting.ranks)
+    if len(meeting.islands) == members:
+        return in_turn(meeting, _between_loners(meeting, recipe, items))
+    if len(meeting.islands) > 1:
+        return in_turn(meeting, _across_islands(meeting, recipe, items))
+    if items * dtype.itemsize * members <= _ONE_ROUND_BYTES:
+        return _in_one_round(meeting, recipe, items)
+    rounds = _rounds(meeting, recipe, items, members)
+    return in_turn(meeting, (_in_two_rounds(meeting, recipe, *each[:3]) for each in rounds))
 
-    `run(source, out)` takes C-contiguous arrays that are either the same memory or apart, and returns
-    whether an integer did not fit.
-    """
 
-    def __init__(self, meeting: Meeting, op: str, dtype: np.dtype, shape: tuple[int, ...]) -> None:
-        self._meeting, self._count = meeting, math.prod(shape)
-        self._recipe = recipe = recipe_for(op, dtype, len(meeting.ranks))
-        self.result = result_type(op, dtype)
-        self.what = f"allreduce({op}) of {dtype} {shape}"
-        self.fingerprint = meeting.fingerprint(self.what)
-        self._size, self._out_size = dtype.itemsize, self.result.itemsize
-        islands, size_bytes = meeting.islands, self._count * dtype.itemsize
-        if len(islands) == len(meeting.ranks):
-            self._crossing = Crossing(meeting, list(meeting.ranks), recipe, 1)
-            self._way = Reduction._between_loners
-        elif len(islands) > 1:
-            lanes = max(1, min(min(map(len, islands)), size_bytes // (_LANE_BYTES * (len(islands) - 1))))
-            lane = [island[min(meeting.place, lanes - 1)] for island in islands]
-            self._crossing = Crossing(meeting, lane, recipe | WIDE_IN, lanes)
-            self._wide_size = width(recipe | WIDE_IN, False)
-            rounds = self._rounds(lanes)
-            step = max(1, _CROSSING_BYTES // (rounds[0].piece * self._wide_size))
-            self._batches = [rounds[at : at + step] for at in range(0, len(rounds), step)]
-            self._in_lane = meeting.place < lanes
-            self._way = Reduction._across_islands
-        elif size_bytes * len(meeting.ranks) <= _ONE_ROUND_BYTES:
-            self._way = Reduction._in_one_round
-        else:
-            size, out_size = self._size, self._out_size
-            self._steps = [
-                (
-                    (start * size, stop * size, piece * size),
-                    (recipe, meeting.place, piece * size, mine),
-                    (start * out_size, stop * out_size, piece * out_size, 0, 0, piece * out_size),
-                )
-                for start, stop, piece, mine in self._rounds(len(meeting.ranks))
-            ]
-            self._way = Reduction._within_island
+def _rounds(meeting: Meeting, recipe: int, items: int, owners: int) -> Iterator[_Round]:
+    size = width(recipe, False)
+    for start, stop in cut(0, items, SLOT_BYTES // max(size, width(recipe, True))):
+        # Whole cache lines, before the fold and after it.
+        piece = max(-(-(stop - start) // (owners * 64)) * 64, _PIECE_BYTES // size)
+        yield _Round(start, stop, piece, max(0, min(piece, stop - start - meeting.place * piece)))
 
-    @property
-    def run(self) -> Callable[[np.ndarray, np.ndarray], bool]:
-        """Bound afresh, so that a dropped plan is no cycle, which would wait for a full collection."""
-        return MethodType(self._way, self)
 
-    def _rounds(self, owners: int) -> list[_Round]:
-        rounds, step = [], SLOT_BYTES // max(self._size, self._out_size)
-        line = 64 // self._size
-        for start in range(0, max(self._count, 1), step):
-            items = min(step, self._count - start)
-            piece = max(1, -(-items // (owners * line))) * line  # Whole cache lines.
-            mine = max(0, min(piece, items - self._meeting.place * piece))
-            rounds.append(_Round(start, start + items, piece, mine))
-        return rounds
+def _in_one_round(meeting: Meeting, recipe: int, items: int) -> Step:
+    post, fold_into, size_bytes = meeting.island.post, meeting.island.fold_into, items * width(recipe, False)
 
-    def _in_one_round(self, source: np.ndarray, out: np.ndarray) -> bool:
-        meeting, size_bytes = self._meeting, self._count * self._size
-        island, piece_bytes = meeting.island, size_bytes or 1
-        island.post(source, 0, size_bytes, piece_bytes, meeting.tag, 0, 0)
-        args = self._recipe, 0, piece_bytes, self._count, out, 0
-        if (status := island.fold_into(*args)) >= 0:
-            status = meeting.persist(status, island.fold_into, *args)
+    def run(source: np.ndarray, out: np.ndarray) -> bool:
+        post(source, 0, size_bytes, size_bytes or 1, meeting.tag, 0, 0)
+        args = recipe, 0, size_bytes, items, out, 0
+        if (status := fold_into(*args)) >= 0:
+            status = meeting.persist(status, fold_into, *args)
         return status == FLAGGED
 
-    def _within_island(self, source: np.ndarray, out: np.ndarray) -> bool:
-        meeting, overflowed = self._meeting, False
-        island, tag = meeting.island, meeting.tag
-        for (start, stop, piece_bytes), folding, collecting in self._steps:
-            if start:
-                meeting.standing.moved()
-                meeting.standing.check()
-            island.post(source, start, stop, piece_bytes, tag, 0, 0)
-            if (status := island.fold_and_post(*folding)) >= 0:
-                meeting.persist(status, island.fold_and_post, *folding)
-            if (status := island.collect(out, *collecting)) >= 0:
-                status = meeting.persist(status, island.collect, out, *collecting)
-            overflowed |= status == FLAGGED
-        return overflowed
+    return run
 
-    def _between_loners(self, source: np.ndarray, out: np.ndarray) -> bool:
-        data, result, overflowed = bytes_of(source), bytes_of(out), False
-        step, size, out_size = _CROSSING_BYTES // self._size, self._size, self._out_size
-        for start in range(0, max(self._count, 1), step):
-            stop = start + step
-            if start:
-                self._meeting.standing.moved()
-                self._meeting.standing.check()
-            overflowed |= self._crossing.combine(
-                data[start * size : stop * size], result[start * out_size : stop * out_size]
-            )
-        return overflowed
 
-    def _across_islands(self, source: np.ndarray, out: np.ndarray) -> bool:
-        meeting, overflowed = self._meeting, False
-        island, tag = meeting.island, meeting.tag
-        size, wide_size, out_size = self._size, self._wide_size, self._out_size
-        for batch in self._batches:
-            if batch[0].start:
-                meeting.standing.moved()
-                meeting.standing.check()
-            items = sum(each.mine for each in batch)
-            partial, result, at = _partials.take(items * wide_size), _results.take(items * out_size), 0
-            for start, stop, piece, mine in batch:
-                island.post(source, start * size, stop * size, piece * size, tag, 0, 0)
-                folding = self._recipe | WIDE_OUT, meeting.place, piece * size, mine, partial, at
-                if (status := island.fold_into(*folding)) >= 0:
-                    meeting.persist(status, island.fold_into, *folding)
-                at += mine * wide_size
-            lost, at = self._in_lane and self._crossing.combine(partial, result), 0
-            for start, stop, piece, mine in batch:
-                piece_bytes = piece * out_size
-                island.post(result, at, at := at + mine * out_size, piece_bytes, tag, lost, 0)
-                collecting = out, start * out_size, stop * out_size, piece_bytes, 0, 0, piece_bytes
-                if (status := island.collect(*collecting)) >= 0:
-                    status = meeting.persist(status, island.collect, *collecting)
-                overflowed |= status == FLAGGED
-        return overflowed
+def _in_two_rounds(meeting: Meeting, recipe: int, start: int, stop: int, piece: int) -> Step:
+    reduce = meeting.island.reduce
+
+    def run(source: np.ndarray, out: np.ndarray) -> bool:
+        if (status := reduce(source, out, meeting.tag, recipe, start, stop, piece)) >= 0:
+            status = meeting.persist(status, reduce, source, out, meeting.tag, recipe, start, stop, piece)
+        return status == FLAGGED
+
+    return run
+
+
+def _between_loners(meeting: Meeting, recipe: int, items: int) -> Iterator[Step]:
+    crossing = Crossing(meeting, list(meeting.ranks), recipe, 1)
+    size, out_size = width(recipe, False), width(recipe, True)
+
+    def run(start: int, stop: int, source: np.ndarray, out: np.ndarray) -> bool:
+        data, result = bytes_of(source), bytes_of(out)
+        return crossing.plan(data[start * size : stop * size], result[start * out_size : stop * out_size])()
+
+    return (functools.partial(run, *batch) for batch in cut(0, items, crossing.batch_bytes // size))
+
+
+def _across_islands(meeting: Meeting, recipe: int, items: int) -> Iterator[Step]:
+    """Each of the first few workers on a host carries its piece over a lane of its own."""
+    islands, wide_size, out_size = meeting.islands, width(recipe | WIDE_IN, False), width(recipe, True)
+    worth = items * wide_size // (_LANE_BYTES * (len(islands) - 1))
+    lanes = max(1, min(*map(len, islands), worth))
+    lane = [island[min(meeting.place, lanes - 1)] for island in islands]
+    crossing = Crossing(meeting, lane, recipe | WIDE_IN, lanes)
+
+    @functools.cache
+    def load(*sizes: int) -> tuple[list[memoryview], Callable[[], bool], list[memoryview]]:
+        """Room for pieces of these sizes before the crossing and after it, and the crossing itself."""
+        partial, result = _partials.take(sum(sizes) * wide_size), _results.take(sum(sizes) * out_size)
+        starts = list(itertools.accumulate(sizes, initial=0))[:-1]
+        cross = crossing.plan(partial, result) if meeting.place < lanes else bool
+        return [partial[at * wide_size :] for at in starts], cross, [result[at * out_size :] for at in starts]
+
+    rounds = list(_rounds(meeting, recipe, items, lanes))
+    for start, stop in cut(0, len(rounds), max(1, crossing.batch_bytes // (rounds[0].piece * wide_size))):
+        batch = rounds[start:stop]
+        yield _carry(meeting, recipe, batch, *load(*(each.mine for each in batch)))
+
+
+def _carry(
+    meeting: Meeting,
+    recipe: int,
+    rounds: list[_Round],
+    partials: list[memoryview],
+    cross: Callable[[], bool],
+    results: list[memoryview],
+) -> Step:
+    fold_mine, share_mine = meeting.island.fold_mine, meeting.island.share_mine
+    folds = [(mine, *each[:3]) for mine, each in zip(partials, rounds, strict=True)]
+    shares = [(mine, *each[:3]) for mine, each in zip(results, rounds, strict=True)]
+    wide, size = recipe | WIDE_OUT, width(recipe, True)
+
+    def run(source: np.ndarray, out: np.ndarray) -> bool:
+        tag = meeting.tag
+        for mine, start, stop, piece in folds:
+            if (status := fold_mine(source, mine, tag, wide, start, stop, piece)) >= 0:
+                meeting.persist(status, fold_mine, source, mine, tag, wide, start, stop, piece)
+        lost = cross()
+        for mine, start, stop, piece in shares:
+            if (status := share_mine(mine, out, tag, lost, size, start, stop, piece)) >= 0:
+                status = meeting.persist(status, share_mine, mine, out, tag, lost, size, start, stop, piece)
+        # Every round of a batch carries the same flags.
+        return status == FLAGGED
+
+    return run

@@ -15,8 +15,8 @@ from oarlock.collectives.arena import SLOT_BYTES
 from oarlock.collectives.crossing import Crossing, Scratch
 from oarlock.collectives.folds import WIDE_IN, WIDE_OUT, recipe_for
 from oarlock.collectives.meeting import FLAGGED, Meeting
-from oarlock.collectives.reduce import Reduction
-from oarlock.collectives.steps import Step, cut, in_turn
+from oarlock.collectives.reduce import plan_allreduce
+from oarlock.collectives.turns import Step, cut, in_turn
 from oarlock.wire.values import bytes_of
 
 _CROSSING_BYTES = 4 << 20
@@ -33,7 +33,7 @@ class ReduceScatter:
         self._recipe = recipe = recipe_for(op, dtype, self._count)
         self._size, self._out_size = dtype.itemsize, width(recipe, True)
         self._can_overflow = dtype.kind in "iu" and op in ("sum", "prod")
-        # Leaves room in the slot for each piece's checksum, whichever island its row is for.
+        # Leaves room in the slot for each piece's padding, whichever island its row is for.
         self._round_items = (SLOT_BYTES // self._count - 64 * (len(meeting.islands) > 1) & -64) // self._size
 
     def plan(self) -> Step:
@@ -42,7 +42,7 @@ class ReduceScatter:
         if not self._can_overflow:
             return reduce
         flag = np.zeros(1, np.uint8)
-        spread = Reduction(meeting, "max", flag.dtype, flag.shape).run
+        spread = plan_allreduce(meeting, "max", flag.dtype, 1)
 
         def run(source: np.ndarray, out: np.ndarray) -> bool:
             flag[0] = bool(reduce(source, out))
@@ -115,6 +115,6 @@ class ReduceScatter:
                 fold(source, np.asarray(data))
             parts = {ranks[row]: data[at : at + part_bytes] for row, at in zip(rows, offsets, strict=True)}
             result = bytes_of(out)[start * self._out_size : stop * self._out_size]
-            return crossing.gather_and_fold(parts, parts.pop(me), result)
+            return crossing.plan_fold(parts, parts.pop(me), result)()
 
         return run

@@ -1,22 +1,20 @@
 """The steps from which collectives other than allreduce are planned, once for each dtype and shape.
 
-A step is called with the source and the result, both C-contiguous. Its offsets are fixed when it is made.
 Every post is followed by a read that waits for the round, even an empty one, which is what frees a slot.
 """
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Mapping
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
 
 from oarlock.collectives.meeting import Meeting
-from oarlock.collectives.reduce import Reduction
+from oarlock.collectives.reduce import plan_allreduce
+from oarlock.collectives.turns import Step
 from oarlock.wire.values import bytes_of
 
-Step: TypeAlias = Callable[[np.ndarray, np.ndarray], bool | None]
-"""Returns true if an integer did not fit."""
 Ranges: TypeAlias = Mapping[int, slice]
 """The bytes to or from each peer."""
 
@@ -31,12 +29,6 @@ class Pieces(NamedTuple):
     stop: int = 0
     width: int = 0
     step: int = 0
-
-
-def cut(start: int, stop: int, most: int) -> Iterator[tuple[int, int]]:
-    """Consecutive ranges. There is always one, so that members meet even with nothing to move."""
-    for at in range(start, max(stop, start + 1), most):
-        yield at, min(at + most, stop)
 
 
 def island_round(
@@ -86,21 +78,5 @@ def roll_call(meeting: Meeting) -> Step:
     """Returns once every member has been heard from, with the same tag."""
     if len(meeting.islands) == 1:
         return island_round(meeting, Pieces(), Pieces())
-    reduce = Reduction(meeting, "max", NOTHING.dtype, NOTHING.shape).run
+    reduce = plan_allreduce(meeting, "max", NOTHING.dtype, 0)
     return lambda source, out: reduce(NOTHING, NOTHING)
-
-
-def in_turn(meeting: Meeting, steps: Iterable[Step]) -> Step:
-    """Shows progress, and checks the lease, between the steps."""
-    first, *rest = steps
-    standing = meeting.standing
-
-    def run(source: np.ndarray, out: np.ndarray) -> bool | None:
-        overflowed = first(source, out)
-        for step in rest:
-            standing.moved()
-            standing.check()
-            overflowed = step(source, out) or overflowed
-        return overflowed
-
-    return run if rest else first

@@ -31,9 +31,17 @@ static inline uint16_t to_brain(float f) { return (BITS(f) + 0x7fff + (BITS(f) >
 #define EACH for (size_t i = 0; i < m; i++)
 #define ARRAY(T, name, address) struct __attribute__((packed, may_alias)) { T v; } *name = (void *)(address)
 
+#define SOURCE(T, name, k) ARRAY(T, name, sources[s + k] + at * sizeof(T))
+
+/* A sum takes four sources in a pass where it can, still in order, to load and store the total less often. */
 #define COMBINE(T, W, widen, times)                                                                    \
-    ARRAY(T, x, sources[s] + at * sizeof(T));                                                          \
-    if (step == FIRST) EACH total[i] = widen(x[i].v);                                                  \
+    SOURCE(T, x, 0);                                                                                   \
+    if (op <= AVG && s + 3 < count) {                                                                  \
+        SOURCE(T, b, 1); SOURCE(T, c, 2); SOURCE(T, d, 3);                                             \
+        if (s) EACH total[i] = total[i] + widen(x[i].v) + widen(b[i].v) + widen(c[i].v) + widen(d[i].v); \
+        else EACH total[i] = widen(x[i].v) + widen(b[i].v) + widen(c[i].v) + widen(d[i].v);            \
+        s += 3;                                                                                        \
+    } else if (step == FIRST) EACH total[i] = widen(x[i].v);                                           \
     else if (step <= AVG) EACH total[i] += widen(x[i].v);                                              \
     else if (step == PRODUCT) EACH total[i] = times(W, total[i], widen(x[i].v));                       \
     else if (step == MAXIMUM) EACH { W v = widen(x[i].v); total[i] = ((v > total[i]) | (v != v)) ? v : total[i]; } \

@@ -1,21 +1,22 @@
 /* Rounds of exchange among workers that share memory. collectives/reduce.py says how they are used.
 
-   Each member has a counter and two slots, used in turn. A slot holds pieces, each behind its checksum.
+   Each member has a counter and two slots, used in turn. A slot holds checksums, and then a piece for each.
    A member posts round r + 2 only after all have posted r + 1, which each does only after it has read
    round r, so no slot is overwritten while it is read. The counter is stored last (see waits.c), so a
    member that dies part-way has posted nothing. Checksums start from the round's number and its tag, so
    bytes left from another round fail them. */
 #include "native.h"
 
-typedef struct { uint32_t crc; _Alignas(64) char data[]; } Piece;
-enum { OK = -1, OVERFLOWED = -2 };
+typedef struct { uint32_t sums[MAX_SOURCES]; char data[]; } Slot;
+enum { OK = -1, OVERFLOWED = -2, DAMAGED = -3, STRIP = 1024, NOBODY = MAX_SOURCES };
+enum { FIRST_HALF = 1, SECOND_HALF };
 
-static size_t room(Shared *self) { return (self->stride - LINE_BYTES) / 2; }
-static size_t span(size_t piece_bytes) { return sizeof(Piece) + (piece_bytes + 63) / 64 * 64; }
+static size_t room(Shared *self) { return (self->stride - LINE_BYTES) / 2 - sizeof(Slot); }
+static size_t span(size_t piece_bytes) { return (piece_bytes + 63) / 64 * 64; }
 static uint32_t seed(int64_t round, uint64_t tag) { return tag ^ tag >> 32 ^ round; }
 
-static Piece *piece(Shared *self, size_t member, int64_t round, size_t index, size_t piece_bytes) {
-    return (Piece *)((char *)counter(self, member) + LINE_BYTES + (round & 1) * room(self) + index * span(piece_bytes));
+static Slot *slot(Shared *self, size_t member, int64_t round) {
+    return (Slot *)((char *)counter(self, member) + LINE_BYTES + (round & 1) * (sizeof(Slot) + room(self)));
 }
 
 /* A round's tag has its lowest bit replaced by a flag, which readers get or-ed over all members. */
@@ -35,83 +36,121 @@ static long arrive(Shared *self, uint64_t *tag) {
     return status;
 }
 
-static void prefetch(Piece *p, size_t size) {
-    for (size_t at = 0; at < MIN(span(size), 2112); at += 64) __builtin_prefetch((char *)p + at);
+/* One core draws twice as much from several others at once as from each in turn. So pieces are read a strip
+   at a time, side by side, and each strip asks for the next. */
+static void prefetch(const char *data, size_t at, size_t size) {
+    for (size = MIN(size, at + STRIP); at < size; at += 64) __builtin_prefetch(data + at);
 }
 
-static PyObject *damaged(size_t member) {
-    return PyErr_Format(CorruptFrame, "bytes in shared memory from this host's member %zu fail their checksum", member);
+static const char *approach(Slot *from, size_t index, size_t width, size_t size) {
+    __builtin_prefetch(&from->sums[index]);
+    prefetch(from->data + index * span(width), 0, size);
+    return from->data + index * span(width);
 }
+
+static void read_strip(uint32_t *sum, const char *data, size_t at, size_t size, char *to) {
+    prefetch(data, at + STRIP, size);
+    if (at < size) *sum = crc(*sum, data + at, MIN(STRIP, size - at), to ? to + at : NULL);
+}
+
+static long damaged(size_t member) {
+    PyErr_Format(CorruptFrame, "bytes in shared memory from this host's member %zu fail their checksum", member);
+    return DAMAGED;
+}
+
+static PyObject *report(long status) { return status == DAMAGED ? NULL : PyLong_FromLong(status); }
 
 /* Other cores hold these lines from an earlier round. Ordinary stores fetch each line before changing it;
    a string move overwrites whole lines without doing so, and measured three times as fast. */
-static void fill(Piece *p, uint32_t seed, const char *from, size_t size) {
-    char *to = p->data;
-    p->crc = crc(seed, from, size, NULL);
+static void overwrite(char *to, const char *from, size_t size) {
 #if defined(__x86_64__)
     if (size > 256) __asm__ volatile("rep movsb" : "+S"(from), "+D"(to), "+c"(size) : : "memory");
 #endif
     if (size) memcpy(to, from, size);
 }
 
-FUNCTION(post, "rnnnnnn") {
-    size_t start = n[0], stop = n[1], piece_bytes = n[2], step = n[5] ?: n[2];
-    REQUIRE(start <= stop && stop <= (size_t)buffer->len && piece_bytes && step >= piece_bytes);
-    REQUIRE((stop - start + step - 1) / step * span(piece_bytes) <= room(self));
-    for (size_t at = start, index = 0; at < stop; at += step, index++) {
-        Piece *p = piece(self, self->index, self->position + 1, index, piece_bytes);
-        fill(p, seed(self->position + 1, n[3] & ~1ULL), (char *)buffer->buf + at, MIN(piece_bytes, stop - at));
+/* Runs of `width` bytes, `step` apart from `data`, of which the last may be cut short by `size`. */
+typedef struct { char *data; size_t size, width, step; } Runs;
+static size_t count_of(Runs r) { return (r.size + r.step - 1) / r.step; }
+static size_t size_of(Runs r, size_t i) { return i * r.step < r.size ? MIN(r.width, r.size - i * r.step) : 0; }
+
+/* Each string move waits for the last to land, so runs that adjoin go in one. */
+static void post_runs(Shared *self, Runs runs, size_t kept, uint64_t tag, bool flag) {
+    Slot *to = slot(self, self->index, self->position + 1);
+    for (size_t i = 0, first = 0, count = count_of(runs); i < count; i++) {
+        if (i == kept) { first = i + 1; continue; }
+        to->sums[i] = crc(seed(self->position + 1, tag & ~1ULL), runs.data + i * runs.step, size_of(runs, i), NULL);
+        if (runs.step == span(runs.width) && i + 1 != kept && i + 1 < count) continue;
+        overwrite(to->data + first * span(runs.width), runs.data + first * runs.step, (i - first) * runs.step + size_of(runs, i));
+        first = i + 1;
     }
-    commit(self, n[3], n[4]);
+    commit(self, tag, flag);
+}
+
+/* Folds one piece of every member's round into `out`, with `own`, if given, for this one's. The sums are compared last. */
+static long fold_pieces(Shared *self, uint64_t recipe, size_t index, size_t width, size_t size, const char *own, char *out) {
+    uint64_t tag;
+    long status = arrive(self, &tag);
+    if (status >= 0 || !size) return MAX(status, OK);
+    const char *data[MAX_SOURCES], *strips[MAX_SOURCES];
+    uint32_t sums[MAX_SOURCES];
+    size_t in_bytes = item_bytes(recipe, false), out_bytes = item_bytes(recipe, true), kept = own ? self->index : NOBODY, lost = 0;
+    for (size_t m = 0; m < self->count; m++) {
+        data[m] = m == kept ? own : approach(slot(self, m, self->position), index, width, size);
+        sums[m] = seed(self->position, tag);
+    }
+    for (size_t at = 0; at < size; at += STRIP) {
+        for (size_t m = 0; m < self->count; m++) {
+            if (m != kept) read_strip(&sums[m], data[m], at, size, NULL);
+            strips[m] = data[m] + at;
+        }
+        lost |= fold_sources(recipe, out + at / in_bytes * out_bytes, strips, self->count, MIN(STRIP, size - at) / in_bytes);
+    }
+    for (size_t m = 0; m < self->count; m++)
+        if (m != kept && sums[m] != slot(self, m, self->position)->sums[index]) return damaged(m);
+    return lost ? OVERFLOWED : OK;
+}
+
+/* Copies piece `index` of the members from `first` on into `runs`, but for run `kept`. */
+static long collect_runs(Shared *self, Runs runs, size_t index, size_t first, size_t kept) {
+    uint64_t tag;
+    long status = arrive(self, &tag);
+    if (status >= 0) return status;
+    const char *data[MAX_SOURCES];
+    uint32_t sums[MAX_SOURCES];
+    size_t count = count_of(runs);
+    for (size_t i = 0; i < count; i++) {
+        data[i] = approach(slot(self, first + i, self->position), index, runs.width, size_of(runs, i));
+        sums[i] = seed(self->position, tag);
+    }
+    for (size_t at = 0; at < size_of(runs, 0); at += STRIP)
+        for (size_t i = 0; i < count; i++)
+            if (i != kept) read_strip(&sums[i], data[i], at, size_of(runs, i), runs.data + i * runs.step);
+    for (size_t i = 0; i < count; i++)
+        if (i != kept && sums[i] != slot(self, first + i, self->position)->sums[index]) return damaged(first + i);
+    return status;
+}
+
+FUNCTION(post, "rnnnnnn") {
+    Runs runs = {(char *)buffer->buf + n[0], n[1] - n[0], n[2], n[5] ?: n[2]};
+    REQUIRE(n[0] <= n[1] && n[1] <= (size_t)buffer->len && runs.width && runs.step >= runs.width);
+    REQUIRE(count_of(runs) <= MAX_SOURCES && count_of(runs) * span(runs.width) <= room(self));
+    post_runs(self, runs, NOBODY, n[3], n[4]);
     Py_RETURN_NONE;
 }
 
-/* Folds one piece of every member's round into `out`, or `onward` into this member's next round. */
-static PyObject *fold_piece(Shared *self, uint64_t *n, char *out, bool onward) {
-    uint64_t recipe = n[0], index = n[1], piece_bytes = n[2], items = n[3], tag;
-    size_t size = items * item_bytes(recipe, false), out_size = items * item_bytes(recipe, true);
-    REQUIRE(item_bytes(recipe, false) && size <= piece_bytes && (!onward || span(out_size) <= room(self)));
-    REQUIRE(!items || (index + 1) * span(piece_bytes) <= room(self));
-    long status = arrive(self, &tag);
-    if (status >= 0) return PyLong_FromLong(status);
-    const char *sources[MAX_SOURCES];
-    for (size_t m = 0; items && m < self->count; m++) {
-        Piece *p = piece(self, m, self->position, index, piece_bytes);
-        if (m + 1 < self->count) prefetch(piece(self, m + 1, self->position, index, piece_bytes), size);
-        if (crc(seed(self->position, tag), sources[m] = p->data, size, NULL) != p->crc) return damaged(m);
-    }
-    static _Alignas(64) char folded[1 << 19]; /* The GIL is held, so there is one user. */
-    REQUIRE(!onward || out_size <= sizeof folded);
-    bool lost = fold_sources(recipe, onward ? folded : out, sources, self->count, items);
-    if (onward) {
-        fill(piece(self, self->index, self->position + 1, 0, 0), seed(self->position + 1, tag), folded, out_size);
-        commit(self, tag, lost);
-    }
-    return PyLong_FromLong(lost ? OVERFLOWED : OK);
-}
-
-FUNCTION(fold_and_post, "nnnn") { return fold_piece(self, n, NULL, true); }
-
 FUNCTION(fold_into, "nnnnwn") {
+    size_t size = n[3] * item_bytes(n[0], false);
+    REQUIRE(item_bytes(n[0], false) && n[1] < MAX_SOURCES && size <= n[2] && (!size || (n[1] + 1) * span(n[2]) <= room(self)));
     REQUIRE(n[4] + n[3] * item_bytes(n[0], true) <= (size_t)buffer->len);
-    return fold_piece(self, n, (char *)buffer->buf + n[4], false);
+    return report(fold_pieces(self, n[0], n[1], n[2], size, NULL, (char *)buffer->buf + n[4]));
 }
 
 FUNCTION(collect, "wnnnnnn") {
-    uint64_t start = n[0], stop = n[1], piece_bytes = n[2], index = n[3], first = n[4], step = n[5], tag;
-    REQUIRE(start <= stop && stop <= (size_t)buffer->len && step >= piece_bytes && piece_bytes);
-    size_t members = (stop - start + step - 1) / step;
-    REQUIRE(first + members <= self->count && (!members || (index + 1) * span(piece_bytes) <= room(self)));
-    long status = arrive(self, &tag);
-    for (size_t turn = 0; status < 0 && turn < members; turn++) {
-        /* Each starts at a different member, so that they do not all pull on one core's cache. */
-        size_t m = (self->index + turn) % members, at = start + m * step;
-        Piece *p = piece(self, first + m, self->position, index, piece_bytes);
-        prefetch(piece(self, first + (m + 1) % members, self->position, index, piece_bytes), piece_bytes);
-        if (crc(seed(self->position, tag), p->data, MIN(piece_bytes, stop - at), (char *)buffer->buf + at) != p->crc)
-            return damaged(first + m);
-    }
-    return PyLong_FromLong(status);
+    Runs runs = {(char *)buffer->buf + n[0], n[1] - n[0], n[2], n[5]};
+    REQUIRE(n[0] <= n[1] && n[1] <= (size_t)buffer->len && runs.width && runs.step >= runs.width);
+    REQUIRE(n[3] < MAX_SOURCES && n[4] + count_of(runs) <= self->count && (!runs.size || (n[3] + 1) * span(runs.width) <= room(self)));
+    return report(collect_runs(self, runs, n[3], n[4], NOBODY));
 }
 
 FUNCTION(resume, "") {
@@ -119,4 +158,53 @@ FUNCTION(resume, "") {
     Py_RETURN_NONE;
 }
 
-PyMethodDef island_methods[] = {EXPORT(resume), EXPORT(post), EXPORT(fold_and_post), EXPORT(fold_into), EXPORT(collect), {NULL}};
+/* The halves of an allreduce. Each posts once, however often it is called before its round is complete.
+   A member's own piece stays out of shared memory, and what it posts is not read back. */
+static long fold_mine(Shared *self, uint64_t tag, uint64_t recipe, Runs in, char *out) {
+    if (!self->posted) post_runs(self, in, self->index, tag, false);
+    long status = fold_pieces(self, recipe, self->index, in.width, size_of(in, self->index), in.data + self->index * in.step, out);
+    self->posted = status >= 0 ? FIRST_HALF : 0;
+    return status;
+}
+
+static long share_mine(Shared *self, uint64_t tag, bool flag, char *mine, Runs out) {
+    size_t size = size_of(out, self->index);
+    if (!self->posted) {
+        post_runs(self, (Runs){mine, size, out.width, out.step}, NOBODY, tag, flag);
+        if (size && mine != out.data + self->index * out.step) memcpy(out.data + self->index * out.step, mine, size);
+    }
+    long status = collect_runs(self, out, 0, 0, self->index);
+    self->posted = status >= 0 ? SECOND_HALF : 0;
+    return status;
+}
+
+/* Elements n[0] to n[1] of an array, in pieces of n[2], one for each member at most. Returns whether they fit. */
+static bool cut(Shared *self, Runs *runs, Py_buffer *array, uint64_t *n, size_t size) {
+    *runs = (Runs){(char *)array->buf + n[0] * size, (n[1] - n[0]) * size, n[2] * size, n[2] * size};
+    return n[0] <= n[1] && n[1] * size <= (size_t)array->len && runs->width && runs->width % 64 == 0 &&
+           runs->size <= room(self) && count_of(*runs) <= self->count;
+}
+
+FUNCTION(reduce, "rwnnnnn") {
+    Runs in, out;
+    REQUIRE(cut(self, &in, buffer, n + 2, item_bytes(n[1], false)) && cut(self, &out, buffer + 1, n + 2, item_bytes(n[1], true)));
+    char *mine = out.data + self->index * out.step;
+    long status = self->posted == SECOND_HALF ? OK : fold_mine(self, n[0], n[1], in, mine);
+    return report(status >= 0 || status == DAMAGED ? status : share_mine(self, n[0], status == OVERFLOWED, mine, out));
+}
+
+FUNCTION(fold_mine, "rwnnnnn") {
+    Runs in;
+    REQUIRE(cut(self, &in, buffer, n + 2, item_bytes(n[1], false)));
+    REQUIRE(size_of(in, self->index) / item_bytes(n[1], false) * item_bytes(n[1], true) <= (size_t)buffer[1].len);
+    return report(fold_mine(self, n[0], n[1], in, buffer[1].buf));
+}
+
+FUNCTION(share_mine, "rwnnnnnn") {
+    Runs out;
+    REQUIRE(cut(self, &out, buffer + 1, n + 3, n[2]) && size_of(out, self->index) <= (size_t)buffer[0].len);
+    return report(share_mine(self, n[0], n[1], buffer[0].buf, out));
+}
+
+PyMethodDef island_methods[] = {EXPORT(resume), EXPORT(post),      EXPORT(fold_into),  EXPORT(collect),
+                                EXPORT(reduce), EXPORT(fold_mine), EXPORT(share_mine), {NULL}};

@@ -18,8 +18,17 @@ int64_t now_ns(void) {
     return now.tv_sec * 1000000000LL + now.tv_nsec;
 }
 
+/* Whether the last yield let another thread run, which is to say that this core is shared. */
+static _Thread_local bool crowded;
+
 /* Yields once and returns true, or returns false when it is time to sleep. */
-bool linger(int64_t until_ns) { return now_ns() < until_ns && !sched_yield(); }
+bool linger(int64_t until_ns) {
+    int64_t start = now_ns();
+    if (start >= until_ns) return false;
+    sched_yield();
+    crowded = now_ns() > start + 3000;
+    return true;
+}
 
 /* The bell's low bits say who sleeps, and the rest count rings, so that none is missed. */
 static void ring_bell(Counter *c, uint32_t whom) {
@@ -34,10 +43,11 @@ void publish(Counter *c, int64_t value) {
 }
 
 static bool await_one(Counter *c, int64_t target, int64_t yield_until_ns, uint32_t how, int64_t until_ns) {
+    do {
 #if defined(__x86_64__)
-    for (int i = 0; i < 30 && c->value < target; i++) __builtin_ia32_pause(); /* About as long as one yield. */
+        for (int i = 0; i < (crowded ? 0 : 30) && c->value < target; i++) __builtin_ia32_pause(); /* As long as a yield. */
 #endif
-    while (c->value < target && linger(yield_until_ns)) {}
+    } while (c->value < target && linger(yield_until_ns));
     for (int64_t left; c->value < target;) {
         if ((left = until_ns - now_ns()) <= 0) return false;
         uint32_t bell = atomic_fetch_or(&c->bell, how) | how;
