@@ -28,15 +28,16 @@ def test_a_damaged_command_never_runs(session, monkeypatch, tmp_path):
 
 
 def test_a_damaged_push_is_never_seen(session, monkeypatch, tmp_path):
-    def damaged(span):
-        """On this machine a worker reads the controller's memory, which changes after its checksum."""
+    def damaged(lane, span, *args, send=stripes.send_span):
+        """The worker gets, or on this machine reads, a byte that changed after its checksum."""
+        if span.readonly:
+            return send(lane, span, *args)
         expected = checksum(span)
-        if not span.readonly:
-            span[-1] ^= 1
+        span[-1] ^= 1
+        send(lane, span, *args)
         return expected
 
-    monkeypatch.setattr(stripes, "checksum", damaged)
-    work.damage_writes(monkeypatch.setattr)
+    monkeypatch.setattr(stripes, "send_span", damaged)
     with pytest.raises(oarlock.LinkFailed, match="push"):
         session.call(lambda _: (tmp_path / "seen").touch(), np.ones(MB)).get()
     assert not (tmp_path / "seen").exists()

@@ -13,8 +13,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 import oarlock
-from oarlock.controller import push
-from oarlock.wire import streams
+from oarlock.controller import push, stripes
+from oarlock.wire.frames import checksum
 from oarlock.wire.values import LazyArray, Parcel, load
 
 MIB = 1 << 20
@@ -162,18 +162,19 @@ def test_weights_stream_in_beside_steps_and_swap_at_one_command(session):
 def forbid_reading():
     from oarlock.worker import lanes
 
-    lanes.read_from = lambda *_: False
+    def read_nowhere(lane, into, beat, lender=0, address=0, receive=lanes.receive_span):
+        return receive(lane, into, beat, lender, 0)
+
+    lanes.receive_span = read_nowhere
 
 
 def damage_reads():
     from oarlock.worker import lanes
 
-    def read_badly(pid, address, into, read=lanes.read_from):
-        whole = read(pid, address, into)
-        into[-1] ^= 1
-        return whole
+    def read_badly(lane, into, beat, lender=0, address=0, receive=lanes.receive_span):
+        return receive(lane, into, beat, lender, address - 1 if lender else 0)
 
-    lanes.read_from = read_badly
+    lanes.receive_span = read_badly
 
 
 @pytest.mark.parametrize("fault", [forbid_reading, damage_reads])
@@ -186,12 +187,11 @@ def test_what_a_worker_cannot_read_from_the_controller_is_sent_instead(fault):
 
 
 def test_a_span_damaged_on_its_lane_ends_the_generation(monkeypatch):
-    encode_header = streams.encode_header
+    def send_other_bytes(lane, span, beat, send=stripes.send_span):
+        send(lane, memoryview(bytes(len(span))), beat)
+        return checksum(span)
 
-    def of_other_bytes(kind, detail, number, payload):
-        return encode_header(kind, detail, number, bytes(len(payload)) if len(payload) >= MIB else payload)
-
-    monkeypatch.setattr(streams, "encode_header", of_other_bytes)
+    monkeypatch.setattr(stripes, "send_span", send_other_bytes)
     with pytest.raises(oarlock.LinkFailed, match="checksum"), oarlock.Session(1, transport="tcp") as session:
         session.put(noise(3 * MIB))
 

@@ -44,6 +44,13 @@ def swap(
     """
 
 def resume_swap() -> int | list[int] | tuple[int, int, int]: ...
+def carry(state: _Bytes, span: _Bytes, fd: int, sending: bool, lender: int, address: int, /) -> int:
+    """Works on one end of a span for a slice or two, without the GIL. Returns 0, an errno, or -1 at a hangup.
+
+    `state` is four 64-bit numbers, at first zero: the bytes moved, those that a sender has summed, their
+    checksum, and whether the memory of the process `lender` could not be read at `address`.
+    """
+
 def relax(since_ns: int, /) -> bool:
     """Yields the processor once, unless a wait that began at `since_ns` should now sleep instead."""
 

@@ -9,6 +9,7 @@ from __future__ import annotations
 import contextlib
 import ipaddress
 import itertools
+import math
 import threading
 import time
 from collections import defaultdict, deque
@@ -26,6 +27,7 @@ from oarlock.membership.cargo import MISSING, WHOLE, Claim, Offer, Request, Seal
 from oarlock.wire.handshake import Hello, split_address
 from oarlock.wire.locks import interruptible
 from oarlock.wire.pages import HUGE_BYTES
+from oarlock.wire.spans import narrow
 from oarlock.wire.streams import Stream
 from oarlock.wire.threads import Pool
 from oarlock.wire.values import SPAN_BYTES, Parcel
@@ -33,7 +35,7 @@ from oarlock.wire.values import SPAN_BYTES, Parcel
 Progress = Callable[[int, int], object]
 """Gets the bytes that have reached workers, and the total."""
 
-_LANES = 16
+_LANES, _NEAR_LANES = 16, 32
 _FAR_LANES, _FAR_TURNS = 8, 16
 """For each host across a real link: lanes, and stripes for each lane."""
 _COPYING_LANES = 6
@@ -45,10 +47,10 @@ _THREADS = 1024
 _NEAR_STRIPE_BYTES, _FAR_STRIPE_BYTES = 4 << 20, 256 << 10
 """The shortest stripe worth a thread. A real link limits each stream, so there more of them pay sooner."""
 _LONG_STRIPE_BYTES = 64 << 20
-_SEATED_STRIPE_BYTES = 12 << 20
+_SEATED_STRIPE_BYTES = 32 << 20
 """Moving a thread to another processor costs more than it saves on a shorter stripe."""
-_LONG_SPAN_BYTES = 16 << 20
-"""Shorter spans cost more hand-overs of the GIL. Longer ones leave the cache before they are checked."""
+_FORWARDED_SPAN_BYTES = 16 << 20
+"""A worker passes on only whole spans. Shorter ones cost more hand-overs of the GIL."""
 _PROGRESS_S = 0.1
 
 
@@ -106,7 +108,8 @@ class Pusher:
         generation, lane = self.generation, None
         try:
             hello = Hello("lane", generation.spec.generation, rank)
-            lane = self._reuse(rank) or generation.door_of(rank).open(hello, exchange.watch)
+            if not (lane := self._reuse(rank)):
+                narrow(lane := generation.door_of(rank).open(hello, exchange.watch))
             yield lane
             finished, lane = lane, None
             self._keep(rank, finished)
@@ -197,11 +200,15 @@ class _Push:
     def _send(self, routes: list[_Route]) -> None:
         pusher, far = self._pusher, any(self._is_far(route.ranks[0]) for route in routes)
         hosts = len({self._generation.spec.part_of(route.ranks[0]).address for route in routes})
-        lanes = min(_LANES, _FAR_LANES * hosts if far else max(pusher.cores // 2, 2))
+        lanes = min(_LANES, _FAR_LANES * hosts) if far else min(_NEAR_LANES, max(pusher.cores, 2))
         if any(route.parcel.fragmented or route.parcel.lazy for route in routes):
             lanes = min(lanes, _COPYING_LANES)
         if pusher.lends:
             routes = [replace(route, ranks=[rank]) for route in routes for rank in route.ranks]
+        if not far:
+            # Lanes share the bytes, but start one after another, under the GIL. The root balances the two.
+            worthwhile = math.isqrt(sum(route.parcel.size_bytes for route in routes) >> 20)
+            lanes = min(lanes, max(len(routes), worthwhile))
         stripes = [
             (route, self._offer(route, *bounds))
             for route in routes
@@ -214,15 +221,19 @@ class _Push:
         def send(route: _Route, offer: Offer, lane: int) -> None:
             long = offer.cuts[-1] - offer.cuts[0] >= _SEATED_STRIPE_BYTES
             apart = long and not far and lanes > 1 and not self._commands_flow()
-            offer.seat = (2 * lane + 1, 2 * lanes) if apart else None
-            with seated((2 * lane, 2 * lanes) if apart else None):
+            # With a lane for most processors, its two ends take turns on one, and share that one's cache.
+            ends = 1 if 2 * lanes > pusher.cores else 2
+            offer.seat = (ends * lane + ends - 1, ends * lanes) if apart else None
+            with seated((ends * lane, ends * lanes) if apart else None):
                 self._send_stripe(route.parcel, route.ranks[0], offer)
 
         self._run([partial(send, *stripe) for stripe in stripes], lanes, polite_lanes)
 
     def _offer(self, route: _Route, start: int, stop: int) -> Offer:
         copied_bytes = JOINED_SPAN_BYTES if route.parcel.fragmented else SPAN_BYTES
-        cuts = route.parcel.cuts(start, stop, _LONG_SPAN_BYTES, copied_bytes)
+        cuts = route.parcel.cuts(
+            start, stop, _FORWARDED_SPAN_BYTES if route.ranks[1:] else stop, copied_bytes
+        )
         return Offer(self._transfer, route.parcel.size_bytes, cuts, route.ranks[1:], route.name)
 
     def _commands_flow(self) -> bool:

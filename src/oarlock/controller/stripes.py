@@ -9,27 +9,25 @@ import contextlib
 import fcntl
 import itertools
 import os
-from collections import deque
 from collections.abc import Callable, Generator
+from functools import partial
 
 import msgspec
 import numpy as np
 
 from oarlock.controller.generation import Generation
 from oarlock.errors import ChannelTimeout
-from oarlock.membership.cargo import NOTE, WHOLE, Offer, Request
-from oarlock.membership.commands import CHUNK
+from oarlock.membership.cargo import WHOLE, Offer, Request
 from oarlock.membership.timing import LINK_SILENCE_S, now_s
-from oarlock.wire.frames import MESSAGE, checksum
+from oarlock.wire.frames import MESSAGE
 from oarlock.wire.memory_files import memory_file
 from oarlock.wire.pages import Pages
+from oarlock.wire.spans import send_span, tell
 from oarlock.wire.streams import SLICE_S, Inbound, Stream, Watch, write_frame
 from oarlock.wire.values import SPAN_BYTES, Parcel
 
 JOINED_SPAN_BYTES = 4 << 20
 """For a fragmented parcel."""
-_AHEAD = 2
-"""Spans that may be lent to a worker at once, so that one is checksummed while the other is read."""
 _GATHER_PIECES, _GATHER_SPANS = 4, 5
 _WIDE_PIPE_BYTES, _IDLE_PIPE_BYTES = 1 << 20, 1 << 16
 _MAX_BUFFERS = os.sysconf("SC_IOV_MAX")
@@ -43,25 +41,25 @@ def _size_pipe(lane: Stream, size_bytes: int) -> None:
 
 
 def _spans(parcel: Parcel, cuts: list[int]) -> Generator[tuple[int, memoryview]]:
-    """Where each span starts, and its bytes, which last until `_AHEAD` more spans have been asked for."""
+    """Where each span starts, and its bytes, which last until the next span is asked for."""
     fd, scratch = -1, memoryview(b"")
     slot_bytes = JOINED_SPAN_BYTES if parcel.fragmented else SPAN_BYTES
     try:
-        for count, (start, stop) in enumerate(itertools.pairwise(cuts)):
+        for start, stop in itertools.pairwise(cuts):
             pieces = parcel.pieces(start, stop)
             if len(pieces) < _GATHER_PIECES or len(cuts) < _GATHER_SPANS:
                 span = memoryview(pieces[0] if len(pieces) == 1 else b"".join(pieces))
             else:
                 # Writing to a memory file is the one way to join many small arrays without holding the GIL.
                 if fd < 0:
-                    fd, pages = memory_file("oarlock-scratch"), Pages(_AHEAD * slot_bytes)
+                    fd, pages = memory_file("oarlock-scratch"), Pages(slot_bytes)
                     os.ftruncate(fd, len(scratch := pages.view()))
                     pages.share(fd)
                     pages.enlarge(0, len(scratch))
-                end = at = count % _AHEAD * slot_bytes
+                end = 0
                 for first in range(0, len(pieces), _MAX_BUFFERS):
                     end += os.pwritev(fd, pieces[first : first + _MAX_BUFFERS], end)
-                if len(span := scratch[at:end]) != stop - start:
+                if len(span := scratch[:end]) != stop - start:
                     raise MemoryError("there is no memory in which to join arrays")
             del pieces
             yield start, span
@@ -76,7 +74,7 @@ class Exchange:
     def __init__(self, generation: Generation, check: Watch) -> None:
         self._generation, self.check = generation, check
         self._answer: Inbound | None = None
-        self._verdict, self._signs = b"", 0
+        self._verdict = b""
         self._moved()
 
     def ask(self, lane: Stream, request: Request) -> None:
@@ -93,28 +91,27 @@ class Exchange:
         self.ask(lane, offer)
         with contextlib.closing(_spans(parcel, offer.cuts)) as spans:
             for start, span in spans:
-                self.check()
-                write_frame(lane, CHUNK, start, span, self.watch)
-                self._moved()
+                tell(lane, start, send_span(lane, span, partial(self._beat, self.watch)), self.watch)
                 sent(len(span))
         self.verdict(lane)
         _size_pipe(lane, _IDLE_PIPE_BYTES)
 
     def lend(self, lane: Stream, parcel: Parcel, offer: Offer) -> bool:
         """Has the worker read the stripe from this process's memory. Returns whether it could."""
-        self.ask(lane, msgspec.structs.replace(offer, pid=os.getpid()))
-        lent: deque[memoryview] = deque()
+        self.ask(lane, msgspec.structs.replace(offer, pid=(pid := os.getpid())))
         with contextlib.closing(_spans(parcel, offer.cuts)) as spans:
-            for count, (start, span) in enumerate(spans, 1):
-                self.check()
-                lent.append(span)
-                address = np.frombuffer(span, np.uint8).__array_interface__["data"][0]
-                write_frame(lane, CHUNK, start, NOTE.pack(address, checksum(span)), self.watch)
-                if len(lent) == _AHEAD:
-                    while count - self._signs >= _AHEAD:
-                        self._await_answer(lane)
-                    lent.popleft()
-            return self.verdict(lane) == WHOLE
+            for start, span in spans:
+                # No answer comes before the verdict, and to listen for one would take a piece's byte.
+                tell(lane, start, np.frombuffer(span, np.uint8).__array_interface__["data"][0], self._judge)
+                tell(lane, start, send_span(lane, span, partial(self._beat, self._judge), pid), self._judge)
+        return self.verdict(lane) == WHOLE
+
+    def _beat(self, watch: Watch, moved: bool) -> None:
+        if moved:
+            self._moved()
+            self.check()
+        else:
+            watch()
 
     def _await_answer(self, lane: Stream) -> None:
         lane.wait_readable(self._judge)
@@ -126,7 +123,6 @@ class Exchange:
             return False
         self._verdict = bytes(self._answer.payload)
         self._answer = None if self._verdict else Inbound(self._answer.stream, limit_bytes=len(WHOLE))
-        self._signs += 1
         self._moved()
         return True
 

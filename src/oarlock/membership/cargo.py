@@ -8,7 +8,6 @@ from __future__ import annotations
 
 import contextlib
 import os
-import struct
 from collections.abc import Callable, Iterable, Iterator, Sequence
 
 from msgspec import Struct
@@ -17,9 +16,6 @@ from xxhash import xxh3_128
 from oarlock.wire.frames import decoder_for
 from oarlock.wire.streams import Watch
 from oarlock.wire.threads import Pool
-
-NOTE = struct.Struct("<QI")
-"""The address of a span in the controller's memory, and its checksum. An empty answer frees it."""
 
 WHOLE, MISSING, NO_ROOM = b"\1", b"\2", b"\3"
 """Verdicts. A stripe is missing if it could not be read from the controller's memory. A claimed shard is
@@ -60,13 +56,13 @@ class Offer(Struct, tag=True):
     transfer: int
     size_bytes: int
     cuts: list[int]
-    """The edges of the stripe's spans. One frame follows for each."""
+    """The edges of the stripe's spans, which follow in order."""
     forward: list[int]
     name: str = ""
     """Set if the parcel is to be kept."""
     seat: Seat | None = None
     pid: int = 0
-    """If not zero, each frame is a `NOTE` of where the span is in that process."""
+    """If not zero, the spans are lent by that process, and each comes after its address."""
 
 
 class Claim(Struct, tag=True):

@@ -59,7 +59,7 @@ PyMODINIT_FUNC PyInit__native(void) {
     Py_XDECREF(errors);
     PyObject *module = CorruptFrame ? PyModule_Create(&definition) : NULL;
     if (!module || PyModule_AddFunctions(module, fold_functions) || PyModule_AddFunctions(module, wait_functions) ||
-        PyModule_AddFunctions(module, swap_functions) ||
+        PyModule_AddFunctions(module, swap_functions) || PyModule_AddFunctions(module, carry_functions) ||
         add_type(module, "oarlock._native.Counters", counters_methods) ||
         add_type(module, "oarlock._native.Ring", ring_methods) || add_type(module, "oarlock._native.Island", island_methods))
         Py_CLEAR(module);

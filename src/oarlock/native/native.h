@@ -54,7 +54,7 @@ PyObject *invoke(Body *body, const char *format, PyObject *self, PyObject *const
 
 extern PyObject *CorruptFrame;
 extern int64_t forks; /* Between the first process and this one. A child must not answer for its parent. */
-extern PyMethodDef frame_functions[], fold_functions[], wait_functions[], swap_functions[];
+extern PyMethodDef frame_functions[], fold_functions[], wait_functions[], swap_functions[], carry_functions[];
 extern PyMethodDef counters_methods[], ring_methods[], island_methods[];
 
 void crc_init(void);

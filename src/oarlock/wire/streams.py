@@ -66,7 +66,7 @@ class Stream:
         except BlockingIOError:
             return None
         except OSError as error:
-            raise _broken(error) from None
+            raise broken(error) from None
         # Asking for a lot costs an mmap, so only a stream that is delivering a lot does it.
         self._read_bytes = _SMALL_READ_BYTES if len(data) < _SMALL_READ_BYTES else _LARGE_READ_BYTES
         return data
@@ -78,7 +78,7 @@ class Stream:
         except BlockingIOError:
             return None
         except OSError as error:
-            raise _broken(error) from None
+            raise broken(error) from None
 
     def write(self, buffers: Sequence[bytes | bytearray | memoryview]) -> int:
         """Returns how many bytes were taken, which may be none."""
@@ -87,7 +87,7 @@ class Stream:
         except BlockingIOError:
             return 0
         except OSError as error:
-            raise _broken(error) from None
+            raise broken(error) from None
 
     def wait_readable(self, watch: Watch, eager: bool = False) -> None:
         """`eager` says that more is likely within microseconds, which a ring can make use of."""
@@ -102,7 +102,7 @@ class Stream:
             os.close(self.fds.pop())
 
 
-def _broken(error: OSError) -> ChannelError:
+def broken(error: OSError) -> ChannelError:
     return ChannelError(f"the connection broke: {error.strerror}")
 
 

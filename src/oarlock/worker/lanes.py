@@ -17,16 +17,16 @@ from collections.abc import Iterator
 import msgspec
 
 from oarlock.collectives.links import Links
-from oarlock.collectives.loans import read_from
 from oarlock.errors import ChannelError, CorruptFrame, SessionEnded
 from oarlock.membership import cargo
-from oarlock.membership.cargo import NOTE, WHOLE, Claim, Offer, Seal
+from oarlock.membership.cargo import WHOLE, Claim, Offer, Seal
 from oarlock.membership.commands import CHUNK
 from oarlock.membership.standing import Standing
 from oarlock.membership.timing import PING_S
-from oarlock.wire.frames import MESSAGE, checksum, unpack
+from oarlock.wire.frames import MESSAGE, unpack
 from oarlock.wire.mail import Mailbox
-from oarlock.wire.streams import Inbound, Outbound, Stream, Watch, read_frame, write_frame
+from oarlock.wire.spans import hear, narrow, receive_span, send_span, tell
+from oarlock.wire.streams import Inbound, Stream, Watch, read_frame, write_frame
 from oarlock.worker.kept import Draft, Keeper
 from oarlock.worker.memory import Memory
 
@@ -40,6 +40,7 @@ class _Lane:
         self.stream, self._check = stream, check
         self.onward: dict[int, Stream] = {}
         self._answered_at = 0.0
+        narrow(stream)
 
     def answer(self, verdict: bytes = b"") -> None:
         self._answered_at = time.monotonic()
@@ -49,6 +50,11 @@ class _Lane:
         """Tells the sender now and then that this end is getting on, so that slow is not taken for silent."""
         if time.monotonic() > self._answered_at + PING_S:
             self.answer()
+
+    def beat(self, moved: bool) -> None:
+        self._check()
+        if moved:
+            self.reassure()
 
     def next_request(self) -> cargo.Request:
         idle = select.poll()
@@ -142,11 +148,11 @@ class Lanes:
 
     def _fetch(self, lane: _Lane, offer: Offer) -> bytes:
         """A bad span is no fault here: this host may forbid the read, or the push may have been given up."""
-        note, whole = memoryview(bytearray(NOTE.size)), True
+        stream, check, whole = lane.stream, self._standing.check, True
         for start, span in self._spans(offer):
-            at, expected = NOTE.unpack(read_frame(Inbound(lane.stream, note, start), self._standing.check))
-            whole = whole and read_from(offer.pid, at, span) and checksum(span) == expected
-            lane.answer()
+            address = hear(stream, start, check)
+            summed = receive_span(stream, span, lambda _moved: check(), offer.pid, address)
+            whole &= hear(stream, start, check) == summed
         return WHOLE if whole else cargo.MISSING
 
     def _pass_on(self, offer: Offer, onward: dict[int, Stream]) -> list[Stream]:
@@ -163,16 +169,12 @@ class Lanes:
     def _receive(self, lane: _Lane, offer: Offer) -> bytes:
         check, followers = self._standing.check, self._pass_on(offer, lane.onward)
         for start, span in self._spans(offer):
-            frame = Inbound(lane.stream, span, start)
-            while not frame.advance():
-                lane.stream.wait_readable(check)
-                lane.reassure()
+            summed = receive_span(lane.stream, span, lane.beat)
+            if hear(lane.stream, start, check) != summed:
+                raise CorruptFrame("a span fails its checksum")
             for follower in followers:
-                copy = Outbound(follower, bytes(frame.header), frame.payload)
-                while not copy.advance():
-                    follower.wait_writable(check)
-                    lane.reassure()
-            lane.reassure()
+                send_span(follower, span, lane.beat)
+                tell(follower, start, summed, check)
         for follower in followers:
             while read_frame(Inbound(follower, limit_bytes=len(WHOLE)), check) != WHOLE:
                 lane.reassure()
