@@ -19,7 +19,7 @@ class Process(NamedTuple):
 
     @property
     def of_a_generation(self):
-        return self.name.startswith(("oarlock-rank", "oarlock-relay", "oarlock-store"))
+        return self.name.startswith(("oarlock-rank", "oarlock-relay", "oarlock-store", "oarlock-nursery"))
 
 
 def adopt_orphans():

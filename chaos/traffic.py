@@ -170,7 +170,8 @@ class Traffic:
 
     def _fetch(self, call, number, ref, rank):
         with self.recorder.call(call, number=number, rank=rank) as outcome:
-            outcome["digest"] = digest(array := ref.get(rank))
+            array = ref.get(rank) if number % 4 else ref.fetch(rank).result()
+            outcome["digest"] = digest(array)
         self._fetched[threading.get_ident()].hold(array)
 
     def _step(self, rng, serial, label):
@@ -236,12 +237,17 @@ class Traffic:
         digests = [digest(array) for array in arrays]
         if announce:
             self.before_push()
-        with self.recorder.call("push", keep=keep):
-            push, value = (self.session.scatter, arrays) if each else (self.session.put, arrays[0])
-            pushed = push(value, keep=keep)
-        for array in arrays:
-            array[:] = 0  # The buffer is ours again.
-        number, ref = self._issue("receive", pushed, keep, announce and salt % 3 != 0, digests=digests)
+        hold = announce and salt % 3 != 0
+        if not each and not keep and salt % 5 == 0:  # As an argument, which is pushed if it is large.
+            number, ref = self._issue("receive", arrays[0], keep, hold, digests=digests)
+            arrays[0][:] = 0
+        else:
+            with self.recorder.call("push", keep=keep):
+                push, value = (self.session.scatter, arrays) if each else (self.session.put, arrays[0])
+                pushed = push(value, keep=keep)
+            for array in arrays:
+                array[:] = 0  # The buffer is ours again.
+            number, ref = self._issue("receive", pushed, keep, hold, digests=digests)
         self._fetch("fetch", number, ref, rng.randrange(self.size))
 
     def _store_in_workers(self, rng, serial, label):

@@ -21,6 +21,7 @@ from chaos import bugs, plan, runs, soak  # noqa: E402
 from chaos.checks import store  # noqa: E402
 from chaos.promises import PROMISES, verdict  # noqa: E402
 from chaos.record import History  # noqa: E402
+from chaos.rig import make_certificates  # noqa: E402
 
 JOBS = min(2 * len(os.sched_getaffinity(0)), 8)  # A run mostly waits.
 
@@ -153,7 +154,10 @@ def test_a_soak_notices_growing_memory():
     assert list(soak.growth(samples(2 << 20)))
 
 
-def test_given_hosts_are_checked_though_one_is_destroyed(tmp_path):
+@pytest.mark.parametrize("tls", [False, True])
+def test_given_hosts_are_checked_though_one_is_destroyed(tls, tmp_path, monkeypatch):
+    if tls:
+        monkeypatch.setenv("OARLOCK_TLS", str(make_certificates(tmp_path / "keys")))
     with oarlock.local_fleet(3, 2) as fleet:
         options = [
             "--hosts",
@@ -165,7 +169,7 @@ def test_given_hosts_are_checked_though_one_is_destroyed(tmp_path):
             "--records",
             tmp_path,
         ]
-        command = [sys.executable, "-m", "chaos", *options, "--patience", "1"]
+        command = [sys.executable, "-m", "chaos", *options, "--patience", "1", *["--tls"] * tls]
         with subprocess.Popen(command, cwd=ROOT, stdout=subprocess.PIPE, text=True) as checker:
             output = ""
             while "generation 0 has 6 workers" not in output and (line := checker.stdout.readline()):

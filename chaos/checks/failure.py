@@ -3,9 +3,9 @@
 import math
 
 from chaos.checks.facts import errors, faults_of, pauses
-from chaos.plan import SURVIVABLE_S, label
+from chaos.plan import STOPS, SURVIVABLE_S, label
 
-LEASE_S = 5
+LEASE_S, VERDICT_S = 5, 0.5
 BLAME = {
     "kill worker": "WorkerLost",
     "freeze worker": "WorkerFrozen",
@@ -57,6 +57,9 @@ def _store_in_doubt(history, generation):
         fault["target"] == "store"
         or (fault["target"] in ("relay", "agent", "host", "host-links") and fault["host"] == 0)
         for fault in history.faults
+        # A store outlives a short pause, and goes on answering when the relay or agent beside it is stopped.
+        if fault["expect"] != "survives"
+        and not (fault["kind"] in STOPS and fault["target"] in ("relay", "agent"))
     )
 
 
@@ -92,6 +95,26 @@ def no_false_alarm(history, generation):
         yield f"{call['call']} raised {call['error']['type']}: {call['error']['text']}"
 
 
+def _lapse(history, generation, rank):
+    """The time from which this worker can have no lease. Its relay renews that, by asking the store."""
+    faults, host = (
+        faults_of(history, generation),
+        list(dict.fromkeys(generation.hosts)).index(generation.hosts[rank]),
+    )
+    renewers = [f for f in faults if f["target"] == "store" or (f["target"], f["host"]) == ("relay", host)]
+    lost = renewers + [fault for fault in faults if fault["target"] == "controller"]
+    lapses = [fault["t"] + LEASE_S for fault in lost if fault["kind"] in ("kill", "freeze")]
+    for since, to in pauses(history, generation, generation.workers[rank]):
+        judged = since + LEASE_S + VERDICT_S
+        # A relay or store that stops after the worker has renewed its lease meanwhile, and cannot judge it.
+        for fault in renewers:
+            if fault["kind"] in STOPS and since < fault["t"] < judged and fault["healed"] > since + LEASE_S:
+                judged = max(judged, min(fault["healed"], fault["t"] + LEASE_S) + VERDICT_S)
+        if to > judged:
+            lapses.append(since + LEASE_S)
+    return min(lapses, default=math.inf)
+
+
 def fencing(history, generation):
     for call in generation.controller.calls("probe"):
         kind = call["error"] and call["error"]["type"]
@@ -105,11 +128,8 @@ def fencing(history, generation):
         for call in generation.controller.calls("issue", "push", "aside", "store"):
             if call["ok"] and call["begin"] > endings[0]["end"] and not call.get("apart"):
                 yield f"{call['call']} was accepted after the controller had seen the end"
-    lost = [f for f in faults_of(history, generation) if f["target"] in ("store", "controller")]
-    lapses = [f["t"] + LEASE_S for f in lost if f["kind"] in ("kill", "freeze")]
-    for log in generation.workers.values():
-        long = [since for since, to in pauses(history, generation, log) if to - since > LEASE_S + 0.5]
-        lapse = min(lapses + [since + LEASE_S for since in long], default=math.inf)
+    for rank, log in generation.workers.items():
+        lapse = _lapse(history, generation, rank)
         late = sum(event["t"] > lapse for event in log.events("ran"))
         if late > 1:  # One command may have passed the lease's check just before the pause.
             yield f"{log.name} ran {late} or more commands after its lease had lapsed"
