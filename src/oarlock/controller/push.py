@@ -14,7 +14,6 @@ import threading
 import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import FIRST_EXCEPTION, wait
 from dataclasses import dataclass, replace
 from functools import partial
 
@@ -24,6 +23,7 @@ from oarlock.controller.issuer import Issuer
 from oarlock.controller.stripes import JOINED_SPAN_BYTES, Exchange
 from oarlock.errors import Cause, ChannelError, LinkFailed, Refused
 from oarlock.membership.cargo import MISSING, WHOLE, Claim, Offer, Request, Seal, names_of, seated
+from oarlock.wire.gangs import Gang
 from oarlock.wire.handshake import Hello, split_address
 from oarlock.wire.locks import interruptible
 from oarlock.wire.pages import HUGE_BYTES
@@ -290,19 +290,14 @@ class _Push:
 
         if len(waiting) <= 1 and not self._progress:
             return work(0)
-        threads = []
+        gang = Gang(self._pusher.threads)
         try:
-            for lane in range(min(lanes, len(waiting))):
-                threads.append(self._pusher.threads.submit(work, lane))
-            while threads:
-                done, running = wait(threads, _PROGRESS_S, FIRST_EXCEPTION)
-                for each in done:
-                    each.result()
-                threads = list(running)
+            gang.start(work, min(lanes, len(waiting)))
+            while not gang.wait(_PROGRESS_S):
                 self._report()
         except BaseException as error:
             self._abandoned = True
-            wait(threads)
+            gang.dismiss()
             if isinstance(error, RuntimeError):  # Closing the session also closes its threads to new work.
                 self._generation.check()
             raise

@@ -14,7 +14,8 @@ from msgspec import Struct
 from xxhash import xxh3_128
 
 from oarlock.wire.frames import decoder_for
-from oarlock.wire.streams import Watch
+from oarlock.wire.gangs import Gang
+from oarlock.wire.streams import SLICE_S, Watch
 from oarlock.wire.threads import Pool
 
 WHOLE, MISSING, NO_ROOM = b"\1", b"\2", b"\3"
@@ -86,23 +87,32 @@ Spans = Callable[[int, int], Iterable[memoryview]]
 
 
 def names_of(shards: Sequence[tuple[int, Spans]], threads: int, watch: Watch) -> list[str]:
-    """Names shards, each given as its size and a reader of ranges. Calls `watch` after each leaf.
+    """Names shards, each given as its size and a reader of ranges. Calls `watch` as the work gets on.
 
     A name is the XXH3-128 of the XXH3-128s of the shard's 16 MiB leaves, so that threads can share the work.
     """
 
-    def digest(leaf: tuple[int, int]) -> bytes:
-        (size_bytes, spans), state = shards[leaf[0]], xxh3_128()
-        for span in spans(leaf[1], min(leaf[1] + _LEAF_BYTES, size_bytes)):
-            state.update(span)
-        return state.digest()
-
     leaves = [(index, at) for index, shard in enumerate(shards) for at in range(0, shard[0], _LEAF_BYTES)]
-    roots, pool = [xxh3_128() for _ in shards], Pool(threads, "oarlock-hash")
+    digests = [b""] * len(leaves)
+
+    def digest(number: int) -> None:
+        index, at = leaves[number]
+        (size_bytes, spans), state = shards[index], xxh3_128()
+        for span in spans(at, min(at + _LEAF_BYTES, size_bytes)):
+            state.update(span)
+        digests[number] = state.digest()
+
+    gang = Gang(pool := Pool(threads, "oarlock-hash"))
     try:
-        for (index, _), each in zip(leaves, pool.map(digest, leaves), strict=True):
-            roots[index].update(each)
-            watch()
+        gang.start(digest, len(leaves))
+        hashed = 0
+        while not gang.wait(SLICE_S):
+            if hashed < (hashed := len(leaves) - digests.count(b"")):
+                watch()
     finally:
-        pool.shutdown(cancel_futures=True)
+        gang.dismiss()
+        pool.shutdown()
+    roots = [xxh3_128() for _ in shards]
+    for (index, _), each in zip(leaves, digests, strict=True):
+        roots[index].update(each)
     return [root.hexdigest() for root in roots]
