@@ -20,10 +20,8 @@ that they found. Each has a test now.
 | A relay held 45 MiB of replies where the limit said 4. | A test of limits | It reads all that a worker has written, and the kernel had grown the socket's buffers. | Those buffers are fixed at 256 KiB. |
 | With `SIGCHLD` blocked in the starting thread, a dead worker was reported 5 s late, as frozen. | A test of odd environments | Signal masks survive `exec`. | Agents and relays clear theirs. |
 
-Three findings changed the promise or the check, and not the code. Workers behind a frozen relay name that relay, even if
-something else failed first, because the relay is how they hear the verdict. A stuck worker is timed from when somebody
-waits for it, so a second fault that pauses the waiters can take the total past 10 s. And groups never free their slots,
-so the fault check now reuses a few.
+Three findings at first changed the promise or the check, and not the code: the cause named behind a frozen relay, a pause
+beside a stuck worker, and groups that never freed their slots. [history-check.md](history-check.md) says how each was put right.
 
 A review of the whole source, and a trial as a new user, then found these. Each was reproduced, and has a test.
 

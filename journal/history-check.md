@@ -22,8 +22,9 @@ way to damage a kept shard, which `docs/shards.md` gives.
   wrap memoryviews, and it has not recurred in over 2,000 runs.
 - **`session.call` was accepted after `session.store` had raised the ending,** in about 1 run of 200. The store
   client heard first, on its own connection. Its news now ends the session before it is raised.
-- **Workers behind a frozen relay name that relay,** even if another fault came first. They have no other source of
-  the cause, so the docs, which promised one cause to all, were corrected.
+- **Workers behind a frozen relay named that relay,** even if another fault came first. They now get the verdict on a
+  connection of its own.
+- **A survivable pause added its length to the time to detect another failure,** for 10.9 s in all. See below.
 - **`"auto"` folded in flat rank order** while the docs promised islands, until the shared-memory path landed. Exact
   integer inputs would have hidden it.
 
@@ -39,6 +40,39 @@ removed from a copy of the runtime, and the matching seeds among the first 300 w
 | The checksum in shared memory | `scribble` | 8 of 13 | `reductions` |
 | The checksum of a frame's payload | `corrupt` | 6 of 17 | `arrays` |
 
+Later checks were tried the same way. Reusing a pushed block while a view of it lived failed `arrays` in 3 of 4 runs. Removing
+the TLS session from the proof of the secret, and the cap on kept entries, each failed its test.
+
+## Checks that were loosened after they failed
+
+Each was put back as it first stood, run on the 61 seeds that it could affect, and judged against the promise and not the code.
+
+| Change | Was the old check wrong? | Now |
+|---|---|---|
+| 72fb4f3 let workers name their own frozen relay. | No. They can still reach the store, so they owe the common cause. Seed 327 failed. | Restored, and the runtime is fixed. |
+| 72fb4f3 left the whole of any passing fault out of the 10 s, if the other was a stuck or raising worker, or a link. | In part: see below. | Replaced by the time before anybody waits. |
+| 72fb4f3 cut the CI sample to 3 workers and 2 MiB. | No. | Restored. |
+| 7527be7 made the traffic reuse a few groups. | No. It hid memory that groups never gave back. | Restored, and the runtime is fixed. |
+
+A worker is stuck only once it is waited for. If the only other worker is in `busy` for 8 s, ending the generation 2 s
+later would be a false alarm. And in seed 904 a call outlived a pause of 4.6 s and then a worker that stuck afterwards, so it
+took 12.2 s, though the error came 7.2 s after the worker stuck. So the old check was wrong to count every second. But its
+replacement also excused a pause of the store, a relay or a third worker while others were waiting all along. Workers now
+record when they enter each collective, and the proxy when it first holds bytes, so only the time before that is left out.
+A pause at either end of a silent link is left out too: the waiting end cannot look, and the other cannot be told from the link.
+
+Seeds seldom draw such pairs, and then the order of the two is a race: of the 34 in the first 5,000 seeds, 4 failed the old
+check, and none failed a replay under the new one. So `--pairs` strikes 64 at the same instant. Under the exact rule, 7 of
+them took 10.2 to 11.2 s, and 72fb4f3 would have passed them all.
+
+Two rules were corrected at the same time:
+
+- `cause` asked for no agreement after any fault on the store's host. It now asks for it after a short pause there, and
+  when only the relay or agent is stopped, since the store still answers.
+- `fencing` took a worker's lease to lapse 5 s after it stopped. But its relay renews the lease. In seed 11 the relay
+  paused 2.8 s after the worker, which woke at 5.85 s to a lease that was good until 7.8 s, and to no verdict. The check now
+  follows the relay and the store, and in return also counts a frozen relay as a lapse.
+
 ## Wrong guesses
 
 - The first version did not look at the controller's exit status, and so saw the crash above in 1 run of 200, not 17.
@@ -46,10 +80,7 @@ removed from a copy of the runtime, and the matching seeds among the first 300 w
   second faults now strike in the same instant as the first.
 - A missing page kills a worker only where it copies the array itself. Where the kernel does, the write fails with
   `EFAULT` and the ending is `LinkFailed`, half a second later. These runs have their own row in the report.
-- The 10 s bound first ran from the fault whatever else happened. But a stuck worker or a silent link shows only once
-  somebody waits, and a second fault, such as a pause, can put that off. Since 72fb4f3 the length of such a fault
-  does not count. That commit also lets workers name their own frozen relay, so it relaxed two checks.
-- The traffic first drew from 509 groups, and each keeps its buffers until the generation ends. Since 7527be7 it
-  reuses a few, so a soak says nothing about programs that keep making new groups.
+- Inexact values were taken to show the order of a fold. They did not: ours summed exactly in float64, and rounding to 16
+  bits hides nearly every difference. Two members now hold huge values that cancel, and `folded_backwards` is caught.
 - Placement may pass over a host that is slow to answer and take the spare, so a fault once froze an idle agent.
   Faults now follow the hosts that the session really has.
