@@ -27,6 +27,20 @@ entered 6". Anything else needs a whole `stall_timeout_s` without change.
 First measurements, 8 workers, on one host and on two: a kill 7-15 ms, a skipped collective 34-64 ms, a mismatch
 0.24-0.39 s, a pause 5.2-5.5 s, a stuck worker 7.2-7.3 s. docs/chaos.md has the spread over many runs.
 
+## Dates come from the hosts
+
+The monitor first dated everything by when it read a report. A pause of 3.9 s in the store or a relay, harmless alone,
+then put the error for a stuck worker or a silent link at 10.9 s. The fault check's pairs showed that.
+
+Dating a change at the report *before* it would need nothing from workers, but takes up to 4 s from an honest one. A
+stamp at each command would cost the fast path. So a worker's mail thread, which wakes twice a second anyway, notes when
+its counts change, and a wait is stamped when it is first shown. Reports carry these as ages, which need no common
+clock. A held GIL stops the thread, but it also stops progress, so the last beat bounds the date. The same pairs now
+take about 7.2 s.
+
+Two waits still start late. A full queue is timed from when the monitor hears of it. And a waiter has one clock for all
+its peers, so a silent link is timed from the waiter's last bytes from anybody.
+
 ## A window counted in commands
 
 A worker stuck in a small command is *waited for* only once its queue blocks the controller. Bounded by bytes alone,

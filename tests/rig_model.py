@@ -54,7 +54,20 @@ class Worker:
         self.done = self.progress = 0
         self.idle, self.busy, self.wait, self.beat_at = True, False, None, 0
         self.entered, self.entered_in = Tally(0, [0] * world.size), Tally(0, [0] * world.size)
+        self.moved_at = self.waiting_since = 0
         self.life = self._live()
+
+    def step(self):
+        def position():
+            return self.done, self.progress, self.entered, self.idle
+
+        before, was_waiting = position(), self.wait
+        self.beat_at = self.world.now
+        next(self.life, None)
+        if position() != before:
+            self.moved_at = self.waiting_since = self.world.now
+        elif not was_waiting:
+            self.waiting_since = self.world.now
 
     def _live(self):
         for number, command in enumerate(self.world.commands, 1):
@@ -107,14 +120,14 @@ class Worker:
     def report(self):
         silent_s = self.world.now - self.beat_at
         tallies = self.entered, self.entered_in
-        return WorkerReport(
-            self.rank, self.done, self.idle, self.progress, silent_s, False, self.busy, *tallies, self.wait
-        )
+        state = self.done, self.idle, self.progress, silent_s, False, self.busy, *tallies, self.wait
+        ages_s = self.world.now - self.moved_at, self.world.now - self.waiting_since
+        return WorkerReport(self.rank, *state, [], *ages_s)
 
 
 class World:
-    """`halted` holds what is paused or cut off: ("worker", rank), ("host", index), ("link", index),
-    ("wire", sender, receiver), "controller" or "monitor"."""
+    """`halted` holds what is paused or cut off: ("worker", rank), ("host", index), ("relay", index),
+    ("link", index), ("wire", sender, receiver), "controller" or "monitor"."""
 
     def __init__(self, chance):
         self.chance, self.ticks, self.now = chance, 0, 0.0
@@ -172,11 +185,10 @@ class World:
 
     def _run(self, host):
         workers = [self.workers[rank] for rank in host.part.ranks]
-        if self.ticks % PING_TICKS == host.phase:
+        if self.ticks % PING_TICKS == host.phase and ("relay", self.hosts.index(host)) not in self.halted:
             report = Report(int(self.now * 1e9), [worker.report() for worker in workers], host.failures)
             host.in_flight.append((self.now + self.chance.uniform(0, host.delay_s), report))
             host.failures = []
         for worker in workers:
             if ("worker", worker.rank) not in self.halted:
-                worker.beat_at = self.now
-                next(worker.life, None)
+                worker.step()

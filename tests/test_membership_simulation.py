@@ -73,7 +73,7 @@ def test_a_healthy_schedule_never_ends(pauses):
             if pauses and world.now > resume_at + 3 and chance.random() < 0.03:
                 host = chance.randrange(len(world.hosts))
                 kinds = [("worker", chance.randrange(world.size)), ("host", host), ("link", host)]
-                world.halted.add(chance.choice([*kinds, "controller", "monitor"]))
+                world.halted.add(chance.choice([*kinds, ("relay", host), "controller", "monitor"]))
                 resume_at = world.now + 4
             assert world.tick() is None, seed
             assert world.now < 2000, seed
@@ -177,6 +177,26 @@ def test_a_fault_in_a_command_is_blamed_on_its_root_in_time(fault):
         assert earliest_s - 0.5 <= world.now - faulty.issued_at <= latest_s, (seed, cause)
         assert ("the model's traceback" in cause.text) == (fault is skip), (seed, cause)
         assert_the_end_is_one_way(world, cause, seed)
+
+
+@pytest.mark.parametrize("fault", [stuck_before, stuck_after, stuck_behind_a_chain, cycle, silent_wire])
+@pytest.mark.parametrize("watcher", ["monitor", "relay", "link"])
+def test_a_pause_of_those_who_watch_adds_nothing_to_the_time_of_a_verdict(fault, watcher):
+    for seed, world in each_seed(50):
+        chance = world.chance
+        meet = Meet(everyone(world), star=chance.random() < 0.5)
+        steps, kind, suspects, (earliest_s, latest_s) = fault(world, chance.randrange(world.size), meet)
+        world.commands.append(command := Command(steps, after_sync_s=1))
+        while command.issued_at > world.now:
+            assert world.tick() is None, seed
+        began, host = world.now, chance.randrange(len(world.hosts))
+        world.halted.add(paused := watcher if watcher == "monitor" else (watcher, host))
+        while world.now < began + 4:
+            assert world.tick() is None, seed
+        world.halted.remove(paused)
+        cause = run_until_a_verdict(world, seed)
+        assert (cause.kind, cause.rank in suspects) == (kind, True), (seed, cause)
+        assert earliest_s <= world.now - began <= latest_s, (seed, cause)
 
 
 @pytest.mark.parametrize("part", ["worker", "host", "link", "controller"])

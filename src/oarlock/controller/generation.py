@@ -61,6 +61,8 @@ class Generation:
         self.ports = (DirectPort if spec.direct else Ports)(self)
         self.cause: Cause | None = None
         self.end_seen, self.pid = False, os.getpid()
+        self.stalled_ranks = frozenset[int]()
+        """Workers that are paused, or whose GIL is held."""
         self.python_stalled = False
         self.on_end: list[Callable[[], object]] = []
         self._chores: deque[Callable[[], object]] = deque()
@@ -179,7 +181,8 @@ class Generation:
             if isinstance(message := unpack(frame[3], FROM_MONITOR), Ended):
                 self.end(message.cause)
             else:
-                self.python_stalled = message.python_stalled
+                self.stalled_ranks = message.stalled_ranks
+                self.python_stalled = bool(self.stalled_ranks)
 
     def _tick_store(self) -> None:
         # Time in which this thread could not run, as when the GIL is held, counts against nobody.

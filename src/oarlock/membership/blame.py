@@ -6,59 +6,44 @@ or on a whole stall timeout without change.
 
 from __future__ import annotations
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass, field
 
 from oarlock.errors import Cause, CollectiveMismatch, LinkFailed, SessionEnded, WorkerStuck
 from oarlock.membership.messages import Failure, MemberStatus, Spec, Wait, WorkerReport, spans
+from oarlock.membership.track import Track
 
 _KEPT_FAILURES = 64
 _MISMATCH_WAIT_S = 0.5
 """How long a mismatch waits for the remaining members, so that its error can show them too."""
 
 
-@dataclass
-class _Worker:
-    report: WorkerReport
-    moved_at: float
-    hopeful_at: float
-    """When it, or someone it waits for, last moved or had a good reason not to."""
-    awaited_since: float | None = None
-    failures: dict[int, Failure] = field(default_factory=dict)
-
-    @property
-    def running(self) -> bool:
-        # A held GIL keeps an idle worker from its next command.
-        return not self.report.wait and (not self.report.idle or self.report.python_stalled)
-
-
 def _named(ranks: list[int]) -> str:
     return f"{'ranks' if len(ranks) > 1 else 'rank'} {spans(ranks, ', ')}"
+
+
+def _spread(hopes: list[float], edges: list[tuple[int, int]]) -> list[float]:
+    """Gives each waiter the latest hope among all that it waits for, directly or not."""
+    while behind := [(waiter, peer) for waiter, peer in edges if hopes[peer] > hopes[waiter]]:
+        for waiter, peer in behind:
+            hopes[waiter] = max(hopes[waiter], hopes[peer])
+    return hopes
 
 
 class Blame:
     def __init__(self, spec: Spec, now: float) -> None:
         self._spec = spec
-        self._workers = [_Worker(WorkerReport(rank), now, now) for rank in range(spec.size)]
+        self._workers = [Track(rank, now) for rank in range(spec.size)]
         self._mismatch_since: float | None = None
         self.blocking: list[int] = []
 
     @property
-    def python_stalled(self) -> bool:
-        return any(worker.report.python_stalled for worker in self._workers)
+    def stalled_ranks(self) -> frozenset[int]:
+        return frozenset(worker.report.rank for worker in self._workers if worker.report.python_stalled)
 
-    def observe(self, report: WorkerReport, now: float) -> None:
-        worker = self._workers[report.rank]
-        old, worker.report = worker.report, report
-        # The last term starts the clock of a command that follows a long idle spell.
-        if (old.done, old.progress, old.entered, old.idle) != (
-            report.done,
-            report.progress,
-            report.entered,
-            report.idle,
-        ) or (report.idle and report.python_stalled > old.python_stalled):
-            worker.moved_at = worker.hopeful_at = now
+    def observe(self, report: WorkerReport, sent_s: float, now: float) -> None:
+        self._workers[report.rank].observe(report, sent_s, now)
 
     def note(self, failure: Failure) -> None:
         failures = self._workers[failure.rank].failures
@@ -73,7 +58,7 @@ class Blame:
     def status(self, now: float) -> list[MemberStatus]:
         return [self._status(worker, now) for worker in self._workers]
 
-    def _status(self, worker: _Worker, now: float) -> MemberStatus:
+    def _status(self, worker: Track, now: float) -> MemberStatus:
         report, wait = worker.report, worker.report.wait
         return MemberStatus(
             report.rank,
@@ -92,7 +77,7 @@ class Blame:
         host = self._spec.part_of(rank).host
         return Cause.of(kind, f"{self._spec.name(rank)} {text}", rank=rank, host=host, command=command)
 
-    def _edges(self) -> Iterator[tuple[int, Wait, _Worker]]:
+    def _edges(self) -> Iterator[tuple[int, Wait, Track]]:
         for rank, worker in enumerate(self._workers):
             if wait := worker.report.wait:
                 for peer in wait.peers:
@@ -119,7 +104,7 @@ class Blame:
                     return self._mismatch(wait, now)
         return None
 
-    def _skipped(self, worker: _Worker, wait: Wait) -> Cause:
+    def _skipped(self, worker: Track, wait: Wait) -> Cause:
         text = f"left command {wait.command} without entering its {wait.what}"
         if failure := worker.failures.get(wait.command):
             text += f", because it raised:\n{failure.traceback}"
@@ -148,40 +133,39 @@ class Blame:
             return bool(peer.sent) and 0 < wait.message <= peer.sent[rank]
         return peer.done >= wait.command or peer.entered.total(rank) > wait.entered.total(peer.rank)
 
-    def _awaited(self) -> dict[int, str]:
-        """Who holds others up, and how."""
-        awaited: dict[int, str] = {}
+    def _awaited(self, now: float) -> dict[int, tuple[float, str]]:
+        """Who holds others up, since when at the latest, and how."""
+        awaited: dict[int, tuple[float, str]] = {}
         for rank, wait, peer in self._edges():
             # An idle member of a collective only lacks its command, but nothing need ever come for a
             # receive from an idle worker.
             at_fault = peer.running or (not wait.entered and not peer.report.wait)
             if at_fault and not self._has_passed(peer.report, rank, wait):
-                awaited.setdefault(peer.report.rank, f"rank {rank} waited for it in {wait.what}")
-        reports = [worker.report for worker in self._workers]
+                since, known = self._workers[rank].waiting_since, awaited.get(peer.report.rank)
+                how = known[1] if known else f"rank {rank} waited for it in {wait.what}"
+                awaited[peer.report.rank] = min(since, known[0] if known else now), how
         for worker in self._workers:
             rank, command = worker.report.rank, worker.report.done + 1
             if not worker.running or rank in awaited:
                 continue
-            ahead = [other for other in reports if other.done >= command]
-            if any(worker.report.entered_in.latest(other.rank) == command for other in ahead):
-                awaited[rank] = "the others had finished that command, which held a collective"
-            elif rank in self.blocking and any(other.idle for other in ahead):
-                awaited[rank] = "its full queue blocked the controller"
+            ahead = [other for other in self._workers if other.report.done >= command]
+            latest = worker.report.entered_in.latest
+            if left_at := [other.moved_at for other in ahead if latest(other.report.rank) == command]:
+                awaited[rank] = min(left_at), "the others had finished that command, which held a collective"
+            elif rank in self.blocking and any(other.report.idle for other in ahead):
+                awaited[rank] = now, "its full queue blocked the controller"
         return awaited
 
     def _straggler(self, now: float) -> Cause | None:
-        awaited, spec = self._awaited(), self._spec
+        awaited, spec = self._awaited(now), self._spec
         for rank, worker in enumerate(self._workers):
             command = worker.report.done + 1
-            if rank not in awaited:
-                worker.awaited_since = None
-            elif worker.awaited_since is None:
-                worker.awaited_since = now
+            since, how = awaited.get(rank, (math.inf, ""))
+            worker.awaited_since = since = min(since, worker.awaited_since) if how else math.inf
             if worker.report.busy:
                 continue
-            since = worker.awaited_since
-            if since is not None and now - max(since, worker.moved_at) >= spec.stall_timeout_s:
-                limit = f"stall_timeout_s={spec.stall_timeout_s:g}, while {awaited[rank]}"
+            if now - max(since, worker.moved_at, worker.released_at) >= spec.stall_timeout_s:
+                limit = f"stall_timeout_s={spec.stall_timeout_s:g}, while {how}"
             elif self._works_alone(worker) and now - worker.moved_at >= spec.command_timeout_s:
                 limit = f"command_timeout_s={spec.command_timeout_s:g}"
             else:
@@ -194,28 +178,26 @@ class Blame:
         return None
 
     @staticmethod
-    def _works_alone(worker: _Worker) -> bool:
+    def _works_alone(worker: Track) -> bool:
         wait = worker.report.wait
         return not wait.peers if wait else not worker.report.idle
 
     def _dead_end(self, now: float) -> Cause | None:
         """Finds waits that lead to no one who could end them: a cycle, or a link that has gone silent."""
-        waiters = []
-        for worker in self._workers:
-            if worker.report.wait and worker.report.wait.peers:
-                waiters.append(worker)
-            else:
-                worker.hopeful_at = now
         edges = [
-            (self._workers[rank], peer)
+            (rank, peer.report.rank)
             for rank, wait, peer in self._edges()
             if not self._has_passed(peer.report, rank, wait)
         ]
-        while behind := [(worker, peer) for worker, peer in edges if peer.hopeful_at > worker.hopeful_at]:
-            for worker, peer in behind:
-                worker.hopeful_at = max(worker.hopeful_at, peer.hopeful_at)
-        lost = [worker for worker in waiters if now - worker.hopeful_at >= self._spec.stall_timeout_s]
-        return self._trace(lost[0].report.rank) if lost else None
+        hopes = _spread([worker.hope() for worker in self._workers], edges)
+        for worker, hope in zip(self._workers, hopes, strict=True):
+            worker.hopeful_at = hope
+        if now - min(hopes) < self._spec.stall_timeout_s:
+            return None
+        # Whoever was free at its last report may still be. That is no hope to keep: its next report tells.
+        hopes = _spread([each.hopeful_at if each.waits_for_peers else now for each in self._workers], edges)
+        lost = [rank for rank, hope in enumerate(hopes) if now - hope >= self._spec.stall_timeout_s]
+        return self._trace(lost[0]) if lost else None
 
     def _trace(self, rank: int) -> Cause:
         """Follows hopeless waits from `rank` to the link or the cycle at their root."""

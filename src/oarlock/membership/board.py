@@ -28,8 +28,10 @@ WATCHED = 8
 """Set while the controller is itself watching `done`, so that workers need not ring for it."""
 # Words of a row. Those that different threads write, or that others poll, have a cache line each.
 # The first line is a native counter: see `Board.done`.
+# `WAITING` holds the time at which the wait was first shown.
+_DONE = 0
 IDLE, PROGRESS, WAITING, BUSY_UNTIL_NS, ENTERED, ENTERED_IN, IN_GROUPS, JOINED = range(8, 16)
-BEAT_NS, PYTHON_BEAT_NS, PID = 16, 17, 18
+BEAT_NS, PYTHON_BEAT_NS, PID, _STEPS, _STEPS_NS = range(16, 21)
 HAS_SENT = 23
 _PAIRS = 24
 
@@ -68,7 +70,27 @@ class Row:
 
     def show_wait(self, wait: Wait) -> None:
         _write_note(self._wait, wait)
-        self.words[WAITING] = 1
+        self.words[WAITING] = self.words[WAITING] or now_ns()
+
+    def _steps(self) -> int:
+        """A number that changes with any progress."""
+        words = self.words
+        entered = words[ENTERED] + (sum(self.pairs_entered) if words[IN_GROUPS] else 0)
+        return 2 * (words[_DONE] + words[PROGRESS] + entered) + words[IDLE]
+
+    def beat_in_python(self) -> None:
+        """Due every `PYTHON_BEAT_S`. Also dates progress, which a paused relay could not do afterwards."""
+        words = self.words
+        if (steps := self._steps()) != words[_STEPS]:
+            words[_STEPS_NS] = now_ns()
+            words[_STEPS] = steps
+        words[PYTHON_BEAT_NS] = now_ns()
+
+    def _quiet_s(self, now: int) -> float:
+        if self._steps() == self.words[_STEPS]:
+            return max((now - self.words[_STEPS_NS]) / 1e9, 0)
+        # Progress runs Python, which would have let a beat that was due have the GIL.
+        return max((now - self.words[PYTHON_BEAT_NS]) / 1e9 - PYTHON_BEAT_S, 0)
 
     def report(self, done: int) -> WorkerReport:
         words, now = self.words, now_ns()
@@ -84,6 +106,8 @@ class Row:
             Tally(words[ENTERED_IN], self.pairs_entered_in.tolist() if words[IN_GROUPS] else []),
             _read_note(self._wait, _WAIT) if words[WAITING] else None,
             self.sent.tolist() if words[HAS_SENT] else [],
+            self._quiet_s(now),
+            max(now - (words[WAITING] or now), 0) / 1e9,
         )
 
 

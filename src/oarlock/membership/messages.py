@@ -110,6 +110,9 @@ class WorkerReport(Struct, array_like=True):
     wait: Wait | None = None
     sent: list[int] = []
     """How many messages it has begun to send to each rank. Empty if none."""
+    quiet_s: float = 0
+    """It has made no progress for at least this long."""
+    waited_s: float = 0
 
     @property
     def command(self) -> int:
@@ -176,9 +179,9 @@ class Pong(Struct, tag=True):
 
 
 class Tick(Struct, tag=True):
-    """Tells the controller that the store lives, and whether some worker's GIL is being held."""
+    """Tells the controller that the store lives, and which workers cannot run Python just now."""
 
-    python_stalled: bool
+    stalled_ranks: frozenset[int]
 
 
 class Ended(Struct, tag=True):

@@ -33,7 +33,7 @@ class Monitor:
         for failure in report.failures:
             self.blame.note(failure)
         for worker in report.workers:
-            self.blame.observe(worker, now)
+            self.blame.observe(worker, report.sent_ns / 1e9, now)
             if worker.silent_s >= SILENCE_S:
                 text = f"{self._spec.name(worker.rank)} is frozen: no heartbeat for {SILENCE_S:g} s"
                 self.fault(

@@ -75,7 +75,7 @@ class Service:
 
         def tick() -> None:
             if len(connection.channel.unsent) < _MAX_UNSENT_BYTES:
-                connection.post(pack(Tick(self._monitor.blame.python_stalled)))
+                connection.post(pack(Tick(self._monitor.blame.stalled_ranks)))
 
         connection = Connection(self._loop, Channel(stream), hear, lose)
         if route != "heartbeat":

@@ -19,11 +19,11 @@ from oarlock.collectives.arena import Arena
 from oarlock.collectives.links import Links
 from oarlock.collectives.meeting import in_collective
 from oarlock.errors import ChannelError, SessionEnded
-from oarlock.membership.board import BEAT_NS, JOINED, LEASE_NS, PYTHON_BEAT_NS, PYTHON_BEAT_S, WAITING, Board
+from oarlock.membership.board import BEAT_NS, JOINED, LEASE_NS, PYTHON_BEAT_S, WAITING, Board
 from oarlock.membership.join import join
 from oarlock.membership.messages import Member, Spec, Wait
 from oarlock.membership.standing import Standing
-from oarlock.membership.timing import ORPHAN_S, PING_S, now_ns
+from oarlock.membership.timing import ORPHAN_S, PING_S
 from oarlock.store.client import Store
 from oarlock.wire.channel import Channel
 from oarlock.wire.mail import Mailbox
@@ -132,7 +132,7 @@ def _answer_mail(inbox: Mailbox, standing: Standing, links: Links, lanes: Lanes)
     poller = select.poll()
     poller.register(inbox.fd, select.POLLIN)
     while True:
-        standing.words[PYTHON_BEAT_NS] = now_ns()
+        standing.row.beat_in_python()
         if poller.poll(PYTHON_BEAT_S * 1000) and (letter := inbox.receive()):
             hello, stream = letter[0], Stream(letter[1])
             try:

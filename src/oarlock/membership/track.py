@@ -1,0 +1,65 @@
+"""What the monitor knows of one worker, and since when. No I/O.
+
+Events are dated by ages on the worker's own host, and not by when a report was read. So a pause of the
+relay, of its link or of the monitor adds nothing to any timeout. Each date errs late, never early, and is
+worked out again from every report, because the first ones after a pause are old.
+"""
+
+from __future__ import annotations
+
+import math
+
+from oarlock.membership.messages import Failure, WorkerReport
+
+
+def _position(report: WorkerReport) -> object:
+    # `idle` starts the clock of a command that follows a long idle spell.
+    return report.done, report.progress, report.entered, report.idle
+
+
+class Track:
+    def __init__(self, rank: int, now: float) -> None:
+        self.report = WorkerReport(rank)
+        self.failures: dict[int, Failure] = {}
+        self.moved_at = self._heard_at = now
+        self.released_at = now
+        """When a wait last ended with no progress, as one for store keys does when it times out."""
+        self.hopeful_at = now
+        """When it, or someone it waits for, last moved or had a good reason not to."""
+        self.awaited_since = math.inf
+        self._sent_s: float | None = None
+        self._moved_between = 0.0, 0.0
+        """The reports before and after its last progress, on its host's clock."""
+
+    def observe(self, report: WorkerReport, sent_s: float, now: float) -> None:
+        old, self.report = self.report, report
+        if self._sent_s is None or (report.idle and report.python_stalled > old.python_stalled):
+            self._moved_between = sent_s, sent_s
+        elif _position(report) != _position(old):
+            self._moved_between = self._sent_s, sent_s
+        elif old.wait and not report.wait:
+            self.released_at = now
+        earliest_s, latest_s = self._moved_between
+        self.moved_at = now - min(max(report.quiet_s, sent_s - latest_s), sent_s - earliest_s)
+        self._sent_s, self._heard_at = sent_s, now
+
+    @property
+    def running(self) -> bool:
+        # A held GIL keeps an idle worker from its next command.
+        return not self.report.wait and (not self.report.idle or self.report.python_stalled)
+
+    @property
+    def waits_for_peers(self) -> bool:
+        return bool(self.report.wait and self.report.wait.peers)
+
+    @property
+    def waiting_since(self) -> float:
+        """Entering a collective is progress, so a member has needed the others since it last moved."""
+        wait = self.report.wait
+        return self.moved_at if wait and wait.entered else self._heard_at - self.report.waited_s
+
+    def hope(self) -> float:
+        """`hopeful_at`, with what its own last report adds."""
+        if not self.waits_for_peers:
+            return self._heard_at
+        return max(self.hopeful_at, self.moved_at, self._heard_at - self.report.waited_s)
