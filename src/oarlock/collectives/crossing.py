@@ -1,7 +1,8 @@
 """The part of a reduction that crosses between islands, on streams. Islands fold in order.
 
 Little data crosses in one hop: everyone sends to everyone, and all fold. More is cut into pieces, each
-folded by one owner and sent back, which moves fewer bytes but takes two hops.
+folded by one owner and sent back, which moves fewer bytes but takes two hops. On one host a hop costs no
+more than a send, so there little data is gathered by doubling, which takes the fewest sends.
 """
 
 from __future__ import annotations
@@ -16,7 +17,8 @@ _HOP_BYTES = 128 << 10
 """Sending this much more takes about as long as one more hop."""
 _ONE_HOP_PEERS = 8
 _PIECE_BYTES = 32 << 10
-_BATCH_BYTES = 4 << 20
+_DOUBLING_BYTES = {"tcp": 128 << 10, "pipe": 64 << 10}
+"""Of all members together. Past this the bytes that doubling passes on cost more than the sends it saves."""
 
 
 class Scratch:
@@ -43,7 +45,9 @@ class Crossing:
     def __init__(self, meeting: Meeting, ranks: list[int], recipe: int, lanes: int) -> None:
         self._meeting, self._ranks, self._recipe = meeting, ranks, recipe
         self._me = meeting.standing.rank
-        self.batch_bytes = _BATCH_BYTES
+        spec = meeting.standing.spec
+        on_one_host = spec.part_of(ranks[0]) is spec.part_of(ranks[-1])
+        self._doubling_bytes = _DOUBLING_BYTES.get(spec.transport, 0) if on_one_host else -1
         self._others = [rank for rank in ranks if rank != self._me]
         self._in_bytes, self._out_bytes = width(recipe, False), width(recipe, True)
         extra = lanes * len(self._others) * (self._in_bytes - (self._in_bytes + self._out_bytes) / len(ranks))
@@ -52,6 +56,8 @@ class Crossing:
     def plan(self, data: memoryview, out: memoryview) -> Callable[[], bool]:
         """`out` may be `data`. A run returns whether an integer did not fit, anywhere in the lane."""
         size, out_size, me, exchange = self._in_bytes, self._out_bytes, self._me, self._meeting.exchange
+        if len(data) * len(self._ranks) <= self._doubling_bytes:
+            return self._plan_doubling(data, out)
         if (items := len(data) // size) < self._one_hop_items:
             return self.plan_fold(dict.fromkeys(self._others, data), data, out)
         owners = self._ranks[: max(1, len(data) // _PIECE_BYTES)]
@@ -77,6 +83,25 @@ class Crossing:
 
         def run() -> bool:
             exchange(sends, theirs)
+            return fold(recipe, out, sources)
+
+        return run
+
+    def _plan_doubling(self, data: memoryview, out: memoryview) -> Callable[[], bool]:
+        """Row `k` of the block is from the member `k` places after this one. Each hop doubles the rows."""
+        ranks, size, exchange, recipe = self._ranks, len(data), self._meeting.exchange, self._recipe
+        count, place = len(ranks), ranks.index(self._me)
+        block, hops = _arrivals.take(size * count), []
+        for rows in (1 << hop for hop in range((count - 1).bit_length())):
+            stop = min(2 * rows, count) * size
+            sent, received = block[: stop - rows * size], block[rows * size : stop]
+            hops.append(({ranks[place - rows]: sent}, {ranks[(place + rows) % count]: received}))
+        sources = [block[(index - place) % count * size :][:size] for index in range(count)]
+
+        def run() -> bool:
+            sources[place][:] = data
+            for sends, receives in hops:
+                exchange(sends, receives)
             return fold(recipe, out, sources)
 
         return run

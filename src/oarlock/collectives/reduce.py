@@ -28,6 +28,10 @@ _PIECE_BYTES = 1 << 10
 """The least that is worth fetching from every other member."""
 _LANE_BYTES = 4 << 10
 """The least that is worth a lane, for each stream that the lane needs."""
+_CROSSING_BYTES = 4 << 20
+"""What a lane carries at a time: enough to hide a network's round trip."""
+_STAGED_BYTES = 64 << 10
+"""Copying up to this much in and out costs less than planning a crossing afresh for the caller's arrays."""
 
 _partials, _results = Scratch(), Scratch()
 
@@ -94,7 +98,18 @@ def _between_loners(meeting: Meeting, recipe: int, items: int) -> Iterator[Step]
         data, result = bytes_of(source), bytes_of(out)
         return crossing.plan(data[start * size : stop * size], result[start * out_size : stop * out_size])()
 
-    return (functools.partial(run, *batch) for batch in cut(0, items, crossing.batch_bytes // size))
+    if items * size > _STAGED_BYTES:
+        return (functools.partial(run, *batch) for batch in cut(0, items, _CROSSING_BYTES // size))
+    data, result = _partials.take(items * size), _results.take(items * out_size)
+    cross = crossing.plan(data, result)
+
+    def run_staged(source: np.ndarray, out: np.ndarray) -> bool:
+        data[:] = bytes_of(source)
+        overflowed = cross()
+        bytes_of(out)[:] = result
+        return overflowed
+
+    return iter([run_staged])
 
 
 def _across_islands(meeting: Meeting, recipe: int, items: int) -> Iterator[Step]:
@@ -114,7 +129,7 @@ def _across_islands(meeting: Meeting, recipe: int, items: int) -> Iterator[Step]
         return [partial[at * wide_size :] for at in starts], cross, [result[at * out_size :] for at in starts]
 
     rounds = list(_rounds(meeting, recipe, items, lanes))
-    for start, stop in cut(0, len(rounds), max(1, crossing.batch_bytes // (rounds[0].piece * wide_size))):
+    for start, stop in cut(0, len(rounds), max(1, _CROSSING_BYTES // (rounds[0].piece * wide_size))):
         batch = rounds[start:stop]
         yield _carry(meeting, recipe, batch, *load(*(each.mine for each in batch)))
 
