@@ -2,7 +2,6 @@
    islands. It can be resumed, and reports whatever goes wrong to collectives/meeting.py, which decides. */
 #include "native.h"
 #include <poll.h>
-#include <sys/socket.h>
 #include <sys/uio.h>
 
 typedef struct {
@@ -20,23 +19,10 @@ static size_t flying;
 static uint64_t tag, flags;
 static int64_t yield_until_ns;
 
-#include <fcntl.h>
-__attribute__((visibility("default"))) long K[8];
-static ssize_t lend(int fd, char *data, size_t size) {
-    static int p[2], null;
-    if (!null) { if (pipe2(p, O_NONBLOCK)) return -1; fcntl(p[1], F_SETPIPE_SZ, 1<<20); null = open("/dev/null", O_WRONLY); }
-    ssize_t in = vmsplice(p[1], &(struct iovec){data, size}, 1, SPLICE_F_NONBLOCK);
-    if (in < 0) return in;
-    ssize_t out = splice(p[0], NULL, fd, NULL, in, SPLICE_F_NONBLOCK); int e = errno;
-    if (out < in) splice(p[0], NULL, null, NULL, in - MAX(out, 0), 0);
-    errno = e; return out;
-}
 static int advance(Flight *f) {
     size_t in_header = MIN(f->moved, sizeof(Header)), in_data = f->moved - in_header;
     struct iovec parts[] = {{(char *)&f->header + in_header, sizeof(Header) - in_header}, {f->data + in_data, f->size - in_data}};
-    ssize_t count;
-    if (K[0] && !f->reading && f->size > 30000) { count = parts[0].iov_len ? send(f->fd, parts[0].iov_base, parts[0].iov_len, MSG_MORE) : 0; if (count == (ssize_t)parts[0].iov_len) { ssize_t more = lend(f->fd, parts[1].iov_base, parts[1].iov_len); count = more < 0 && !count ? more : count + MAX(more, 0); } }
-    else count = (f->reading ? readv : writev)(f->fd, parts, 2);
+    ssize_t count = (f->reading ? readv : writev)(f->fd, parts, 2);
     if (count < 0) return (f->error = errno) == EAGAIN || errno == EINTR ? GOING : BROKEN;
     if (count == 0) return HUNG_UP;
     f->moved += count;
