@@ -38,8 +38,12 @@ its counts change, and a wait is stamped when it is first shown. Reports carry t
 clock. A held GIL stops the thread, but it also stops progress, so the last beat bounds the date. The same pairs now
 take about 7.2 s.
 
-Two waits still start late. A full queue is timed from when the monitor hears of it. And a waiter has one clock for all
-its peers, so a silent link is timed from the waiter's last bytes from anybody.
+A waiter also had one clock for all its peers, so late bytes from a third member restarted a silent link's. A wait now
+says when bytes last moved with each peer. That alone proves nothing, since the peer may be in an earlier round, but two
+members that wait for each other in one collective can blame only their link.
+
+Two waits still start late. A full queue is timed from when the monitor hears of it. A link that is silent only one way
+is timed from the waiter's last bytes from anybody; to do better, every report would need byte counts for every link.
 
 ## A window counted in commands
 

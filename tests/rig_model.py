@@ -106,11 +106,14 @@ class Worker:
         for targets, missing in rounds:
             for peer in targets:
                 self.world.send(self.rank, peer, self._tag(meet, number, peer))
+            began_ns, group = int(self.world.now * 1e9), [] if whole else [*meet.members]
             while missing:
                 late = [p for p in missing if not self.world.has(p, self.rank, self._tag(meet, number, p))]
                 self.progress += len(missing) - len(late)
                 if missing := late:
-                    self.wait = Wait(number, meet.what, late, self.entered, [] if whole else [*meet.members])
+                    self.wait = Wait(
+                        number, meet.what, late, self.entered, group, 0, dict.fromkeys(late, began_ns)
+                    )
                     yield
             self.wait = None
 

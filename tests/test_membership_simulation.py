@@ -199,6 +199,17 @@ def test_a_pause_of_those_who_watch_adds_nothing_to_the_time_of_a_verdict(fault,
         assert earliest_s <= world.now - began <= latest_s, (seed, cause)
 
 
+def test_bytes_from_a_late_third_member_do_not_restart_a_silent_links_clock():
+    for seed, world in each_seed(50):
+        *ends, late = world.chance.sample(everyone(world), 3)
+        world.halted |= {("wire", *ends), ("wire", *reversed(ends))}
+        meet = Meet(everyone(world))
+        world.commands.append(Command(with_odd_steps(world, late, [meet], [Work(4), meet])))
+        cause = run_until_a_verdict(world, seed)
+        assert (cause.kind, cause.rank in ends) == ("LinkFailed", True), (seed, cause)
+        assert 7 <= world.now <= 8, seed
+
+
 @pytest.mark.parametrize("part", ["worker", "host", "link", "controller"])
 def test_silence_at_any_moment_is_blamed_on_the_silent_in_time(part):
     for seed, world in each_seed(100):

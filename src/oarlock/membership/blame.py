@@ -10,6 +10,8 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from oarlock.errors import Cause, CollectiveMismatch, LinkFailed, SessionEnded, WorkerStuck
 from oarlock.membership.messages import Failure, MemberStatus, Spec, Wait, WorkerReport, spans
 from oarlock.membership.track import Track
@@ -71,7 +73,7 @@ class Blame:
         )
 
     def verdict(self, now: float) -> Cause | None:
-        return self._disagreement(now) or self._straggler(now) or self._dead_end(now)
+        return self._disagreement(now) or self._straggler(now) or self._dead_end(now) or self._mute_pair(now)
 
     def _cause(self, kind: type[SessionEnded], rank: int, command: int, text: str) -> Cause:
         host = self._spec.part_of(rank).host
@@ -198,6 +200,21 @@ class Blame:
         hopes = _spread([each.hopeful_at if each.waits_for_peers else now for each in self._workers], edges)
         lost = [rank for rank, hope in enumerate(hopes) if now - hope >= self._spec.stall_timeout_s]
         return self._trace(lost[0]) if lost else None
+
+    def _mute_pair(self, now: float) -> Cause | None:
+        """Of two members that wait for each other in one collective, one has sent what the other needs.
+
+        So only their link can be at fault, whatever either still gets from other peers.
+        """
+        timeout_s = self._spec.stall_timeout_s
+        for rank, wait, peer in self._edges():
+            other, theirs = peer.report.rank, peer.report.wait
+            if not theirs or (theirs.command, theirs.what) != (wait.command, wait.what):
+                continue
+            since = max(self._workers[rank].silent_since(other), peer.silent_since(rank))
+            if theirs.group == wait.group and now - since >= timeout_s:
+                return self._silent_link(rank, replace(wait, peers=[other]), f"stall_timeout_s={timeout_s:g}")
+        return None
 
     def _trace(self, rank: int) -> Cause:
         """Follows hopeless waits from `rank` to the link or the cycle at their root."""

@@ -116,7 +116,7 @@ class Board:
 
     def __init__(self, fd: int, part: Part, size: int) -> None:
         replied_bytes = -(-8 * part.count // 128) * 128
-        self._row_bytes = row_bytes = 4096 + -(-40 * size // 128) * 128
+        self._row_bytes = row_bytes = 4096 + -(-56 * size // 128) * 128
         rows_at = _HEAD_BYTES + _CAUSE_BYTES + replied_bytes
         rings_at = rows_at + part.count * row_bytes
         total_bytes = rings_at + _COMMAND_RING_BYTES + part.count * _REPLY_RING_BYTES

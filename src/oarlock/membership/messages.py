@@ -94,6 +94,8 @@ class Wait(Struct, frozen=True, array_like=True):
     """The collective's members, when they are not all workers."""
     message: int = 0
     """In a receive, which of the peer's messages is due, counted from 1."""
+    moved_ns: dict[int, int] = {}
+    """In an exchange on streams, when bytes last moved with each of `peers`, on this worker's clock."""
 
 
 class WorkerReport(Struct, array_like=True):

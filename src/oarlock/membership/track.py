@@ -27,13 +27,13 @@ class Track:
         self.hopeful_at = now
         """When it, or someone it waits for, last moved or had a good reason not to."""
         self.awaited_since = math.inf
-        self._sent_s: float | None = None
+        self._sent_s = -math.inf
         self._moved_between = 0.0, 0.0
         """The reports before and after its last progress, on its host's clock."""
 
     def observe(self, report: WorkerReport, sent_s: float, now: float) -> None:
         old, self.report = self.report, report
-        if self._sent_s is None or (report.idle and report.python_stalled > old.python_stalled):
+        if self._sent_s < 0 or (report.idle and report.python_stalled > old.python_stalled):
             self._moved_between = sent_s, sent_s
         elif _position(report) != _position(old):
             self._moved_between = self._sent_s, sent_s
@@ -57,6 +57,13 @@ class Track:
         """Entering a collective is progress, so a member has needed the others since it last moved."""
         wait = self.report.wait
         return self.moved_at if wait and wait.entered else self._heard_at - self.report.waited_s
+
+    def silent_since(self, peer: int) -> float:
+        """Since when its exchange has waited for `peer` with no bytes either way. Infinite if it does not."""
+        wait = self.report.wait
+        if not wait or peer not in wait.moved_ns:
+            return math.inf
+        return self._heard_at - (self._sent_s - wait.moved_ns[peer] / 1e9)
 
     def hope(self) -> float:
         """`hopeful_at`, with what its own last report adds."""
