@@ -18,8 +18,7 @@ int64_t now_ns(void) {
     return now.tv_sec * 1000000000LL + now.tv_nsec;
 }
 
-/* Whether the last yield let another thread run, which is to say that this core is shared. */
-static _Thread_local bool crowded;
+_Thread_local bool crowded;
 
 /* Yields once and returns true, or returns false when it is time to sleep. */
 bool linger(int64_t until_ns) {
