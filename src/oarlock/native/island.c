@@ -6,8 +6,6 @@
    member that dies part-way has posted nothing. Checksums start from the round's number and its tag, so
    bytes left from another round fail them. */
 #include "native.h"
-#include <stdatomic.h>
-__attribute__((visibility("default"))) long K[8];
 
 typedef struct { uint32_t sums[MAX_SOURCES]; char data[]; } Slot;
 enum { OK = -1, OVERFLOWED = -2, DAMAGED = -3, STRIP = 1024, NOBODY = MAX_SOURCES };
@@ -22,9 +20,9 @@ static Slot *slot(Shared *self, size_t member, int64_t round) {
 }
 
 /* A round's tag has its lowest bit replaced by a flag, which readers get or-ed over all members. */
-static void commit(Shared *self, size_t member, uint64_t tag, bool flag) {
-    counter(self, member)->tags[(self->position + 1) & 1] = (tag & ~1ULL) | flag;
-    publish(counter(self, member), self->position + 1);
+static void commit(Shared *self, uint64_t tag, bool flag) {
+    counter(self, self->index)->tags[++self->position & 1] = (tag & ~1ULL) | flag;
+    publish(counter(self, self->index), self->position);
 }
 
 /* Returns a member that lags, `count` plus a member whose tag differs, or a negative status. */
@@ -77,8 +75,8 @@ static size_t count_of(Runs r) { return (r.size + r.step - 1) / r.step; }
 static size_t size_of(Runs r, size_t i) { return i * r.step < r.size ? MIN(r.width, r.size - i * r.step) : 0; }
 
 /* Each string move waits for the last to land, so runs that adjoin go in one. */
-static void post_for(Shared *self, size_t member, Runs runs, size_t kept, uint64_t tag, bool flag) {
-    Slot *to = slot(self, member, self->position + 1);
+static void post_runs(Shared *self, Runs runs, size_t kept, uint64_t tag, bool flag) {
+    Slot *to = slot(self, self->index, self->position + 1);
     for (size_t i = 0, first = 0, count = count_of(runs); i < count; i++) {
         if (i == kept) { first = i + 1; continue; }
         to->sums[i] = crc(seed(self->position + 1, tag & ~1ULL), runs.data + i * runs.step, size_of(runs, i), NULL);
@@ -86,17 +84,14 @@ static void post_for(Shared *self, size_t member, Runs runs, size_t kept, uint64
         overwrite(to->data + first * span(runs.width), runs.data + first * runs.step, (i - first) * runs.step + size_of(runs, i));
         first = i + 1;
     }
-    commit(self, member, tag, flag);
-}
-
-static void post_runs(Shared *self, Runs runs, size_t kept, uint64_t tag, bool flag) {
-    post_for(self, self->index, runs, kept, tag, flag);
-    self->position++;
+    commit(self, tag, flag);
 }
 
 /* Folds one piece of every member's round into `out`, with `own`, if given, for this one's. The sums are compared last. */
-static long fold_pieces(Shared *self, uint64_t tag, uint64_t recipe, size_t index, size_t width, size_t size, const char *own, char *out) {
-    if (!size) return OK;
+static long fold_pieces(Shared *self, uint64_t recipe, size_t index, size_t width, size_t size, const char *own, char *out) {
+    uint64_t tag;
+    long status = arrive(self, &tag);
+    if (status >= 0 || !size) return MAX(status, OK);
     const char *data[MAX_SOURCES], *strips[MAX_SOURCES];
     uint32_t sums[MAX_SOURCES];
     size_t in_bytes = item_bytes(recipe, false), out_bytes = item_bytes(recipe, true), kept = own ? self->index : NOBODY, lost = 0;
@@ -148,9 +143,7 @@ FUNCTION(fold_into, "nnnnwn") {
     size_t size = n[3] * item_bytes(n[0], false);
     REQUIRE(item_bytes(n[0], false) && n[1] < MAX_SOURCES && size <= n[2] && (!size || (n[1] + 1) * span(n[2]) <= room(self)));
     REQUIRE(n[4] + n[3] * item_bytes(n[0], true) <= (size_t)buffer->len);
-    uint64_t tag;
-    long status = arrive(self, &tag);
-    return report(status >= 0 ? status : fold_pieces(self, tag, n[0], n[1], n[2], size, NULL, (char *)buffer->buf + n[4]));
+    return report(fold_pieces(self, n[0], n[1], n[2], size, NULL, (char *)buffer->buf + n[4]));
 }
 
 FUNCTION(collect, "wnnnnnn") {
@@ -169,8 +162,7 @@ FUNCTION(resume, "") {
    A member's own piece stays out of shared memory, and what it posts is not read back. */
 static long fold_mine(Shared *self, uint64_t tag, uint64_t recipe, Runs in, char *out) {
     if (!self->posted) post_runs(self, in, self->index, tag, false);
-    long status = arrive(self, &tag);
-    if (status < 0) status = fold_pieces(self, tag, recipe, self->index, in.width, size_of(in, self->index), in.data + self->index * in.step, out);
+    long status = fold_pieces(self, recipe, self->index, in.width, size_of(in, self->index), in.data + self->index * in.step, out);
     self->posted = status >= 0 ? FIRST_HALF : 0;
     return status;
 }
@@ -193,43 +185,9 @@ static bool cut(Shared *self, Runs *runs, Py_buffer *array, uint64_t *n, size_t 
            runs->size <= room(self) && count_of(*runs) <= self->count;
 }
 
-static bool claim(Shared *self, size_t member) {
-    int64_t round = self->position;
-    return counter(self, member)->offer == round && atomic_compare_exchange_strong(&counter(self, member)->offer, &round, 0);
-}
-
-static long cover(Shared *self, size_t m, uint64_t tag, uint64_t recipe, Runs in, Runs out) {
-    static _Alignas(64) char folded[1 << 19];
-    long status = fold_pieces(self, tag, recipe, m, in.width, size_of(in, m), NULL, folded);
-    if (status != DAMAGED) post_for(self, m, (Runs){folded, size_of(out, m), out.width, out.step}, NOBODY, tag, status == OVERFLOWED);
-    return status;
-}
-
-static long shared_reduce(Shared *self, uint64_t tag, uint64_t recipe, Runs in, Runs out) {
-    if (!self->posted) {
-        counter(self, self->index)->offer = self->position + 1;
-        post_runs(self, in, NOBODY, tag, false);
-        self->posted = FIRST_HALF;
-    }
-    if (self->posted == FIRST_HALF) {
-        long status = arrive(self, &tag);
-        if (status >= 0 && counter(self, self->index)->offer) return status;
-        for (size_t turn = 0, m = self->index; status < 0 && turn < self->count; turn++, m = (m + 1) % self->count) {
-            if (!claim(self, m)) continue;
-            if (cover(self, m, tag, recipe, in, out) == DAMAGED) return DAMAGED;
-            if (K[1] && size_of(in, m)) for (size_t j = 0; j < self->count; j++) __builtin_prefetch(counter(self, j));
-        }
-        self->position++, self->posted = SECOND_HALF;
-    }
-    long status = collect_runs(self, out, 0, 0, NOBODY);
-    if (status < 0) self->posted = 0;
-    return status;
-}
-
 FUNCTION(reduce, "rwnnnnn") {
     Runs in, out;
     REQUIRE(cut(self, &in, buffer, n + 2, item_bytes(n[1], false)) && cut(self, &out, buffer + 1, n + 2, item_bytes(n[1], true)));
-    if (K[0]) return report(shared_reduce(self, n[0], n[1], in, out));
     char *mine = out.data + self->index * out.step;
     long status = self->posted == SECOND_HALF ? OK : fold_mine(self, n[0], n[1], in, mine);
     return report(status >= 0 || status == DAMAGED ? status : share_mine(self, n[0], status == OVERFLOWED, mine, out));

@@ -26,7 +26,6 @@ typedef struct {
     _Atomic int64_t value;
     _Atomic uint32_t bell;
     uint64_t tags[2];
-    _Atomic int64_t offer;
 } Counter;
 enum { ASLEEP = 1, DOZING = 2, LINE_BYTES = 128 };
 
@@ -67,7 +66,6 @@ size_t item_bytes(uint64_t recipe, bool of_output);
 Header make_header(uint8_t kind, uint32_t detail, uint64_t number, uint64_t length, uint32_t payload_crc);
 bool is_sound(const Header *header);
 int64_t now_ns(void);
-extern _Thread_local bool crowded; /* Whether the last yield let another thread run on this core. */
 bool linger(int64_t until_ns);
 void publish(Counter *counter, int64_t value);
 /* Waits for one slice, without the GIL. Returns the first counter that is short of `target`, or -1. */

@@ -18,7 +18,8 @@ int64_t now_ns(void) {
     return now.tv_sec * 1000000000LL + now.tv_nsec;
 }
 
-_Thread_local bool crowded;
+/* Whether the last yield let another thread run, which is to say that this core is shared. */
+static _Thread_local bool crowded;
 
 /* Yields once and returns true, or returns false when it is time to sleep. */
 bool linger(int64_t until_ns) {
