@@ -139,8 +139,9 @@ def test_the_shortcut_for_small_arrays_is_exact_or_declines(dtype):
         array = np.zeros(shape, dtype)
         if array.size and not array.dtype.hasobject:
             np.frombuffer(array, np.uint8)[:] = np.arange(array.nbytes) % 2
-        if shortened := flat.flatten(array, 1 << 20):
-            copy = flat.unflatten(marshal.loads(marshal.dumps(shortened, flat.MARSHAL_VERSION)))
+        if shortened := flat.flatten(array, tail := [], 0, 1 << 20):
+            payload = b"".join(flat.with_tail(marshal.dumps(shortened, flat.MARSHAL_VERSION), tail))
+            copy = flat.unflatten(marshal.loads(payload), payload)
             assert (copy.dtype, copy.dtype.metadata, copy.shape) == (array.dtype, array.dtype.metadata, shape)
             assert copy.tobytes() == array.tobytes()
             assert copy.flags.writeable

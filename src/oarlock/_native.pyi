@@ -1,12 +1,21 @@
 """The native module. A buffer is anything contiguous, including an array of any dtype."""
 
-from collections.abc import Mapping
-from typing import NoReturn, TypeAlias
+from collections.abc import Callable, Mapping
+from typing import Any, NoReturn, TypeAlias
 
 import numpy as np
 from typing_extensions import Buffer
 
 _Bytes: TypeAlias = Buffer | np.ndarray
+_Payload: TypeAlias = _Bytes | list[Any]
+_Frames: TypeAlias = list[tuple[int, int, int, bytes | bytearray]]
+
+YIELD_NS: int
+"""How long a wait yields the processor before it sleeps."""
+SLICE_NS: int
+"""The longest that any wait blocks."""
+MAX_PARTS: int
+"""A payload may be a list of this many buffers, which are joined."""
 
 def checksum(data: _Bytes, /) -> int:
     """CRC32C. Like the functions below, it releases the GIL from 512 KiB up."""
@@ -14,13 +23,16 @@ def checksum(data: _Bytes, /) -> int:
 def verify(payload: _Bytes, expected: int, /) -> None:
     """Raises `CorruptFrame` unless the checksum is as expected."""
 
-def encode(kind: int, detail: int, number: int, payload: _Bytes, /) -> bytes: ...
+def encode(kind: int, detail: int, number: int, payload: _Payload, /) -> bytes: ...
 def encode_header(kind: int, detail: int, number: int, payload: _Bytes, /) -> bytes: ...
 def decode_header(header: _Bytes, limit_bytes: int, /) -> tuple[int, int, int, int, int]:
     """Returns kind, detail, number, payload length and payload checksum. Raises `CorruptFrame`."""
 
-def split(data: _Bytes, limit_bytes: int, /) -> tuple[list[tuple[int, int, int, bytes]], int]:
-    """Returns the whole frames at the start of `data`, verified, and how many bytes they took."""
+def split(data: _Bytes, limit_bytes: int, /) -> tuple[_Frames, int]:
+    """Returns the whole frames at the start of `data`, verified, and how many bytes they took.
+
+    Except in kind 0, a payload of 4 KiB or more is a `bytearray`, on which arrays need no further copy.
+    """
 
 def fold(recipe: int, out: _Bytes, sources: list[memoryview], /) -> bool:
     """Folds contiguous sources in order. Returns whether an integer did not fit. `out` may be a source."""
@@ -85,8 +97,34 @@ class Ring:
 
     def wake(self) -> None: ...
     def read(self, limit_bytes: int, /) -> bytes | None: ...
+    def frames(self, enough_bytes: int, /) -> _Frames:
+        """Like `split`. Part of a frame stays in the ring, and `wait` then waits for the rest of it."""
+
     def wait(self, for_room: bool, yield_ns: int, doze_ns: int, sleep_ns: int, /) -> bool:
         """Yields, then dozes, then sleeps. Returns whether there is something to read, or room to write."""
+
+class Numbering:
+    """The last command's number, and the cost of all so far: each one's size, and at least `least_cost`."""
+
+    number: int
+    spent: int
+    limit: int
+    least_cost: int
+    def post(
+        self,
+        write: Callable[[bytes], object],
+        kind: int,
+        detail: int,
+        payload: _Payload,
+        noted: object,
+        forced: bool,
+        /,
+    ) -> int:
+        """In one step, numbers a frame, writes it and sets `noted.last`, unless that is None.
+
+        Returns the number. If `spent` would pass `limit` and this is not `forced`, it does nothing and
+        returns minus the cost. `write` must be native: an unbounded ring's, or a queue's `append`.
+        """
 
 class Island:
     """Each method that reads a round first waits one slice for it, and returns a status.

@@ -65,6 +65,12 @@ class DirectPort(Ports):
         # Covers every ring that workers left out meanwhile, whoever it was for.
         self._collect()
 
+    def watch(self, command: int) -> bool:
+        if not (replies := self._replies) or not replies.done.reached(command, _WATCH_NS):
+            return False
+        self._collect()
+        return True
+
     def _answer_doorbell(self) -> None:
         with contextlib.suppress(BlockingIOError):
             os.eventfd_read(self._doorbell)

@@ -18,8 +18,8 @@ from oarlock.controller.refs import Ref
 from oarlock.controller.results import Need
 from oarlock.errors import SessionEnded
 from oarlock.membership import commands
-from oarlock.membership.commands import INLINE_BYTES, POSITIONAL, SEND
-from oarlock.wire.flat import MARSHAL_VERSION, NUMBERS, flatten, is_short_text
+from oarlock.membership.commands import INLINE_BYTES, POSITIONAL, SEND, WITH_REFS
+from oarlock.wire.flat import MARSHAL_VERSION, NUMBERS, flatten, is_short_text, with_tail
 from oarlock.wire.values import Parcel
 
 _MAX_FUNCTIONS = 1024
@@ -74,7 +74,8 @@ class Dispatcher:
         self, kind: int, ranks: Ranks, fn: int, args: tuple[Any, ...], kwargs: dict[str, Any]
     ) -> Any:
         sources: tuple[Need, ...] = ()
-        encoded, room_bytes = list(args), INLINE_BYTES
+        tail: list[Any] = []
+        encoded, tail_bytes = list(args), 0
         for index, arg in enumerate(args):
             if type(arg) is Ref:
                 if arg.holders is not ranks or arg.sources:
@@ -82,14 +83,17 @@ class Dispatcher:
                 encoded[index] = (arg.command,)
             elif type(arg) not in NUMBERS and not is_short_text(arg):
                 # An array that is passed twice must arrive as one, which takes pickle.
-                if not (flat := flatten(arg, room_bytes)) or any(arg is other for other in args[:index]):
+                if tail and any(arg is other for other in tail):
                     break
-                encoded[index], room_bytes = flat, room_bytes - arg.nbytes
+                if not (flat := flatten(arg, tail, tail_bytes, INLINE_BYTES)):
+                    break
+                encoded[index], tail_bytes = flat, flat[-1]
         else:
-            plain = not kwargs or all(type(arg) in NUMBERS or is_short_text(arg) for arg in kwargs.values())
-            if plain and len(payload := dumps((fn, encoded, kwargs), MARSHAL_VERSION)) <= INLINE_BYTES:
-                number = self._issue(kind, commands.WITH_REFS, payload, ranks)
-                return None if kind == SEND else self.ref(number, ranks, sources)
+            if not kwargs or all(type(arg) in NUMBERS or is_short_text(arg) for arg in kwargs.values()):
+                head = dumps((fn, encoded, kwargs), MARSHAL_VERSION)
+                if len(head) + tail_bytes <= INLINE_BYTES:
+                    number = self._issue(kind, WITH_REFS, with_tail(head, tail) if tail else head, ranks)
+                    return None if kind == SEND else self.ref(number, ranks, sources)
         return self._general(kind, ranks, (fn, args, kwargs))
 
     def _general(self, kind: int, ranks: Ranks, contents: object) -> Any:

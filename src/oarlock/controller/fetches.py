@@ -21,12 +21,15 @@ from oarlock.controller.issuer import Issuer
 from oarlock.controller.ranks import Ranks, RankSets
 from oarlock.controller.results import Need, Request
 from oarlock.errors import CommandError, SessionEnded
-from oarlock.membership.commands import FETCH, PLAIN_VALUE, SYNC
+from oarlock.membership.commands import CALL, FETCH, OFFER, OFFERED_BYTES, PLAIN_VALUE, SYNC
 from oarlock.membership.timing import PING_S
 from oarlock.wire.flat import unflatten
-from oarlock.wire.values import load
+from oarlock.wire.locks import holding
+from oarlock.wire.values import PLAIN, load
 
 ErrorHandler: TypeAlias = Callable[[CommandError], object]
+NO_OFFER = object()
+_MAX_TRIFLES = 256
 _log = logging.getLogger("oarlock")
 
 
@@ -59,7 +62,9 @@ class Fetches:
         self, generation: Generation, issuer: Issuer, sets: RankSets, on_error: ErrorHandler | None
     ) -> None:
         self._generation, self._issuer, self._sets = generation, issuer, sets
-        self._results = generation.results
+        self._results, self._ports = generation.results, generation.ports
+        self._is_reading = holding(self._results.lock)
+        self.trifles = issuer.trifles
         self._on_error = on_error or (lambda error: _log.error("%s", error))
         self._errands: queue.SimpleQueue[Callable[[], object] | None] = queue.SimpleQueue()
         self._ripe: CommandError | None = None
@@ -143,23 +148,57 @@ class Fetches:
             raise
         return request
 
+    def take_offer(self, command: int) -> Any:
+        """Rank 0's result of an OFFER, or `NO_OFFER` if it takes a fetch to learn the outcome.
+
+        Nothing can alter such a value, and no command has followed, so a fetch would return the same.
+        """
+        issuer, results = self._issuer, self._results
+        numbering = issuer.numbering
+        if (
+            issuer.offered != command
+            or numbering.number != command
+            or numbering.limit < 0
+            or self._is_reading()
+        ):
+            return NO_OFFER
+        if not self._ports.watch(command):
+            return NO_OFFER
+        offered, payload = results.offer
+        if (
+            offered != command
+            or min(results.done) < command
+            or command in results.failed
+            or numbering.limit < 0
+        ):
+            return NO_OFFER
+        if len(self.trifles) >= _MAX_TRIFLES:
+            issuer.free_trifles()
+        issuer.next_call = OFFER
+        return marshal.loads(payload)
+
     def get(self, needs: list[Need], rank: int | None, timeout_s: float | None) -> list[Any]:
         """The value of `rank`, or with None, of every rank that holds one."""
-        request = self._await(needs, len(needs[-1][1].order) if rank is None else 1, rank, timeout_s)
+        command, ranks = needs[-1]
+        latest = command == self._issuer.number
+        request = self._await(needs, len(ranks.order) if rank is None else 1, rank, timeout_s)
         if request.error:
             self._mark_seen(request.error)
-        elif rank is not None and (reply := request.values[rank])[0] == PLAIN_VALUE:
-            return [unflatten(marshal.loads(reply[1]))]
-        return self._open(request)
+        values = self._open(request)
+        watchable = latest and rank == 0 and not ranks.mask and self._generation.spec.direct
+        if watchable and type(values[0]) in PLAIN and len(request.values[0][1]) <= OFFERED_BYTES:
+            self._issuer.next_call = OFFER
+        return values
 
     def _open(self, request: Request) -> list[Any]:
         if error := request.error:
             # The original is kept, and a traceback on it would keep the caller's refs and arrays too.
             raise copy.copy(error)
-        parcels = (request.values[rank] for rank in sorted(request.values))
-        return [
-            unflatten(marshal.loads(data)) if kind == PLAIN_VALUE else load(data) for kind, data in parcels
-        ]
+        values = []
+        for rank in sorted(request.values):
+            kind, data = request.values[rank]
+            values.append(unflatten(marshal.loads(data), data) if kind == PLAIN_VALUE else load(data))
+        return values
 
     def fetch(self, needs: list[Need], rank: int) -> Fetch:
         future = Fetch(self._mark_seen)
@@ -180,7 +219,8 @@ class Fetches:
         self._generation.check()
         with contextlib.suppress(SessionEnded):  # The future has it.
             self._submit(request, rank)
-            self._generation.ports.flush()
+            self._ports.flush()
+            self._issuer.next_call = CALL
         return future
 
     def sync(self, ranks: Ranks, timeout_s: float | None = None) -> None:

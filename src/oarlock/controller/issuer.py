@@ -2,6 +2,9 @@
 
 Commands cost their size, and a window bounds the cost of those not yet finished everywhere. That one rule
 bounds every queue between here and the workers.
+
+Numbering a command and writing it are one native step, which needs no lock while there is room. The lock is
+for making room. Its holder stops everybody meanwhile, so that small commands cannot starve a large one.
 """
 
 from __future__ import annotations
@@ -15,15 +18,15 @@ import time
 import weakref
 from collections import deque
 from threading import get_ident
+from typing import Any
 
+from oarlock._native import Numbering
 from oarlock.controller.generation import Generation
 from oarlock.controller.ranks import Ranks, RankSets
 from oarlock.controller.results import Request
-from oarlock.errors import SessionEnded
-from oarlock.membership.commands import FREE, MIN_COST_BYTES, SUBSET, SYNC, WINDOW_BYTES
+from oarlock.membership.commands import CALL, FREE, MIN_COST_BYTES, OFFER, SUBSET, SYNC, WINDOW_BYTES
 from oarlock.membership.messages import Blocked
 from oarlock.membership.timing import PING_S
-from oarlock.wire.frames import HEADER_BYTES, encode
 from oarlock.wire.locks import interruptible
 
 _MARK_BYTES = WINDOW_BYTES // 8
@@ -31,7 +34,6 @@ _MARK_BYTES = WINDOW_BYTES // 8
 _RESERVE_BYTES = 16 * MIN_COST_BYTES
 _GRACE_S = 0.05
 _FREE_AT_ONCE = 10_000
-_SMALL_BYTES = MIN_COST_BYTES - HEADER_BYTES
 
 
 _issuers: weakref.WeakSet[Issuer] = weakref.WeakSet()
@@ -50,13 +52,19 @@ class Issuer:
         self._generation, self._sets, self._ports = generation, sets, generation.ports
         self._lock = interruptible(threading.RLock())
         self._expiry = math.inf
-        self.number = 0
+        self.numbering = numbering = Numbering()
+        """Its limit is how far commands may go before anything needs checking, and negative to stop them."""
+        numbering.least_cost, self._post = MIN_COST_BYTES, numbering.post
         self.freed: deque[int] = deque()
         """Results whose refs have gone. Appending takes no lock, so a finalizer may do it."""
-        self._spent = self._marked = self._repaid = 0
+        self.trifles: deque[int] = deque()
+        """The same, of results that are known to be tiny, and so are freed many at a time."""
+        self.next_call = 0
+        """If the next CALL will probably be waited for, the kind to send it as, and at once."""
+        self.offered = 0
+        """The number of the last OFFER."""
+        self._marked = self._repaid = 0
         self._marks: deque[tuple[int, int]] = deque()
-        self._limit = 0
-        """How far `_spent` may go before anything needs checking."""
         _issuers.add(self)
         generation.on_end.append(self.refuse)
         generation.soon(lambda: generation.loop.every(PING_S, self._free_when_idle))
@@ -68,35 +76,40 @@ class Issuer:
         self.refuse()
 
     def refuse(self) -> None:
-        self._limit = -1
+        self.numbering.limit = -1
+
+    @property
+    def number(self) -> int:
+        return self.numbering.number
+
+    @number.setter
+    def number(self, number: int) -> None:
+        self.numbering.number = number
 
     def last_given(self) -> int:
         return max(ranks.last for ranks in list(self._sets.known.values()))
 
-    def issue(self, kind: int, form: int, payload: bytes, ranks: Ranks) -> int:
+    def issue(self, kind: int, form: int, payload: bytes | list[Any], ranks: Ranks) -> int:
         """Returns the command's number. Blocks while the window is full, and raises `SessionEnded`."""
         if get_ident() == self._generation.loop_ident:
             # The collector ran a finalizer on the one thread that can reopen a full window.
             raise RuntimeError("a finalizer cannot issue commands: hand the call to a thread, or drop a Ref")
+        if self.freed:
+            self._free()
+        if awaited := self.next_call and kind == CALL:
+            kind, self.next_call = CALL if ranks.mask else self.next_call, 0
         if ranks.mask:
-            kind, payload = SUBSET, b"%b%c%b" % (ranks.mask, kind, payload)
-        cost = MIN_COST_BYTES if len(payload) < _SMALL_BYTES else len(payload) + HEADER_BYTES
-        with self._lock:
-            if self.freed:
-                self._free()
-            number = 0
-            # Again if a command took the number: the runtime's, a finalizer's or a signal handler's.
-            while number <= self.number:
-                number = self.number + 1
-                if self._spent + cost > self._limit:
-                    self._make_room(cost)
-                frame = encode(kind, form, number, payload)
-            # No signal handler can run between these statements and the write, which is native.
-            self._spent += cost
-            self.number = ranks.last = number
-            self._ports.write(frame)
-        if not self._ports.batching:
-            self._ports.start_batching()
+            prefix = b"%b%c" % (ranks.mask, kind)
+            kind, payload = SUBSET, [prefix, *payload] if isinstance(payload, list) else prefix + payload
+        ports = self._ports
+        if (number := self._post(ports.write, kind, form, payload, ranks, False)) < 0:
+            number = self._post_with_room(kind, form, payload, ranks)
+        if not ports.batching:
+            ports.start_batching()
+        elif awaited:
+            ports.flush()
+        if kind == OFFER:
+            self.offered = number
         return number
 
     def ask(self, kind: int, payload: bytes, ranks: Ranks, timeout_s: float) -> int:
@@ -113,29 +126,38 @@ class Issuer:
             self._expiry = math.inf
             self._lock.release()
 
-    def _emit(self, kind: int, payload: bytes) -> None:
-        """One of the runtime's own commands, for which there is room already."""
-        number, cost = 0, max(MIN_COST_BYTES, HEADER_BYTES + len(payload))
-        while number <= self.number:
-            frame = encode(kind, 0, number := self.number + 1, payload)
-        self._spent += cost
-        self.number = number
-        self._ports.write(frame)
+    def _post_with_room(self, kind: int, form: int, payload: bytes | list[Any], ranks: Ranks | None) -> int:
+        with self._lock:
+            while (number := self._post(self._ports.write, kind, form, payload, ranks, False)) < 0:
+                self._make_room(-number)
+        return number
+
+    def _take_freed(self) -> list[int]:
+        freed = self.freed
+        return [freed.popleft() for _ in range(min(len(freed), _FREE_AT_ONCE)) if freed]
 
     def _free(self) -> None:
-        count = min(len(self.freed), _FREE_AT_ONCE)
-        if self._spent + (cost := MIN_COST_BYTES + 16 * count) > self._limit:
-            self._make_room(cost)
-        self._emit(FREE, marshal.dumps([self.freed.popleft() for _ in range(count) if self.freed]))
+        commands = self._take_freed()
+        try:
+            if self._post(self._ports.write, FREE, 0, payload := marshal.dumps(commands), None, False) < 0:
+                self._post_with_room(FREE, 0, payload, None)
+        except BaseException:
+            self.freed += commands  # Freeing twice is harmless.
+            raise
+
+    def free_trifles(self) -> None:
+        with contextlib.suppress(IndexError):
+            while True:
+                self.freed.append(self.trifles.popleft())
 
     def _free_when_idle(self) -> None:
+        self.free_trifles()
         if self.freed and not self._generation.cause and self._lock.acquire(False):
             try:
                 self._repay()
-                # Well inside the window, so that this cannot block the loop.
-                if self._spent - self._repaid < WINDOW_BYTES // 2:
-                    with contextlib.suppress(SessionEnded):
-                        self._free()
+                # So far inside the window that there is room, whatever other threads add meanwhile.
+                if self.numbering.spent - self._repaid < WINDOW_BYTES // 2:
+                    self._post(self._ports.write, FREE, 0, marshal.dumps(self._take_freed()), None, True)
                     self._ports.flush()
             finally:
                 self._lock.release()
@@ -149,21 +171,26 @@ class Issuer:
         self._generation.refuse_if_forked()
         if self._generation.cause:
             self._generation.check()
-        if self._spent + cost > self._marked + _MARK_BYTES and self._spent > self._marked:
-            self._emit(SYNC, b"")
-            self._marked = self._spent
-            self._marks.append((self.number, self._spent))
+        self.refuse()
+        numbering = self.numbering
+        if (spent := numbering.spent) + cost > self._marked + _MARK_BYTES and spent > self._marked:
+            number = self._post(self._ports.write, SYNC, 0, b"", None, True)
+            self._marked = spent + MIN_COST_BYTES
+            self._marks.append((number, self._marked))
             self._ports.flush()
         self._repay()
-        while self._spent + cost + _RESERVE_BYTES > self._repaid + WINDOW_BYTES:
+        while numbering.spent + cost + _RESERVE_BYTES > self._repaid + WINDOW_BYTES:
             self._await_mark(self._marks[0][0])
             self._repay()
-        self._limit = min(self._marked + _MARK_BYTES, self._repaid + WINDOW_BYTES - _RESERVE_BYTES)
+        next_mark = max(self._marked + _MARK_BYTES, numbering.spent + cost)
+        numbering.limit = min(next_mark, self._repaid + WINDOW_BYTES - _RESERVE_BYTES)
         if self._generation.cause:
             self.refuse()
 
     def _await_mark(self, number: int) -> None:
         generation, reached, since = self._generation, threading.Event(), time.monotonic()
+        if generation.is_interrupted():
+            raise RuntimeError("a signal handler or a finalizer cannot wait for a queue that it interrupted")
         with generation.results.lock:
             generation.results.add(Request([(number, self._sets.everyone)], 0, reached.set))
         try:

@@ -74,6 +74,10 @@ class Ports:
         """Sends what is held back, for a caller who is about to wait for `command` on all workers."""
         self.flush()
 
+    def watch(self, command: int) -> bool:
+        """Reads replies on the calling thread, if all workers finish `command` within a moment."""
+        return False
+
     def attach(self, part: Part, channel: Channel) -> None:
         host = _Host(part, channel)
         self._hosts.append(host)

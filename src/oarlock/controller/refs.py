@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Callable
 from typing import Any, NoReturn
 
-from oarlock.controller.fetches import Fetch, Fetches
+from oarlock.controller.fetches import NO_OFFER, Fetch, Fetches
 from oarlock.controller.ranks import Ranks
 from oarlock.controller.results import Need
 from oarlock.membership.commands import resolve
@@ -49,6 +49,13 @@ class Ref(Handle):
 
         Raises `CommandError` if the command failed on any worker, `SessionEnded`, or `TimeoutError`.
         """
+        if (
+            rank is None
+            and not self.sources
+            and (value := self.fetches.take_offer(self.command)) is not NO_OFFER
+        ):
+            self._freed = self.fetches.trifles
+            return value
         needs = [*self.sources, (self.command, self.holders)]
         return self.fetches.get(needs, self._holder(rank), timeout_s)[0]
 

@@ -14,13 +14,13 @@ import threading
 import weakref
 from collections import deque
 from collections.abc import Callable
-from typing import Protocol, TypeAlias
+from typing import Any, Protocol, TypeAlias
 
 from oarlock.controller.ranks import Ranks
 from oarlock.errors import Cause, CommandError, OarlockError
 from oarlock.membership import commands
 from oarlock.membership.messages import Failure, Spec
-from oarlock.wire.frames import Frame, unpack
+from oarlock.wire.frames import Frame, Payload, unpack
 from oarlock.wire.locks import interruptible
 from oarlock.wire.values import allocate
 
@@ -45,7 +45,7 @@ class Request:
     def __init__(self, needs: list[Need], count: int, on_settled: Callable[[], object]) -> None:
         self.needs, self.pending, self.count, self.on_settled = needs, needs.copy(), count, on_settled
         self.id = 0
-        self.values: dict[int, tuple[int, bytes | memoryview]] = {}
+        self.values: dict[int, tuple[int, Any]] = {}
         self.error: OarlockError | None = None
 
 
@@ -67,6 +67,8 @@ class Results:
         self._forgotten = CommandError(-1, "?", -1, f"It failed more than {KEPT_ERRORS} errors ago.")
         self.unseen: dict[int, CommandError] = {}
         self.unreported: deque[CommandError] = deque()
+        self.offer: tuple[int, Payload] = 0, b""
+        """The last result that came unasked, and its command."""
         self._cause: Cause | None = None
 
     def add(self, request: Request) -> None:
@@ -86,7 +88,7 @@ class Results:
 
     def acknowledge(self, first: int, done: list[int]) -> None:
         self.done[first : first + len(done)] = done
-        for ranks, queue in list(self._queues.items()):
+        for ranks, queue in list(self._queues.items()) if self._queues else ():
             reached = ranks.lowest(self.done)
             while queue and queue[0][0] <= reached:
                 if request := self.requests.get(heapq.heappop(queue)[1]):
@@ -118,6 +120,9 @@ class Results:
 
     def hear(self, frame: Frame) -> None:
         kind, rank, number, payload = frame
+        if kind == commands.OFFERED:
+            self.offer = number, payload
+            return
         if kind == commands.FAILURE:
             return self._fail(unpack(payload, commands.FAILURE_REPORT))
         if kind == commands.RELEASED:

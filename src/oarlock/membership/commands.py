@@ -13,11 +13,11 @@ from oarlock.membership.messages import Ended, Failure, Spec
 from oarlock.wire.frames import decoder_for
 
 # Kinds of frame from the controller. The frame's number is the command's.
-SEND, CALL, DEFINE, SCATTER, FETCH, FREE, DISCARD, SYNC, SUBSET = range(1, 10)
-# The detail of a SEND, CALL or DEFINE says how its payload is written.
+SEND, CALL, DEFINE, SCATTER, FETCH, FREE, DISCARD, SYNC, SUBSET, OFFER = range(1, 11)
+# The detail of a SEND, CALL, OFFER or DEFINE says how its payload is written.
 POSITIONAL, WITH_REFS, PARCEL, STAGED = range(4)
 # Kinds of frame from a worker. The detail is its rank, and the number is the fetch's id.
-PLAIN_VALUE, VALUE, VALUE_START, VALUE_CHUNK, NO_VALUE, FAILURE, RELEASED = range(16, 23)
+PLAIN_VALUE, VALUE, VALUE_START, VALUE_CHUNK, NO_VALUE, FAILURE, RELEASED, OFFERED = range(16, 24)
 # Kinds of frame on other channels.
 OUTPUT, CHUNK = 32, 33
 
@@ -27,6 +27,8 @@ WINDOW_BYTES = 4 << 20
 MIN_COST_BYTES = 256
 """Commands that the slowest worker has not finished may cost `WINDOW_BYTES`, and each at least this."""
 REPLY_CHUNK_BYTES = 1 << 19
+OFFERED_BYTES = 1024
+"""An OFFER is a CALL whose result rank 0 sends unasked, if it is a number or text of at most this size."""
 
 
 class Launch(Struct):

@@ -11,26 +11,56 @@ bool is_sound(const Header *header) {
     return !memcmp(header->magic, "OL\2", 3) && header->header_crc == crc(0, header, offsetof(Header, header_crc), NULL);
 }
 
-static uint32_t sum(const void *from, size_t size, void *to) {
-    /* Taking the GIL back can cost milliseconds, so short inputs keep it. */
-    PyThreadState *thread = size >= 1 << 19 ? PyEval_SaveThread() : NULL;
-    uint32_t result = crc(0, from, size, to);
-    if (thread) PyEval_RestoreThread(thread);
+/* Taking the GIL back can cost milliseconds, so short inputs keep it. */
+static PyThreadState *step_aside(size_t size) { return size >= 1 << 19 ? PyEval_SaveThread() : NULL; }
+static void step_back(PyThreadState *thread) { if (thread) PyEval_RestoreThread(thread); }
+
+static uint32_t sum(Py_buffer *bytes) {
+    PyThreadState *thread = step_aside(bytes->len);
+    uint32_t result = crc(0, bytes->buf, bytes->len, NULL);
+    step_back(thread);
     return result;
 }
 
-static PyObject *build(Py_buffer *payload, uint64_t *n, bool with_payload) {
-    REQUIRE(n[0] <= UINT8_MAX && n[1] <= UINT32_MAX);
-    PyObject *frame = PyBytes_FromStringAndSize(NULL, sizeof(Header) + (with_payload ? payload->len : 0));
-    if (!frame) return NULL;
-    char *bytes = PyBytes_AS_STRING(frame), *body = with_payload ? bytes + sizeof(Header) : NULL;
-    Header header = make_header(n[0], n[1], n[2], payload->len, sum(payload->buf, payload->len, body));
-    memcpy(bytes, &header, sizeof header);
+/* A checksum is of the copy, so that a source that changes meanwhile cannot make the two disagree. */
+void copy_at(Cursor *c, void *outside, size_t size, bool inward, uint32_t *sum) {
+    for (size_t part; size; size -= part, outside = (char *)outside + part, c->at += part) {
+        char *inside = c->data + c->at % c->capacity;
+        part = MIN(size, c->capacity - c->at % c->capacity);
+        if (inward || !sum) memcpy(inward ? inside : outside, inward ? outside : inside, part);
+        if (sum) *sum = crc(*sum, inside, part, inward ? NULL : outside);
+    }
+}
+
+void release(Payload *p) { while (p->count) PyBuffer_Release(&p->parts[--p->count]); }
+
+bool borrow(Payload *p, PyObject *object) {
+    bool many = PyList_CheckExact(object);
+    size_t count = many ? PyList_GET_SIZE(object) : 1;
+    if (count > MAX_PARTS) return PyErr_Format(PyExc_ValueError, "a payload has too many parts");
+    for (p->count = p->size = 0; p->count < count; p->size += p->parts[p->count++].len)
+        if (PyObject_GetBuffer(many ? PyList_GET_ITEM(object, p->count) : object, &p->parts[p->count], PyBUF_SIMPLE)) return release(p), false;
+    return true;
+}
+
+void lay(Cursor *c, uint8_t kind, uint32_t detail, uint64_t number, Payload *p) {
+    Cursor start = *c;
+    uint32_t sum = 0;
+    c->at += sizeof(Header);
+    for (size_t i = 0; i < p->count; i++) copy_at(c, p->parts[i].buf, p->parts[i].len, true, &sum);
+    Header header = make_header(kind, detail, number, p->size, sum);
+    copy_at(&start, &header, sizeof header, true, NULL);
+}
+
+PyObject *build(uint8_t kind, uint32_t detail, uint64_t number, Payload *p, bool may_step_aside) {
+    PyObject *frame = PyBytes_FromStringAndSize(NULL, sizeof(Header) + p->size);
+    PyThreadState *thread = step_aside(may_step_aside * p->size);
+    if (frame) lay(&(Cursor){PyBytes_AS_STRING(frame), SIZE_MAX}, kind, detail, number, p);
+    step_back(thread);
     return frame;
 }
 
-static bool parse(Header *header, const char *bytes, unsigned long long limit) {
-    memcpy(header, bytes, sizeof *header);
+static bool accept_header(const Header *header, unsigned long long limit) {
     if (!is_sound(header)) return PyErr_Format(CorruptFrame, "a frame's header fails its checksum");
     if (header->length <= limit) return true;
     return PyErr_Format(CorruptFrame, "a frame of %llu bytes is over the limit of %llu", (unsigned long long)header->length, limit);
@@ -38,32 +68,63 @@ static bool parse(Header *header, const char *bytes, unsigned long long limit) {
 
 static PyObject *damaged(void) { return PyErr_Format(CorruptFrame, "a frame's payload fails its checksum"); }
 
-FUNCTION(checksum, "r") { return PyLong_FromUnsignedLong(sum(buffer->buf, buffer->len, NULL)); }
-FUNCTION(verify, "rn") { return sum(buffer->buf, buffer->len, NULL) == n[0] ? Py_NewRef(Py_None) : damaged(); }
-FUNCTION(encode, "nnnr") { return build(buffer, n, true); }
-FUNCTION(encode_header, "nnnr") { return build(buffer, n, false); }
+FUNCTION(checksum, "r") { return PyLong_FromUnsignedLong(sum(buffer)); }
+FUNCTION(verify, "rn") { return sum(buffer) == n[0] ? Py_NewRef(Py_None) : damaged(); }
+
+FUNCTION(encode, "nnno") {
+    Payload payload;
+    REQUIRE(n[0] <= UINT8_MAX && n[1] <= UINT32_MAX);
+    if (!borrow(&payload, object)) return NULL;
+    PyObject *frame = build(n[0], n[1], n[2], &payload, true);
+    release(&payload);
+    return frame;
+}
+
+FUNCTION(encode_header, "nnnr") {
+    REQUIRE(n[0] <= UINT8_MAX && n[1] <= UINT32_MAX);
+    Header header = make_header(n[0], n[1], n[2], buffer->len, sum(buffer));
+    return PyBytes_FromStringAndSize((char *)&header, sizeof header);
+}
 
 FUNCTION(decode_header, "rn") {
     Header h;
     REQUIRE(buffer->len == sizeof h);
-    return parse(&h, buffer->buf, n[0]) ? Py_BuildValue("BIKKI", h.kind, h.detail, h.number, h.length, h.payload_crc) : NULL;
+    return accept_header(memcpy(&h, buffer->buf, sizeof h), n[0]) ? Py_BuildValue("BIKKI", h.kind, h.detail, h.number, h.length, h.payload_crc) : NULL;
+}
+
+static PyObject *take_frame(Cursor *c, Header *h) {
+    bool large = h->kind && h->length >= WRITABLE_BYTES;
+    PyObject *payload = (large ? PyByteArray_FromStringAndSize : PyBytes_FromStringAndSize)(NULL, h->length);
+    if (!payload) return NULL;
+    uint32_t sum = 0;
+    char *to = large ? PyByteArray_AS_STRING(payload) : PyBytes_AS_STRING(payload);
+    PyThreadState *thread = step_aside(h->length);
+    copy_at(c, to, h->length, false, &sum);
+    step_back(thread);
+    if (sum != h->payload_crc) return Py_DECREF(payload), damaged();
+    return Py_BuildValue("BIKN", h->kind, h->detail, h->number, payload);
+}
+
+PyObject *take_frames(Cursor *c, uint64_t end, uint64_t enough, uint64_t limit, size_t *lacking) {
+    PyObject *frames = PyList_New(0);
+    for (*lacking = 0; frames && c->at < enough && end - c->at >= sizeof(Header);) {
+        Header h;
+        Cursor next = *c;
+        copy_at(&next, &h, sizeof h, false, NULL);
+        bool sound = accept_header(&h, limit);
+        if (sound && h.length > end - next.at) return *lacking = sizeof h + h.length, frames;
+        PyObject *frame = sound ? take_frame(&next, &h) : NULL;
+        if (frame && !PyList_Append(frames, frame)) *c = next;
+        else Py_CLEAR(frames);
+        Py_XDECREF(frame);
+    }
+    return frames;
 }
 
 FUNCTION(split, "rn") {
-    PyObject *frames = PyList_New(0);
-    size_t at = 0;
-    for (Header h; frames && buffer->len - at >= sizeof h; at += sizeof h + h.length) {
-        const char *start = (char *)buffer->buf + at;
-        if (!parse(&h, start, n[0]) || h.length > buffer->len - at - sizeof h) break;
-        PyObject *payload = PyBytes_FromStringAndSize(NULL, h.length);
-        if (payload && sum(start + sizeof h, h.length, PyBytes_AS_STRING(payload)) != h.payload_crc) Py_SETREF(payload, damaged());
-        PyObject *frame = payload ? Py_BuildValue("BIKN", h.kind, h.detail, h.number, payload) : NULL;
-        bool kept = frame && !PyList_Append(frames, frame);
-        Py_XDECREF(frame);
-        if (!kept) break;
-    }
-    if (PyErr_Occurred()) Py_CLEAR(frames);
-    return frames ? Py_BuildValue("Nn", frames, at) : NULL;
+    Cursor c = {buffer->buf, SIZE_MAX};
+    PyObject *frames = take_frames(&c, buffer->len, buffer->len, n[0], &(size_t){0});
+    return frames ? Py_BuildValue("NK", frames, c.at) : NULL;
 }
 
 PyMethodDef frame_functions[] = {EXPORT(checksum),      EXPORT(verify), EXPORT(encode), EXPORT(encode_header),

@@ -49,6 +49,8 @@ static int add_type(PyObject *module, const char *name, PyMethodDef *methods) {
     return !type || PyModule_AddObject(module, strrchr(name, '.') + 1, type);
 }
 
+#define ADD_NUMBER(name) PyModule_AddIntConstant(module, #name, name)
+
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "oarlock._native", NULL, -1, frame_functions};
 
 PyMODINIT_FUNC PyInit__native(void) {
@@ -58,7 +60,9 @@ PyMODINIT_FUNC PyInit__native(void) {
     CorruptFrame = errors ? PyObject_GetAttrString(errors, "CorruptFrame") : NULL;
     Py_XDECREF(errors);
     PyObject *module = CorruptFrame ? PyModule_Create(&definition) : NULL;
-    if (!module || PyModule_AddFunctions(module, fold_functions) || PyModule_AddFunctions(module, wait_functions) ||
+    if (!module || ADD_NUMBER(YIELD_NS) || ADD_NUMBER(SLICE_NS) || ADD_NUMBER(MAX_PARTS) ||
+        PyModule_AddObject(module, "Numbering", PyType_FromSpec(&numbering_spec)) ||
+        PyModule_AddFunctions(module, fold_functions) || PyModule_AddFunctions(module, wait_functions) ||
         PyModule_AddFunctions(module, swap_functions) || PyModule_AddFunctions(module, carry_functions) ||
         add_type(module, "oarlock._native.Counters", counters_methods) ||
         add_type(module, "oarlock._native.Ring", ring_methods) || add_type(module, "oarlock._native.Island", island_methods))

@@ -21,6 +21,12 @@ typedef struct {
 } Header;
 _Static_assert(sizeof(Header) == 32 && __BYTE_ORDER__ == __ORDER_LITTLE_ENDIAN__, "the wire is little-endian");
 
+/* A place in a ring. A plain buffer is a ring that never wraps. */
+typedef struct { char *data; size_t capacity; uint64_t at; } Cursor;
+/* A frame's payload, borrowed from one buffer or a list of them. */
+enum { MAX_PARTS = 32, WRITABLE_BYTES = 4096 };
+typedef struct { Py_buffer parts[MAX_PARTS]; size_t count, size; } Payload;
+
 /* A value that only grows, with one writer, and the futex on which its readers sleep. */
 typedef struct {
     _Atomic int64_t value;
@@ -34,7 +40,7 @@ typedef struct {
     PyObject_HEAD
     Py_buffer memory, lease;
     size_t stride, count, index;
-    int64_t position, forks, overdue, posted;
+    int64_t position, wanted, forks, overdue, posted;
 } Shared;
 
 static inline Counter *counter(Shared *self, size_t i) { return (Counter *)((char *)self->memory.buf + i * self->stride); }
@@ -56,6 +62,7 @@ extern PyObject *CorruptFrame;
 extern int64_t forks; /* Between the first process and this one. A child must not answer for its parent. */
 extern PyMethodDef frame_functions[], fold_functions[], wait_functions[], swap_functions[], carry_functions[];
 extern PyMethodDef counters_methods[], ring_methods[], island_methods[];
+extern PyType_Spec numbering_spec;
 
 void crc_init(void);
 /* CRC32C of `from`, continuing from `seed`. Also copies it, in the same pass, unless `to` is NULL. */
@@ -65,8 +72,20 @@ bool fold_sources(uint64_t recipe, char *out, const char **sources, size_t sourc
 size_t item_bytes(uint64_t recipe, bool of_output);
 Header make_header(uint8_t kind, uint32_t detail, uint64_t number, uint64_t length, uint32_t payload_crc);
 bool is_sound(const Header *header);
+/* Copies to or from the cursor, advances it, and continues `sum` unless that is NULL. */
+void copy_at(Cursor *cursor, void *outside, size_t size, bool inward, uint32_t *sum);
+bool borrow(Payload *payload, PyObject *object);
+void release(Payload *payload);
+/* Writes a frame at the cursor, or into new bytes. */
+void lay(Cursor *cursor, uint8_t kind, uint32_t detail, uint64_t number, Payload *payload);
+PyObject *build(uint8_t kind, uint32_t detail, uint64_t number, Payload *payload, bool may_step_aside);
+/* The verified frames that start before `enough` and stop by `end`. `lacking` is the size of one that does not. */
+PyObject *take_frames(Cursor *cursor, uint64_t end, uint64_t enough, uint64_t limit, size_t *lacking);
 int64_t now_ns(void);
 bool linger(int64_t until_ns);
 void publish(Counter *counter, int64_t value);
+void ring_bell(Counter *counter, uint32_t whom);
+/* Yields and then sleeps, marked as `how`. Returns whether the counter has reached `target`. */
+bool await_one(Counter *counter, int64_t target, int64_t yield_until_ns, uint32_t how, int64_t until_ns);
 /* Waits for one slice, without the GIL. Returns the first counter that is short of `target`, or -1. */
 long await_all(Shared *self, int64_t target);

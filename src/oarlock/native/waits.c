@@ -1,4 +1,4 @@
-/* Counters in shared memory, the command ring on top of them, and heartbeats that need no GIL.
+/* Counters in shared memory, and heartbeats that need no GIL.
 
    Memory order. A writer fills memory and then stores its counter; a reader loads the counter and then
    reads that memory. A sleeper marks the bell and then loads the counter; a writer stores the counter and
@@ -31,7 +31,7 @@ bool linger(int64_t until_ns) {
 }
 
 /* The bell's low bits say who sleeps, and the rest count rings, so that none is missed. */
-static void ring_bell(Counter *c, uint32_t whom) {
+void ring_bell(Counter *c, uint32_t whom) {
     for (uint32_t bell = c->bell; bell & whom;)
         if (atomic_compare_exchange_weak(&c->bell, &bell, (bell | ASLEEP | DOZING) + 1))
             return (void)syscall(SYS_futex, &c->bell, FUTEX_WAKE, INT_MAX);
@@ -42,7 +42,7 @@ void publish(Counter *c, int64_t value) {
     ring_bell(c, ASLEEP);
 }
 
-static bool await_one(Counter *c, int64_t target, int64_t yield_until_ns, uint32_t how, int64_t until_ns) {
+bool await_one(Counter *c, int64_t target, int64_t yield_until_ns, uint32_t how, int64_t until_ns) {
     do {
 #if defined(__x86_64__)
         for (int i = 0; i < (crowded ? 0 : 30) && c->value < target; i++) __builtin_ia32_pause(); /* As long as a yield. */
@@ -98,54 +98,6 @@ FUNCTION(values, "") {
 }
 
 PyMethodDef counters_methods[] = {EXPORT(reached), EXPORT(finish), EXPORT(leased), EXPORT(values), {NULL}};
-
-/* A ring is its counters and then its bytes. Counter 0 is the writer's position. If there is a counter 1,
-   it is the one reader's, and bounds the writer; otherwise the writer must know that there is room. */
-static void ring_copy(Shared *self, char *outside, size_t size, bool inward) {
-    char *data = (char *)counter(self, self->count);
-    size_t capacity = self->memory.len - self->count * self->stride;
-    for (size_t part; size; size -= part, outside += part, self->position += part) {
-        size_t at = self->position % capacity;
-        part = MIN(size, capacity - at);
-        memcpy(inward ? data + at : outside, inward ? outside : data + at, part);
-    }
-}
-
-FUNCTION(write, "r") {
-    size_t room = self->memory.len - self->count * self->stride;
-    if (self->count > 1) room -= self->position - counter(self, 1)->value;
-    size_t size = MIN((size_t)buffer->len, room);
-    ring_copy(self, buffer->buf, size, true);
-    publish(counter(self, 0), self->position);
-    return PyLong_FromSize_t(size);
-}
-
-FUNCTION(read, "n") {
-    size_t waiting = counter(self, 0)->value - self->position, size = MIN(waiting, n[0]);
-    PyObject *bytes = size ? PyBytes_FromStringAndSize(NULL, size) : Py_NewRef(Py_None);
-    if (size && bytes) ring_copy(self, PyBytes_AS_STRING(bytes), size, false);
-    if (size && self->count > 1) publish(counter(self, 1), self->position);
-    return bytes;
-}
-
-FUNCTION(wait, "nnnn") {
-    REQUIRE(n[0] < self->count && n[2] + n[3] < 1000000000);
-    Counter *c = counter(self, n[0]);
-    int64_t target = self->position + 1 - (n[0] ? self->memory.len - self->count * self->stride : 0);
-    if (c->value >= target) Py_RETURN_TRUE;
-    PyThreadState *thread = PyEval_SaveThread();
-    int64_t start = now_ns();
-    bool ready = await_one(c, target, start + n[1], DOZING, start + n[2]) || await_one(c, target, 0, ASLEEP, now_ns() + n[3]);
-    PyEval_RestoreThread(thread);
-    return PyBool_FromLong(ready);
-}
-
-FUNCTION(wake, "") {
-    ring_bell(counter(self, 0), ASLEEP | DOZING);
-    Py_RETURN_NONE;
-}
-
-PyMethodDef ring_methods[] = {EXPORT(write), EXPORT(read), EXPORT(wait), EXPORT(wake), {NULL}};
 
 FUNCTION(relax, "n") {
     PyThreadState *thread = PyEval_SaveThread();

@@ -27,7 +27,9 @@ MAX_PAYLOAD_BYTES = 16 << 20
 MESSAGE = 0
 """The kind of a frame that holds one msgpack message. Each channel defines its other kinds."""
 
-Frame: TypeAlias = tuple[int, int, int, bytes]
+Payload: TypeAlias = bytes | bytearray
+"""A `bytearray`, which its receiver owns, from 4 KiB up. That of a `MESSAGE` is always `bytes`."""
+Frame: TypeAlias = tuple[int, int, int, Any]
 """Kind (8 bits), detail (32 bits), number (64 bits) and payload."""
 
 _T = TypeVar("_T")
@@ -64,7 +66,7 @@ class Decoder:
         self._partial = bytearray()
         self._failure: ChannelError | None = None
 
-    def feed(self, data: bytes) -> list[Frame]:
+    def feed(self, data: bytes | memoryview) -> list[Frame]:
         """Returns the frames that `data` completes. Empty input means that nothing has come yet."""
         if self._failure:
             raise self._failure

@@ -9,14 +9,15 @@ import contextlib
 import mmap
 from collections.abc import Sequence
 
+from oarlock._native import SLICE_NS as SLICE_NS
+from oarlock._native import YIELD_NS as YIELD_NS
 from oarlock._native import Ring
-from oarlock.wire.streams import SLICE_S, Stream, Watch
+from oarlock.wire.streams import Stream, Watch
 
 _MADV_POPULATE_WRITE = 23
 _LINE_BYTES = 128
 _READ_BYTES = 1 << 19
-_NAP_NS = 80_000
-YIELD_NS, _DOZE_NS, SLICE_NS = 1_000_000, 1_000_000, int(SLICE_S * 1e9)
+_NAP_NS, _DOZE_NS = 80_000, 1_000_000
 
 
 def populate(mapping: mmap.mmap, start: int, size_bytes: int) -> None:

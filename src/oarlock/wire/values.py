@@ -270,9 +270,9 @@ class Parcel:
         return itertools.starmap(self.read, itertools.pairwise(self.cuts(start, stop, stop - start)))
 
 
-def load(parcel: bytes | memoryview) -> Any:
-    """Rebuilds a value from a verified parcel. It takes over a memoryview and copies `bytes`."""
-    block = memoryview(bytearray(parcel)) if isinstance(parcel, bytes) else parcel
+def load(parcel: bytes | bytearray | memoryview) -> Any:
+    """Rebuilds a value from a verified parcel. It copies `bytes`, and takes over anything else."""
+    block = memoryview(bytearray(parcel) if isinstance(parcel, bytes) else parcel)
     count, canonical = struct.unpack_from("<II", block)
     bodies, at = [], 8 * (count + 1)
     for length in struct.unpack_from(f"<{count}Q", block, 8):

@@ -11,10 +11,16 @@ import msgspec
 from oarlock.membership import commands
 from oarlock.membership.messages import Failure, Wait
 from oarlock.membership.standing import Standing
-from oarlock.wire.flat import MARSHAL_VERSION, NUMBERS, flatten, is_short_text
-from oarlock.wire.frames import HEADER_BYTES, encode_header
-from oarlock.wire.streams import Outbound, Stream
+from oarlock.wire.flat import MARSHAL_VERSION, NUMBERS, flatten, is_short_text, with_tail
+from oarlock.wire.frames import encode, encode_header
+from oarlock.wire.streams import Stream
 from oarlock.wire.values import Parcel
+
+
+def _marshalled(value: Any, limit_bytes: int) -> bytes | None:
+    if type(value) not in NUMBERS and not is_short_text(value):
+        return None
+    return payload if len(payload := marshal.dumps(value, MARSHAL_VERSION)) <= limit_bytes else None
 
 
 class Replier:
@@ -35,40 +41,48 @@ class Replier:
         """Says that no ref names a failed command, or none does any longer."""
         self._write(commands.RELEASED, command, b"")
 
-    @staticmethod
-    def prepare(value: Any) -> bytes | Parcel:
-        """The step that runs user code, and so may raise."""
-        limit_bytes = commands.REPLY_CHUNK_BYTES
-        plain = type(value) in NUMBERS or is_short_text(value)
-        flat = value if plain else flatten(value, limit_bytes)
-        if (plain or flat) and len(marshalled := marshal.dumps(flat, MARSHAL_VERSION)) <= limit_bytes:
-            return marshalled
-        return Parcel(value)
+    def offer(self, command: int, value: Any) -> None:
+        if payload := _marshalled(value, commands.OFFERED_BYTES):
+            self._write(commands.OFFERED, command, payload)
 
-    def value(self, fetch: int, prepared: bytes | Parcel) -> None:
+    @staticmethod
+    def prepare(value: Any) -> bytes | list[Any] | Parcel:
+        """The step that runs user code, and so may raise."""
+        tail: list[Any] = []
+        if flat := flatten(value, tail, 0, commands.REPLY_CHUNK_BYTES):
+            return with_tail(marshal.dumps(flat, MARSHAL_VERSION), tail)
+        return _marshalled(value, commands.REPLY_CHUNK_BYTES) or Parcel(value)
+
+    def value(self, fetch: int, prepared: bytes | list[Any] | Parcel) -> None:
         step = commands.REPLY_CHUNK_BYTES
-        if isinstance(prepared, bytes):
+        if not isinstance(prepared, Parcel):
             self._write(commands.PLAIN_VALUE, fetch, prepared)
         elif (size_bytes := prepared.size_bytes) <= step:
             self._write(commands.VALUE, fetch, prepared.whole())
         else:
             self._write(commands.VALUE_START, fetch, size_bytes.to_bytes(8, "little"))
             for start in range(0, size_bytes, step):
-                self._write(commands.VALUE_CHUNK, fetch, prepared.read(start, min(start + step, size_bytes)))
+                chunk = prepared.read(start, min(start + step, size_bytes))
+                self._put(encode_header(commands.VALUE_CHUNK, self._standing.rank, fetch, chunk))
+                self._put(chunk)
                 self.ring()
 
-    def _write(self, kind: int, number: int, payload: bytes | memoryview) -> None:
-        standing, before = self._standing, self._replied_bytes[self._index]
-        standing.check()
-        header = encode_header(kind, standing.rank, number, payload)
-        if (written := self._stream.write((header, payload))) < HEADER_BYTES + len(payload):
-            self._finish(Outbound(self._stream, header, memoryview(payload)), written, before)
-        self._replied_bytes[self._index] = before + HEADER_BYTES + len(payload)
+    def _write(self, kind: int, number: int, payload: bytes | list[Any]) -> None:
+        self._put(encode(kind, self._standing.rank, number, payload))
 
-    def _finish(self, frame: Outbound, written: int, before: int) -> None:
-        standing, frame.moved = self._standing, written
-        while not frame.advance():
-            self._replied_bytes[self._index] = before + frame.moved
+    def _put(self, data: bytes | memoryview) -> None:
+        self._standing.check()
+        written = self._stream.write((data,))
+        self._replied_bytes[self._index] += written
+        if written < len(data):
+            self._put_rest(memoryview(data)[written:])
+
+    def _put_rest(self, rest: memoryview) -> None:
+        standing = self._standing
+        while rest:
             self.ring()
             self._stream.wait_writable(lambda: standing.stall(Wait(standing.command, "a reply")))
             standing.moved()
+            written = self._stream.write((rest,))
+            self._replied_bytes[self._index] += written
+            rest = rest[written:]

@@ -16,11 +16,15 @@ from oarlock.membership.messages import Failure
 from oarlock.membership.standing import Standing
 from oarlock.wire.channel import Channel
 from oarlock.wire.flat import unflatten
+from oarlock.wire.frames import Payload
+from oarlock.wire.rings import RingStream
 from oarlock.wire.values import load
 from oarlock.worker.lanes import Lanes
 from oarlock.worker.replier import Replier
 
 _EAGER_COMMANDS = 4
+_BATCH_BYTES = 1024
+"""How much to take from a ring at a time. A fetch need not wait while all that is behind it is decoded."""
 _IMPORT_REMEDY = (
     "Each host must be able to import that module. Install it there, or send it along with "
     "cloudpickle.register_pickle_by_value(module).\n"
@@ -36,9 +40,10 @@ class Runner:
         self._standing, self._channel, self._replier, self._lanes = standing, channel, replier, lanes
         self._functions: dict[int, Callable[..., Any]] = {}
         self._eager_until = 0
-        self._handlers: dict[int, Callable[[int, int, bytes], None]] = {
+        self._handlers: dict[int, Callable[[int, int, Payload], None]] = {
             SEND: self._send,
             CALL: self._call,
+            commands.OFFER: self._offer,
             commands.DEFINE: self._define,
             commands.SCATTER: self._scatter,
             commands.FETCH: self._fetch,
@@ -52,12 +57,14 @@ class Runner:
         """Raises `SessionEnded`, or `ChannelError` if the command stream fails."""
         standing, words = self._standing, self._standing.words
         handlers, functions = self._handlers, self._functions
-        wait, receive, check = self._channel.stream.wait_readable, self._channel.receive, standing.check
+        stream, receive, check = self._channel.stream, self._channel.receive, standing.check
+        if isinstance(stream, RingStream):
+            receive = functools.partial(stream.ring.frames, _BATCH_BYTES)
         finish, loads, done = standing.done.finish, marshal.loads, 0
         while True:
             words[IDLE] = 1
             # A controller that has just had an answer is likely to issue a command or two and ask again.
-            wait(check, done < self._eager_until)
+            stream.wait_readable(check, done < self._eager_until)
             frames = receive()
             words[IDLE] = 0
             check()
@@ -78,40 +85,46 @@ class Runner:
                 if not finish(number):
                     standing.finish(number)
 
-    def _block(self, form: int, payload: bytes) -> bytes | memoryview:
+    def _block(self, form: int, payload: Payload) -> Payload | memoryview:
         return payload if form == commands.PARCEL else self._lanes.take(marshal.loads(payload))
 
-    def _evaluate(self, form: int, payload: bytes) -> Any:
+    def _evaluate(self, form: int, payload: Payload) -> Any:
         if form == POSITIONAL:
             function, args = marshal.loads(payload)
             return self._functions[function](*args)
         if form == commands.WITH_REFS:
             function, args, kwargs = marshal.loads(payload)
-            args = [resolve(arg[0]) if type(arg) is tuple else unflatten(arg) for arg in args]
+            args = [resolve(arg[0]) if type(arg) is tuple else unflatten(arg, payload) for arg in args]
         else:
             function, args, kwargs = load(self._block(form, payload))
         return (self._functions[function] if type(function) is int else function)(*args, **kwargs)
 
-    def _send(self, form: int, number: int, payload: bytes) -> None:
+    def _send(self, form: int, number: int, payload: Payload) -> None:
         try:
             self._evaluate(form, payload)
         except BaseException as error:
             self._report_unnamed(number, error)
 
-    def _call(self, form: int, number: int, payload: bytes) -> None:
+    def _call(self, form: int, number: int, payload: Payload) -> None:
         try:
             held[number] = self._evaluate(form, payload)
         except BaseException as error:
             spoiled[number] = self._report(number, error)
 
-    def _scatter(self, form: int, number: int, payload: bytes) -> None:
+    def _offer(self, form: int, number: int, payload: Payload) -> None:
+        self._call(form, number, payload)
+        self._eager_until = number + _EAGER_COMMANDS
+        if not self._standing.rank and number in held:
+            self._replier.offer(number, held[number])
+
+    def _scatter(self, form: int, number: int, payload: Payload) -> None:
         transfer, parcels = marshal.loads(payload)
         try:
             held[number] = load(parcels.get(self._standing.rank) or self._lanes.take(transfer))
         except BaseException as error:
             spoiled[number] = self._report(number, error)
 
-    def _define(self, form: int, number: int, payload: bytes) -> None:
+    def _define(self, form: int, number: int, payload: Payload) -> None:
         block = self._block(form, payload)
 
         def first_call(*args: Any, **kwargs: Any) -> Any:
@@ -121,14 +134,14 @@ class Runner:
 
         self._functions[number] = first_call
 
-    def _free(self, form: int, number: int, payload: bytes) -> None:
+    def _free(self, form: int, number: int, payload: Payload) -> None:
         for command in marshal.loads(payload):
             held.pop(command, None)
             self._functions.pop(command, None)
             if spoiled.pop(command, None):
                 self._replier.release(command)
 
-    def _fetch(self, form: int, number: int, payload: bytes) -> None:
+    def _fetch(self, form: int, number: int, payload: Payload) -> None:
         fetch, command, rank = marshal.loads(payload)
         if (rank is None or rank == self._standing.rank) and command in held:
             try:
@@ -147,10 +160,10 @@ class Runner:
         if not standing.board.head[WATCHED] and (standing.targets or standing.done.reached(number, 0)):
             self._replier.ring()
 
-    def _subset(self, form: int, number: int, payload: bytes) -> None:
+    def _subset(self, form: int, number: int, payload: Payload) -> None:
         standing = self._standing
         width = (standing.size + 7) // 8
-        targets = _ranks_in(payload[:width])
+        targets = _ranks_in(bytes(payload[:width]))
         if standing.rank in targets:
             standing.targets = targets
             self._handlers[payload[width]](form, number, payload[width + 1 :])

@@ -1,0 +1,104 @@
+/* Rings of bytes in shared memory, and the numbering of the commands that are written to one or to a queue.
+
+   A ring is its counters and then its bytes. Counter 0 is the writer's position. If there is a counter 1, it is
+   the one reader's, and bounds the writer; otherwise the writer must know that there is room. Each side loads the
+   other's counter before it touches the bytes, and stores its own after: waits.c has the memory order. */
+#include "native.h"
+#include <structmember.h>
+
+static Cursor cursor(Shared *self) {
+    return (Cursor){(char *)counter(self, self->count), self->memory.len - self->count * self->stride, self->position};
+}
+
+static void wrote(Shared *self, Cursor *c) { publish(counter(self, 0), self->position = c->at); }
+
+static void consumed(Shared *self, Cursor *c) {
+    if (self->count > 1 && (int64_t)c->at > self->position) publish(counter(self, 1), c->at);
+    self->position = c->at;
+}
+
+FUNCTION(write, "r") {
+    Cursor c = cursor(self);
+    size_t room = c.capacity - (self->count > 1 ? c.at - counter(self, 1)->value : 0), size = MIN((size_t)buffer->len, room);
+    copy_at(&c, buffer->buf, size, true, NULL);
+    wrote(self, &c);
+    return PyLong_FromSize_t(size);
+}
+
+FUNCTION(read, "n") {
+    Cursor c = cursor(self);
+    size_t waiting = counter(self, 0)->value - c.at, size = MIN(waiting, n[0]);
+    PyObject *bytes = size ? PyBytes_FromStringAndSize(NULL, size) : Py_NewRef(Py_None);
+    if (size && bytes) copy_at(&c, PyBytes_AS_STRING(bytes), size, false, NULL);
+    consumed(self, &c);
+    return bytes;
+}
+
+FUNCTION(frames, "n") {
+    Cursor c = cursor(self);
+    uint64_t end = counter(self, 0)->value;
+    size_t lacking;
+    PyObject *frames = take_frames(&c, end, c.at + n[0], c.capacity - sizeof(Header), &lacking);
+    if (frames) consumed(self, &c), self->wanted = c.at + (lacking ?: sizeof(Header));
+    return frames;
+}
+
+FUNCTION(wait, "nnnn") {
+    REQUIRE(n[0] < self->count && n[2] + n[3] < 1000000000);
+    Counter *c = counter(self, n[0]);
+    int64_t target = n[0] ? self->position + 1 - (int64_t)cursor(self).capacity : MAX(self->position + 1, self->wanted);
+    if (c->value >= target) Py_RETURN_TRUE;
+    PyThreadState *thread = PyEval_SaveThread();
+    int64_t start = now_ns();
+    bool ready = await_one(c, target, start + n[1], DOZING, start + n[2]) || await_one(c, target, 0, ASLEEP, now_ns() + n[3]);
+    PyEval_RestoreThread(thread);
+    return PyBool_FromLong(ready);
+}
+
+FUNCTION(wake, "") {
+    ring_bell(counter(self, 0), ASLEEP | DOZING);
+    Py_RETURN_NONE;
+}
+
+PyMethodDef ring_methods[] = {EXPORT(write), EXPORT(read), EXPORT(frames), EXPORT(wait), EXPORT(wake), {NULL}};
+
+typedef struct {
+    PyObject_HEAD
+    long long number, spent, limit, least_cost;
+} Numbering;
+
+/* Holds the GIL throughout and runs no Python, so no thread, signal handler or finalizer can come between a
+   number being taken and its frame being written. A ring's `write` is not called: the frame is laid in place. */
+static PyObject *post(Numbering *self, PyObject *const *args, Py_ssize_t count) {
+    static PyObject *last;
+    REQUIRE(count == 6 && (last || (last = PyUnicode_InternFromString("last"))));
+    PyObject *write = args[0], *result = NULL;
+    long kind = PyLong_AsLong(args[1]), detail = PyLong_AsLong(args[2]);
+    Payload payload;
+    if (PyErr_Occurred() || !borrow(&payload, args[3])) return NULL;
+    long long cost = MAX(self->least_cost, (long long)(sizeof(Header) + payload.size));
+    if (self->spent + cost > self->limit && args[5] != Py_True) return release(&payload), PyLong_FromLongLong(-cost);
+    if (PyCFunction_Check(write) && PyCFunction_GET_FUNCTION(write) == (PyCFunction)py_write) {
+        Shared *ring = (Shared *)PyCFunction_GET_SELF(write);
+        Cursor c = cursor(ring);
+        lay(&c, kind, detail, self->number + 1, &payload);
+        wrote(ring, &c);
+    } else {
+        PyObject *frame = build(kind, detail, self->number + 1, &payload, false);
+        result = frame ? PyObject_CallOneArg(write, frame) : NULL;
+        Py_XDECREF(frame);
+        if (!result) return release(&payload), NULL;
+        Py_DECREF(result);
+    }
+    self->spent += cost;
+    result = PyLong_FromLongLong(++self->number);
+    if (result && args[4] != Py_None && PyObject_SetAttr(args[4], last, result)) Py_CLEAR(result);
+    release(&payload);
+    return result;
+}
+
+#define MEMBER(name) {#name, T_LONGLONG, offsetof(Numbering, name)}
+static PyMemberDef members[] = {MEMBER(number), MEMBER(spent), MEMBER(limit), MEMBER(least_cost), {NULL}};
+static PyMethodDef methods[] = {{"post", (PyCFunction)post, METH_FASTCALL}, {NULL}};
+static PyType_Slot slots[] = {{Py_tp_members, members}, {Py_tp_methods, methods}, {0}};
+PyType_Spec numbering_spec = {"oarlock._native.Numbering", sizeof(Numbering), 0, Py_TPFLAGS_DEFAULT, slots};

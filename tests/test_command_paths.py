@@ -1,0 +1,133 @@
+"""The short cuts on a command's way change nothing that a caller can see."""
+
+import mmap
+import os
+import random
+import threading
+
+import numpy as np
+import pytest
+import rig
+import rig_work as work
+from rig_processes import until
+
+import oarlock
+from oarlock._native import Numbering, Ring
+from oarlock.errors import CorruptFrame
+from oarlock.wire.frames import encode
+
+
+def ring_ends(count=2):
+    memory = memoryview(mmap.mmap(-1, 128 * count + 10_007))
+    return Ring(memory, 128, count, 0), Ring(memory, 128, count, 0), memory
+
+
+def test_a_ring_gives_whole_frames_however_they_were_cut_or_wrapped():
+    writer, reader, _ = ring_ends()
+    chance = random.Random(0)
+    frames = [(1, 2, number, chance.randbytes(chance.choice([0, 1, 300, 5000]))) for number in range(500)]
+    wire, received = memoryview(b"".join(encode(*frame) for frame in frames)), []
+    while wire:
+        wire = wire[writer.write(wire[: chance.choice([1, 20, 3000])]) :]
+        received += reader.frames(1 << 20)
+        assert not reader.wait(False, 0, 0, 0)
+    assert received == frames
+
+
+def test_a_command_laid_in_a_ring_is_the_same_frame_and_is_checked():
+    (writer, reader, memory), numbering, queue = ring_ends(1), Numbering(), []
+    for number in range(1, 40, 2):
+        parts = [b"head", np.arange(number * 20)]
+        assert numbering.post(writer.write, 3, 4, parts, None, False) == -len(encode(0, 0, 0, parts))
+        assert numbering.post(writer.write, 3, 4, parts, None, True) == number
+        assert reader.read(1 << 20) == encode(3, 4, number, b"".join(parts))
+        assert numbering.post(queue.append, 3, 4, parts, None, True) == number + 1
+        assert queue.pop() == encode(3, 4, number + 1, b"".join(parts))
+    numbering.post(writer.write, 3, 4, b"a marker", None, True)
+    memory[bytes(memory).index(b"marker")] ^= 1
+    with pytest.raises(CorruptFrame):
+        reader.frames(1 << 20)
+
+
+@pytest.mark.parametrize("count", [1, 3, 14, 15, 40])
+def test_array_arguments_arrive_apart_aligned_and_writable(session, count):
+    arrays = [np.full(1 + 37 * index**2 % 900, index, ["i1", "f8", "G"][index % 3]) for index in range(count)]
+    for workers in [session, session.on([1, 2])] * 3:
+        copies = workers.call(add_one_to_each, "odd", *arrays).get(2)
+        for copy, array in zip(copies, arrays, strict=True):
+            np.testing.assert_array_equal(copy, array + 1, strict=True)
+
+
+def add_one_to_each(_, *arrays):
+    for array in arrays:
+        assert array.flags.aligned
+        array += 1
+    return arrays
+
+
+def expect_offers(session):
+    for number in range(3):
+        assert session.call(abs, -number).get() == number
+
+
+def test_a_result_sent_unasked_is_what_a_fetch_would_return(local, tmp_path):
+    for value in [None, True, 1.5, 1 << 20_000, "\udc80", b"x" * 5000, [1], (2,)]:
+        expect_offers(local)
+        ref = local.put(value)
+        assert [ref.get(), ref.get(), ref.get(3)] == [value] * 3
+    expect_offers(local)
+    assert local.call(oarlock.rank).get(2) == 2
+    expect_offers(local)
+    assert local.on([1, 2]).call(oarlock.rank).get() == 1
+    expect_offers(local)
+    ref = local.call(int)
+    local.send(lambda: (threading.Event().wait(0.2), (tmp_path / "later").touch()))
+    assert (ref.get(), (tmp_path / "later").exists()) == (0, True)
+
+
+def test_a_result_sent_unasked_counts_only_if_it_succeeded_everywhere(local, errors, gate):
+    for rank in [0, 3] * 20:
+        expect_offers(local)
+        with pytest.raises(oarlock.CommandError, match="planned failure"):
+            local.call(work.fail_on, [rank]).get()
+    expect_offers(local)
+    with pytest.raises(TimeoutError):
+        local.call(gate.wait, [3]).get(timeout_s=0.1)
+    gate.open()
+    expect_offers(local)
+    ref = local.call(int)
+    if not (pid := os.fork()):
+        try:
+            ref.get()
+        except RuntimeError:
+            os._exit(0)
+        os._exit(1)
+    assert os.waitpid(pid, 0)[1] == 0
+    local.close()
+    with pytest.raises(oarlock.SessionClosed):
+        ref.get()
+    assert not errors
+
+
+def test_results_sent_unasked_are_freed(local):
+    for number in range(1000):
+        local.call(abs, number).get()
+    until(lambda: local.call(lambda: len(oarlock.membership.commands.held)).get() < 5)
+
+
+def test_small_commands_cannot_starve_a_large_one(session):
+    stop = threading.Event()
+
+    def flood():
+        while not stop.is_set():
+            session.send(sum, b"slow enough to keep the queue full" * 6)
+
+    flooder = threading.Thread(target=flood)
+    flooder.start()
+    try:
+        for _ in range(8):
+            assert session.call(len, np.ones(1_000_000, "u1")).get(timeout_s=60) == 1_000_000
+    finally:
+        stop.set()
+        flooder.join()
+    rig.works(session)
