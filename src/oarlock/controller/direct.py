@@ -44,7 +44,7 @@ class DirectPort(Ports):
         ring = board.command_ring().ring
         self.write, self._wake, self._head = ring.write, ring.wake, board.head
         self._replies = Replies(board, [Channel(board.reply_ring(index)) for index in range(spec.size)])
-        self._owner.soon(lambda: self._owner.loop.on_readable(self._doorbell, self._answer_doorbell))
+        self.ear.add(self._doorbell, self._answer_doorbell)
         return store_port
 
     def flush(self) -> None:

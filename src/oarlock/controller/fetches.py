@@ -79,6 +79,15 @@ class Fetches:
             except BaseException:  # Such as `sys.exit`. Later futures and errors still need this thread.
                 _log.exception("a future's callback raised")
             del errand
+            if self._results.requests and self._errands.empty():
+                with contextlib.suppress(
+                    Exception
+                ):  # It has ended the generation, which the futures will hear.
+                    self._ports.ear.borrow(self._errands.empty)
+
+    def _hand_over(self, errand: Callable[[], object] | None) -> None:
+        self._errands.put(errand)
+        self._ports.ear.nudge()
 
     def _report_ripe(self) -> None:
         """Reports errors a tick late, so that a fetch issued just after its command can claim one."""
@@ -88,7 +97,7 @@ class Fetches:
             errors = self._take_unreported(ripe)
             self._ripe = unreported[-1] if unreported else None
         if errors:
-            self._errands.put(lambda: self._report(errors))
+            self._hand_over(lambda: self._report(errors))
 
     def _take_unreported(self, count: int) -> list[CommandError]:
         if not count:
@@ -213,7 +222,7 @@ class Fetches:
 
         def settle() -> None:
             request.on_settled = bool  # Breaks the cycle that would keep a large value alive.
-            self._errands.put(lambda: deliver(request))
+            self._hand_over(lambda: deliver(request))
 
         request = Request(needs, 1, settle)
         self._generation.check()
@@ -221,6 +230,8 @@ class Fetches:
             self._submit(request, rank)
             self._ports.flush()
             self._issuer.next_call = CALL
+            if not self._ports.ear.is_lent and self._errands.empty():
+                self._hand_over(bool)  # Wakes the courier, to listen.
         return future
 
     def sync(self, ranks: Ranks, timeout_s: float | None = None) -> None:
@@ -243,7 +254,7 @@ class Fetches:
     def close(self, timeout_s: float) -> None:
         with self._results.lock:
             errors = self._take_unreported(len(self._results.unreported))
-        self._errands.put(lambda: self._report(errors))
-        self._errands.put(None)
+        self._hand_over(lambda: self._report(errors))
+        self._hand_over(None)
         if threading.current_thread() is not self._courier:
             self._courier.join(timeout_s)

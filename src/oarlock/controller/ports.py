@@ -7,9 +7,10 @@ from collections import deque
 from collections.abc import Callable
 from typing import Protocol
 
+from oarlock.controller.ear import Ear
 from oarlock.controller.results import Results
-from oarlock.errors import Cause, ChannelError, LinkFailed, Refused
-from oarlock.membership.commands import FROM_RELAY, Ack
+from oarlock.errors import Cause, ChannelError, LinkFailed, Refused, SessionEnded
+from oarlock.membership.commands import FROM_RELAY, REPLY_CHUNK_BYTES, Ack
 from oarlock.membership.messages import Ended, Part, Spec
 from oarlock.membership.timing import LINK_SILENCE_S
 from oarlock.wire.channel import Channel
@@ -17,6 +18,7 @@ from oarlock.wire.frames import MESSAGE, unpack
 from oarlock.wire.locks import holding, interruptible
 from oarlock.wire.loop import Loop
 from oarlock.wire.streams import Inbound, Stream, Watch, read_frame
+from oarlock.wire.values import allocate
 
 _BATCH_S = 0.001
 """How long a command that nobody waits for may be held back to share a packet with later ones."""
@@ -50,11 +52,13 @@ class _Host:
 
 
 class Ports:
-    """Any thread may write and flush. Everything else runs on the generation's loop."""
+    """Any thread may write and flush. Reading is left to `ear`, and the rest to the generation's loop."""
 
     def __init__(self, owner: Owner) -> None:
         self._owner = owner
+        self.ear = Ear(owner.loop)
         self._hosts: list[_Host] = []
+        self._scratch = allocate(2 * REPLY_CHUNK_BYTES)
         self._pending: deque[bytes] = deque()
         self._lock = interruptible(threading.RLock())
         self.is_writing = holding(self._lock)
@@ -81,9 +85,7 @@ class Ports:
     def attach(self, part: Part, channel: Channel) -> None:
         host = _Host(part, channel)
         self._hosts.append(host)
-        self._owner.soon(
-            lambda: self._owner.loop.on_readable(channel.stream.read_fd, lambda: self._read(host))
-        )
+        self.ear.add(channel.stream.read_fd, lambda: self._read(host))
 
     def start_batching(self) -> None:
         self.batching = True
@@ -137,23 +139,30 @@ class Ports:
                 self._owner.loop.on_writable(host.channel.stream.write_fd, None)
 
     def _read(self, host: _Host) -> None:
+        with self._owner.results.lock:
+            try:
+                self._take_in(host)
+            except ChannelError as error:
+                host.open = False
+                self.ear.remove(host.channel.stream.read_fd)
+                self._blame(host, str(error))
+            except BaseException as error:
+                # Under the lock, so that no acknowledgement is read after an error that was dropped here.
+                self._owner.end(Cause.of(SessionEnded, f"the controller could not read replies: {error!r}"))
+                raise
+
+    def _take_in(self, host: _Host) -> None:
         results, before = self._owner.results, host.channel.received_bytes
-        try:
-            frames = host.channel.receive()
-            with results.lock:
-                for frame in frames:
-                    if frame[0] != MESSAGE:
-                        results.hear(frame)
-                    elif isinstance(message := unpack(frame[3], FROM_RELAY), Ack):
-                        results.acknowledge(host.part.first, message.done)
-                        if message.received_bytes > host.acknowledged_bytes:
-                            host.acknowledged_bytes, host.deaf_s = message.received_bytes, 0
-                    elif isinstance(message, Ended):
-                        self._owner.end(message.cause)
-        except ChannelError as error:
-            host.open = False
-            self._owner.loop.on_readable(host.channel.stream.read_fd, None)
-            return self._blame(host, str(error))
+        frames = host.channel.receive(self._scratch)
+        for frame in frames:
+            if frame[0] != MESSAGE:
+                results.hear(frame)
+            elif isinstance(message := unpack(frame[3], FROM_RELAY), Ack):
+                results.acknowledge(host.part.first, message.done)
+                if message.received_bytes > host.acknowledged_bytes:
+                    host.acknowledged_bytes, host.deaf_s = message.received_bytes, 0
+            elif isinstance(message, Ended):
+                self._owner.end(message.cause)
         if host.channel.received_bytes > before:
             host.unheard_s = 0
             # Acknowledgements that queue behind replies are old, and say nothing of the way down.
@@ -161,6 +170,7 @@ class Ports:
 
     def tick(self, elapsed_s: float) -> None:
         """Notices a link that has gone silent in either direction."""
+        self.ear.catch_up()
         for host in self._hosts:
             host.unheard_s += elapsed_s
             if host.acknowledged_bytes < host.posted_bytes and not host.replied:
@@ -174,6 +184,8 @@ class Ports:
         self._owner.fault(Cause.of(LinkFailed, text, rank=host.part.first, host=host.part.host))
 
     def close(self) -> None:
+        self.ear.close()
+        self._scratch = memoryview(b"")
         with self._lock:
             for host in self._hosts:
                 host.open = False
