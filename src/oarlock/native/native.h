@@ -84,6 +84,8 @@ PyObject *take_frames(Cursor *cursor, uint64_t end, uint64_t enough, uint64_t li
 int64_t now_ns(void);
 bool linger(int64_t until_ns);
 void publish(Counter *counter, int64_t value);
+/* Wakes all who sleep. If all only doze, it wakes FAN_OUT of them: see rings.c. */
+enum { FAN_OUT = 8 };
 void ring_bell(Counter *counter, uint32_t whom);
 /* Yields and then sleeps, marked as `how`. Returns whether the counter has reached `target`. */
 bool await_one(Counter *counter, int64_t target, int64_t yield_until_ns, uint32_t how, int64_t until_ns);

@@ -4,7 +4,13 @@
    the one reader's, and bounds the writer; otherwise the writer must know that there is room. Each side loads the
    other's counter before it touches the bytes, and stores its own after: waits.c has the memory order. */
 #include "native.h"
+#include <linux/futex.h>
 #include <structmember.h>
+#include <sys/syscall.h>
+
+/* Each wake-up costs its waker about 8 us, so one wakes only a few dozers, and leaves a baton for them to wake
+   the rest. That is only for speed: a reader that is missed was dozing, and soon looks by itself. */
+static _Atomic uint64_t *baton(Shared *self) { return (_Atomic uint64_t *)counter(self, 0)->tags; }
 
 static Cursor cursor(Shared *self) {
     return (Cursor){(char *)counter(self, self->count), self->memory.len - self->count * self->stride, self->position};
@@ -51,11 +57,13 @@ FUNCTION(wait, "nnnn") {
     PyThreadState *thread = PyEval_SaveThread();
     int64_t start = now_ns();
     bool ready = await_one(c, target, start + n[1], DOZING, start + n[2]) || await_one(c, target, 0, ASLEEP, now_ns() + n[3]);
+    if (ready && *baton(self) && syscall(SYS_futex, &c->bell, FUTEX_WAKE, FAN_OUT) < FAN_OUT) *baton(self) = false;
     PyEval_RestoreThread(thread);
     return PyBool_FromLong(ready);
 }
 
 FUNCTION(wake, "") {
+    if (counter(self, 0)->bell & DOZING) *baton(self) = true;
     ring_bell(counter(self, 0), ASLEEP | DOZING);
     Py_RETURN_NONE;
 }

@@ -34,7 +34,7 @@ bool linger(int64_t until_ns) {
 void ring_bell(Counter *c, uint32_t whom) {
     for (uint32_t bell = c->bell; bell & whom;)
         if (atomic_compare_exchange_weak(&c->bell, &bell, (bell | ASLEEP | DOZING) + 1))
-            return (void)syscall(SYS_futex, &c->bell, FUTEX_WAKE, INT_MAX);
+            return (void)syscall(SYS_futex, &c->bell, FUTEX_WAKE, bell & ASLEEP ? INT_MAX : FAN_OUT);
 }
 
 void publish(Counter *c, int64_t value) {

@@ -40,6 +40,7 @@ class Runner:
         self._standing, self._channel, self._replier, self._lanes = standing, channel, replier, lanes
         self._functions: dict[int, Callable[..., Any]] = {}
         self._eager_until = 0
+        self._is_herald = standing.rank == standing.board.part.first + 1
         self._handlers: dict[int, Callable[[int, int, Payload], None]] = {
             SEND: self._send,
             CALL: self._call,
@@ -142,6 +143,9 @@ class Runner:
                 self._replier.release(command)
 
     def _fetch(self, form: int, number: int, payload: Payload) -> None:
+        if self._is_herald and number > self._eager_until and not self._standing.board.head[WATCHED]:
+            # Whoever gathers has slept for long, and takes as long to wake as the reply does to write.
+            self._replier.ring()
         fetch, command, rank = marshal.loads(payload)
         if (rank is None or rank == self._standing.rank) and command in held:
             try:
