@@ -45,7 +45,7 @@ the TLS session from the proof of the secret, and the cap on kept entries, each 
 
 ## Checks that were loosened after they failed
 
-Each was put back as it first stood, run on the 61 seeds that it could affect, and judged against the promise and not the code.
+Each was put back as it first stood, run on 61 seeds with the faults that it concerns, and judged against the promise and not the code.
 
 | Change | Was the old check wrong? | Now |
 |---|---|---|
@@ -61,7 +61,7 @@ replacement also excused a pause of the store, a relay or a third worker while o
 record when they enter each collective, and the proxy when it first holds bytes, so only the time before that is left out.
 A pause at either end of a silent link is left out too: the waiting end cannot look, and the other cannot be told from the link.
 
-Seeds seldom draw such pairs, and then the order of the two is a race: of the 34 in the first 5,000 seeds, 4 failed the old
+Seeds seldom draw such pairs, and then the order of the two is a race: of 34 picked from the first 5,000 seeds, 4 failed the old
 check, and none failed a replay under the new one. So `--pairs` strikes 64 at the same instant. Under the exact rule, 7 of
 them took 10.2 to 11.2 s, and 72fb4f3 would have passed them all.
 
