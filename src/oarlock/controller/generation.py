@@ -63,7 +63,6 @@ class Generation:
         self.end_seen, self.pid = False, os.getpid()
         self.stalled_ranks = frozenset[int]()
         """Workers that are paused, or whose GIL is held."""
-        self.python_stalled = False
         self.on_end: list[Callable[[], object]] = []
         self._chores: deque[Callable[[], object]] = deque()
         self._bell = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
@@ -182,7 +181,6 @@ class Generation:
                 self.end(message.cause)
             else:
                 self.stalled_ranks = message.stalled_ranks
-                self.python_stalled = bool(self.stalled_ranks)
 
     def _tick_store(self) -> None:
         # Time in which this thread could not run, as when the GIL is held, counts against nobody.

@@ -192,7 +192,7 @@ class _Push:
         self._ask(rank, Seal(self._transfer))
 
     def _ask(self, rank: int, request: Request) -> bytes:
-        exchange = Exchange(self._generation, self._check)
+        exchange = Exchange(self._generation, self._check, [rank])
         with self._pusher.lane(rank, exchange) as lane:
             exchange.ask(lane, request)
             return exchange.verdict(lane)
@@ -249,7 +249,7 @@ class _Push:
         ).is_loopback
 
     def _send_stripe(self, parcel: Parcel, rank: int, offer: Offer) -> None:
-        pusher, exchange = self._pusher, Exchange(self._generation, self._check)
+        pusher, exchange = self._pusher, Exchange(self._generation, self._check, [rank, *offer.forward])
         with pusher.lane(rank, exchange) as lane:
             if pusher.lends and not offer.forward:
                 if exchange.lend(lane, parcel, offer):

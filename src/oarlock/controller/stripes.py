@@ -71,8 +71,9 @@ def _spans(parcel: Parcel, cuts: list[int]) -> Generator[tuple[int, memoryview]]
 class Exchange:
     """One request on a lane, up to its verdict. `check` raises once the push should stop."""
 
-    def __init__(self, generation: Generation, check: Watch) -> None:
-        self._generation, self.check = generation, check
+    def __init__(self, generation: Generation, check: Watch, ranks: list[int]) -> None:
+        """`ranks` are the workers that the answer depends on."""
+        self._generation, self.check, self._ranks = generation, check, ranks
         self._answer: Inbound | None = None
         self._verdict = b""
         self._moved()
@@ -138,7 +139,7 @@ class Exchange:
     def _judge(self) -> None:
         self.check()
         now = now_s()
-        if not self._generation.python_stalled:
+        if self._generation.stalled_ranks.isdisjoint(self._ranks):
             self._silent_s += min(now - self._looked_at, 5 * SLICE_S)
         self._looked_at = now
         if self._silent_s >= LINK_SILENCE_S or now - self._moved_at > self._generation.spec.command_timeout_s:
