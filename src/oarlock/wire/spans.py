@@ -71,5 +71,7 @@ def narrow(lane: Stream) -> None:
             if sock.family != socket.AF_UNIX and ipaddress.ip_address(sock.getsockname()[0]).is_loopback:
                 for option in (socket.SO_SNDBUF, socket.SO_RCVBUF):
                     sock.setsockopt(socket.SOL_SOCKET, option, _LOOPBACK_BYTES)
+                # Where the default is BBR, its pacing costs timers and idle time, and here prevents no loss.
+                sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
         finally:
             sock.detach()
