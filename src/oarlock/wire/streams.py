@@ -14,10 +14,11 @@ import time
 from collections.abc import Callable, Sequence
 from typing import Self, TypeAlias
 
+from oarlock._native import SLICE_NS
 from oarlock.errors import ChannelError, ChannelTimeout, CorruptFrame
 from oarlock.wire.frames import HEADER_BYTES, decode_header, encode_header, hangup, verify
 
-SLICE_S = 0.02
+SLICE_S = SLICE_NS / 1e9
 _SMALL_READ_BYTES, _LARGE_READ_BYTES = 1 << 15, 1 << 19
 
 Watch: TypeAlias = Callable[[], None]
