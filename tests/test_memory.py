@@ -58,7 +58,7 @@ def test_ever_new_groups_take_bounded_memory_and_descriptors():
         session.call(setattr, group, "_MAX_PLANS", 16).get()
         descriptors = session.call(lap, groups[:1]).gather(60)[0][1]
         size_bytes, *counts = session.call(lap, groups).gather(120)[0]
-    assert size_bytes < 8 * (arena.HELD + 3) * MIB < sum(map(len, groups)) * MIB // 2
+    assert size_bytes < 8 * (arena.HELD_BYTES + 3 * MIB) < sum(map(len, groups)) * MIB // 2
     assert counts[0] <= descriptors and counts[1] <= 16
 
 
@@ -107,6 +107,17 @@ def test_a_slow_member_still_reads_what_one_that_has_moved_on_posted(local, tmp_
 
     local.call(forget_early).get()
     assert local.call(work).gather(60) == [50_000, 50_000, None, None]
+
+
+def test_small_collectives_keep_more_islands_than_large_ones(local):
+    def held_after(items):
+        for ranks in subsets(4):
+            add_up(ranks, items)
+        return len(api.context._arena._held)
+
+    local.call(setattr, arena, "HELD_BYTES", 2 * MIB).get()
+    assert local.call(held_after, 10).gather(60) == [6] * 4
+    assert local.call(held_after, MIB).gather(60) == [2] * 4
 
 
 def test_dropped_plans_need_no_garbage_collection(session):

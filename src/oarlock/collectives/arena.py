@@ -1,7 +1,7 @@
 """A host's shared memory for collectives: a region for each set of its workers that has met lately.
 
 Groups with the same members on this host share one island. That of all the host's workers lasts for the
-generation. Of the others each worker holds the `HELD` that it used last, and lets go of the rest by itself.
+generation. Of the others each worker holds those that it used last, and lets go of the rest by itself.
 
 All of an island's state is in its region, so a member that comes back carries on from its own counter. The
 last to let go clears the region. No member is then part-way through a collective, and none lags by a whole
@@ -29,7 +29,8 @@ from oarlock.wire.pages import Pages
 
 SLOT_BYTES = 512 << 10
 """What one member posts in one round. Small enough that a round stays in the cores' caches."""
-HELD = 16
+HELD, HELD_BYTES = 64, 16 << 20
+"""The most islands that a worker holds beside its host's, and the most that its slots in them may take."""
 _LINE_BYTES = 128
 _SUMS_BYTES = 2048
 _RETRY_S = 50e-6
@@ -88,8 +89,8 @@ class Arena:
         table = np.frombuffer(memory, _entry(self._workers), self._workers * HELD, lines_bytes)
         self._members, self._holders = table["members"], table["holders"]
         self._seats = weakref.WeakValueDictionary[tuple[int, ...], Seat]()
-        self._held: dict[Seat, None] = {}
-        """The least recently used first."""
+        self._held: dict[Seat, int] = {}
+        """About how much of its slots this worker has touched on each, the least recently used first."""
         self._alone, self._everybody = self.seat([standing.rank]), self.seat(standing.board.part.ranks)
         self._alone.region = self._everybody.region = 0
         if standing.spec.transport == "auto" and self._workers > 1:
@@ -101,15 +102,16 @@ class Arena:
         places = tuple(rank - self._first for rank in ranks)
         return self._seats.get(places) or self._seats.setdefault(places, Seat(places, self._place))
 
-    def enter(self, seat: Seat) -> None:
-        held = self._held
-        if seat.region > 0:
-            del held[seat]
-        else:
-            if len(held) == HELD:
+    def enter(self, seat: Seat, size_bytes: int) -> None:
+        """`size_bytes` is the most that the collective could post in a round."""
+        held, touched_bytes = self._held, min(2 * size_bytes + 4 * mmap.PAGESIZE, 2 * SLOT_BYTES)
+        before_bytes = held.pop(seat, 0)
+        if touched_bytes > before_bytes:
+            while len(held) >= HELD or sum(held.values()) + touched_bytes > HELD_BYTES:
                 self._let_go(next(iter(held)))
-            self._take(seat)
-        held[seat] = None
+            if not before_bytes:
+                self._take(seat)
+        held[seat] = max(touched_bytes, before_bytes)
         self._inside[self._place] = seat.region
 
     def leave(self) -> None:

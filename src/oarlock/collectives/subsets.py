@@ -42,7 +42,7 @@ class SubsetMeeting(Meeting):
         self._counts.bases[self._mask] = self._base
         if not self.seat.region:
             return run(*arrays)
-        self._arena.enter(self.seat)
+        self._arena.enter(self.seat, max(arrays[0].nbytes, arrays[1].nbytes))
         result = run(*arrays)
         self._arena.leave()
         return result
