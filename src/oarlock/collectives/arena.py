@@ -72,6 +72,8 @@ class Seat:
         self.island = Island(memory := self.pages.view(), self.stride, len(places), self.index)
         self.rounds = memory.cast("q")[:: self.stride // 8]
         """Each member's round number."""
+        self.processors = memory.cast("q")[4 :: self.stride // 8]
+        """Where each member ran last."""
 
 
 class Arena:

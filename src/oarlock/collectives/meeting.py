@@ -30,6 +30,8 @@ from oarlock.membership.standing import Standing
 from oarlock.wire.frames import hangup
 from oarlock.wire.streams import SLICE_S
 
+from oarlock.collectives.spread import *
+MODE=int(os.environ.get("MODE",0))
 _MIX = 0x9E3779B97F4A7C15
 _MASK = (1 << 62) - 1
 FLAGGED = -2
@@ -48,7 +50,7 @@ class Meeting:
         self._members, self._pairs_entered = np.array(ranks), np.asarray(standing.row.pairs_entered)
         self._command, self._base = -1, 0
         self._what = ""
-        self.tag = 0
+        self.tag, self._spread_at = 0, -1
         spec = standing.spec
         self.islands: list[list[int]] = (
             [list(run) for _, run in itertools.groupby(ranks, spec.part_of)]
@@ -82,6 +84,8 @@ class Meeting:
                 self._pairs_entered[self._members] += 1
             try:
                 result = run(first, second)
+                if base == self._spread_at:
+                    self._spread()
             except SessionEnded:
                 raise
             except CorruptFrame as error:
@@ -99,11 +103,20 @@ class Meeting:
         if standing.targets is not None and (absent := sorted(set(self.ranks) - standing.targets)):
             raise RuntimeError(f"{what} needs ranks {absent}, which did not get command {command}")
         self._command, self._base = command, command * _MIX & _MASK
+        if MODE and len(self.neighbours) > len(os.sched_getaffinity(0)):
+            self._spread_at = self._base + 2
         if self._is_world:
             standing.words[ENTERED_IN] = command
         else:
             standing.words[IN_GROUPS] = 1
             np.asarray(standing.row.pairs_entered_in)[self._members] = command
+
+    def _spread(self) -> None:
+        self._spread_at += 2 * (MODE % 100)
+        if MODE == 1:
+            c = sorted(os.sched_getaffinity(os.getppid())); os.sched_setaffinity(0, {c[self.place % len(c)]}); self._spread_at = -1; return
+        if (processor := better_processor(self.seat.processors.tolist(), self.place, MODE > 100)) is not None:
+            move_to(processor)
 
     def stall(self, peers: list[int]) -> None:
         group = [] if self._is_world else list(self.ranks)

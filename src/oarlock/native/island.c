@@ -6,6 +6,8 @@
    member that dies part-way has posted nothing. Checksums start from the round's number and its tag, so
    bytes left from another round fail them. */
 #include "native.h"
+#include <sched.h>
+#include <stdatomic.h>
 
 typedef struct { uint32_t sums[MAX_SOURCES]; char data[]; } Slot;
 enum { OK = -1, OVERFLOWED = -2, DAMAGED = -3, STRIP = 1024, NOBODY = MAX_SOURCES };
@@ -22,6 +24,7 @@ static Slot *slot(Shared *self, size_t member, int64_t round) {
 /* A round's tag has its lowest bit replaced by a flag, which readers get or-ed over all members. */
 static void commit(Shared *self, uint64_t tag, bool flag) {
     counter(self, self->index)->tags[++self->position & 1] = (tag & ~1ULL) | flag;
+    atomic_store_explicit(&counter(self, self->index)->processor, sched_getcpu(), memory_order_relaxed); /* Only a hint. */
     publish(counter(self, self->index), self->position);
 }
 

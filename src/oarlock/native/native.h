@@ -32,6 +32,7 @@ typedef struct {
     _Atomic int64_t value;
     _Atomic uint32_t bell;
     uint64_t tags[2];
+    _Atomic int64_t processor;
 } Counter;
 enum { ASLEEP = 1, DOZING = 2, LINE_BYTES = 128 };
 

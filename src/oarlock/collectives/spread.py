@@ -1,0 +1,35 @@
+"""Evens out an island's members over the processors, where they outnumber them.
+
+A round lasts as long as the fullest processor takes, and Linux is slow to move threads that are all running.
+A member moves only to a processor that another member is on, since an empty one may belong to someone
+else, and it is not pinned there.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import os
+from collections import Counter
+from collections.abc import Sequence
+
+
+def better_processor(processors: Sequence[int], place: int, every=False) -> int | None:
+    """Members that see the same `processors` make the same plan, so they do not all rush to one."""
+    loads = Counter(processors)
+    if every: loads.update(dict.fromkeys(os.sched_getaffinity(0), 0))
+    fair = -(-len(processors) // len(loads))
+    if processors[: place + 1].count(processors[place]) <= fair:
+        return None
+    seen, ahead = Counter[int](), 0
+    for processor in processors[:place]:
+        seen[processor] += 1
+        ahead += seen[processor] > fair
+    return [each for each, load in loads.items() for _ in range(fair - load)][ahead]
+
+
+def move_to(processor: int) -> None:
+    allowed = os.sched_getaffinity(0)
+    if processor in allowed:
+        with contextlib.suppress(OSError):
+            os.sched_setaffinity(0, {processor})
+            os.sched_setaffinity(0, allowed)
