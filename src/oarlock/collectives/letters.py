@@ -10,7 +10,6 @@ from __future__ import annotations
 import functools
 import operator
 import pickle
-import traceback
 from collections.abc import Callable
 from typing import Any
 
@@ -21,8 +20,8 @@ from oarlock._native import relax
 from oarlock.collectives.buffers import deliver, writable
 from oarlock.collectives.chutes import Chute
 from oarlock.collectives.links import Links
-from oarlock.collectives.meeting import in_collective
-from oarlock.errors import ChannelError, CollectiveMismatch, SessionEnded
+from oarlock.collectives.meeting import ONE_AT_A_TIME, break_off, in_collective
+from oarlock.errors import CollectiveMismatch
 from oarlock.membership.board import HAS_SENT
 from oarlock.membership.commands import CHUNK
 from oarlock.membership.messages import Wait
@@ -97,16 +96,12 @@ class Letters:
             raise ValueError(f"tag must be from 0 to 2**32 - 1, not {tag}")
         standing.check()
         if not in_collective.acquire(False):
-            raise RuntimeError("another thread of this worker is already in a collective, a send or a recv")
+            raise RuntimeError(ONE_AT_A_TIME)
         try:
             self._wait = verb, peer, 0
             result = work(peer, operator.index(tag), *args)
-        except SessionEnded:
-            raise
-        except ChannelError as error:
-            standing.fail(f"lost its link in a {verb} {standing.spec.name(peer)}: {error}")
-        except BaseException:
-            standing.fail(f"broke off a {verb} rank {peer}:\n{traceback.format_exc()}", CollectiveMismatch)
+        except BaseException as error:
+            break_off(standing, f"a {verb} {standing.spec.name(peer)}", error)
         finally:
             in_collective.release()
         standing.check()

@@ -22,23 +22,37 @@ from xxhash import xxh3_64_intdigest
 from oarlock._native import resume_swap, swap
 from oarlock.collectives.arena import Arena
 from oarlock.collectives.links import Links
-from oarlock.errors import CollectiveMismatch, CorruptFrame, SessionEnded
+from oarlock.collectives.spread import better_processor, move_to
+from oarlock.errors import ChannelError, CollectiveMismatch, CorruptFrame, SessionEnded
 from oarlock.membership.board import ENTERED, ENTERED_IN, IN_GROUPS
 from oarlock.membership.commands import CHUNK
 from oarlock.membership.messages import Wait
 from oarlock.membership.standing import Standing
+from oarlock.membership.timing import now_ns
 from oarlock.wire.frames import hangup
 from oarlock.wire.streams import SLICE_S
 
-from oarlock.collectives.spread import *
-MODE=int(os.environ.get("MODE",0))
 _MIX = 0x9E3779B97F4A7C15
 _MASK = (1 << 62) - 1
 FLAGGED = -2
 """An island's status when a member set its round's flag, or an integer did not fit."""
+_SPREAD_EVERY = 16
+"""Collectives. The first of a command counts too, since waking up leaves workers in heaps."""
+_SPREAD_REST_NS = 1_000_000
 _HUNG_UP, _DAMAGED, _UNEXPECTED = 2, 4, 5
 _T = TypeVar("_T")
 in_collective = threading.Lock()
+ONE_AT_A_TIME = "a worker can be in only one collective, send or recv at a time, and a forked child in none"
+
+
+def break_off(standing: Standing, what: str, error: BaseException) -> NoReturn:
+    """Ends the generation: the others are part-way through, and this worker's streams are out of step."""
+    if isinstance(error, SessionEnded):
+        raise error
+    if isinstance(error, ChannelError):
+        how = "got damaged data" if isinstance(error, CorruptFrame) else "lost its link"
+        standing.fail(f"{how} in {what}: {error}")
+    standing.fail(f"broke off {what}:\n{traceback.format_exc()}", CollectiveMismatch)
 
 
 class Meeting:
@@ -50,7 +64,7 @@ class Meeting:
         self._members, self._pairs_entered = np.array(ranks), np.asarray(standing.row.pairs_entered)
         self._command, self._base = -1, 0
         self._what = ""
-        self.tag, self._spread_at = 0, -1
+        self.tag, self._spread_at, self._spread_ns = 0, -1, 0
         spec = standing.spec
         self.islands: list[list[int]] = (
             [list(run) for _, run in itertools.groupby(ranks, spec.part_of)]
@@ -60,6 +74,7 @@ class Meeting:
         """The members that share memory, in the order in which they fold. `ranks` is ascending."""
         self.neighbours = next(island for island in self.islands if standing.rank in island)
         self.place = self.neighbours.index(standing.rank)
+        self._crowded = len(self.neighbours) > len(os.sched_getaffinity(0))
         self.seat = arena.seat(self.neighbours)
         self.island, self._rounds = self.seat.island, self.seat.rounds
 
@@ -71,7 +86,7 @@ class Meeting:
     ) -> _T:
         """Enters a collective and returns `run(first, second)`. Nothing is returned without a lease."""
         if not in_collective.acquire(False):
-            raise RuntimeError("a worker can be in only one collective at a time, and a forked child in none")
+            raise RuntimeError(ONE_AT_A_TIME)
         standing = self.standing
         try:
             if standing.command != self._command:
@@ -86,13 +101,8 @@ class Meeting:
                 result = run(first, second)
                 if base == self._spread_at:
                     self._spread()
-            except SessionEnded:
-                raise
-            except CorruptFrame as error:
-                standing.fail(f"got damaged data in {what}: {error}")
-            except BaseException:
-                # The others are part-way through, and this worker's streams are out of step with theirs.
-                standing.fail(f"broke off {what}:\n{traceback.format_exc()}", CollectiveMismatch)
+            except BaseException as error:
+                break_off(standing, what, error)
         finally:
             in_collective.release()
         standing.check()
@@ -103,7 +113,7 @@ class Meeting:
         if standing.targets is not None and (absent := sorted(set(self.ranks) - standing.targets)):
             raise RuntimeError(f"{what} needs ranks {absent}, which did not get command {command}")
         self._command, self._base = command, command * _MIX & _MASK
-        if MODE and len(self.neighbours) > len(os.sched_getaffinity(0)):
+        if self._crowded and now_ns() > self._spread_ns + _SPREAD_REST_NS:
             self._spread_at = self._base + 2
         if self._is_world:
             standing.words[ENTERED_IN] = command
@@ -112,10 +122,8 @@ class Meeting:
             np.asarray(standing.row.pairs_entered_in)[self._members] = command
 
     def _spread(self) -> None:
-        self._spread_at += 2 * (MODE % 100)
-        if MODE == 1:
-            c = sorted(os.sched_getaffinity(os.getppid())); os.sched_setaffinity(0, {c[self.place % len(c)]}); self._spread_at = -1; return
-        if (processor := better_processor(self.seat.processors.tolist(), self.place, MODE > 100)) is not None:
+        self._spread_at, self._spread_ns = self._spread_at + 2 * _SPREAD_EVERY, now_ns()
+        if (processor := better_processor(self.seat.processors.tolist(), self.place)) is not None:
             move_to(processor)
 
     def stall(self, peers: list[int]) -> None:

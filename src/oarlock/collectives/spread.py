@@ -2,7 +2,7 @@
 
 A round lasts as long as the fullest processor takes, and Linux is slow to move threads that are all running.
 A member moves only to a processor that another member is on, since an empty one may belong to someone
-else, and it is not pinned there.
+else.
 """
 
 from __future__ import annotations
@@ -13,10 +13,9 @@ from collections import Counter
 from collections.abc import Sequence
 
 
-def better_processor(processors: Sequence[int], place: int, every=False) -> int | None:
+def better_processor(processors: Sequence[int], place: int) -> int | None:
     """Members that see the same `processors` make the same plan, so they do not all rush to one."""
     loads = Counter(processors)
-    if every: loads.update(dict.fromkeys(os.sched_getaffinity(0), 0))
     fair = -(-len(processors) // len(loads))
     if processors[: place + 1].count(processors[place]) <= fair:
         return None
@@ -28,6 +27,7 @@ def better_processor(processors: Sequence[int], place: int, every=False) -> int 
 
 
 def move_to(processor: int) -> None:
+    """The thread keeps its affinity, so it stays only for as long as Linux sees no reason to move it."""
     allowed = os.sched_getaffinity(0)
     if processor in allowed:
         with contextlib.suppress(OSError):
