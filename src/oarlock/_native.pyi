@@ -101,7 +101,10 @@ class Ring:
         """Like `split`. Part of a frame stays in the ring, and `wait` then waits for the rest of it."""
 
     def wait(self, for_room: bool, yield_ns: int, doze_ns: int, sleep_ns: int, /) -> bool:
-        """Yields, then dozes, then sleeps. Returns whether there is something to read, or room to write."""
+        """Yields, then dozes, then sleeps. Returns whether there is something to read, or room to write.
+
+        A reader that has caught up, and does not yield, dozes whatever has come since, until `wake`.
+        """
 
 class Numbering:
     """The last command's number, and the cost of all so far: each one's size, and at least `least_cost`."""

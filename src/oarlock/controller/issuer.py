@@ -134,6 +134,8 @@ class Issuer:
 
     def _take_freed(self) -> list[int]:
         freed = self.freed
+        if len(freed) == 1 and freed:  # Asked again, as another thread may run after a call.
+            return [freed.popleft()]
         return [freed.popleft() for _ in range(min(len(freed), _FREE_AT_ONCE)) if freed]
 
     def _free(self) -> None:

@@ -41,7 +41,7 @@ typedef struct {
     PyObject_HEAD
     Py_buffer memory, lease;
     size_t stride, count, index;
-    int64_t position, wanted, forks, overdue, posted;
+    int64_t position, seen, wanted, forks, overdue, posted;
 } Shared;
 
 static inline Counter *counter(Shared *self, size_t i) { return (Counter *)((char *)self->memory.buf + i * self->stride); }

@@ -8,9 +8,13 @@
 #include <structmember.h>
 #include <sys/syscall.h>
 
+/* How far the writer had come when it last asked for haste. Dozers watch this, on a cache line of its own: were
+   they to follow the writer's counter, each command would cost the writer two cache misses. */
+static Counter *haste(Shared *self) { return (Counter *)((char *)counter(self, 0) + 64); }
+
 /* Each wake-up costs its waker about 8 us, so one wakes only a few dozers, and leaves a baton for them to wake
-   the rest. That is only for speed: a reader that is missed was dozing, and soon looks by itself. */
-static _Atomic uint64_t *baton(Shared *self) { return (_Atomic uint64_t *)counter(self, 0)->tags; }
+   the rest. Both are only for speed: a dozer that is missed soon looks by itself. */
+static _Atomic uint64_t *baton(Shared *self) { return (_Atomic uint64_t *)haste(self)->tags; }
 
 static Cursor cursor(Shared *self) {
     return (Cursor){(char *)counter(self, self->count), self->memory.len - self->count * self->stride, self->position};
@@ -45,26 +49,31 @@ FUNCTION(frames, "n") {
     uint64_t end = counter(self, 0)->value;
     size_t lacking;
     PyObject *frames = take_frames(&c, end, c.at + n[0], c.capacity - sizeof(Header), &lacking);
-    if (frames) consumed(self, &c), self->wanted = c.at + (lacking ?: sizeof(Header));
+    if (frames) consumed(self, &c), self->seen = end, self->wanted = c.at + (lacking ?: sizeof(Header));
     return frames;
 }
 
 FUNCTION(wait, "nnnn") {
-    REQUIRE(n[0] < self->count && n[2] + n[3] < 1000000000);
+    REQUIRE(self->stride >= 128 && n[0] < self->count && n[2] + n[3] < 1000000000);
     Counter *c = counter(self, n[0]);
     int64_t target = n[0] ? self->position + 1 - (int64_t)cursor(self).capacity : MAX(self->position + 1, self->wanted);
-    if (c->value >= target) Py_RETURN_TRUE;
+    bool dozes_anyway = n[2] && !n[1] && self->seen < target;
+    if (!dozes_anyway && c->value >= target) Py_RETURN_TRUE;
     PyThreadState *thread = PyEval_SaveThread();
     int64_t start = now_ns();
-    bool ready = await_one(c, target, start + n[1], DOZING, start + n[2]) || await_one(c, target, 0, ASLEEP, now_ns() + n[3]);
-    if (ready && *baton(self) && syscall(SYS_futex, &c->bell, FUTEX_WAKE, FAN_OUT) < FAN_OUT) *baton(self) = false;
+    bool ready = n[1] && await_one(c, target, start + n[1], 0, 0);
+    if (!ready && n[2] && await_one(haste(self), target, 0, DOZING, start + n[2]) && *baton(self))
+        if (syscall(SYS_futex, &haste(self)->bell, FUTEX_WAKE, FAN_OUT) < FAN_OUT) *baton(self) = false;
+    ready = c->value >= target || (n[3] && await_one(c, target, 0, ASLEEP, now_ns() + n[3]));
     PyEval_RestoreThread(thread);
     return PyBool_FromLong(ready);
 }
 
 FUNCTION(wake, "") {
-    if (counter(self, 0)->bell & DOZING) *baton(self) = true;
-    ring_bell(counter(self, 0), ASLEEP | DOZING);
+    REQUIRE(self->stride >= 128);
+    haste(self)->value = self->position;
+    if (haste(self)->bell & DOZING) *baton(self) = true;
+    ring_bell(haste(self), DOZING);
     Py_RETURN_NONE;
 }
 
