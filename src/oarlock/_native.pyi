@@ -85,6 +85,7 @@ class Counters:
     def reached(self, value: int, yield_ns: int, /) -> bool:
         """Whether all have reached `value`, after waiting for at most `yield_ns`."""
 
+    def reached_by(self, index: int, value: int, yield_ns: int, /) -> bool: ...
     def values(self) -> list[int]:
         """Ordered after this thread's earlier writes, and before its later reads."""
 
@@ -99,6 +100,9 @@ class Ring:
     def read(self, limit_bytes: int, /) -> bytes | None: ...
     def frames(self, enough_bytes: int, /) -> _Frames:
         """Like `split`. Part of a frame stays in the ring, and `wait` then waits for the rest of it."""
+
+    def gather(self, rings: tuple[Ring, ...], /) -> _Frames:
+        """All the whole frames of each of `rings`, which need not include this one."""
 
     def wait(self, for_room: bool, yield_ns: int, doze_ns: int, sleep_ns: int, /) -> bool:
         """Yields, then dozes, then sleeps. Returns whether there is something to read, or room to write.

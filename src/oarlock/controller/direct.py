@@ -8,6 +8,7 @@ import socket
 import threading
 
 from oarlock.controller.ports import Owner, Ports, store_port_in
+from oarlock.controller.ranks import Ranks
 from oarlock.errors import Cause, ChannelError, LinkFailed, PeerClosed
 from oarlock.membership.board import WATCHED, Board
 from oarlock.membership.replies import Replies
@@ -17,6 +18,8 @@ from oarlock.wire.streams import Stream, Watch
 
 _WATCH_NS = 1_000_000
 """How long a caller watches for its own answer before it leaves that to the loop's thread and sleeps."""
+_GLANCE_NS = 15_000
+"""Some ranks that are still looking for work answer within this, and then the rest need not be woken."""
 
 
 class DirectPort(Ports):
@@ -50,15 +53,19 @@ class DirectPort(Ports):
     def flush(self) -> None:
         self._wake()
 
-    def hurry(self, command: int) -> None:
+    def hurry(self, command: int, ranks: Ranks) -> None:
         """Watches for a moment, since waking the loop's thread and then this one takes far longer."""
         replies, head = self._replies, self._head
         if not replies or not self._watching.acquire(False):
             return self._wake()
         try:
             head[WATCHED] = 1
-            self._wake()
-            replies.done.reached(command, _WATCH_NS)
+            if not ranks.mask:
+                self._wake()
+                replies.done.reached(command, _WATCH_NS)
+            elif not all(replies.done.reached_by(rank, command, _GLANCE_NS) for rank in ranks.order):
+                self._wake()
+                all(replies.done.reached_by(rank, command, _WATCH_NS) for rank in ranks.order)
         finally:
             head[WATCHED] = 0
             self._watching.release()

@@ -120,7 +120,7 @@ class Fetches:
         with self._results.lock:
             self._results.mark_seen(error)
 
-    def _submit(self, request: Request, rank: int | None, timeout_s: float | None = None) -> int:
+    def _submit(self, request: Request, rank: int | None, timeout_s: float | None = None) -> Need:
         """The last of a fetch's needs is the command whose result it wants."""
         command, ranks = request.needs[-1]
         if len(request.needs) > 1:
@@ -129,8 +129,8 @@ class Fetches:
             self._results.add(request)
         kind, payload = (FETCH, marshal.dumps((request.id, command, rank))) if request.count else (SYNC, b"")
         if timeout_s is None:
-            return self._issuer.issue(kind, 0, payload, ranks)
-        return self._issuer.ask(kind, payload, ranks, timeout_s)
+            return self._issuer.issue(kind, 0, payload, ranks), ranks
+        return self._issuer.ask(kind, payload, ranks, timeout_s), ranks
 
     def _await(self, needs: list[Need], count: int, rank: int | None, timeout_s: float | None) -> Request:
         if self._generation.is_interrupted():
@@ -142,11 +142,11 @@ class Fetches:
         request = Request(needs, count, settled.release)
         try:
             if timeout_s is None:
-                self._generation.ports.hurry(self._submit(request, rank))
+                self._ports.hurry(*self._submit(request, rank))
                 settled.acquire()
             else:
                 limit_s, start = max(0, min(timeout_s, 1e9)), time.monotonic()
-                self._generation.ports.hurry(self._submit(request, rank, limit_s))
+                self._ports.hurry(*self._submit(request, rank, limit_s))
                 if not settled.acquire(True, max(0, start + limit_s - time.monotonic())):
                     raise TimeoutError
         except BaseException as error:

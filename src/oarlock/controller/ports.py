@@ -8,6 +8,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 from oarlock.controller.ear import Ear
+from oarlock.controller.ranks import Ranks
 from oarlock.controller.results import Results
 from oarlock.errors import Cause, ChannelError, LinkFailed, Refused, SessionEnded
 from oarlock.membership.commands import FROM_RELAY, REPLY_CHUNK_BYTES, Ack
@@ -74,8 +75,8 @@ class Ports:
         """Reads a new relay's first message, and returns the store's port."""
         return store_port_in(read_frame(Inbound(stream, limit_bytes=1 << 16), watch))
 
-    def hurry(self, command: int) -> None:
-        """Sends what is held back, for a caller who is about to wait for `command` on all workers."""
+    def hurry(self, command: int, ranks: Ranks) -> None:
+        """Sends what is held back, for a caller who is about to wait for `command` on `ranks`."""
         self.flush()
 
     def watch(self, command: int) -> bool:

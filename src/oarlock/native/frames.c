@@ -102,7 +102,10 @@ static PyObject *take_frame(Cursor *c, Header *h) {
     copy_at(c, to, h->length, false, &sum);
     step_back(thread);
     if (sum != h->payload_crc) return Py_DECREF(payload), damaged();
-    return Py_BuildValue("BIKN", h->kind, h->detail, h->number, payload);
+    PyObject *fields[] = {PyLong_FromLong(h->kind), PyLong_FromUnsignedLong(h->detail), PyLong_FromUnsignedLongLong(h->number), payload};
+    PyObject *frame = fields[1] && fields[2] ? PyTuple_Pack(4, fields[0], fields[1], fields[2], fields[3]) : NULL;
+    for (int i = 0; i < 4; i++) Py_XDECREF(fields[i]);
+    return frame;
 }
 
 PyObject *take_frames(Cursor *c, uint64_t end, uint64_t enough, uint64_t limit, size_t *lacking) {

@@ -53,6 +53,20 @@ FUNCTION(frames, "n") {
     return frames;
 }
 
+FUNCTION(gather, "o") {
+    REQUIRE(PyTuple_CheckExact(object));
+    PyObject *all = PyList_New(0);
+    for (Py_ssize_t i = 0; all && i < PyTuple_GET_SIZE(object); i++) {
+        Shared *ring = (Shared *)PyTuple_GET_ITEM(object, i);
+        if (Py_TYPE(ring) != Py_TYPE(self)) return Py_DECREF(all), PyErr_Format(PyExc_TypeError, "expected rings");
+        if (counter(ring, 0)->value == ring->seen) continue;
+        PyObject *frames = frames_body(ring, NULL, &(uint64_t){cursor(ring).capacity}, NULL);
+        if (!frames || PyList_SetSlice(all, PY_SSIZE_T_MAX, PY_SSIZE_T_MAX, frames)) Py_CLEAR(all);
+        Py_XDECREF(frames);
+    }
+    return all;
+}
+
 FUNCTION(wait, "nnnn") {
     REQUIRE(self->stride >= 128 && n[0] < self->count && n[2] + n[3] < 1000000000);
     Counter *c = counter(self, n[0]);
@@ -77,7 +91,7 @@ FUNCTION(wake, "") {
     Py_RETURN_NONE;
 }
 
-PyMethodDef ring_methods[] = {EXPORT(write), EXPORT(read), EXPORT(frames), EXPORT(wait), EXPORT(wake), {NULL}};
+PyMethodDef ring_methods[] = {EXPORT(write), EXPORT(read), EXPORT(frames), EXPORT(gather), EXPORT(wait), EXPORT(wake), {NULL}};
 
 typedef struct {
     PyObject_HEAD

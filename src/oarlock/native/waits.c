@@ -80,6 +80,12 @@ FUNCTION(reached, "nn") {
     return PyBool_FromLong(await_for(self, n[0], n[1], n[1]) < 0);
 }
 
+FUNCTION(reached_by, "nnn") {
+    REQUIRE(n[0] < self->count && n[2] <= SLICE_NS);
+    Shared one = {.memory.buf = counter(self, n[0]), .count = 1};
+    return PyBool_FromLong(await_for(&one, n[1], n[2], n[2]) < 0);
+}
+
 static bool holds(Py_buffer *lease) { return *(_Atomic int64_t *)lease->buf > now_ns(); }
 
 FUNCTION(finish, "n") {
@@ -97,7 +103,7 @@ FUNCTION(values, "") {
     return list;
 }
 
-PyMethodDef counters_methods[] = {EXPORT(reached), EXPORT(finish), EXPORT(leased), EXPORT(values), {NULL}};
+PyMethodDef counters_methods[] = {EXPORT(reached), EXPORT(reached_by), EXPORT(finish), EXPORT(leased), EXPORT(values), {NULL}};
 
 FUNCTION(relax, "n") {
     PyThreadState *thread = PyEval_SaveThread();

@@ -39,7 +39,7 @@ class Runner:
     def __init__(self, standing: Standing, channel: Channel, replier: Replier, lanes: Lanes) -> None:
         self._standing, self._channel, self._replier, self._lanes = standing, channel, replier, lanes
         self._functions: dict[int, Callable[..., Any]] = {}
-        self._eager_until = 0
+        self._eager_until, self._mask_bytes = 0, (standing.size + 7) // 8
         self._is_herald = standing.rank == standing.board.part.first + 1
         self._handlers: dict[int, Callable[[int, int, Payload], None]] = {
             SEND: self._send,
@@ -165,11 +165,10 @@ class Runner:
             self._replier.ring()
 
     def _subset(self, form: int, number: int, payload: Payload) -> None:
-        standing = self._standing
-        width = (standing.size + 7) // 8
-        targets = _ranks_in(bytes(payload[:width]))
-        if standing.rank in targets:
-            standing.targets = targets
+        standing, width = self._standing, self._mask_bytes
+        if payload[standing.rank >> 3] >> (standing.rank & 7) & 1:
+            mask = payload[:width]
+            standing.targets = _ranks_in(mask if type(mask) is bytes else bytes(mask))
             self._handlers[payload[width]](form, number, payload[width + 1 :])
             standing.targets = None
 
