@@ -32,6 +32,7 @@ class RingStream(Stream):
         self.ring = Ring(memory, _LINE_BYTES, 1 + bounded, 0)
         self.naps = 0
         """Short dozes before the long one. They keep a processor from idling deeply, for a tenth of it."""
+        self.doze_ns = _DOZE_NS
 
     def read(self) -> bytes | None:
         return self.ring.read(_READ_BYTES)
@@ -50,7 +51,7 @@ class RingStream(Stream):
             if self.ring.wait(False, eager * YIELD_NS, _NAP_NS, 0):
                 return
             eager = False
-        ready = self.ring.wait(False, eager * YIELD_NS, _DOZE_NS, SLICE_NS)
+        ready = self.ring.wait(False, eager * YIELD_NS, self.doze_ns, SLICE_NS)
         while not ready:
             watch()
             ready = self.ring.wait(False, 0, 0, SLICE_NS)

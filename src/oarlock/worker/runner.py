@@ -23,6 +23,8 @@ from oarlock.worker.lanes import Lanes
 from oarlock.worker.replier import Replier
 
 _EAGER_COMMANDS = 4
+_RELAYED_DOZE_NS = 3_000_000
+"""A relay wakes its workers for every batch. A doze that ended before the next would waste a wake-up."""
 _BATCH_BYTES = 1024
 """How much to take from a ring at a time. A fetch need not wait while all that is behind it is decoded."""
 _IMPORT_REMEDY = (
@@ -61,6 +63,8 @@ class Runner:
         stream, receive, check = self._channel.stream, self._channel.receive, standing.check
         if isinstance(stream, RingStream):
             receive = functools.partial(stream.ring.frames, _BATCH_BYTES)
+            if not standing.spec.direct:
+                stream.doze_ns = _RELAYED_DOZE_NS
         finish, loads, done = standing.done.finish, marshal.loads, 0
         while True:
             words[IDLE] = 1
