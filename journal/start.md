@@ -40,7 +40,7 @@ Medians of 11 to 15 starts, in ms, without faulting in slots.
 A *nursery* forks some workers and exits, and the relay adopts them, so they still die with it and are reaped by it. In
 the row, the relay forks about ten nurseries with 11, 10, 9... workers, which finish together. The tree is 8 forks deep
 where the row is 12, and should have won. But the kernel gives a child a record for each private mapping of each
-*ancestor*, under locks that the whole family shares, and in the tree's profile that was as dear as copying the page
+*ancestor*, under locks that the whole family shares, and in the tree's profile that was nearly as dear as copying the page
 tables. The row stayed, because the relay is the parent of every nursery and so hears at once if one fails.
 
 The price is one more fork for a single worker. A restart of 8 workers went from 78 to 60 ms. An idle worker's memory
