@@ -12,7 +12,6 @@ import os
 import select
 import signal
 import sys
-import threading
 from collections import Counter, deque
 from collections.abc import Callable
 from functools import partial
@@ -59,8 +58,6 @@ class Crew:
         """Of the living workers, by pid."""
         self._nurseries: dict[int, list[Row]] = {}
         adopt_orphans()
-        self.duty: tuple[list[int], Callable[[], None]] | None = None
-        """Descriptors for the first worker, and what a thread of it runs."""
         self.notice = -1
         """The monitor's connection to the workers. Set before any starts."""
         self.channels: list[Channel] = []
@@ -120,7 +117,6 @@ class Crew:
             self._shelf,
             self._neighbours,
         )
-        duty, self.duty = self.duty, None
         (out, out_end), (err, err_end) = os.pipe(), os.pipe()
 
         def main() -> None:
@@ -128,8 +124,6 @@ class Crew:
                 os.dup2(end, fd)
                 os.close(end)
             sys.stdout, sys.stderr = _text_file(1), _text_file(2)
-            if duty:
-                threading.Thread(target=duty[1], name="oarlock-relaying", daemon=True).start()
             run_worker(berth)
 
         row.words[IDLE] = 1
@@ -139,7 +133,7 @@ class Crew:
         for fd, source, end in ((1, out, out_end), (2, err, err_end)):
             theirs.callback(os.close, end)
             self.printer.add(row.rank, fd, Stream([source]))
-        return [*berth.fds(), out_end, err_end, *(duty[0] if duty else ())], main
+        return [*berth.fds(), out_end, err_end], main
 
     @property
     def is_empty(self) -> bool:

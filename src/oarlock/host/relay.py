@@ -93,22 +93,7 @@ class Relay:
         self._received_bytes = 0
         self._answered_at = self._agent_heard_at = now_s()
         self._alert_until = 0.0
-        self._started = self._gathering = self._ended = self._delegated = False
-        if os.environ.get("OARLOCK_RELAY_IN_WORKER") and spec.transport == "auto" and not spec.direct:
-            self._delegated, self._crew.duty = True, (link.fds, self._relay_in_worker)
-
-    def _relay_in_worker(self) -> None:
-        """For comparison only: the first worker carries commands and replies, and the relay just watches."""
-        self._loop, self._monitor, self._delegated, self._gathering = Loop(), None, False, True
-        board, channel = self._board, self._controller.channel
-        self._replies = Replies(board, [Channel(board.reply_ring(i)) for i in range(self._part.count)])
-        self._controller = Connection(self._loop, channel, lambda _: None, self._lose_controller)
-        self._controller.on_drained = self._gather
-        board.warm_command_ring()
-        self._loop.on_readable(channel.stream.read_fd, self._fan_out)
-        self._loop.on_readable(self._doorbell, self._answer_doorbell)
-        self._loop.every(PING_S, self._gather)
-        self._loop.run()
+        self._started = self._gathering = self._ended = False
 
     def _start_store(self, interface: str) -> None:
         with listen(interface, 0) as listener:
@@ -150,8 +135,6 @@ class Relay:
             except OSError as error:
                 return self._fault(HostLost, f"could not start a worker: {error}")
             return self._loop.after(0, self._start_workers)
-        if self._delegated:
-            return
         if self._spec.transport != "auto":
             for channel in self._crew.channels:
                 self._workers.append(Connection(self._loop, channel, lambda _: None, lambda _: None))
@@ -188,9 +171,7 @@ class Relay:
         self._gather()
 
     def _gather(self) -> None:
-        if self._ended or self._spec.direct or self._delegated:
-            return
-        if len(self._controller.channel.unsent) > WINDOW_BYTES:
+        if self._ended or self._spec.direct or len(self._controller.channel.unsent) > WINDOW_BYTES:
             return
         try:
             frames, done = self._replies.collect() if self._gathering else ([], [0] * self._part.count)
