@@ -73,8 +73,6 @@ class Dispatcher:
     def _with_refs(
         self, kind: int, ranks: Ranks, fn: int, args: tuple[Any, ...], kwargs: dict[str, Any]
     ) -> Any:
-        if self.issuer.next_call == kind:
-            self.issuer.rouse()
         sources: tuple[Need, ...] = ()
         tail: list[Any] = []
         encoded, tail_bytes = list(args), 0

@@ -24,7 +24,7 @@ from oarlock._native import Numbering
 from oarlock.controller.generation import Generation
 from oarlock.controller.ranks import Ranks, RankSets
 from oarlock.controller.results import Request
-from oarlock.membership.commands import CALL, FREE, HEED, MIN_COST_BYTES, OFFER, SUBSET, SYNC, WINDOW_BYTES
+from oarlock.membership.commands import CALL, FREE, MIN_COST_BYTES, OFFER, SUBSET, SYNC, WINDOW_BYTES
 from oarlock.membership.messages import Blocked
 from oarlock.membership.timing import PING_S
 from oarlock.wire.locks import interruptible
@@ -111,11 +111,6 @@ class Issuer:
         if kind == OFFER:
             self.offered = number
         return number
-
-    def rouse(self) -> None:
-        """Wakes the workers for a command that is still being encoded."""
-        if self._post(self._ports.write, HEED, 0, b"", None, False) > 0:
-            self._ports.flush()
 
     def ask(self, kind: int, payload: bytes, ranks: Ranks, timeout_s: float) -> int:
         """Like `issue`, but raises `TimeoutError` rather than wait for longer behind a full queue."""

@@ -13,7 +13,7 @@ from oarlock.membership.messages import Ended, Failure, Spec
 from oarlock.wire.frames import decoder_for
 
 # Kinds of frame from the controller. The frame's number is the command's.
-SEND, CALL, DEFINE, SCATTER, FETCH, FREE, DISCARD, SYNC, SUBSET, OFFER, HEED = range(1, 12)
+SEND, CALL, DEFINE, SCATTER, FETCH, FREE, DISCARD, SYNC, SUBSET, OFFER = range(1, 11)
 # The detail of a SEND, CALL, OFFER or DEFINE says how its payload is written.
 POSITIONAL, WITH_REFS, PARCEL, STAGED = range(4)
 # Kinds of frame from a worker. The detail is its rank, and the number is the fetch's id.

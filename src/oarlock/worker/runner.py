@@ -53,7 +53,6 @@ class Runner:
             commands.FREE: self._free,
             commands.DISCARD: lambda _form, _number, payload: lanes.discard(marshal.loads(payload)),
             commands.SYNC: lambda _form, number, _payload: self._acknowledge(number),
-            commands.HEED: self._heed,
             commands.SUBSET: self._subset,
         }
 
@@ -116,9 +115,6 @@ class Runner:
             held[number] = self._evaluate(form, payload)
         except BaseException as error:
             spoiled[number] = self._report(number, error)
-
-    def _heed(self, form: int, number: int, payload: Payload) -> None:
-        self._eager_until = number + 2
 
     def _offer(self, form: int, number: int, payload: Payload) -> None:
         self._call(form, number, payload)
