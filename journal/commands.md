@@ -17,9 +17,8 @@ real machines with a 3.9 ms round trip, batched commands ran at 371,000 a second
 
 ## A relay, or none
 
-A relay process was chosen over relaying in a worker by argument, and the second was not built: the relay must keep
-reporting while user code holds the GIL or crashes, so it has to exist anyway, and a worker that relayed would
-hold its whole host up behind its own command. What we did measure is the relay's cost, by leaving it out where that is
+A relay process beat relaying in a worker: [relay.md](relay.md) has both.
+We also measured the relay's cost, by leaving it out where that is
 possible. For 8 workers on a busy machine:
 
 | Path of a call and its result | Round trip |
