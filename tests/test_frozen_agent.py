@@ -49,3 +49,12 @@ def test_an_agent_that_was_frozen_for_long_may_then_pause_under_a_push(session):
 def test_a_first_collective_that_needs_a_frozen_agent_fails_in_time(session):
     with needed_late(session):
         rig.works(session)
+
+
+@pytest.mark.parametrize("layout", ["tcp", "hosts"])
+def test_a_worker_that_waits_for_a_paused_agent_is_not_stuck(layout):
+    with rig.open_session(4, layout, stall_timeout_s=2) as session:
+        agent = part_of(session, "agent", 3)
+        agent.pause()
+        threading.Timer(4, agent.resume).start()
+        rig.works(session)

@@ -4,10 +4,12 @@ from __future__ import annotations
 
 import contextlib
 import threading
+from functools import partial
 
 from oarlock.collectives.chutes import Chute, chute_pair
 from oarlock.errors import ChannelError, Refused
 from oarlock.membership.knocks import knocking
+from oarlock.membership.messages import Wait
 from oarlock.membership.standing import Standing
 from oarlock.membership.timing import LINK_SILENCE_S
 from oarlock.wire.handshake import Hello, dial
@@ -27,7 +29,9 @@ class Links:
         """A new stream to `peer`, whose process need not be ready for it. Ends the generation on failure."""
         standing, spec = self._standing, self._standing.spec
         hello = Hello(route, spec.generation, peer, body)
-        watch = deadline(LINK_SILENCE_S, "connecting", standing.check)
+        # A command that dials is waiting on the runtime, or its peers would blame it for a silent link.
+        shown = partial(standing.stall, Wait(standing.command, "a connection"))
+        watch = deadline(LINK_SILENCE_S, "connecting", shown if route == "link" else standing.check)
         try:
             if spec.transport != "tcp" and (mailbox := self._neighbours.get(peer)):
                 make_pair = pipe_pair if spec.transport == "pipe" else chute_pair if one_way else socket_pair
@@ -53,7 +57,9 @@ class Links:
 
     def outbound(self, peer: int) -> Stream:
         """A stream that only writes to `peer`. Call it once."""
-        return self.dial(peer, "link", f"{self._standing.rank} {_ONE_WAY}".encode(), one_way=True)
+        stream = self.dial(peer, "link", f"{self._standing.rank} {_ONE_WAY}".encode(), one_way=True)
+        self._standing.moved()
+        return stream
 
     def inbound(self, peer: int, watch: Watch) -> Stream:
         """The other end of `peer`'s `outbound`. Call it once."""

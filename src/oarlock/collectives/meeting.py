@@ -126,9 +126,10 @@ class Meeting:
         if (processor := better_processor(self.seat.processors.tolist(), self.place)) is not None:
             move_to(processor)
 
-    def stall(self, peers: list[int]) -> None:
+    def stall(self, peers: list[int], moved_ns: dict[int, int] | None = None) -> None:
         group = [] if self._is_world else list(self.ranks)
-        self.standing.stall(Wait(self._command, self._what, peers, self.standing.row.entered(), group))
+        entered = self.standing.row.entered()
+        self.standing.stall(Wait(self._command, self._what, peers, entered, group, moved_ns=moved_ns or {}))
 
     def disagree(self, peer: int) -> NoReturn:
         while True:
@@ -162,12 +163,13 @@ class Meeting:
         outcome = swap((sends, receives), self._fds, CHUNK, self.tag, flags)
         return outcome if type(outcome) is int else self._finish_exchange(outcome)
 
-    def _finish_exchange(self, outcome: int | list[int] | tuple[int, int, int]) -> int:
+    def _finish_exchange(self, outcome: int | list[tuple[int, int]] | tuple[int, int, int]) -> int:
         while not isinstance(outcome, int):
             if isinstance(outcome, tuple):
                 self._give_up(*outcome)
             if outcome:
-                self.stall(sorted(set(outcome)))
+                moved_ns = dict(sorted(outcome))  # Of a peer's two flights, the one that moved last.
+                self.stall(list(moved_ns), moved_ns)
             else:
                 self.standing.moved()
                 self.standing.check()

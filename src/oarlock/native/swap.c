@@ -8,6 +8,7 @@ typedef struct {
     Header header;
     char *data;
     size_t size, moved;
+    int64_t moved_ns;
     int peer, fd, error;
     bool reading;
 } Flight;
@@ -17,7 +18,7 @@ enum { GOING, LANDED, HUNG_UP, BROKEN, DAMAGED, UNEXPECTED };
 static Flight flights[2 * MAX_SOURCES];
 static size_t flying;
 static uint64_t tag, flags;
-static int64_t yield_until_ns;
+static int64_t began_ns, yield_until_ns;
 
 static int advance(Flight *f) {
     size_t in_header = MIN(f->moved, sizeof(Header)), in_data = f->moved - in_header;
@@ -42,7 +43,7 @@ static bool board(PyObject *views, bool reading, Py_buffer *fds, uint8_t kind) {
         Py_buffer *view = PyMemoryView_Check(value) ? PyMemoryView_GET_BUFFER(value) : NULL;
         if (peer >= fds->len / 2 / sizeof(int) || !view || (reading && view->readonly) || flying == 2 * MAX_SOURCES) return false;
         Flight *f = &flights[flying++], *last = flying > 1 ? f - 1 : NULL;
-        *f = (Flight){.data = view->buf, .size = view->len, .peer = peer, .fd = ((int *)fds->buf)[2 * peer + !reading], .reading = reading};
+        *f = (Flight){.data = view->buf, .size = view->len, .moved_ns = began_ns, .peer = peer, .fd = ((int *)fds->buf)[2 * peer + !reading], .reading = reading};
         if (reading) continue;
         bool same = last && last->data == f->data && last->size == f->size;
         f->header = same ? last->header : make_header(kind, flags, tag, f->size, crc(0, f->data, f->size, NULL));
@@ -64,7 +65,7 @@ FUNCTION(resume_swap, "") {
         for (i = 0; i < flying; i++) {
             size_t before = flights[i].moved;
             if ((outcome = ready[i].revents ? advance(&flights[i]) : GOING) > LANDED) break;
-            if (flights[i].moved > before) moved = true, yield_until_ns = MAX(yield_until_ns, now_ns() + YIELD_NS);
+            if (flights[i].moved > before) moved = true, flights[i].moved_ns = now_ns(), yield_until_ns = MAX(yield_until_ns, flights[i].moved_ns + YIELD_NS);
             if (outcome == GOING) flights[kept++] = flights[i];
         }
         if (outcome <= LANDED) flying = kept;
@@ -74,14 +75,14 @@ FUNCTION(resume_swap, "") {
         return Py_BuildValue("iin", outcome, flights[i].peer, outcome == BROKEN ? (size_t)flights[i].error : flights[i].moved);
     if (!flying) return PyLong_FromUnsignedLongLong(flags);
     PyObject *peers = PyList_New(moved ? 0 : flying);
-    for (i = 0; peers && !moved && i < flying; i++) PyList_SET_ITEM(peers, i, PyLong_FromLong(flights[i].peer));
+    for (i = 0; peers && !moved && i < flying; i++) PyList_SET_ITEM(peers, i, Py_BuildValue("iL", flights[i].peer, (long long)flights[i].moved_ns));
     return peers;
 }
 
 FUNCTION(swap, "ornnn") {
     PyObject *sends, *receives;
     if (!PyArg_ParseTuple(object, "O!O!", &PyDict_Type, &sends, &PyDict_Type, &receives)) return NULL;
-    flying = 0, tag = n[1], flags = n[2], yield_until_ns = now_ns() + PATIENCE_NS;
+    flying = 0, tag = n[1], flags = n[2], began_ns = now_ns(), yield_until_ns = began_ns + PATIENCE_NS;
     REQUIRE(board(sends, false, buffer, n[0]) && board(receives, true, buffer, n[0]));
     return resume_swap_body(self, buffer, n, object);
 }
