@@ -75,6 +75,11 @@ class Seat:
         self.processors = memory.cast("q")[4 :: self.stride // 8]
         """Where each member ran last."""
 
+    def warm(self) -> None:
+        """Faults this member's slots in, so that its first large round does not pay for them."""
+        if len(self.places) > 1:
+            self.pages.populate(self.index * self.stride, self.stride)
+
 
 class Arena:
     """`enter` and `leave` are only for the one thread that is in a collective."""
@@ -97,7 +102,6 @@ class Arena:
         self._alone.region = self._everybody.region = 0
         if standing.spec.transport == "auto" and self._workers > 1:
             self._everybody.pages.share(fd, _offset(self._workers, 0))
-            self._everybody.pages.populate(self._place * self._everybody.stride, self._everybody.stride)
 
     def seat(self, ranks: list[int] | range) -> Seat:
         """The one seat among these neighbours. If its `region` is not zero, use it only after `enter`."""

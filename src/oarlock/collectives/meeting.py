@@ -112,6 +112,8 @@ class Meeting:
         standing, command = self.standing, self.standing.command
         if standing.targets is not None and (absent := sorted(set(self.ranks) - standing.targets)):
             raise RuntimeError(f"{what} needs ranks {absent}, which did not get command {command}")
+        if self._command < 0 and self._is_world:
+            self.seat.warm()
         self._command, self._base = command, command * _MIX & _MASK
         if self._crowded and now_ns() > self._spread_ns + _SPREAD_REST_NS:
             self._spread_at = self._base + 2
