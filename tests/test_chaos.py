@@ -17,7 +17,7 @@ import oarlock
 ROOT = Path(__file__).resolve().parent.parent
 sys.path.insert(0, str(ROOT))
 
-from chaos import bugs, plan, runs, soak  # noqa: E402
+from chaos import bugs, pairs, plan, runs, soak  # noqa: E402
 from chaos.checks import store  # noqa: E402
 from chaos.promises import PROMISES, verdict  # noqa: E402
 from chaos.record import History  # noqa: E402
@@ -46,6 +46,11 @@ def broken(plans, verdicts, but=None):
     return {f"{p['seed']}, {plan.summary(p)}": wrong for p, wrong in zip(plans, found, strict=True) if wrong}
 
 
+def paired():
+    """A paused store or relay beside a stuck worker or a silent link, a paused bystander, a frozen relay."""
+    return [pairs.draw(number) for number in (3, 49, 56, 39)]
+
+
 def with_tls():
     plans = (drawn | {"tls": True} for drawn in sample() if drawn["hosts"])
     return [
@@ -56,7 +61,7 @@ def with_tls():
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("choose", [sample, with_tls])
+@pytest.mark.parametrize("choose", [sample, with_tls, paired])
 def test_every_promise_holds_under_every_kind_of_fault(choose, tmp_path):
     """Other tests crowd the machine meanwhile, so the tighter times have a test of their own."""
     plans = choose()
