@@ -24,21 +24,19 @@ class Ear:
         self._bell = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
         self._for_borrower.register(self._bell, select.POLLIN)
         self._borrower: int | None = None
-        self._lent, self._changing = interruptible(threading.RLock()), interruptible(threading.RLock())
+        self._lent, self._ringing = interruptible(threading.RLock()), interruptible(threading.RLock())
         self._open = True
         loop.on_readable(self._for_loop.fileno(), self._listen_on_loop)
 
     def add(self, fd: int, reader: Callable[[], object]) -> None:
-        with self._changing:
-            self._readers[fd] = reader
-            self._for_loop.register(fd, select.EPOLLIN)
-            self._for_borrower.register(fd, select.POLLIN)
+        self._readers[fd] = reader
+        self._for_loop.register(fd, select.EPOLLIN)
+        self._for_borrower.register(fd, select.POLLIN)
 
     def remove(self, fd: int) -> None:
-        with self._changing:
-            if self._readers.pop(fd, None):
-                self._for_loop.unregister(fd)
-                self._for_borrower.unregister(fd)
+        if self._readers.pop(fd, None):
+            self._for_loop.unregister(fd)
+            self._for_borrower.unregister(fd)
 
     def _listen_on_loop(self) -> None:
         self._read(self._for_loop.poll(0, len(self._readers) + 1))
@@ -51,9 +49,11 @@ class Ear:
                 os.eventfd_read(fd)
 
     def _tell_loop_of(self, events: int) -> None:
-        with self._changing:
-            for fd in [*self._readers]:
+        for fd in [*self._readers]:
+            try:
                 self._for_loop.modify(fd, events)
+            except FileNotFoundError:  # The loop has just removed it.
+                continue
 
     def borrow(self, idle: Callable[[], bool]) -> None:
         """Listens on this thread for as long as `idle`. Whoever ends that from elsewhere must `nudge`."""
@@ -75,7 +75,7 @@ class Ear:
 
     def nudge(self) -> None:
         if self._borrower not in (None, threading.get_ident()):
-            with self._changing:
+            with self._ringing:
                 if self._bell >= 0:
                     os.eventfd_write(self._bell, 1)
 
@@ -89,7 +89,7 @@ class Ear:
         """Waits for the borrower to leave. No reader is called after that."""
         self._open = False
         self.nudge()
-        with self._lent, self._changing:
+        with self._lent, self._ringing:
             self._readers.clear()
             self._for_loop.close()
             bell, self._bell = self._bell, -1

@@ -30,7 +30,7 @@ from oarlock.membership.timing import PING_S
 from oarlock.wire.locks import interruptible
 
 _MARK_BYTES = WINDOW_BYTES // 8
-"""Cost between two requests for an acknowledgement."""
+"""Cost between two marks. A mark repays the cost before it, once every worker has passed it."""
 _RESERVE_BYTES = 16 * MIN_COST_BYTES
 _GRACE_S = 0.05
 _FREE_AT_ONCE = 10_000
@@ -175,12 +175,14 @@ class Issuer:
             self._generation.check()
         self.refuse()
         numbering = self.numbering
-        if (spent := numbering.spent) + cost > self._marked + _MARK_BYTES and spent > self._marked:
-            number = self._post(self._ports.write, SYNC, 0, b"", None, True)
-            self._marked = spent + MIN_COST_BYTES
-            self._marks.append((number, self._marked))
-            self._ports.flush()
         self._repay()
+        if (spent := numbering.spent) + cost > self._marked + _MARK_BYTES and spent > self._marked:
+            # While the queue is short, the acknowledgements of fetches and ticks are enough.
+            if spent - self._repaid > 2 * _MARK_BYTES:
+                self._post(self._ports.write, SYNC, 0, b"", None, True)
+                self._ports.flush()
+            self._marked = numbering.spent
+            self._marks.append((numbering.number, self._marked))
         while numbering.spent + cost + _RESERVE_BYTES > self._repaid + WINDOW_BYTES:
             self._await_mark(self._marks[0][0])
             self._repay()
