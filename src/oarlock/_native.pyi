@@ -67,6 +67,9 @@ def carry(state: _Bytes, span: _Bytes, fd: int, sending: bool, lender: int, addr
 def relax(since_ns: int, /) -> bool:
     """Yields the processor once, unless a wait that began at `since_ns` should now sleep instead."""
 
+def await_readable(fd: int, since_ns: int, /) -> None:
+    """Yields until `fd` is readable, the core is wanted, or 15 ms have passed since `since_ns`."""
+
 def beat(stamp: memoryview, lease: memoryview, period_ms: int, grace_ns: int, /) -> NoReturn:
     """Without the GIL, keeps writing the time to `stamp`. Ends the process `grace_ns` after `lease`."""
 

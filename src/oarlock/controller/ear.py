@@ -11,6 +11,8 @@ import select
 import threading
 from collections.abc import Callable
 
+from oarlock._native import await_readable
+from oarlock.membership.timing import now_ns
 from oarlock.wire.locks import interruptible
 from oarlock.wire.loop import Loop
 
@@ -20,9 +22,9 @@ class Ear:
 
     def __init__(self, loop: Loop) -> None:
         self._readers: dict[int, Callable[[], object]] = {}
-        self._for_loop, self._for_borrower = select.epoll(), select.poll()
+        self._for_loop, self._for_borrower = select.epoll(), select.epoll()
         self._bell = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
-        self._for_borrower.register(self._bell, select.POLLIN)
+        self._for_borrower.register(self._bell, select.EPOLLIN)
         self._borrower: int | None = None
         self._lent, self._ringing = interruptible(threading.RLock()), interruptible(threading.RLock())
         self._open = True
@@ -31,7 +33,7 @@ class Ear:
     def add(self, fd: int, reader: Callable[[], object]) -> None:
         self._readers[fd] = reader
         self._for_loop.register(fd, select.EPOLLIN)
-        self._for_borrower.register(fd, select.POLLIN)
+        self._for_borrower.register(fd, select.EPOLLIN)
 
     def remove(self, fd: int) -> None:
         if self._readers.pop(fd, None):
@@ -55,16 +57,22 @@ class Ear:
             except FileNotFoundError:  # The loop has just removed it.
                 continue
 
-    def borrow(self, idle: Callable[[], bool]) -> None:
-        """Listens on this thread for as long as `idle`. Whoever ends that from elsewhere must `nudge`."""
+    def borrow(self, idle: Callable[[], bool], eager: bool) -> None:
+        """Listens on this thread for as long as `idle`. Whoever ends that from elsewhere must `nudge`.
+
+        If `eager`, it yields for a while before it sleeps, as a worker in a collective does.
+        """
         with self._lent:
             if not self._open:
                 return
             try:
                 self._borrower = threading.get_ident()
                 self._tell_loop_of(0)
+                listener, since_ns = self._for_borrower, now_ns()
                 while self._open and idle():
-                    self._read(self._for_borrower.poll())
+                    if eager:
+                        await_readable(listener.fileno(), since_ns)
+                    self._read(listener.poll(-1, len(self._readers) + 1))
             finally:
                 self._borrower = None
                 self._tell_loop_of(select.EPOLLIN)
@@ -92,5 +100,6 @@ class Ear:
         with self._lent, self._ringing:
             self._readers.clear()
             self._for_loop.close()
+            self._for_borrower.close()
             bell, self._bell = self._bell, -1
             os.close(bell)

@@ -16,6 +16,7 @@ from collections.abc import Callable, Generator
 from concurrent.futures import Future
 from typing import Any, TypeAlias
 
+from oarlock.controller.doors import usable_cores
 from oarlock.controller.generation import Generation
 from oarlock.controller.issuer import Issuer
 from oarlock.controller.ranks import Ranks, RankSets
@@ -73,6 +74,8 @@ class Fetches:
         generation.soon(lambda: generation.loop.every(PING_S / 2, self._report_ripe))
 
     def _run_errands(self) -> None:
+        spec = self._generation.spec
+        eager = spec.direct and usable_cores() > spec.size + 1
         while errand := self._errands.get():
             try:
                 errand()
@@ -80,10 +83,9 @@ class Fetches:
                 _log.exception("a future's callback raised")
             del errand
             if self._results.requests and self._errands.empty():
-                with contextlib.suppress(
-                    Exception
-                ):  # It has ended the generation, which the futures will hear.
-                    self._ports.ear.borrow(self._errands.empty)
+                # A reader that raised has ended the generation, which the futures will hear.
+                with contextlib.suppress(Exception):
+                    self._ports.ear.borrow(self._errands.empty, eager)
 
     def _hand_over(self, errand: Callable[[], object] | None) -> None:
         self._errands.put(errand)

@@ -43,7 +43,7 @@ class Replier:
 
     def offer(self, command: int, value: Any) -> None:
         if payload := _marshalled(value, commands.OFFERED_BYTES):
-            self._write(commands.OFFERED, command, payload)
+            self._put(encode(commands.OFFERED, 0, command, payload))
 
     @staticmethod
     def prepare(value: Any) -> bytes | list[Any] | Parcel:
