@@ -279,3 +279,19 @@ def test_a_collective_with_a_member_that_lacks_the_command_raises_at_once(sessio
         session.on([0, 1, 3]).call(oarlock.allreduce, 1.0).get()
     assert "[2]" in caught.value.traceback
     assert session.on([3, 2, 1, 0]).call(oarlock.allreduce, 1.0).gather() == [4] * 4
+
+
+@pytest.mark.parametrize("layout", ["hosts"])
+@pytest.mark.parametrize("at", [0, 2_500_000, 4_999_999])
+def test_an_overflow_in_any_batch_of_a_long_crossing_reaches_everyone(session, at):
+    def overflows(value):
+        x = np.ones(5_000_000, "int32")
+        x[at] = value
+        try:
+            return int(oarlock.allreduce(x, out=x).sum())
+        except OverflowError:
+            return None
+
+    size = len(session.members)
+    assert session.call(overflows, 2**30).gather() == [None] * size
+    assert session.call(overflows, 1).gather() == [5_000_000 * size] * size

@@ -46,6 +46,7 @@ def swap(
     kind: int,
     tag: int,
     flags: int,
+    may_wait: bool,
     /,
 ) -> int | list[tuple[int, int]] | tuple[int, int, int]:
     """Sends and receives one frame for each entry of two dicts, by peer, for at most a slice or two.
@@ -53,10 +54,10 @@ def swap(
     `fds` has two C ints for each peer, to read and to write. The views must be contiguous, and stay alive
     until the swap is done. Returns everyone's flags when it is; a list when it must be resumed, of each
     awaited frame's peer and when it last moved, or empty if bytes moved; or what went wrong, the peer, and
-    the errno or bytes received.
+    the errno or bytes received. If it may not wait it moves what it can, and a list is empty.
     """
 
-def resume_swap() -> int | list[tuple[int, int]] | tuple[int, int, int]: ...
+def resume_swap(may_wait: bool, /) -> int | list[tuple[int, int]] | tuple[int, int, int]: ...
 def carry(state: _Bytes, span: _Bytes, fd: int, sending: bool, lender: int, address: int, /) -> int:
     """Works on one end of a span for a slice or two, without the GIL. Returns 0, an errno, or -1 at a hangup.
 

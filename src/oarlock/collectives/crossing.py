@@ -8,9 +8,10 @@ more than a send, so there little data is gathered by doubling, which takes the 
 from __future__ import annotations
 
 from collections.abc import Callable
+from typing import TypeAlias
 
 from oarlock._native import fold, width
-from oarlock.collectives.meeting import Meeting
+from oarlock.collectives.meeting import Chores, Meeting
 from oarlock.wire.values import allocate
 
 _HOP_BYTES = 128 << 10
@@ -19,6 +20,19 @@ _ONE_HOP_PEERS = 8
 _PIECE_BYTES = 32 << 10
 _DOUBLING_BYTES = {"tcp": 128 << 10, "pipe": 64 << 10}
 """Of all members together. Past this the bytes that doubling passes on cost more than the sends it saves."""
+
+Trip: TypeAlias = Callable[[Chores, Chores], bool]
+"""Does the first chores before it writes its result, and the second after it has read its data.
+
+It returns whether an integer did not fit, anywhere in the lane.
+"""
+
+
+def stay(first: Chores, second: Chores) -> bool:
+    """The trip of a worker that is in no lane."""
+    for chore in (*first, *second):
+        chore()
+    return False
 
 
 class Scratch:
@@ -53,8 +67,8 @@ class Crossing:
         extra = lanes * len(self._others) * (self._in_bytes - (self._in_bytes + self._out_bytes) / len(ranks))
         self._one_hop_items = 0.0 if len(ranks) > _ONE_HOP_PEERS else _HOP_BYTES / max(extra, 1e-9)
 
-    def plan(self, data: memoryview, out: memoryview) -> Callable[[], bool]:
-        """`out` may be `data`. A run returns whether an integer did not fit, anywhere in the lane."""
+    def plan(self, data: memoryview, out: memoryview) -> Trip:
+        """`out` may be `data`."""
         size, out_size, me, exchange = self._in_bytes, self._out_bytes, self._me, self._meeting.exchange
         if len(data) * len(self._ranks) <= self._doubling_bytes:
             return self._plan_doubling(data, out)
@@ -67,27 +81,30 @@ class Crossing:
             rank: out[i * step * out_size : (i + 1) * step * out_size] for i, rank in enumerate(owners)
         }
         if me not in pieces:
-            return lambda: bool(exchange(pieces, {}) | exchange({}, results))
+            return lambda first, second: bool(
+                exchange(pieces, {}, 0, first) | exchange({}, results, 0, second)
+            )
         mine = results.pop(me)
         fold_mine, sends = self.plan_fold(pieces, pieces.pop(me), mine), dict.fromkeys(self._others, mine)
-        return lambda: bool(exchange(sends, results, fold_mine()))
+        return lambda first, second: bool(exchange(sends, results, fold_mine(first, ()), second))
 
-    def plan_fold(
-        self, sends: dict[int, memoryview], mine: memoryview, out: memoryview
-    ) -> Callable[[], bool]:
+    def plan_fold(self, sends: dict[int, memoryview], mine: memoryview, out: memoryview) -> Trip:
         """Sends, and folds what arrives from each of the others with `mine`."""
         size, exchange, recipe = len(mine), self._meeting.exchange, self._recipe
         block = _arrivals.take(size * len(self._others))
         theirs = {rank: block[i * size : (i + 1) * size] for i, rank in enumerate(self._others)}
         sources = [theirs.get(rank, mine) for rank in self._ranks]
 
-        def run() -> bool:
-            exchange(sends, theirs)
-            return fold(recipe, out, sources)
+        def run(first: Chores, second: Chores) -> bool:
+            exchange(sends, theirs, 0, first)
+            overflowed = fold(recipe, out, sources)
+            for chore in second:
+                chore()
+            return overflowed
 
         return run
 
-    def _plan_doubling(self, data: memoryview, out: memoryview) -> Callable[[], bool]:
+    def _plan_doubling(self, data: memoryview, out: memoryview) -> Trip:
         """Row `k` of the block is from the member `k` places after this one. Each hop doubles the rows."""
         ranks, size, exchange, recipe = self._ranks, len(data), self._meeting.exchange, self._recipe
         count, place = len(ranks), ranks.index(self._me)
@@ -98,8 +115,9 @@ class Crossing:
             hops.append(({ranks[place - rows]: sent}, {ranks[(place + rows) % count]: received}))
         sources = [block[(index - place) % count * size :][:size] for index in range(count)]
 
-        def run() -> bool:
+        def run(first: Chores, second: Chores) -> bool:
             sources[place][:] = data
+            stay(first, second)
             for sends, receives in hops:
                 exchange(sends, receives)
             return fold(recipe, out, sources)

@@ -12,9 +12,9 @@ import os
 import threading
 import time
 import traceback
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
-from typing import Any, NoReturn, TypeVar
+from typing import Any, NoReturn, TypeAlias, TypeVar
 
 import numpy as np
 from xxhash import xxh3_64_intdigest
@@ -41,6 +41,8 @@ _SPREAD_EVERY = 16
 _SPREAD_REST_NS = 1_000_000
 _HUNG_UP, _DAMAGED, _UNEXPECTED = 2, 4, 5
 _T = TypeVar("_T")
+Chores: TypeAlias = Sequence[Callable[[], object]]
+"""Rounds on the island, to do while frames are on their way."""
 in_collective = threading.Lock()
 ONE_AT_A_TIME = "a worker can be in only one collective, send or recv at a time, and a forked child in none"
 
@@ -151,7 +153,11 @@ class Meeting:
         return status
 
     def exchange(
-        self, sends: Mapping[int, memoryview], receives: Mapping[int, memoryview], flags: int = 0
+        self,
+        sends: Mapping[int, memoryview],
+        receives: Mapping[int, memoryview],
+        flags: int = 0,
+        meanwhile: Chores = (),
     ) -> int:
         """Moves one frame to or from each peer, all at once. Returns everyone's `flags`, or-ed together."""
         linked = self._linked
@@ -162,7 +168,13 @@ class Meeting:
                 self._fds[peer] = stream.read_fd, stream.write_fd
                 linked.add(peer)
                 self.standing.moved()
-        outcome = swap((sends, receives), self._fds, CHUNK, self.tag, flags)
+        outcome = swap((sends, receives), self._fds, CHUNK, self.tag, flags, not meanwhile)
+        for chore in meanwhile:
+            if type(outcome) is tuple:
+                break
+            chore()
+            if type(outcome) is list:
+                outcome = resume_swap(False)
         return outcome if type(outcome) is int else self._finish_exchange(outcome)
 
     def _finish_exchange(self, outcome: int | list[tuple[int, int]] | tuple[int, int, int]) -> int:
@@ -175,7 +187,7 @@ class Meeting:
             else:
                 self.standing.moved()
                 self.standing.check()
-            outcome = resume_swap()
+            outcome = resume_swap(True)
         self.standing.moved()
         return outcome
 

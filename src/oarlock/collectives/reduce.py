@@ -9,16 +9,16 @@ from __future__ import annotations
 
 import functools
 import itertools
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
 
 from oarlock._native import width
 from oarlock.collectives.arena import SLOT_BYTES
-from oarlock.collectives.crossing import Crossing, Scratch
+from oarlock.collectives.crossing import Crossing, Scratch, Trip, stay
 from oarlock.collectives.folds import WIDE_IN, WIDE_OUT, recipe_for
-from oarlock.collectives.meeting import FLAGGED, Meeting
+from oarlock.collectives.meeting import FLAGGED, Chores, Meeting
 from oarlock.collectives.turns import Step, cut, in_turn
 from oarlock.wire.values import bytes_of
 
@@ -45,13 +45,20 @@ class _Round(NamedTuple):
     mine: int
 
 
+class _Batch(NamedTuple):
+    """What crosses at one time: rounds, each with room for this worker's piece before and after."""
+
+    rounds: list[tuple[_Round, memoryview, memoryview]]
+    cross: Trip
+
+
 def plan_allreduce(meeting: Meeting, op: str, dtype: np.dtype, items: int) -> Step:
     """The step takes C-contiguous arrays that are either the same memory or apart."""
     recipe, members = recipe_for(op, dtype, len(meeting.ranks)), len(meeting.ranks)
     if len(meeting.islands) == members:
         return in_turn(meeting, _between_loners(meeting, recipe, items))
     if len(meeting.islands) > 1:
-        return in_turn(meeting, _across_islands(meeting, recipe, items))
+        return _across_islands(meeting, recipe, items)
     if items * dtype.itemsize * members <= _ONE_ROUND_BYTES:
         return _in_one_round(meeting, recipe, items)
     rounds = _rounds(meeting, recipe, items, members)
@@ -96,7 +103,9 @@ def _between_loners(meeting: Meeting, recipe: int, items: int) -> Iterator[Step]
 
     def run(start: int, stop: int, source: np.ndarray, out: np.ndarray) -> bool:
         data, result = bytes_of(source), bytes_of(out)
-        return crossing.plan(data[start * size : stop * size], result[start * out_size : stop * out_size])()
+        return crossing.plan(data[start * size : stop * size], result[start * out_size : stop * out_size])(
+            (), ()
+        )
 
     if items * size > _STAGED_BYTES:
         return (functools.partial(run, *batch) for batch in cut(0, items, _CROSSING_BYTES // size))
@@ -105,14 +114,14 @@ def _between_loners(meeting: Meeting, recipe: int, items: int) -> Iterator[Step]
 
     def run_staged(source: np.ndarray, out: np.ndarray) -> bool:
         data[:] = bytes_of(source)
-        overflowed = cross()
+        overflowed = cross((), ())
         bytes_of(out)[:] = result
         return overflowed
 
     return iter([run_staged])
 
 
-def _across_islands(meeting: Meeting, recipe: int, items: int) -> Iterator[Step]:
+def _across_islands(meeting: Meeting, recipe: int, items: int) -> Step:
     """Each of the first few workers on a host carries its piece over a lane of its own."""
     islands, wide_size, out_size = meeting.islands, width(recipe | WIDE_IN, False), width(recipe, True)
     worth = items * wide_size // (_LANE_BYTES * (len(islands) - 1))
@@ -121,42 +130,62 @@ def _across_islands(meeting: Meeting, recipe: int, items: int) -> Iterator[Step]
     crossing = Crossing(meeting, lane, recipe | WIDE_IN, lanes)
 
     @functools.cache
-    def load(*sizes: int) -> tuple[list[memoryview], Callable[[], bool], list[memoryview]]:
+    def load(*sizes: int) -> tuple[list[memoryview], Trip, list[memoryview]]:
         """Room for pieces of these sizes before the crossing and after it, and the crossing itself."""
         partial, result = _partials.take(sum(sizes) * wide_size), _results.take(sum(sizes) * out_size)
         starts = list(itertools.accumulate(sizes, initial=0))[:-1]
-        cross = crossing.plan(partial, result) if meeting.place < lanes else bool
+        cross = crossing.plan(partial, result) if meeting.place < lanes else stay
         return [partial[at * wide_size :] for at in starts], cross, [result[at * out_size :] for at in starts]
 
     rounds = list(_rounds(meeting, recipe, items, lanes))
+    batches = []
     for start, stop in cut(0, len(rounds), max(1, _CROSSING_BYTES // (rounds[0].piece * wide_size))):
-        batch = rounds[start:stop]
-        yield _carry(meeting, recipe, batch, *load(*(each.mine for each in batch)))
+        partials, cross, results = load(*(each.mine for each in rounds[start:stop]))
+        batches.append(_Batch(list(zip(rounds[start:stop], partials, results, strict=True)), cross))
+    return _Carrier(meeting, recipe, batches).plan()
 
 
-def _carry(
-    meeting: Meeting,
-    recipe: int,
-    rounds: list[_Round],
-    partials: list[memoryview],
-    cross: Callable[[], bool],
-    results: list[memoryview],
-) -> Step:
-    fold_mine, share_mine = meeting.island.fold_mine, meeting.island.share_mine
-    folds = [(mine, *each[:3]) for mine, each in zip(partials, rounds, strict=True)]
-    shares = [(mine, *each[:3]) for mine, each in zip(results, rounds, strict=True)]
-    wide, size = recipe | WIDE_OUT, width(recipe, True)
+class _Carrier:
+    """While one batch crosses, the island shares the batch before it and folds the batch after."""
 
-    def run(source: np.ndarray, out: np.ndarray) -> bool:
-        tag = meeting.tag
-        for mine, start, stop, piece in folds:
-            if (status := fold_mine(source, mine, tag, wide, start, stop, piece)) >= 0:
-                meeting.persist(status, fold_mine, source, mine, tag, wide, start, stop, piece)
-        lost = cross()
-        for mine, start, stop, piece in shares:
-            if (status := share_mine(mine, out, tag, lost, size, start, stop, piece)) >= 0:
-                status = meeting.persist(status, share_mine, mine, out, tag, lost, size, start, stop, piece)
-        # Every round of a batch carries the same flags.
-        return status == FLAGGED
+    def __init__(self, meeting: Meeting, recipe: int, batches: list[_Batch]) -> None:
+        self._meeting, self._batches = meeting, batches
+        self._recipe, self._size = recipe | WIDE_OUT, width(recipe, True)
+        self._fold_mine, self._share_mine = meeting.island.fold_mine, meeting.island.share_mine
+        self._overflowed = False
 
-    return run
+    def plan(self) -> Step:
+        return self._run_one if len(self._batches[0].rounds) == len(self._batches) == 1 else self._run
+
+    def _run_one(self, source: np.ndarray, out: np.ndarray) -> bool:
+        ((each, partial, result),), cross = self._batches[0]
+        self._overflowed = False
+        self._fold(each, source, partial)
+        self._share(each, result, out, cross((), ()))
+        return self._overflowed
+
+    def _run(self, source: np.ndarray, out: np.ndarray) -> bool:
+        standing, chore = self._meeting.standing, functools.partial
+        folds = ([chore(self._fold, each, source, mine) for each, mine, _ in b.rounds] for b in self._batches)
+        self._overflowed = stay((), next(folds))
+        shares: Chores = ()
+        for rounds, cross in self._batches:
+            standing.moved()
+            standing.check()
+            lost = cross(shares, next(folds, ()))
+            shares = [chore(self._share, each, mine, out, lost) for each, _, mine in rounds]
+        stay(shares, ())
+        return self._overflowed
+
+    def _fold(self, each: _Round, source: np.ndarray, mine: memoryview) -> None:
+        start, stop, piece, _ = each
+        args = source, mine, self._meeting.tag, self._recipe, start, stop, piece
+        if (status := self._fold_mine(*args)) >= 0:
+            self._meeting.persist(status, self._fold_mine, *args)
+
+    def _share(self, each: _Round, mine: memoryview, out: np.ndarray, lost: bool) -> None:
+        start, stop, piece, _ = each
+        args = mine, out, self._meeting.tag, lost, self._size, start, stop, piece
+        if (status := self._share_mine(*args)) >= 0:
+            status = self._meeting.persist(status, self._share_mine, *args)
+        self._overflowed |= status == FLAGGED

@@ -51,14 +51,14 @@ static bool board(PyObject *views, bool reading, Py_buffer *fds, uint8_t kind) {
     return true;
 }
 
-FUNCTION(resume_swap, "") {
+FUNCTION(resume_swap, "n") {
     static struct pollfd ready[2 * MAX_SOURCES];
     int outcome = GOING;
-    bool moved = false;
+    bool may_wait = n[0], moved = !may_wait;
     size_t i = 0;
     PyThreadState *thread = PyEval_SaveThread();
     int64_t start = now_ns();
-    for (bool first = true; flying && outcome <= LANDED && now_ns() < start + SLICE_NS; first = false) {
+    for (bool first = true; flying && outcome <= LANDED && (first || (may_wait && now_ns() < start + SLICE_NS)); first = false) {
         for (i = 0; i < flying; i++) ready[i] = (struct pollfd){flights[i].fd, flights[i].reading ? POLLIN : POLLOUT, first};
         if (!first && !poll(ready, flying, 0) && !linger(yield_until_ns)) poll(ready, flying, SLICE_NS / 1000000);
         size_t kept = 0;
@@ -79,12 +79,12 @@ FUNCTION(resume_swap, "") {
     return peers;
 }
 
-FUNCTION(swap, "ornnn") {
+FUNCTION(swap, "ornnnn") {
     PyObject *sends, *receives;
     if (!PyArg_ParseTuple(object, "O!O!", &PyDict_Type, &sends, &PyDict_Type, &receives)) return NULL;
     flying = 0, tag = n[1], flags = n[2], began_ns = now_ns(), yield_until_ns = began_ns + PATIENCE_NS;
     REQUIRE(board(sends, false, buffer, n[0]) && board(receives, true, buffer, n[0]));
-    return resume_swap_body(self, buffer, n, object);
+    return resume_swap_body(self, buffer, n + 3, object);
 }
 
 PyMethodDef swap_functions[] = {EXPORT(swap), EXPORT(resume_swap), {NULL}};
