@@ -27,7 +27,8 @@ def test_a_damaged_command_never_runs(session, monkeypatch, tmp_path):
     assert not (tmp_path / "seen").exists()
 
 
-def test_a_damaged_push_is_never_seen(session, monkeypatch, tmp_path):
+@pytest.mark.parametrize("count", [MB, 3 * MB])
+def test_a_damaged_push_is_never_seen(session, count, monkeypatch, tmp_path):
     def damaged(lane, span, *args, send=stripes.send_span):
         """The worker gets, or on this machine reads, a byte that changed after its checksum."""
         if span.readonly:
@@ -37,9 +38,16 @@ def test_a_damaged_push_is_never_seen(session, monkeypatch, tmp_path):
         send(lane, span, *args)
         return expected
 
+    def damaged_loan(piece):
+        expected = checksum(piece)
+        if piece.flags.writeable:
+            piece[-1] ^= 1
+        return expected
+
     monkeypatch.setattr(stripes, "send_span", damaged)
+    monkeypatch.setattr(stripes, "checksum", damaged_loan)
     with pytest.raises(oarlock.LinkFailed, match="push"):
-        session.call(lambda _: (tmp_path / "seen").touch(), np.ones(MB)).get()
+        session.call(lambda _: (tmp_path / "seen").touch(), np.ones(count)).get()
     assert not (tmp_path / "seen").exists()
 
 

@@ -165,7 +165,7 @@ def forbid_reading():
     def read_nowhere(lane, into, beat, lender=0, address=0, receive=lanes.receive_span):
         return receive(lane, into, beat, lender, 0)
 
-    lanes.receive_span = read_nowhere
+    lanes.receive_span, lanes.read_from = read_nowhere, lambda *_: False
 
 
 def damage_reads():
@@ -174,12 +174,18 @@ def damage_reads():
     def read_badly(lane, into, beat, lender=0, address=0, receive=lanes.receive_span):
         return receive(lane, into, beat, lender, address - 1 if lender else 0)
 
-    lanes.receive_span = read_badly
+    def borrow_badly(pid, address, into, read=lanes.read_from):
+        whole = read(pid, address, into)
+        into[-1] ^= 1
+        return whole
+
+    lanes.receive_span, lanes.read_from = read_badly, borrow_badly
 
 
 @pytest.mark.parametrize("fault", [forbid_reading, damage_reads])
-def test_what_a_worker_cannot_read_from_the_controller_is_sent_instead(fault):
-    shard = noise(40 * MIB)
+@pytest.mark.parametrize("size_bytes", [3 * MIB, 40 * MIB])
+def test_what_a_worker_cannot_read_from_the_controller_is_sent_instead(fault, size_bytes):
+    shard = noise(size_bytes)
     with oarlock.Session(3) as session:
         session.on(1).call(fault).get()
         for _ in range(2):

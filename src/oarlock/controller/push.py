@@ -13,16 +13,16 @@ import math
 import threading
 import time
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from dataclasses import dataclass, replace
 from functools import partial
 
 from oarlock.controller.doors import MailDoor, usable_cores
 from oarlock.controller.generation import Generation
 from oarlock.controller.issuer import Issuer
-from oarlock.controller.stripes import JOINED_SPAN_BYTES, Exchange
+from oarlock.controller.stripes import JOINED_SPAN_BYTES, Exchange, loan_of
 from oarlock.errors import Cause, ChannelError, LinkFailed, Refused
-from oarlock.membership.cargo import MISSING, WHOLE, Claim, Offer, Request, Seal, names_of, seated
+from oarlock.membership.cargo import MISSING, WHOLE, Claim, Loan, Offer, Request, Seal, names_of, seated
 from oarlock.wire.gangs import Gang
 from oarlock.wire.handshake import Hello, split_address
 from oarlock.wire.locks import interruptible
@@ -51,6 +51,8 @@ _SEATED_STRIPE_BYTES = 32 << 20
 """Moving a thread to another processor costs more than it saves on a shorter stripe."""
 _FORWARDED_SPAN_BYTES = 16 << 20
 """A worker passes on only whole spans. Shorter ones cost more hand-overs of the GIL."""
+_LOAN_BYTES, _BORROWED_BYTES = 16 << 20, 128 << 20
+"""A push of no more than this, to be checksummed and to be read in all, is not worth threads and stripes."""
 _PROGRESS_S = 0.1
 
 
@@ -161,8 +163,40 @@ class _Push:
             for rank in ranks:
                 by_host[self._generation.spec.part_of(rank).address].append(rank)
             routes += [_Route(parcel, local, name) for local in by_host.values()]
-        self._send(self._through_shelves(routes) if keep else routes)
+        self._send(self._through_shelves(routes) if keep else self._through_loans(routes))
         self._report()
+
+    def _through_loans(self, routes: list[_Route]) -> list[_Route]:
+        """Has all targets of a small push read it at once, in one round trip. Returns what is still owed."""
+        if (
+            not self._pusher.lends
+            or self._total_bytes > _BORROWED_BYTES
+            or sum(route.parcel.size_bytes for route in routes) > _LOAN_BYTES
+            or any(route.parcel.fragmented or route.parcel.lazy for route in routes)
+        ):
+            return routes
+        owed: list[_Route] = []
+
+        def lend(parcel: Parcel, rank: int, loan: Loan) -> Generator[None]:
+            exchange = Exchange(self._generation, self._check, [rank])
+            with self._pusher.lane(rank, exchange) as lane:
+                exchange.ask(lane, loan)
+                yield
+                if exchange.verdict(lane) == WHOLE:
+                    return self._count(1, parcel.size_bytes)
+                self._pusher.lends = False
+                owed.append(_Route(parcel, [rank]))
+
+        with contextlib.ExitStack() as stack:
+            asked = []
+            for route in routes:
+                loan = loan_of(route.parcel, self._transfer)
+                for rank in route.ranks:
+                    asked.append(stack.enter_context(contextlib.closing(lend(route.parcel, rank, loan))))
+                    next(asked[-1])
+            for each in asked:
+                next(each, None)
+        return owed
 
     def _through_shelves(self, routes: list[_Route]) -> list[_Route]:
         """Sends each host what its shelf lacks, once. Returns what is still owed, for want of room there."""
@@ -198,6 +232,8 @@ class _Push:
             return exchange.verdict(lane)
 
     def _send(self, routes: list[_Route]) -> None:
+        if not routes:
+            return
         pusher, far = self._pusher, any(self._is_far(route.ranks[0]) for route in routes)
         hosts = len({self._generation.spec.part_of(route.ranks[0]).address for route in routes})
         lanes = min(_LANES, _FAR_LANES * hosts) if far else min(_NEAR_LANES, max(pusher.cores, 2))

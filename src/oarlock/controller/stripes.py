@@ -11,15 +11,16 @@ import itertools
 import os
 from collections.abc import Callable, Generator
 from functools import partial
+from typing import Any
 
 import msgspec
 import numpy as np
 
 from oarlock.controller.generation import Generation
 from oarlock.errors import ChannelTimeout
-from oarlock.membership.cargo import WHOLE, Offer, Request
+from oarlock.membership.cargo import WHOLE, Loan, Offer, Request
 from oarlock.membership.timing import LINK_SILENCE_S, now_s
-from oarlock.wire.frames import MESSAGE
+from oarlock.wire.frames import MESSAGE, checksum
 from oarlock.wire.memory_files import memory_file
 from oarlock.wire.pages import Pages
 from oarlock.wire.spans import send_span, tell
@@ -68,6 +69,16 @@ def _spans(parcel: Parcel, cuts: list[int]) -> Generator[tuple[int, memoryview]]
             os.close(fd)
 
 
+def _address(buffer: Any) -> int:
+    return int(np.frombuffer(buffer, np.uint8).__array_interface__["data"][0])
+
+
+def loan_of(parcel: Parcel, transfer: int) -> Loan:
+    """The parcel must not be lazy. The addresses last as long as it does."""
+    pieces = [np.frombuffer(piece, np.uint8) for piece in parcel.pieces(0, parcel.size_bytes)]
+    return Loan(transfer, os.getpid(), [(_address(p), len(p), checksum(p)) for p in pieces if len(p)])
+
+
 class Exchange:
     """One request on a lane, up to its verdict. `check` raises once the push should stop."""
 
@@ -103,7 +114,7 @@ class Exchange:
         with contextlib.closing(_spans(parcel, offer.cuts)) as spans:
             for start, span in spans:
                 # No answer comes before the verdict, and to listen for one would take a piece's byte.
-                tell(lane, start, np.frombuffer(span, np.uint8).__array_interface__["data"][0], self._judge)
+                tell(lane, start, _address(span), self._judge)
                 tell(lane, start, send_span(lane, span, partial(self._beat, self._judge), pid), self._judge)
         return self.verdict(lane) == WHOLE
 

@@ -19,8 +19,8 @@ from oarlock.wire.streams import SLICE_S, Watch
 from oarlock.wire.threads import Pool
 
 WHOLE, MISSING, NO_ROOM = b"\1", b"\2", b"\3"
-"""Verdicts. A stripe is missing if it could not be read from the controller's memory. A claimed shard is
-missing if the shelf would take it, and otherwise there is no room."""
+"""Verdicts. A stripe or a loan is missing if it could not be read from the controller's memory. A claimed
+shard is missing if the shelf would take it, and otherwise there is no room."""
 
 FIND, KEEP, DROP = "find", "keep", "drop"
 """Routes of letters to the shelf. Each has a name as its body, and one descriptor."""
@@ -66,6 +66,15 @@ class Offer(Struct, tag=True):
     """If not zero, the spans are lent by that process, and each comes after its address."""
 
 
+class Loan(Struct, tag=True):
+    """Has a worker read a whole small parcel from the process `pid`, with no further word from there."""
+
+    transfer: int
+    pid: int
+    pieces: list[tuple[int, int, int]]
+    """The address, length and checksum of each, in order."""
+
+
 class Claim(Struct, tag=True):
     """Asks a worker to stage a parcel from its host's shelf."""
 
@@ -80,7 +89,7 @@ class Seal(Struct, tag=True):
     transfer: int
 
 
-Request = Offer | Claim | Seal
+Request = Offer | Loan | Claim | Seal
 REQUEST = decoder_for(Request)
 
 Spans = Callable[[int, int], Iterable[memoryview]]

@@ -17,13 +17,14 @@ from collections.abc import Iterator
 import msgspec
 
 from oarlock.collectives.links import Links
+from oarlock.collectives.loans import read_from
 from oarlock.errors import ChannelError, CorruptFrame, SessionEnded
 from oarlock.membership import cargo
-from oarlock.membership.cargo import WHOLE, Claim, Offer, Seal
+from oarlock.membership.cargo import WHOLE, Claim, Loan, Offer, Seal
 from oarlock.membership.commands import CHUNK
 from oarlock.membership.standing import Standing
 from oarlock.membership.timing import PING_S
-from oarlock.wire.frames import MESSAGE, unpack
+from oarlock.wire.frames import MESSAGE, checksum, unpack
 from oarlock.wire.mail import Mailbox
 from oarlock.wire.spans import hear, narrow, receive_span, send_span, tell
 from oarlock.wire.streams import Inbound, Stream, Watch, read_frame, write_frame
@@ -113,6 +114,8 @@ class Lanes:
                 return found
             with self._unless_discarded(request.transfer):
                 self._blocks[request.transfer] = found
+        elif isinstance(request, Loan):
+            return self._borrow(request)
         elif isinstance(request, Seal):
             with self._unless_discarded(request.transfer):
                 draft = self._drafts.pop(request.transfer)
@@ -145,6 +148,16 @@ class Lanes:
                 draft.pages.enlarge(enlarged, ahead)
                 enlarged = ahead
             yield start, block[start:stop]
+
+    def _borrow(self, loan: Loan) -> bytes:
+        rest = block = self._memory.block(sum(length for _, length, _ in loan.pieces))
+        for address, length, expected in loan.pieces:
+            into, rest = rest[:length], rest[length:]
+            if not read_from(loan.pid, address, into) or checksum(into) != expected:
+                return cargo.MISSING
+        with self._unless_discarded(loan.transfer):
+            self._blocks[loan.transfer] = block
+        return WHOLE
 
     def _fetch(self, lane: _Lane, offer: Offer) -> bytes:
         """A bad span is no fault here: this host may forbid the read, or the push may have been given up."""

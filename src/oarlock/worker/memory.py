@@ -1,8 +1,8 @@
 """The memory that pushes arrive in, and the thread that gives a worker's unused memory back to the system.
 
 A dropped block waits a moment for the next push, because clearing fresh pages costs as much as filling them.
-Meanwhile the kernel may take its pages whenever it needs them. Blocks in use and spare blocks together never
-exceed the most that was in use at once. Freeing is off the main thread, where it would hold up commands.
+Meanwhile the kernel may take a large one's pages if it needs them. Blocks in use and spare ones together
+never exceed the most that was in use at once. A thread of its own frees them, so commands go on.
 """
 
 from __future__ import annotations
@@ -26,6 +26,8 @@ SPARE_S = 1.0
 TIDY_S = 30.0
 _OWN_PAGES_BYTES, _HUGE_PAGES_BYTES = 128 << 10, 4 << 20
 _MOST_SPARES = 256
+_LOOK_S, _URGENT_BYTES = 0.05, 32 << 20
+"""While there are spares, the sweeper looks this often, and only the drop of a large block wakes it."""
 _SLACK = 1.125
 """How much larger than a push a block may be, to be reused for it."""
 
@@ -47,6 +49,7 @@ class Memory:
         self._dropped: deque[_Spare] = deque()
         self._bell: queue.SimpleQueue[None] = queue.SimpleQueue()
         self._spares: list[_Spare] = []
+        self._looking = False
         tidy_at_s = time.monotonic() + (1 + phase) * TIDY_S
         threading.Thread(target=self._sweep, args=(tidy_at_s,), name="oarlock-sweep", daemon=True).start()
 
@@ -65,7 +68,8 @@ class Memory:
 
     def _drop(self, pages: Pages, spare_s: float) -> None:
         self._dropped.append(_Spare(pages, spare_s and time.monotonic() + spare_s))
-        self._bell.put(None)
+        if not self._looking or pages.size_bytes >= _URGENT_BYTES:
+            self._bell.put(None)
 
     def _gather(self) -> list[_Spare]:
         while self._dropped:
@@ -87,15 +91,16 @@ class Memory:
 
     def _sweep(self, tidy_at_s: float) -> None:
         while True:
-            wake_at_s = min([tidy_at_s, *self._expire()])
+            self._looking = False  # First, so that a block which `_expire` misses rings the bell.
+            self._looking = self._expire()
             with contextlib.suppress(queue.Empty):
-                self._bell.get(timeout=max(wake_at_s - time.monotonic(), 0))
+                self._bell.get(timeout=_LOOK_S if self._looking else max(tidy_at_s - time.monotonic(), 0))
             if time.monotonic() >= tidy_at_s:
                 _tidy()
                 tidy_at_s = time.monotonic() + TIDY_S
 
-    def _expire(self) -> list[float]:
-        """Frees the spares whose time is up, on returning. Says when that of the others will be."""
+    def _expire(self) -> bool:
+        """Frees the spares whose time is up, on returning. Says whether any are left."""
         with self._lock:
             spares, now_s = self._gather(), time.monotonic()
             self._spares = [spare for spare in spares[-_MOST_SPARES:] if spare.until_s > now_s]
@@ -104,7 +109,7 @@ class Memory:
                 if not spare.offered and spare.pages.size_bytes >= _HUGE_PAGES_BYTES:
                     spare.pages.offer()
                     spare.offered = True
-            return [spare.until_s for spare in self._spares]
+            return bool(self._spares)
 
 
 def _tidy() -> None:
