@@ -65,5 +65,5 @@ is gone within about a second, and the lease lasts five. So the relay opens one 
 workers inherit and only peek at. The verdict waits there in the kernel, whether or not the store still lives. It costs
 one handshake for each host, and nothing while the lease holds.
 
-Still open: a worker's memory grew by 8% over the soak, for no known reason. The controller keeps about 80 bytes for each failed command until the generation ends, and each group keeps
-1 MiB of slots for each member for as long.
+Still open: the controller keeps about 80 bytes for each failed command until the generation ends.
+[worker-memory.md](worker-memory.md) covers a worker's growth over the soak, and the memory of groups.

@@ -47,12 +47,10 @@ socket, and the session stops lending. That also covers a push that is given up 
 Staging was better at one thing: 37,000 named arrays, at 5.1 GB/s against 3.0 with 1 MiB spans. Its trick was kept.
 Small arrays are joined by `pwritev` into a memory file, which needs no GIL.
 
-## What still limits it
+## What limited it then
 
-Both local targets are missed. The bytes are read for the sender's checksum, read again and written for the copy,
-and read for the receiver's checksum, and the kernel clears each fresh page first. MPI makes one copy into memory that
-it has already. Spans short enough to stay in cache would need the loop in C. That memory bandwidth is the limit at
-32 MiB spans is inferred from the table, not profiled.
+Both local targets were missed: every byte was read from memory three times, and landed in a page that the kernel had
+to clear first. [push-in-cache.md](push-in-cache.md) moves the loop into C, which makes short pieces affordable.
 
 ## Wrong guesses
 
