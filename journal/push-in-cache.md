@@ -41,10 +41,10 @@ that of one core.
 | A native loop, 1 MiB at a time; a lane for each core, with both its ends there; small buffers on loopback | e7fad18 | 21.9, 45.6 | 15.4, 28.9 |
 | Reno on loopback, where the default was BBR | db959d4 | | 31.7, 30.1; 26.7, 33.3; 32.0, 33.6 |
 
-A span's checksum now follows its bytes, since a header would need it first. The loop is 46 lines of C.
+A span's checksum now follows its bytes, since a header would need it first. The loop is 45 lines of C.
 
 A spare block lasts one second, and a large one is marked `MADV_FREE` at once, so the kernel can take it sooner. A push
-that fits no spare first frees as much as it needs, so the peak is what it was. The benchmark drops each shard before
+that fits no spare has as much freed as it needs, so the peak is what it was. The benchmark drops each shard before
 the next, as the peers reuse one buffer. A first push, or a weight swap that keeps the old shard until the new one is
 in, gets the lower figure of the first row.
 
