@@ -34,8 +34,49 @@ system call. But the lanes run on different cores, so more of them cost no time:
 | **4 KiB** | 40, 40 | 46, 48 | 61, 67 | 93, 102 |
 | 2 KiB | 43, 43 | 46, 54 | 68, 72 | 98, 105 |
 
-They do cost packets, so the least slice is 4 KiB for each peer.
+They do cost packets, so the least slice is 4 KiB for each peer, counted as it travels. Planning a crossing once, with
+its views and tables, and the changes in [islands.md](islands.md) took 6 µs off the 31 to 38 that 8 KiB cost.
 
-A large array crosses in batches of 4 MiB a lane, with the folds between batches and not beside them. Between two real
-machines 512 MiB ran at 84% of what plain sockets carried one way, and 16 MiB at 72%. Overlapping the folds with the
-sends is the next thing to try.
+## Overlap
+
+A large array crosses in batches of 4 MiB a lane. With the folds between batches, 512 MiB ran at 84% of what plain
+sockets carried one way between two real machines. Between two network namespaces, shaped by a token bucket, it ran at 91% of
+1 Gbit/s but only 54% of 10 Gbit/s: the faster the link, the more the folds count.
+
+Now the island shares the last batch and folds the next while one crosses (`8d3a1fc`). It needs no thread and no second buffer:
+the sockets are topped up between rounds. float32, 16 workers, 10 Gbit/s, alternating in one session, in ms:
+
+| Batch a lane | 128 MiB: folds between | Beside | 16 MiB: between | Beside |
+|---|---|---|---|---|
+| **4 MiB** | 215 | 177 | 25.9 | 25.7 |
+| 1 MiB | 197 | 168 | 25.5 | 23.9 |
+| 256 KiB | 190 | 157 | 23.2 | 20.2 |
+
+The link alone needs 108 and 13.5 ms, so this is 61% of it. Two whole runs of `oarlock bench allreduce --link` at 512 MiB gave
+58% and 47%, no better than before; at 1 Gbit/s it gave 94%. We have not found the rest. Each batch still waits twice for its slowest stream. Smaller batches won
+here, but this link has no delay, and each batch costs a round trip on one that does, so 4 MiB stays.
+
+## Streams on one host
+
+With `"tcp"` on one host, 16 KiB took seven sends a worker, where MPI's tree takes three but folds in another order. Gathering
+by doubling takes three too, and still folds last, in rank order (`e6c90dd`). float32, in µs:
+
+| | 4 B | 1 KiB | 16 KiB | 32 KiB | 48 workers: 1 KiB | 4 KiB |
+|---|---|---|---|---|---|---|
+| One hop, or two | 69 | 75 | 113 | 104 | 471 | 457 |
+| Doubling | 43 | 42 | 84 | 146 | 443 | 598 |
+
+So it is used up to 128 KiB in all. Between hosts it is not: three hops would cost three trips.
+
+Large arrays are bound by the kernel. In a profile of 256 MiB on 8 workers it had 80% of the samples, led by clearing pages (some of
+them the test's own) and the two copies. Checksums had 6%.
+
+| 256 MiB, 8 workers | ms |
+|---|---|
+| **Batches of 4 MiB** | 307, 293, 312 |
+| 1 MiB, to stay in cache | 362 |
+| Checksumming each read while it is hot | 309 |
+| Lending pages to the socket with `vmsplice` (`aea9abe`) | 250, 250 |
+
+Lending was 18% faster here and 12% slower at 1 MiB. It also leaves the kernel reading the caller's array after the send
+has returned, so it needs one more round before a reduction may return. We removed it. Reno in place of BBR gave 2 to 3%.

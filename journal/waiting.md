@@ -79,5 +79,28 @@ busy processes.
 | The same, after a 10 µs yield | 27, 19, 21 | 15, 17, 19 | | |
 
 A seat is often where somebody else is running, and the scheduler knew that when we did not. Moving anywhere gave
-nothing beyond the noise, and was not committed. Workers stay where Linux puts them, so the tail of `serve` suffers
-when another busy process shares their cores.
+nothing beyond the noise, and was not committed. Where there are enough processors, workers stay where Linux puts
+them; pinning 8 or 16 on a quiet machine gained nothing.
+
+## More workers than processors
+
+With 48 workers on 24 processors, the fullest held three to five, and a round takes as long as that one does. Linux is slow
+to move threads that are all running, and each wake-up heaps them again. So workers now say where they ran, and even themselves out.
+`e467e10` has the variants. Milliseconds a `serve` step, alternating in one session:
+
+| | Back to back | After a 10 ms pause | Back to back, beside three busy loops |
+|---|---|---|---|
+| Left alone | 9.1, 8.7 | 14.9, 13.4 | 9.5 |
+| Pinned by rank | 7.6, 7.7 | 10.0, 8.9 | |
+| Move to any processor with room | 8.0 | 9.7 | 128 |
+| **Move only to one where another member runs** | 8.2, 7.7 | 9.9, 10.9 | 9.3 |
+
+This explains why the seats failed. A processor with no member on it is usually one that Linux has cleared for somebody else,
+and a yield there gives away a whole time slice.
+
+We also let a running member fold the piece of one that was not running (`c377809`), to save one of the two switches in each sum. It
+cut switches from 5.7 to 4.1 a worker, but the time ranged from 14% less to 13% more, and it was 5 to 10% slower with enough
+processors. We removed it. Skipping the `pause` instructions after a yield that let someone else run gave 3 to 6%, and stayed.
+
+The limit: for 64 KiB a worker computes and copies for 28 µs, so two on a processor need 56, and the sum takes 90 to 130. The rest
+is switching, at about 4 µs a time, and waiting for the slowest processor twice.
