@@ -27,7 +27,7 @@ from oarlock.membership.commands import CHUNK
 from oarlock.membership.messages import Wait
 from oarlock.membership.standing import Standing
 from oarlock.membership.timing import now_ns
-from oarlock.wire.frames import MAX_PAYLOAD_BYTES, MESSAGE, encode_header
+from oarlock.wire.frames import HEADER_BYTES, MAX_PAYLOAD_BYTES, MESSAGE, encode, encode_header
 from oarlock.wire.streams import Inbound, Outbound, Stream
 from oarlock.wire.tensors import is_tensor, to_array, to_tensor
 from oarlock.wire.values import Parcel, allocate, bytes_of, load
@@ -124,8 +124,12 @@ class Letters:
             stream = self._outbound[peer] = self._links.outbound(peer)
         standing.row.sent[peer] = number = standing.row.sent[peer] + 1
         standing.words[HAS_SENT] = 1
-        opening = memoryview(heading + read(0, min(size_bytes, _OPENING_BYTES)))
-        self._complete(Outbound(stream, encode_header(MESSAGE, tag, number, opening), opening))
+        opening = encode(MESSAGE, tag, number, [heading, read(0, min(size_bytes, _OPENING_BYTES))])
+        if (written := stream.write((opening,))) < len(opening):
+            rest = Outbound(stream, opening[:HEADER_BYTES], memoryview(opening)[HEADER_BYTES:])
+            rest.moved = written
+            self._complete(rest)
+        standing.moved()
         for start in range(_OPENING_BYTES, size_bytes, _CHUNK_BYTES):
             chunk = read(start, min(start + _CHUNK_BYTES, size_bytes))
             self._complete(Outbound(stream, encode_header(CHUNK, 0, number, chunk), chunk))
@@ -136,12 +140,11 @@ class Letters:
         self._wait = self._wait[0], peer, number
         if (stream := self._inbound.get(peer)) is None:
             stream = self._inbound[peer] = self._links.inbound(peer, self._stall)
-        self._complete(frame := Inbound(stream, limit_bytes=MAX_PAYLOAD_BYTES))
-        opening = frame.payload
+        sent_tag, opening = self._read_opening(stream)
         data_at = _LENGTH_BYTES + int.from_bytes(opening[:_LENGTH_BYTES])
         dtype, shape, tensor = _unpack(bytes(opening[_LENGTH_BYTES:data_at]))
-        if frame.detail != tag:
-            self._refuse(peer, f"tag {tag}", f"tag {frame.detail}")
+        if sent_tag != tag:
+            self._refuse(peer, f"tag {tag}", f"tag {sent_tag}")
         if into is not None and (dtype is None or into.dtype != dtype or into.shape != shape):
             sent = "something that is not a plain array" if dtype is None else describe(dtype, shape)
             self._refuse(peer, describe(into.dtype, into.shape), sent)
@@ -155,6 +158,15 @@ class Letters:
         for start in range(_OPENING_BYTES, len(data), _CHUNK_BYTES):
             self._complete(Inbound(stream, data[start : start + _CHUNK_BYTES], number))
         return result, load if dtype is None else to_tensor if tensor else None
+
+    def _read_opening(self, stream: Stream) -> tuple[int, memoryview]:
+        if type(stream) is not Chute:
+            self._complete(frame := Inbound(stream, limit_bytes=MAX_PAYLOAD_BYTES))
+            return frame.detail, frame.payload
+        while not (frames := stream.ring.frames(1)):
+            stream.wait_readable(self._stall)
+        self._standing.moved()
+        return frames[0][1], memoryview(frames[0][3])
 
     def _refuse(self, peer: int, expected: str, sent: str) -> None:
         self._standing.fail(f"expected {expected} in a recv, but rank {peer} sent {sent}", CollectiveMismatch)
