@@ -82,7 +82,8 @@ class Fetches:
             except BaseException:  # Such as `sys.exit`. Later futures and errors still need this thread.
                 _log.exception("a future's callback raised")
             del errand
-            if self._results.requests and self._errands.empty():
+            # With several requests under way, changing listeners for each would cost more than it saves.
+            if len(self._results.requests) == 1 and self._errands.empty():
                 # A reader that raised has ended the generation, which the futures will hear.
                 with contextlib.suppress(Exception):
                     self._ports.ear.borrow(self._errands.empty, eager)
@@ -231,9 +232,10 @@ class Fetches:
         with contextlib.suppress(SessionEnded):  # The future has it.
             self._submit(request, rank)
             self._ports.flush()
-            self._issuer.next_call = CALL
-            if not self._ports.ear.is_lent and self._errands.empty():
-                self._hand_over(bool)  # Wakes the courier, to listen.
+            if len(self._results.requests) <= 1:
+                self._issuer.next_call = CALL
+                if not self._ports.ear.is_lent and self._errands.empty():
+                    self._hand_over(bool)  # Wakes the courier, to listen.
         return future
 
     def sync(self, ranks: Ranks, timeout_s: float | None = None) -> None:
