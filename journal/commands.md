@@ -28,17 +28,104 @@ possible. For 8 workers on a busy machine:
 | Shared rings, with the caller watching the workers' counters (`get`) | 25-45 µs |
 
 So the cost is waking a sleeping thread, about 60 µs each time, and hardly the relay's copying. `get` on a local session
-now wakes nobody. What is left of it is the interpreter: three commands (free, call, fetch) issued and run, and a
-request tracked so that success means success on every worker. MPI's spinning round trip is a broadcast and a reduce
-with no such records, and we do not match it at 8 workers.
+wakes nobody.
 
 ## Encoding
 
 Pickle looked cheap in a loop. Once every 40 ms, with cold caches, it made issuing a step take 0.45 ms. Numbers, text,
-refs and contiguous arrays now go through `marshal`: 0.12 ms, and the median step fell from 4.0 to 3.3 ms.
+refs and contiguous arrays went through `marshal` instead: 0.12 ms, and the median step fell from 4.0 to 3.3 ms.
 
 We also raised glibc's thresholds in the controller, to stop it mapping each step's buffers afresh. The median step was
 3.9 ms without that and 4.1 with it, and after 72 sessions the controller held 170 MiB, against 74. It was removed.
 
 A function is sent once only if everything that it captures is immutable, and is checked by identity before each use.
 Caching by function object alone would silently use a notebook's old globals.
+
+## A step's wait outside its body
+
+All figures from here on are from 24 cores of a 32-core virtual machine whose other 8 were busy. There the same Python
+took 0.68 or 1.47 µs from one moment to the next, as we suppose when a core's other hardware thread was in use. So
+compare only within a row.
+
+We ran `serve` with a body that returns its input, and took times in every process. A step of 8 workers and 256 KiB
+spent 1.5 ms outside its body, where the same calls take 0.4 ms in a loop. After 40 ms everything is cold, each copy goes to
+memory, and waking a thread takes 100 to 140 µs. No garbage collection ran at all. Of the 730 µs from the end of the body
+to the callback, the worker took 160, the I/O thread 140 to wake and 200 to read, and the callback thread 100 to wake
+and 130 to decode.
+
+Overhead in µs, as median / p99, from when a step was due to its checked result. Each cell has two alternating runs of 300
+steps, a third of them of each size shown. About 300 µs of each is the benchmark's own timer and check.
+
+| Layout, batch | Before | After |
+|---|---|---|
+| 8 workers, 1 | 1,078 / 1,826; 1,129 / 1,745 | 844 / 1,317; 835 / 1,452 |
+| 8 workers, 28 to 32 | 1,467 / 2,278; 1,428 / 2,304 | 1,072 / 2,046; 987 / 1,519 |
+| 16 on 2 hosts, 1 | 1,293 / 1,992; 1,134 / 1,520 | 877 / 1,557; 1,036 / 1,495 |
+| 16 on 2 hosts, 28 to 32 | 1,769 / 2,927; 1,715 / 2,434 | 1,233 / 1,777; 1,492 / 2,730 |
+| 64 workers, 1 | 1,395 / 2,127; 1,394 / 2,740 | 1,261 / 6,711; 1,186 / 4,119 |
+| 64 workers, 28 to 32 | 2,178 / 3,019; 2,090 / 3,177 | 1,522 / 5,846; 1,504 / 2,864 |
+
+The tail at 64 workers was worse in those runs. In a later one it was 3.3 and 3.5 ms after against 2.3 before for
+batch 1, and 3.3 and 3.0 against 4.4 for large batches. The slow steps there had one worker that started 2 to 4 ms late, and we
+have not found why.
+
+| Design | Median, 8 workers and large batches unless stated | Kept |
+|---|---|---|
+| Lay frames in the ring and take them from it directly, with arrays behind the marshalled head: an argument is copied twice, where it was 7 times. Send a call at once if the last was fetched (`e17594d`). | 1,510 to 1,234 µs | Yes |
+| The callback thread reads replies itself (`f833047`) | The way back, 751 to 446 µs | Yes |
+| A second worker rings while the first writes the reply (`3369102`) | The way back, 411 to 350 µs | Yes |
+| Wake 8 dozers, who wake the rest (`3369102`) | 64 workers: the last starts after 986 µs, not 1,181, and issuing takes 378 µs, not 1,378 | Yes |
+| The callback thread yields for its reply (`60ea561`), switched on and off within one run | The way back, 349 to 253 µs; the whole step, 55 µs less. On 2 hosts the whole step did not gain. | In local sessions |
+| Rouse the workers before encoding the call (`8243b99`) | The last starts 15 to 50 µs sooner | No |
+| The callback thread naps for 80 µs at a time | The way back, 411 and 409 µs | No |
+| The relay reads a command in one piece | 2 hosts: the last starts after 759, 725, 652 µs without, and 711, 700, 732 with | No |
+| A worker yields once after a fetch, for one that shares its core | 64 workers: the way back, 421 and 474 µs without, 377 and 627 with | No |
+
+The last three were not committed. What is left is two wake-ups in a row on one host and four between hosts, and
+cold code. We suspected that woken workers were being packed onto too few processors. In the 24 large steps that we
+looked at, each had one to itself.
+
+The 20,000 small commands cost 64 workers on one host 2.3 cores (2.6 before), much of it in waking each millisecond: a doze of
+4 ms would make it 1.7, but hold a lone `send` for that long. They run between steps, never during one, so we left it.
+Behind a relay, which wakes its workers for each batch anyway, the doze is now 3 ms: 3.6 cores on 2 hosts, from 4.9.
+
+## Pipelined commands and round trips
+
+Issuing took 1.5 µs, in three Python calls, a lock, and two native ones. A round trip was three commands (free, call,
+fetch) and a tracked request. 8 workers, in three alternating runs:
+
+| | Sends a second | Round trip, µs |
+|---|---|---|
+| Before | 502,000, 628,000, 616,000 | 16.9, 17.0, 15.9 |
+| Numbering and writing in one native step, with no lock; a call that brings its own result (`e17594d`) | 826,000, 802,000, 745,000 | 9.1, 10.8, 9.1 |
+| Also: dozers keep off the writer's cache lines (`4f300c4`), and rings are gathered natively (`2202bb7`); other runs | 622,000, 1,010,000, 541,000 | 8.4, 6.2, 10.2 |
+
+MPICH made 387,000 and 6.7 µs beside the last of those, so the targets are met when our controller has a core to itself
+and missed when it has not. We are the more sensitive to that, as more of our time is the interpreter.
+
+A call cannot know that `get` will follow, so it guesses from the last one. Only immutable results are sent unasked, since
+only those are sure to equal what a later fetch would return. Their refs are freed 256 at a time, which takes
+the third command off the path.
+
+At best a send now takes 680 ns: 45 in `send`, 320 to find the function and check the arguments, 90 in `marshal`, 160 in
+`issue` and 65 natively. A worker takes about 1 µs, the benchmark's own function included, and is then the limit. Its profile
+is flat: 31% in the interpreter's loop, and nothing else over 5%. In a round trip the controller waits for about a quarter of the time, and the
+rest is spread as thinly. The next step would be to check and marshal arguments in C, which would put the rule for
+what is a plain argument in two languages.
+
+## Cliffs
+
+| 8 workers, one host | Before | After |
+|---|---|---|
+| A round trip to half the workers, who had to wake the others and wait for them | 71 to 112 µs | 14 to 18 µs |
+| The same to one worker, while another is busy | 1,078 µs | 15 µs |
+| A round trip with a 256 KiB argument; with 1,000 KiB | 389; 1,979 µs | 58; 202 µs |
+| Chained calls, each on the last one's ref, a second | 265,000 to 286,000 | 251,000 to 360,000 |
+
+Past 1 MiB an argument is pushed, and the same round trip took 8 ms.
+
+## Forgetting failures
+
+The controller must know that a command failed for as long as a ref to it, a ref derived from it on fewer ranks, or a
+request exists. A set of living refs would cost every call, and would miss a ref that its thread has not yet made. So the
+worker, which sees the `FREE`, says when a failed command has no ref, and the controller sweeps those now and then.
