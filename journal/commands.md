@@ -48,7 +48,7 @@ took 0.68 or 1.47 µs from one moment to the next, as we suppose when a core's o
 compare only within a row.
 
 We ran `serve` with a body that returns its input, and took times in every process. A step of 8 workers and 256 KiB
-spent 1.5 ms outside its body, where the same calls take 0.4 ms in a loop. After 40 ms everything is cold, each copy goes to
+spent 1.5 ms outside its body, where the same calls take about 0.5 ms in a loop. After 40 ms everything is cold, each copy goes to
 memory, and waking a thread takes 100 to 140 µs. No garbage collection ran at all. Of the 730 µs from the end of the body
 to the callback, the worker took 160, the I/O thread 140 to wake and 200 to read, and the callback thread 100 to wake
 and 130 to decode.
@@ -67,7 +67,7 @@ steps, a third of them of each size shown. About 300 µs of each is the benchmar
 
 The tail at 64 workers was worse in those runs. In a later one it was 3.3 and 3.5 ms after against 2.3 before for
 batch 1, and 3.3 and 3.0 against 4.4 for large batches. The slow steps there had one worker that started 2 to 4 ms late, and we
-have not found why.
+have not found why. Four more runs, of 400 steps, gave 1.7 to 2.4 ms.
 
 | Design | Median, 8 workers and large batches unless stated | Kept |
 |---|---|---|
@@ -92,16 +92,25 @@ Behind a relay, which wakes its workers for each batch anyway, the doze is now 3
 ## Pipelined commands and round trips
 
 Issuing took 1.5 µs, in three Python calls, a lock, and two native ones. A round trip was three commands (free, call,
-fetch) and a tracked request. 8 workers, in three alternating runs:
+fetch) and a tracked request. We built three things:
 
-| | Sends a second | Round trip, µs |
+| Design | 8 workers, against 502,000 sends a second and 16.9 µs in the same minute |
+|---|---|
+| Numbering and writing in one native step, with no lock (`e17594d`) | 826,000 sends a second |
+| A call that brings its own result, which the caller reads (`e17594d`) | 9.1 µs |
+| Dozers keep off the writer's cache lines (`4f300c4`), and rings are gathered natively (`2202bb7`) | In a later run, 622,000 and 1,010,000 sends and 8.4 and 6.2 µs, with 885,000 and 8.9 µs between them for the first two alone: within the noise |
+
+`oarlock bench commands --duration 0.3`, before and after all three, in alternating runs:
+
+| | Sends a second, in thousands | Round trip, µs |
 |---|---|---|
-| Before | 502,000, 628,000, 616,000 | 16.9, 17.0, 15.9 |
-| Numbering and writing in one native step, with no lock; a call that brings its own result (`e17594d`) | 826,000, 802,000, 745,000 | 9.1, 10.8, 9.1 |
-| Also: dozers keep off the writer's cache lines (`4f300c4`), and rings are gathered natively (`2202bb7`); other runs | 622,000, 1,010,000, 541,000 | 8.4, 6.2, 10.2 |
+| 8 workers, before | 436, 347, 378, 659, 392, 421, 651 | 21.8, 27.5, 18.1, 16.4, 23.1, 22.4, 18.1 |
+| 8 workers, after | 496, 608, 940, 1,020, 554, 617, 825 | 10.5, 9.4, 6.6, 7.8, 7.8, 10.1, 8.4 |
+| 64 workers, before | 319, 315, 283 | 69, 58, 75 |
+| 64 workers, after | 395, 382, 349 | 29, 38, 35 |
 
-MPICH made 387,000 and 6.7 µs beside the last of those, so the targets are met when our controller has a core to itself
-and missed when it has not. We are the more sensitive to that, as more of our time is the interpreter.
+In one short run side by side we made 541,000 and 10.2 µs, and MPICH 387,000 and 6.7 µs. So at 8 workers only our best
+runs meet the targets. MPICH's figures hardly moved with the machine's load, and ours, which are mostly the interpreter, did.
 
 A call cannot know that `get` will follow, so it guesses from the last one. Only immutable results are sent unasked, since
 only those are sure to equal what a later fetch would return. Their refs are freed 256 at a time, which takes
@@ -122,7 +131,10 @@ what is a plain argument in two languages.
 | A round trip with a 256 KiB argument; with 1,000 KiB | 389; 1,979 µs | 58; 202 µs |
 | Chained calls, each on the last one's ref, a second | 265,000 to 286,000 | 251,000 to 360,000 |
 
-Past 1 MiB an argument is pushed, and the same round trip took 8 ms.
+Past 1 MiB an argument is pushed, and the same round trip took 8 ms. Pipelined sends to half the workers did not
+gain: 380,000 to 570,000 a second, against 360,000 to 580,000. Unwrapping them in the worker's loop made no difference.
+Changing listeners for each of many pipelined futures cost a quarter of their rate, so the callback thread listens only
+while one request is pending.
 
 ## Forgetting failures
 
