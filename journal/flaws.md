@@ -52,6 +52,9 @@ The limit is the 6.5 s that a dial always had, now counted from the agent's last
 that a dial at that moment would not have raised. Knocks go to the monitor, and not the news of a silent agent to every
 dialler, because that leaves one judge and sends nothing while dials are quick.
 
+At first the agent only answered its relay's pings. A relay paused for 3.8 s asked nothing, so when the agent then paused
+for as long, the two added up and ended a sound generation. The agent now speaks unasked, and dates what it says.
+
 Looking for other paths showed one that the seed does not take. With `"auto"` and `"pipe"`, a local session mailed a
 new lane to its agent and wrote into it at once, so the wait looked like a silent link. It now waits for the agent's
 answer, as a TCP dial does.

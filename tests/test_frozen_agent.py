@@ -58,3 +58,29 @@ def test_a_worker_that_waits_for_a_paused_agent_is_not_stuck(layout):
         agent.pause()
         threading.Timer(4, agent.resume).start()
         rig.works(session)
+
+
+def test_a_relays_pause_does_not_count_against_its_agent(local):
+    agent, relay = part_of(local, "agent"), part_of(local, "relay")
+    relay.pause()
+    time.sleep(3.5)
+    agent.pause()
+    relay.resume()
+    threading.Timer(4, agent.resume).start()
+    assert local.call(len, local.put(np.ones(MB))).gather() == [MB] * 4
+
+
+def test_a_relays_pause_does_not_hide_its_agents(local):
+    relay = part_of(local, "relay")
+    relay.pause()
+    threading.Timer(4, relay.resume).start()
+    agent = part_of(local, "agent")
+    time.sleep(0.5)
+    began = time.monotonic()
+    agent.pause()
+    try:
+        with rig.raises_within(8, oarlock.HostLost, began):
+            time.sleep(4)
+            local.put(np.ones(MB))
+    finally:
+        agent.resume()

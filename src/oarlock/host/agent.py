@@ -30,7 +30,7 @@ from oarlock.host.shelf import Shelf
 from oarlock.membership.commands import LAUNCH
 from oarlock.membership.leases import LAPSE_S, TO_AGENT, Held, HostStatus, LeaseStatus, Stop, Take
 from oarlock.membership.messages import Part, Spec
-from oarlock.membership.timing import KILL_AFTER_S, LINK_SILENCE_S, PING_S
+from oarlock.membership.timing import KILL_AFTER_S, LINK_SILENCE_S, PING_S, now_s
 from oarlock.wire.channel import Channel
 from oarlock.wire.frames import Frame, pack, unpack
 from oarlock.wire.handshake import Admission, Answer, Gate, Hello
@@ -252,7 +252,6 @@ class Agent:
             while letter := run.relay.mailbox.receive():
                 run.silent_s = 0
                 run.spec.store = run.spec.store or letter[0].body.decode(errors="replace")
-                run.relay.mailbox.offer(Hello("alive"))
         except ChannelError:
             # The store, in the same group, may still have to tell the other hosts.
             self._loop.on_readable(run.relay.mailbox.fd, None)
@@ -289,6 +288,9 @@ class Agent:
                 run.silent_s += PING_S
                 if run.silent_s > LINK_SILENCE_S + 4 * PING_S:
                     self._kill(run)
+                # Unasked and dated, so that a relay's own pause neither adds to this agent's nor hides it.
+                with contextlib.suppress(ChannelError):
+                    run.relay.mailbox.offer(Hello("alive", body=str(now_s()).encode()))
             if self._quitting:
                 self._end_lease(lease)
             elif not lease.run and lease.silent_s > LAPSE_S:

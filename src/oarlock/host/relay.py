@@ -232,9 +232,9 @@ class Relay:
         except ChannelError:
             self._loop.on_readable(self._agent.fd, None)
             return self._fault(HostLost, "lost its agent, which has died")
-        if letter:
-            self._agent_heard_at = now_s()
-        if letter and letter[1]:
+        if letter and letter[0].route == "alive":
+            self._agent_heard_at = float(letter[0].body)
+        elif letter and letter[1]:
             hello, stream = letter[0], Stream(letter[1])
             if hello.route == "output":
                 self._crew.printer.attach(stream)
