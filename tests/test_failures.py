@@ -7,6 +7,7 @@ import json
 import os
 import resource
 import signal
+import socket
 import threading
 import time
 
@@ -78,6 +79,16 @@ def test_workers_behind_a_frozen_relay_name_the_first_cause_after_the_store_has_
             ref.get()
         assert not survivors(lambda: [store], AT_ONCE_S)
         rig.assert_all_saw(caught.value, tmp_path, {1, 2, 3}, began)
+
+
+@pytest.mark.long
+def test_a_default_socket_timeout_does_not_keep_the_error_from_workers(local, gate, tmp_path):
+    local.call(socket.setdefaulttimeout, 60).get()
+    ref, began = start_summing(local, tmp_path, gate, 1000), time.monotonic()
+    part_of(local, "store").pause()
+    with pytest.raises(oarlock.StoreLost) as caught:
+        ref.get()
+    rig.assert_all_saw(caught.value, tmp_path, range(3), began)
 
 
 @pytest.mark.parametrize(

@@ -78,7 +78,8 @@ class Standing:
         A host's workers share the connection, so each only peeks. The bytes stay after the store has gone.
         """
         with contextlib.suppress(OSError, ChannelError), socket.socket(fileno=os.dup(self._notice)) as sock:
-            for frame in Decoder().feed(sock.recv(_NOTICE_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT)):
+            sock.setblocking(False)  # Or Python would wait for any default timeout that user code has set.
+            for frame in Decoder().feed(sock.recv(_NOTICE_BYTES, socket.MSG_PEEK)):
                 cause: Cause = unpack(frame[3], FROM_MONITOR).cause
                 return cause
         return None
