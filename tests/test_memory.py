@@ -1,5 +1,6 @@
 """A worker's memory is bounded however many groups, shapes and pushes it sees, and what is unused goes."""
 
+import ctypes
 import gc
 import itertools
 import os
@@ -12,7 +13,7 @@ import pytest
 import rig
 
 import oarlock
-from oarlock.collectives import api, arena, group, meeting
+from oarlock.collectives import api, arena, chutes, group, meeting
 from oarlock.worker import memory
 
 MIB = 1 << 20
@@ -181,3 +182,15 @@ def test_spare_blocks_go_back_soon_and_never_raise_the_peak(local):
     other = one.put(np.ones(96 * MIB, np.uint8))
     until(lambda: grown_mib(before) < 96 + 16)
     assert one.call(len, other).get() == 96 * MIB
+
+
+def test_tidying_survives_memory_that_user_code_has_locked(local):
+    def tidy_with_a_locked_chute():
+        oarlock.send(1, 1)
+        page = np.frombuffer(chutes._written_here[0]._mapping, np.uint8)[-1:]
+        assert not ctypes.CDLL(None).mlock(ctypes.c_void_p(page.ctypes.data), ctypes.c_size_t(1))
+        oarlock.recv(1)
+        memory._tidy()
+
+    local.on(1).send(lambda: oarlock.send(oarlock.recv(0), 0))
+    local.on(0).call(tidy_with_a_locked_chute).get()

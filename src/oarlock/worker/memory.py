@@ -114,6 +114,7 @@ class Memory:
 
 def _tidy() -> None:
     """Left alone, the heap and each chute stay as large as they have ever been, which only ever rises."""
-    tidy_chutes()
+    with contextlib.suppress(OSError):  # Locked pages cannot be freed, and the sweeper must go on.
+        tidy_chutes()
     if hasattr(_libc, "malloc_trim"):
         _libc.malloc_trim(ctypes.c_size_t(0))
