@@ -67,7 +67,8 @@ Side by side, three rounds of `benchmarks/run.py`'s trials:
   number of lanes is now the root of the size in MiB, which gave 8.0.
 - A call with a 1 MiB argument for 8 workers took 6 to 8 ms, nearly all of it in starting lanes. Up to 16 MiB, a local
   session now sends every target one list of addresses and checksums from the calling thread: 1.9 to 2.6 ms.
-  Other sessions still pay the higher price.
+  Other sessions still pay the higher price. At first it asked every target before it heard any, and 24 threads that
+  put to 64 workers ran out of 1,024 descriptors. It now has 16 lanes open at most.
 
 ## The target that is still missed
 

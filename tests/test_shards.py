@@ -9,6 +9,7 @@ import tracemalloc
 import ml_dtypes
 import numpy as np
 import pytest
+import rig
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -190,6 +191,21 @@ def test_what_a_worker_cannot_read_from_the_controller_is_sent_instead(fault, si
         session.on(1).call(fault).get()
         for _ in range(2):
             assert session.call(digest, session.put(shard)).gather() == [digest(shard)] * 3
+
+
+def test_many_threads_put_to_many_workers_within_the_usual_descriptor_limit():
+    program = """
+        import resource
+        from concurrent.futures import ThreadPoolExecutor
+        import numpy as np, oarlock
+
+        resource.setrlimit(resource.RLIMIT_NOFILE, (1024, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
+        shard = np.ones(1 << 20, np.uint8)
+        with oarlock.Session(64) as session, ThreadPoolExecutor(24) as pool:
+            sums = pool.map(lambda _: session.call(np.sum, session.put(shard)).gather(), range(24))
+            print(list(sums) == [[len(shard)] * 64] * 24)
+    """
+    assert rig.run(program) == "True\n"
 
 
 def test_a_span_damaged_on_its_lane_ends_the_generation(monkeypatch):

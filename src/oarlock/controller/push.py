@@ -167,7 +167,7 @@ class _Push:
         self._report()
 
     def _through_loans(self, routes: list[_Route]) -> list[_Route]:
-        """Has all targets of a small push read it at once, in one round trip. Returns what is still owed."""
+        """Has the targets of a small push read it side by side, with no threads. Returns what is owed."""
         if (
             not self._pusher.lends
             or self._total_bytes > _BORROWED_BYTES
@@ -188,10 +188,12 @@ class _Push:
                 owed.append(_Route(parcel, [rank]))
 
         with contextlib.ExitStack() as stack:
-            asked = []
+            asked: deque[Generator[None]] = deque()
             for route in routes:
                 loan = loan_of(route.parcel, self._transfer)
                 for rank in route.ranks:
+                    if len(asked) == _LANES:  # Each takes a descriptor, and many threads may be pushing.
+                        next(asked.popleft(), None)
                     asked.append(stack.enter_context(contextlib.closing(lend(route.parcel, rank, loan))))
                     next(asked[-1])
             for each in asked:
