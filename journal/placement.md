@@ -70,12 +70,4 @@ With workers, on the same busy machine but held to 14 cores: `oarlock bench flee
 Three hosts were frozen. The two sessions on them erred within 5.0 s and served again within 10.1 s, no other session saw
 an error, and no answer was wrong.
 
-## What would break first at 9,000 hosts
-
-This is reasoning, not measurement.
-
-1. **A full fleet.** Proving that there is no room takes a handshake with every host, at about 1 to 2 ms of the
-   controller's CPU each, and 0.1 s for each batch of 64 that has a silent host. That is 15 to 30 s a pass, well past the
-   default wait, and every waiting controller does it. Hosts could pass on hints about who has room.
-2. **`oarlock status`,** which asks every host, 256 at a time.
-3. **The host list,** which a session reads once, so it cannot restart onto hosts that were added later.
+[scale.md](scale.md) has the runs on separate machines, and what would break first beyond them.
