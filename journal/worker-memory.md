@@ -36,7 +36,8 @@ Members see different groups, so they cannot all forget one at the same time. Th
 | **A table in the host's shared memory, with a count of holders** | Built in c8e7fad. |
 
 All of an island's state is in its region, so a worker can leave and come back without telling anybody. The last to
-leave clears it. One that leaves earlier frees its own slots, unless a neighbour shows that it is still reading them.
+leave frees it, and the first to come back zeroes its counters, since the kernel will not free locked pages. One that
+leaves earlier frees its own slots, unless a neighbour shows that it is still reading them.
 Other memory is mapped in at the same address, so plans stay valid. Groups with the same members on a host share an
 island, which is safe because they must already take their collectives in one order.
 

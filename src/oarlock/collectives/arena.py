@@ -4,8 +4,9 @@ Groups with the same members on this host share one island. That of all the host
 generation. Of the others each worker holds those that it used last, and lets go of the rest by itself.
 
 All of an island's state is in its region, so a member that comes back carries on from its own counter. The
-last to let go clears the region. No member is then part-way through a collective, and none lags by a whole
-one, because nobody finishes a round before all have posted it. So all start again from round zero.
+last to let go frees the region. No member is then part-way through a collective, and none lags by a whole
+one, because nobody finishes a round before all have posted it. So the first to take it again starts all from
+round zero. Nothing relies on freed pages reading as zeros, since the kernel may refuse to free them.
 
 The memory has no name and is sparse, so only the slots that are used take any, and none outlives the workers.
 """
@@ -80,6 +81,11 @@ class Seat:
         if len(self.places) > 1:
             self.pages.populate(self.index * self.stride, self.stride)
 
+    def free(self, start: int, size_bytes: int) -> None:
+        """Pages that user code has locked stay as they are, and serve the region's next island."""
+        with contextlib.suppress(OSError):
+            self.pages.erase(start, size_bytes)
+
 
 class Arena:
     """`enter` and `leave` are only for the one thread that is in a collective."""
@@ -131,18 +137,20 @@ class Arena:
             entry = int(found[0] if len(found) else self._holders.argmin())
             self._members[entry] = members
             self._holders[entry] += 1
-        seat.region = entry + 1
-        seat.pages.share(self._fd, _offset(self._workers, seat.region))
+            seat.region = entry + 1
+            seat.pages.share(self._fd, _offset(self._workers, seat.region))
+            if not len(found):
+                np.asarray(seat.rounds)[:] = 0
         seat.island.resume()
 
     def _let_go(self, seat: Seat) -> None:
         """Frees this worker's slots too, unless a slow member may still be reading its last round."""
         if all(self._inside[place] != seat.region for place in seat.places):
-            seat.pages.erase(seat.index * seat.stride + mmap.PAGESIZE, seat.stride - mmap.PAGESIZE)
+            seat.free(seat.index * seat.stride + mmap.PAGESIZE, seat.stride - mmap.PAGESIZE)
         with self._table():
             self._holders[seat.region - 1] -= 1
             if not self._holders[seat.region - 1]:
-                seat.pages.erase(0, len(seat.places) * seat.stride)
+                seat.free(0, len(seat.places) * seat.stride)
         seat.pages.unshare()
         seat.region = -1
         del self._held[seat]
