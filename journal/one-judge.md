@@ -42,6 +42,10 @@ A waiter also had one clock for all its peers, so late bytes from a third member
 says when bytes last moved with each peer. That alone proves nothing, since the peer may be in an earlier round, but two
 members that wait for each other in one collective can blame only their link.
 
+The clock also runs while a host's reports are missing. A straggler of 4.5 s, whose relay pauses from 4 to 7.8 s, is called
+stuck at 7 s though it has finished. Waiting for a fresh report would spare it, but would put the error for one that is
+really stuck as late as 11 s.
+
 Two waits still start late. A full queue is timed from when the monitor hears of it. A link that is silent only one way
 is timed from the waiter's last bytes from anybody; to do better, every report would need byte counts for every link.
 
