@@ -65,6 +65,7 @@ Three more things went into `b3b80b7`. Variants alternated inside one session, s
 These gave under 5%, or lost, and were never committed:
 
 - Non-temporal stores in the real code, once the moves were merged: 98 µs against 82 for 8 workers.
+- Two halves in a pipeline, in the real code: 81 µs against 82, and 105 against 107 for 16 workers.
 - Aligning the caller's arrays; strips of 512 B or 2 KiB; slots of 128 or 256 KiB; prefetching the next round's input.
 - One shared counter of arrivals in place of one for each member: 1.9 µs a round against 1.7 for 8 workers, and 7.8
   against 9.6 for 48.

@@ -104,3 +104,14 @@ processors. We removed it. Skipping the `pause` instructions after a yield that 
 
 The limit: for 64 KiB a worker computes and copies for 28 µs, so two on a processor need 56, and the sum takes 90 to 130. The rest
 is switching, at about 4 µs a time, and waiting for the slowest processor twice.
+
+## Hundreds of workers on a core
+
+512 workers on 2 cores ended with a false `StoreLost`, in 0.1.0 as well. The store and the relay had each run for 1 s of 26, and
+waited for a core the rest of the time. The workers were only waiting, but a look around costs about 75 µs with cold caches,
+and 512 workers looking every 20 ms is two cores.
+
+Our first guess was the monitor, whose work grows with the square of the waiters. A wait now names fewer of the late, which did
+not cure it. Nor did calming two faster polls: new workers watching for their nursery to exit, every 1 ms, and workers
+whose lease had lapsed, every 2 ms, which made an overload feed itself. What cured it was looking less often, in proportion, past
+32 workers a core. The session now starts in 5 to 7 s. On such a host a kill takes longer than 100 ms to be seen.

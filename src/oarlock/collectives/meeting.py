@@ -30,12 +30,14 @@ from oarlock.membership.messages import Wait
 from oarlock.membership.standing import Standing
 from oarlock.membership.timing import now_ns
 from oarlock.wire.frames import hangup
-from oarlock.wire.streams import SLICE_S
+from oarlock.wire.streams import SLICE_S, Pace
 
 _MIX = 0x9E3779B97F4A7C15
 _MASK = (1 << 62) - 1
 FLAGGED = -2
 """An island's status when a member set its round's flag, or an integer did not fit."""
+_FULLY_SHOWN = 64
+"""On a larger island a wait names only the first few who are late, or judging would cost its size squared."""
 _SPREAD_EVERY = 16
 """Collectives. The first of a command counts too, since waking up leaves workers in heaps."""
 _SPREAD_REST_NS = 1_000_000
@@ -145,12 +147,18 @@ class Meeting:
         while status >= 0:
             if status >= len(self.neighbours):
                 self.disagree(self.neighbours[status - len(self.neighbours)])
-            due = self._rounds[self.place]
-            if late := [rank for rank, done in zip(self.neighbours, self._rounds, strict=True) if done < due]:
+            if late := self._late():
                 self.stall(late)
+                if Pace.stretch > 1:
+                    time.sleep((Pace.stretch - 1) * SLICE_S)
             status = step(*args)
         self.standing.moved()
         return status
+
+    def _late(self) -> list[int]:
+        due = self._rounds[self.place]
+        late = (rank for rank, done in zip(self.neighbours, self._rounds, strict=True) if done < due)
+        return list(itertools.islice(late, _FULLY_SHOWN**2 // len(self.neighbours)))
 
     def exchange(
         self,

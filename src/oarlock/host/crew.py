@@ -29,11 +29,13 @@ from oarlock.wire.channel import Channel
 from oarlock.wire.frames import encode, pack
 from oarlock.wire.loop import Connection, Loop
 from oarlock.wire.mail import Mailbox
-from oarlock.wire.streams import Stream, pipe_pair, tcp_pair
+from oarlock.wire.streams import Pace, Stream, pipe_pair, tcp_pair
 from oarlock.worker.main import STACK_SIGNAL, Berth, run_worker
 
 _MAX_OUTPUT_BYTES = 1 << 20
 _STACK_S = 0.2
+_WORKERS_A_CORE = 32
+"""With more than this, waits look around less often."""
 _NAPS = 20
 """Between commands, where each worker has a core to itself."""
 
@@ -48,6 +50,7 @@ class Crew:
     ) -> None:
         self._loop, self._spec, self._board = loop, spec, board
         self._secret, self._doorbell, self._shelf = secret, doorbell, shelf
+        self._cores = usable_cores()
         self._arena = create_arena(board.part.count)
         self.notes, self._notes_in = Mailbox.pair()
         pairs = {rank: Mailbox.pair() for rank in board.part.ranks}
@@ -69,7 +72,7 @@ class Crew:
         """The relay's end, and a worker's ends for commands and for replies."""
         if self._spec.transport == "auto":
             commands = self._board.command_ring()
-            commands.naps = _NAPS if self._board.part.count < usable_cores() else 0
+            commands.naps = _NAPS if self._board.part.count < self._cores else 0
             return self._board.reply_ring(index), commands, self._board.reply_ring(index)
         ours, theirs = (tcp_pair if self._spec.transport == "tcp" else pipe_pair)()
         return ours, theirs, theirs
@@ -124,6 +127,7 @@ class Crew:
                 os.dup2(end, fd)
                 os.close(end)
             sys.stdout, sys.stderr = _text_file(1), _text_file(2)
+            Pace.stretch = -(-self._board.part.count // (_WORKERS_A_CORE * self._cores))
             run_worker(berth)
 
         row.words[IDLE] = 1

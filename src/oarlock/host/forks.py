@@ -8,7 +8,6 @@ import gc
 import os
 import signal
 import sys
-import time
 import traceback
 from collections import deque
 from collections.abc import Callable, Iterable
@@ -21,6 +20,15 @@ from oarlock.wire.streams import Stream
 
 libc = ctypes.CDLL(None)
 _PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_SET_CHILD_SUBREAPER = 1, 15, 36
+
+
+def _outlive(parent: int) -> None:
+    """Sleeps until adopted. If hundreds of children polled for that, they would starve the store."""
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD])
+    libc.prctl(_PR_SET_PDEATHSIG, signal.SIGCHLD)
+    while os.getppid() == parent:
+        signal.sigtimedwait([signal.SIGCHLD], 1)
+    signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
 
 def fork(name: str, keep: Iterable[int], main: Callable[[], object], *, guardian: int = 0) -> int:
@@ -47,8 +55,8 @@ def fork(name: str, keep: Iterable[int], main: Callable[[], object], *, guardian
             os.closerange(start, fd)
             start = max(start, fd + 1)
         if guardian:
-            while guardian != parent == os.getppid():
-                time.sleep(0.001)
+            if guardian != parent:
+                _outlive(parent)
             libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
             if os.getppid() != guardian:
                 os._exit(1)

@@ -21,6 +21,7 @@ from oarlock.wire.handshake import Hello
 from oarlock.wire.mail import Mailbox
 from oarlock.wire.streams import SLICE_S
 
+_LOOKS_PER_S = 2000
 _NOTICE_BYTES = 1 << 16
 
 
@@ -69,7 +70,8 @@ class Standing:
                 self._cause = self.spec.store_lost("is frozen or cut off")
                 # A relay that wakes now must not revive a worker that has already raised this.
                 self.tell(Fault(self._cause))
-            time.sleep(0.002)
+            # Overload can make a lease lapse, so a host's workers together look only so often.
+            time.sleep(max(self.board.part.count, 4) / _LOOKS_PER_S)
         raise cause.error(self.spec.generation)
 
     def _read_notice(self) -> Cause | None:

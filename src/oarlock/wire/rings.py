@@ -12,7 +12,7 @@ from collections.abc import Sequence
 from oarlock._native import SLICE_NS as SLICE_NS
 from oarlock._native import YIELD_NS as YIELD_NS
 from oarlock._native import Ring
-from oarlock.wire.streams import Stream, Watch
+from oarlock.wire.streams import Pace, Stream, Watch
 
 _MADV_POPULATE_WRITE = 23
 _LINE_BYTES = 128
@@ -54,7 +54,7 @@ class RingStream(Stream):
         ready = self.ring.wait(False, eager * YIELD_NS, self.doze_ns, SLICE_NS)
         while not ready:
             watch()
-            ready = self.ring.wait(False, 0, 0, SLICE_NS)
+            ready = self.ring.wait(False, 0, 0, Pace.stretch * SLICE_NS)
 
     def wait_writable(self, watch: Watch) -> None:
         while not self.ring.wait(True, YIELD_NS, 0, SLICE_NS):

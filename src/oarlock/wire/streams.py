@@ -1,7 +1,7 @@
 """Non-blocking byte streams over pipes and sockets, and single frames in flight on them.
 
 A read has three outcomes that are never mixed up: bytes, None for no data yet, and zero for a hangup.
-Nothing here blocks for longer than `SLICE_S` without asking its `Watch` whether to go on.
+Nothing here blocks for longer than `Pace.stretch` slices without asking its `Watch` whether to go on.
 """
 
 from __future__ import annotations
@@ -25,6 +25,12 @@ Watch: TypeAlias = Callable[[], None]
 """Called after each slice of a wait in which nothing moved. It raises to give up."""
 
 
+class Pace:
+    stretch = 1
+    """How many slices this process's long waits let pass between looks. Hundreds of workers on a core, each
+    looking every slice, would leave none of it for those that they wait for."""
+
+
 def deadline(timeout_s: float, what: str, first: Watch | None = None) -> Watch:
     """A watch that calls `first`, and raises `ChannelTimeout` once `timeout_s` has passed from now."""
     expiry = time.monotonic() + timeout_s
@@ -41,7 +47,7 @@ def deadline(timeout_s: float, what: str, first: Watch | None = None) -> Watch:
 def wait_ready(fd: int, events: int, watch: Watch) -> None:
     poller = select.poll()
     poller.register(fd, events)
-    while not poller.poll(SLICE_S * 1000):
+    while not poller.poll(Pace.stretch * SLICE_S * 1000):
         watch()
 
 
