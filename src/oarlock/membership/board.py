@@ -94,6 +94,8 @@ class Row:
 
     def report(self, done: int) -> WorkerReport:
         words, now = self.words, now_ns()
+        # First: a worker that leaves `busy` counts that as progress before it lowers this.
+        busy = words[BUSY_UNTIL_NS] > now
         return WorkerReport(
             self.rank,
             done,
@@ -101,7 +103,7 @@ class Row:
             words[PROGRESS],
             (now - words[BEAT_NS]) / 1e9,
             now - words[PYTHON_BEAT_NS] > 2e9 * PYTHON_BEAT_S,
-            words[BUSY_UNTIL_NS] > now,
+            busy,
             self.entered(),
             Tally(words[ENTERED_IN], self.pairs_entered_in.tolist() if words[IN_GROUPS] else []),
             _read_note(self._wait, _WAIT) if words[WAITING] else None,
