@@ -4,6 +4,8 @@ import mmap
 import os
 import random
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -113,6 +115,38 @@ def test_results_sent_unasked_are_freed(local):
     for number in range(1000):
         local.call(abs, number).get()
     until(lambda: local.call(lambda: len(oarlock.membership.commands.held)).get() < 5)
+
+
+def test_a_result_that_is_tiny_only_on_rank_0_is_freed_before_the_next_command(local):
+    def last_stage():
+        from oarlock.membership.commands import held
+
+        assert not any(type(value) is np.ndarray for value in held.values())
+        return np.ones(1000) if oarlock.rank() == 3 else None
+
+    for _ in range(300):
+        local.call(last_stage).get()
+
+
+def test_threads_can_share_a_session_under_a_debugger():
+    def switch_threads(frame, event, arg):
+        """A tracer lets other threads run between any two lines."""
+        if frame.f_globals["__name__"] == "oarlock.controller.issuer":
+            time.sleep(0)
+            return switch_threads
+
+    def steps(value):
+        return {
+            (session.call(abs, value).get(), session.call(abs, value).fetch().result()) for _ in range(200)
+        }
+
+    before = threading.gettrace()
+    threading.settrace(switch_threads)
+    try:
+        with oarlock.Session(2) as session, ThreadPoolExecutor(4) as pool:
+            assert list(pool.map(steps, range(4))) == [{(value, value)} for value in range(4)]
+    finally:
+        threading.settrace(before)
 
 
 def test_small_commands_cannot_starve_a_large_one(session):

@@ -12,6 +12,7 @@ import marshal
 import queue
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Generator
 from concurrent.futures import Future
 from typing import Any, TypeAlias
@@ -65,7 +66,6 @@ class Fetches:
         self._generation, self._issuer, self._sets = generation, issuer, sets
         self._results, self._ports = generation.results, generation.ports
         self._is_reading = holding(self._results.lock)
-        self.trifles = issuer.trifles
         self._on_error = on_error or (lambda error: _log.error("%s", error))
         self._errands: queue.SimpleQueue[Callable[[], object] | None] = queue.SimpleQueue()
         self._ripe: CommandError | None = None
@@ -184,10 +184,14 @@ class Fetches:
             or numbering.limit < 0
         ):
             return NO_OFFER
-        if len(self.trifles) >= _MAX_TRIFLES:
+        if len(issuer.trifles) >= _MAX_TRIFLES:
             issuer.free_trifles()
         issuer.next_call = OFFER
         return marshal.loads(payload)
+
+    def bin_for(self, command: int) -> deque[int]:
+        """Where the ref of an offer that was taken goes when it is dropped."""
+        return self._issuer.freed if command == self._results.bulky else self._issuer.trifles
 
     def get(self, needs: list[Need], rank: int | None, timeout_s: float | None) -> list[Any]:
         """The value of `rank`, or with None, of every rank that holds one."""

@@ -96,8 +96,8 @@ class Issuer:
             raise RuntimeError("a finalizer cannot issue commands: hand the call to a thread, or drop a Ref")
         if self.freed:
             self._free()
-        if awaited := self.next_call and kind == CALL:
-            kind, self.next_call = CALL if ranks.mask else self.next_call, 0
+        if awaited := kind == CALL and self.next_call:  # Read once, as another thread may clear it.
+            kind, self.next_call = CALL if ranks.mask else awaited, 0
         if ranks.mask:
             prefix = b"%b%c" % (ranks.mask, kind)
             kind, payload = SUBSET, [prefix, *payload] if isinstance(payload, list) else prefix + payload
@@ -133,10 +133,14 @@ class Issuer:
         return number
 
     def _take_freed(self) -> list[int]:
-        freed = self.freed
-        if len(freed) == 1 and freed:  # Asked again, as another thread may run after a call.
-            return [freed.popleft()]
-        return [freed.popleft() for _ in range(min(len(freed), _FREE_AT_ONCE)) if freed]
+        freed, commands = self.freed, []
+        try:
+            commands.append(freed.popleft())
+            while freed and len(commands) < _FREE_AT_ONCE:
+                commands.append(freed.popleft())
+        except IndexError:  # Another thread took the last.
+            pass
+        return commands
 
     def _free(self) -> None:
         commands = self._take_freed()

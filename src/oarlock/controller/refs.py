@@ -54,7 +54,7 @@ class Ref(Handle):
             and not self.sources
             and (value := self.fetches.take_offer(self.command)) is not NO_OFFER
         ):
-            self._freed = self.fetches.trifles
+            self._freed = self.fetches.bin_for(self.command)
             return value
         needs = [*self.sources, (self.command, self.holders)]
         return self.fetches.get(needs, self._holder(rank), timeout_s)[0]

@@ -69,6 +69,8 @@ class Results:
         self.unreported: deque[CommandError] = deque()
         self.offer: tuple[int, Payload] = 0, b""
         """The last result that came unasked, and its command."""
+        self.bulky = 0
+        """The last OFFER whose result is not tiny on some rank."""
         self._cause: Cause | None = None
 
     def add(self, request: Request) -> None:
@@ -121,7 +123,10 @@ class Results:
     def hear(self, frame: Frame) -> None:
         kind, rank, number, payload = frame
         if kind == commands.OFFERED:
-            self.offer = number, payload
+            if payload:
+                self.offer = number, payload
+            else:
+                self.bulky = number
             return
         if kind == commands.FAILURE:
             return self._fail(unpack(payload, commands.FAILURE_REPORT))

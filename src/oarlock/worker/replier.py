@@ -42,7 +42,10 @@ class Replier:
         self._write(commands.RELEASED, command, b"")
 
     def offer(self, command: int, value: Any) -> None:
-        if payload := _marshalled(value, commands.OFFERED_BYTES):
+        """Rank 0 sends a tiny value. Any rank says that its own is not tiny, so that it is freed in time."""
+        if not (payload := _marshalled(value, commands.OFFERED_BYTES)):
+            self._write(commands.OFFERED, command, b"")
+        elif not self._standing.rank:
             self._put(encode(commands.OFFERED, 0, command, payload))
 
     @staticmethod

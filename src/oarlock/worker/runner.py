@@ -15,7 +15,7 @@ from oarlock.membership.commands import CALL, POSITIONAL, SEND, held, resolve, s
 from oarlock.membership.messages import Failure
 from oarlock.membership.standing import Standing
 from oarlock.wire.channel import Channel
-from oarlock.wire.flat import unflatten
+from oarlock.wire.flat import NUMBERS, unflatten
 from oarlock.wire.frames import Payload
 from oarlock.wire.rings import RingStream
 from oarlock.wire.values import load
@@ -119,7 +119,7 @@ class Runner:
     def _offer(self, form: int, number: int, payload: Payload) -> None:
         self._call(form, number, payload)
         self._eager_until = number + _EAGER_COMMANDS
-        if not self._standing.rank and number in held:
+        if number in held and (not self._standing.rank or type(held[number]) not in NUMBERS):
             self._replier.offer(number, held[number])
 
     def _scatter(self, form: int, number: int, payload: Payload) -> None:
