@@ -26,7 +26,7 @@ import numpy as np
 from oarlock._native import Island
 from oarlock.membership.standing import Standing
 from oarlock.wire.memory_files import memory_file
-from oarlock.wire.pages import Pages
+from oarlock.wire.pages import Pages, populate
 
 SLOT_BYTES = 512 << 10
 """What one member posts in one round. Small enough that a round stays in the cores' caches."""
@@ -79,7 +79,7 @@ class Seat:
     def warm(self) -> None:
         """Faults this member's slots in, so that its first large round does not pay for them."""
         if len(self.places) > 1:
-            self.pages.populate(self.index * self.stride, self.stride)
+            populate(self.pages.view()[self.index * self.stride :][: self.stride])
 
     def free(self, start: int, size_bytes: int) -> None:
         """Pages that user code has locked stay as they are, and serve the region's next island."""

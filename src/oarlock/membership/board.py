@@ -20,7 +20,8 @@ from oarlock.membership.commands import WINDOW_BYTES
 from oarlock.membership.messages import Part, Tally, Wait, WorkerReport
 from oarlock.membership.timing import now_ns
 from oarlock.wire.frames import HEADER_BYTES, decode_header, decoder_for, pack, unpack, verify
-from oarlock.wire.rings import RingStream, populate
+from oarlock.wire.pages import populate
+from oarlock.wire.rings import RingStream
 
 # Words of the head.
 LEASE_NS, ENDED = 0, 1
@@ -150,7 +151,7 @@ class Board:
         return RingStream(self._rings[:_COMMAND_RING_BYTES], bounded=False)
 
     def warm_command_ring(self) -> None:
-        populate(self._mapping, self._rings_at, _COMMAND_RING_BYTES)
+        populate(memoryview(self._mapping)[self._rings_at :][:_COMMAND_RING_BYTES])
 
     def reply_ring(self, index: int) -> RingStream:
         start = _COMMAND_RING_BYTES + index * _REPLY_RING_BYTES

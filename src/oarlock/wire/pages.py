@@ -39,6 +39,12 @@ def _unmap(address: int, size_bytes: int) -> None:
     _libc.munmap(address, size_bytes)
 
 
+def populate(memory: memoryview) -> None:
+    """Faults pages in now, where the kernel can, so that the first large message does not pay for them."""
+    address = np.frombuffer(memory, np.uint8).ctypes.data
+    _libc.madvise(address - address % mmap.PAGESIZE, memory.nbytes, _MADV_POPULATE_WRITE)
+
+
 class Pages:
     """Private memory, until a file is mapped over it."""
 
@@ -69,10 +75,6 @@ class Pages:
     def unshare(self) -> None:
         """From now on, views are of private zeros."""
         _map(self._address, self.size_bytes, _ANONYMOUS | _MAP_FIXED)
-
-    def populate(self, start: int, size_bytes: int) -> None:
-        """Faults whole pages in now, where the kernel can."""
-        _libc.madvise(self._address + start, size_bytes, _MADV_POPULATE_WRITE)
 
     def erase(self, start: int, size_bytes: int) -> None:
         """Frees whole pages of the shared file, which then read as zeros. Raises `OSError`."""

@@ -5,8 +5,6 @@ A ring never reports a hangup, because nothing tells it of one. Whoever waits on
 
 from __future__ import annotations
 
-import contextlib
-import mmap
 from collections.abc import Sequence
 
 from oarlock._native import SLICE_NS as SLICE_NS
@@ -14,16 +12,9 @@ from oarlock._native import YIELD_NS as YIELD_NS
 from oarlock._native import Ring
 from oarlock.wire.streams import Pace, Stream, Watch
 
-_MADV_POPULATE_WRITE = 23
 _LINE_BYTES = 128
 _READ_BYTES = 1 << 19
 _NAP_NS, _DOZE_NS = 80_000, 1_000_000
-
-
-def populate(mapping: mmap.mmap, start: int, size_bytes: int) -> None:
-    """Faults pages in now, where the kernel can, so that the first large message does not pay for them."""
-    with contextlib.suppress(OSError):
-        mapping.madvise(_MADV_POPULATE_WRITE, start - start % mmap.PAGESIZE, size_bytes)
 
 
 class RingStream(Stream):
