@@ -430,3 +430,14 @@ def test_two_deaths_at_once_have_one_first_cause(layout, gate, tmp_path):
             ref.get()
         assert caught.value.rank in (0, 4)
         rig.assert_all_saw(caught.value, tmp_path, [1, 2, 3, 5], began, AT_ONCE_S)
+
+
+@pytest.mark.parametrize("layout", ["tcp", "hosts"])
+def test_a_push_to_a_dead_worker_waits_for_a_paused_store_to_name_the_cause(session):
+    session.on(3).put(np.ones(MB))
+    store = part_of(session, "store")
+    store.pause()
+    threading.Timer(3, store.resume).start()
+    os.kill(session.members[3].pid, signal.SIGKILL)
+    with rig.raises_within(rig.PROMISE_S, oarlock.WorkerLost):
+        session.on(3).put(np.ones(MB))

@@ -203,11 +203,11 @@ class Generation:
         elif not self.cause:
             self.tell_monitor(Fault(cause))
 
-    def fail(self, cause: Cause) -> NoReturn:
+    def fail(self, cause: Cause, patience_s: float = KILL_AFTER_S) -> NoReturn:
         """Ends the generation and raises the verdict, which comes in time even if the store is lost."""
         self.check()
         self.fault(cause)
-        overdue = time.monotonic() + KILL_AFTER_S
+        overdue = time.monotonic() + patience_s
         while time.monotonic() < overdue:
             self.check()
             time.sleep(SLICE_S / 4)

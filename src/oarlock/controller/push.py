@@ -21,8 +21,9 @@ from oarlock.controller.doors import MailDoor, usable_cores
 from oarlock.controller.generation import Generation
 from oarlock.controller.issuer import Issuer
 from oarlock.controller.stripes import JOINED_SPAN_BYTES, Exchange, loan_of
-from oarlock.errors import Cause, ChannelError, LinkFailed, Refused
+from oarlock.errors import Cause, ChannelError, ChannelTimeout, LinkFailed, Refused
 from oarlock.membership.cargo import MISSING, WHOLE, Claim, Loan, Offer, Request, Seal, names_of, seated
+from oarlock.membership.timing import KILL_AFTER_S, SILENCE_S
 from oarlock.wire.gangs import Gang
 from oarlock.wire.handshake import Hello, split_address
 from oarlock.wire.locks import interruptible
@@ -118,7 +119,9 @@ class Pusher:
         except (ChannelError, Refused) as error:
             exchange.check()  # A worker closes the lanes of a push that was given up.
             text = f"a push to {generation.spec.name(rank)} failed: {error}"
-            generation.fail(Cause.of(LinkFailed, text, rank=rank, host=generation.spec.part_of(rank).host))
+            cause = Cause.of(LinkFailed, text, rank=rank, host=generation.spec.part_of(rank).host)
+            # A hangup is news, so there is time to wait out a paused store, and name the same cause as it.
+            generation.fail(cause, KILL_AFTER_S if isinstance(error, ChannelTimeout) else SILENCE_S)
         finally:
             # A lane that stopped part-way is never used again.
             if lane:
