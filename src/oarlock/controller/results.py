@@ -22,6 +22,7 @@ from oarlock.membership import commands
 from oarlock.membership.messages import Failure, Spec
 from oarlock.wire.frames import Frame, Payload, unpack
 from oarlock.wire.locks import interruptible
+from oarlock.wire.pages import HUGE_BYTES, Pages
 from oarlock.wire.values import allocate
 
 KEPT_ERRORS = 1000
@@ -29,6 +30,11 @@ KEPT_ERRORS = 1000
 
 Need: TypeAlias = tuple[int, Ranks]
 """A command, and the ranks that must have finished it."""
+
+
+def _room(size_bytes: int) -> memoryview:
+    """A large reply gets pages of its own, or the heap of each thread that had read one would keep them."""
+    return Pages(size_bytes).view() if size_bytes >= HUGE_BYTES else allocate(size_bytes)
 
 
 class Heir(Protocol):
@@ -138,7 +144,7 @@ class Results:
         if kind == commands.NO_VALUE:
             request.error = self._error(unpack(payload, commands.FAILURE_REPORT))
         elif kind == commands.VALUE_START:
-            self._arriving[rank] = allocate(int.from_bytes(payload, "little")), 0
+            self._arriving[rank] = _room(int.from_bytes(payload, "little")), 0
         elif kind == commands.VALUE_CHUNK:
             block, start = self._arriving.pop(rank)
             stop = start + len(payload)
