@@ -68,5 +68,19 @@ is gone within about a second, and the lease lasts five. So the relay opens one 
 workers inherit and only peek at. The verdict waits there in the kernel, whether or not the store still lives. It costs
 one handshake for each host, and nothing while the lease holds.
 
-Still open: the controller keeps about 80 bytes for each failed command until the generation ends.
-[worker-memory.md](worker-memory.md) covers a worker's growth over the soak, and the memory of groups.
+## What the speed work broke
+
+A read of the faster code by others than its authors, and a fresh thousand seeds, found these. None gave a wrong result.
+
+| Flaw | Fix |
+|---|---|
+| After `socket.setdefaulttimeout` in user code, a worker's peek at the verdict blocked, so it was killed without seeing the error. | The peek never waits. |
+| After `mlockall` in user code, freeing pages raised. That ended the generation, or killed the thread that frees shards. | A refusal to free pages is tolerated. |
+| Under a debugger, two steps of the lock-free issuer could interleave between threads, and sent a command of no kind. | Both are safe at any line. |
+| A result counted as tiny by rank 0's value alone, so large ones on other ranks were freed late. | It must be tiny on every rank. |
+| A small push held a lane for each target, so 24 threads and 64 workers ran out of descriptors. | At most 16 are open at once. |
+| Seed 3044: a push met a dead worker while the store was paused, gave up on the verdict after 1 s, and named its own cause. | After a hangup it waits out the pause. After a timeout it cannot afford to. |
+| Each thread that read a large reply left that memory in its own heap: 35 MiB over 88 sessions. | Replies of 2 MiB and more get pages of their own. That took 14 MiB off; the rest is heaps that the C library keeps. |
+
+[worker-memory.md](worker-memory.md) covers a worker's growth over the soak and the memory of groups, [commands.md](commands.md) the
+controller's record of failed commands, and [waiting.md](waiting.md) a false alarm with 256 workers on a core.
