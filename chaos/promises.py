@@ -30,6 +30,12 @@ def verdict(history):
         found = (f"generation {g.epoch}: {text}" for g in history.generations for text in check(history, g))
         if shown := list(itertools.islice(found, SHOWN)):
             violations[name] = shown
+    if strays := [
+        f"generation {g.epoch}: {event['thread']} raised outside any recorded call:\n{event['traceback']}"
+        for g in history.generations
+        for event in g.controller.events("stray")
+    ]:
+        violations["checker"] = strays[:SHOWN]
     checked = Counter()
     for generation in history.generations:
         for log in generation.logs:

@@ -69,6 +69,8 @@ class _Call:
 
     def __exit__(self, kind, error, traceback):
         self._recorder.write("end", id=self._number, error=error and describe(error), **self._outcome)
+        if error is not None:
+            error.recorded = True
 
 
 class Hoard:

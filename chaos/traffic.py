@@ -11,9 +11,11 @@ import os
 import random
 import threading
 import time
+import traceback
 
 import cloudpickle
 import numpy as np
+from numpy.random import default_rng  # Now, because NumPy's lazy import of it is not safe among threads.
 
 import chaos
 import oarlock
@@ -25,6 +27,7 @@ cloudpickle.register_pickle_by_value(chaos)  # Other hosts need no copy of the c
 
 STEP_S = 0.04
 BURST_S = 0.01
+STRAY_FRAMES = 8
 KEPT_BYTES = (1 << 20) + 13
 CHAIN_BYTES = 6 << 20
 SALTS = 509  # Steps repeat after this many, so that a long run needs few references.
@@ -68,11 +71,15 @@ class Traffic:
 
     @contextlib.contextmanager
     def attempt(self):
-        """The error is in the record already, and any error stops the traffic."""
+        """Any error stops the traffic. One from outside a recorded call says nothing of the session."""
         try:
             yield
-        except Exception:
-            self.failed = True
+        except Exception as error:
+            if hasattr(error, "recorded"):
+                self.failed = True
+            else:
+                thread = threading.current_thread().name
+                self.recorder.write("stray", thread=thread, traceback=traceback.format_exc(-STRAY_FRAMES))
             self.stop.set()
 
     def begin(self, *member_args):
@@ -149,8 +156,9 @@ class Traffic:
             for serial in itertools.count():
                 try:
                     getattr(self, f"_{name}")(rng, serial, label)
-                except oarlock.OarlockError:
-                    if name == "store_client":  # What this client learns, the session has yet to tell.
+                except oarlock.OarlockError as error:
+                    # What this client learns, the session has yet to tell.
+                    if name == "store_client" and hasattr(error, "recorded"):
                         return
                     raise
                 due = max(due + gap_s, time.monotonic() - gap_s)
@@ -229,7 +237,7 @@ class Traffic:
 
     def _deliver(self, rng, salt, size_bytes, announce=False, keep=False):
         each = self.size <= 8 and salt % 2
-        source = np.random.default_rng(salt).bit_generator
+        source = default_rng(salt).bit_generator
         arrays = [
             source.random_raw(size_bytes // 8 + 1).view(np.uint8)[:size_bytes]
             for _ in range(self.size if each else 1)

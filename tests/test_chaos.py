@@ -17,10 +17,10 @@ import oarlock
 ROOT = Path(__file__).resolve().parent.parent
 sys.path.insert(0, str(ROOT))
 
-from chaos import bugs, pairs, plan, runs, soak  # noqa: E402
+from chaos import bugs, outside, pairs, plan, runs, soak, traffic  # noqa: E402
 from chaos.checks import store  # noqa: E402
 from chaos.promises import PROMISES, verdict  # noqa: E402
-from chaos.record import History  # noqa: E402
+from chaos.record import History, Recorder  # noqa: E402
 from chaos.rig import make_certificates  # noqa: E402
 
 JOBS = min(2 * len(os.sched_getaffinity(0)), 8)  # A run mostly waits.
@@ -61,6 +61,7 @@ def with_tls():
 
 
 @pytest.mark.long
+@pytest.mark.heavy
 @pytest.mark.parametrize("choose", [sample, with_tls, paired])
 def test_every_promise_holds_under_every_kind_of_fault(choose, tmp_path):
     """Other tests crowd the machine meanwhile, so the tighter times have a test of their own."""
