@@ -84,3 +84,13 @@ A read of the faster code by others than its authors, and a fresh thousand seeds
 
 [worker-memory.md](worker-memory.md) covers a worker's growth over the soak and the memory of groups, [commands.md](commands.md) the
 controller's record of failed commands, and [waiting.md](waiting.md) a false alarm with 256 workers on a core.
+
+## A stuck worker's clock, restarted by others
+
+Seed 3135 took 8.9 s to name a stuck worker among 64 on TCP. The clock ran from each waiter's last progress, and making a
+link or hearing from any other peer is progress. A test in which one peer is 5 s late made that 12 s. The clock now runs from when
+the waiter entered the collective, as the promise says. Our first version dated that on the monitor's clock, and the simulation
+showed at once that a paused monitor then added its pause.
+
+Still open: if the store freezes while a worker is stuck, the error comes 5.6 s after the freeze. Seed 3768 took 8.4 s so, and the
+worst case is about 12.6 s after the first of the two faults. Only a second judge could close that.

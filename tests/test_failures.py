@@ -441,3 +441,19 @@ def test_a_push_to_a_dead_worker_waits_for_a_paused_store_to_name_the_cause(sess
     os.kill(session.members[3].pid, signal.SIGKILL)
     with rig.raises_within(rig.PROMISE_S, oarlock.WorkerLost):
         session.on(3).put(np.ones(MB))
+
+
+def test_a_stuck_worker_is_timed_from_when_another_entered_and_not_from_its_last_bytes():
+    """Rank 0 is stuck from the start. Rank 2 first waits 5 s for a link from rank 1, which is progress."""
+
+    def reduce():
+        if oarlock.rank() == 0:
+            threading.Event().wait()
+        if oarlock.rank() == 1:
+            with oarlock.busy(10):
+                time.sleep(5)
+        oarlock.allreduce(np.ones(MB, "float32"))
+
+    with rig.open_session(3, "tcp") as session, rig.raises_within(PROMISE_S, oarlock.WorkerStuck) as caught:
+        session.call(reduce).get()
+    assert caught.value.rank == 0

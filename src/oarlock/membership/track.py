@@ -28,6 +28,8 @@ class Track:
         """When it, or someone it waits for, last moved or had a good reason not to."""
         self.awaited_since = math.inf
         self._sent_s = -math.inf
+        self._entered_s = 0.0
+        """When it entered its last collective, at the latest, on its host's clock."""
         self._moved_between = 0.0, 0.0
         """The reports before and after its last progress, on its host's clock."""
 
@@ -41,6 +43,8 @@ class Track:
             self.released_at = now
         earliest_s, latest_s = self._moved_between
         self.moved_at = now - min(max(report.quiet_s, sent_s - latest_s), sent_s - earliest_s)
+        if report.entered != old.entered:
+            self._entered_s = sent_s - (now - self.moved_at)
         self._sent_s, self._heard_at = sent_s, now
 
     @property
@@ -54,9 +58,11 @@ class Track:
 
     @property
     def waiting_since(self) -> float:
-        """Entering a collective is progress, so a member has needed the others since it last moved."""
+        """A member has needed the others since it entered its collective, whatever it has moved since."""
         wait = self.report.wait
-        return self.moved_at if wait and wait.entered else self._heard_at - self.report.waited_s
+        # A report is read field by field, so its wait may be of a later collective than its count.
+        entered_ago_s = self._sent_s - self._entered_s if wait and wait.entered == self.report.entered else 0
+        return self._heard_at - (entered_ago_s if wait and wait.entered else self.report.waited_s)
 
     def silent_since(self, peer: int) -> float:
         """Since when its exchange has waited for `peer` with no bytes either way. Infinite if it does not."""
