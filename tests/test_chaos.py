@@ -86,6 +86,7 @@ def test_errors_come_within_the_documented_times(tmp_path):
 
 
 @pytest.mark.long
+@pytest.mark.heavy
 def test_each_planted_bug_is_found_by_its_check(tmp_path):
     assert {bug.promise for bug in bugs.BUGS.values()} == set(PROMISES)
     verdicts = run_all([bugs.planted(name) for name in bugs.BUGS], tmp_path)
@@ -128,6 +129,23 @@ def test_doctored_records_are_found_out(tmp_path):
         for name, change in changes.items():
             rewrite(doctored / f"{name}.jsonl", change)
         assert evidence in " ".join(verdict(History(doctored))["violations"][promise])
+
+
+def test_an_exception_between_calls_fails_the_run_and_is_not_taken_for_an_ending(tmp_path):
+    def slip():
+        raise LookupError("between calls")
+
+    Recorder(tmp_path, "conductor").write("run", one_clock=False)
+    recorder = Recorder(tmp_path, "0-controller")
+    with traffic.start(recorder, lambda: oarlock.Session(2), "auto") as session:
+        driven = traffic.Traffic(session, recorder, outside.LOAD, 0, before_push=slip)
+        driven.begin(str(tmp_path), 0, [], False)
+        assert driven.stop.wait(60)
+        driven.finish()
+    assert not driven.failed
+    violations = verdict(History(tmp_path))["violations"]
+    assert list(violations) == ["checker"]
+    assert "LookupError: between calls" in violations["checker"][0]
 
 
 def request(verb, begin, end, value="", got=None):
