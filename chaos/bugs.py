@@ -100,7 +100,7 @@ def commands_swapped(send, session, *args):
 
 
 @bug("reductions", "wrong result", oarlock, "allreduce")
-def one_wrong_bit(allreduce, x, op, out=None):
+def one_wrong_bit(allreduce, x, op="sum", out=None):
     result = allreduce(x, op, out=out)
     if oarlock.rank() == 1 and next(_calls) == 3:
         result.view(np.uint8)[-2] ^= 1
@@ -108,7 +108,7 @@ def one_wrong_bit(allreduce, x, op, out=None):
 
 
 @bug("reductions", "{'dtype'", oarlock, "allreduce")
-def folded_backwards(allreduce, x, op, out=None):
+def folded_backwards(allreduce, x, op="sum", out=None):
     """Only in 16-bit sums, where rounding hides the order unless values cancel."""
     if op != "sum" or x.itemsize != 2 or x.dtype.kind in "iu" or len(x) % 4096 == 0:
         return allreduce(x, op, out=out)
@@ -118,7 +118,7 @@ def folded_backwards(allreduce, x, op, out=None):
 
 
 @bug("reductions", "wrong result", oarlock, "allreduce", KILL_IN_A_SUM)
-def partial_result(allreduce, x, op, out=None):
+def partial_result(allreduce, x, op="sum", out=None):
     with contextlib.suppress(oarlock.SessionEnded):
         return allreduce(x, op, out=out)
     return x
