@@ -80,7 +80,7 @@ A read of the faster code by others than its authors, and a fresh thousand seeds
 | A result counted as tiny by rank 0's value alone, so large ones on other ranks were freed late. | It must be tiny on every rank. |
 | A small push held a lane for each target, so 24 threads and 64 workers ran out of descriptors. | At most 16 are open at once. |
 | Seed 3044: a push met a dead worker while the store was paused, gave up on the verdict after 1 s, and named its own cause. | After a hangup it waits out the pause. After a timeout it cannot afford to. |
-| Each thread that read a large reply left that memory in its own heap: 35 MiB over 88 sessions. | Replies of 2 MiB and more get pages of their own. That took 14 MiB off; the rest is heaps that the C library keeps. |
+| Each thread that read a large reply left that memory in its own heap: 35 MiB over 88 sessions. | Replies of 2 MiB and more get pages of their own, and reads are half as large. 18 MiB is left, in heaps that the C library keeps. |
 
 [worker-memory.md](worker-memory.md) covers a worker's growth over the soak and the memory of groups, [commands.md](commands.md) the
 controller's record of failed commands, and [waiting.md](waiting.md) a false alarm with 256 workers on a core.

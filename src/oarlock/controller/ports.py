@@ -59,7 +59,7 @@ class Ports:
         self._owner = owner
         self.ear = Ear(owner.loop)
         self._hosts: list[_Host] = []
-        self._scratch = allocate(2 * REPLY_CHUNK_BYTES)
+        self._scratch = allocate(REPLY_CHUNK_BYTES)
         self._pending: deque[bytes] = deque()
         self._lock = interruptible(threading.RLock())
         self.is_writing = holding(self._lock)
