@@ -25,6 +25,8 @@ way to damage a kept shard, which `docs/shards.md` gives.
 - **Workers behind a frozen relay named that relay,** even if another fault came first. They now get the verdict on a
   connection of its own.
 - **A survivable pause added its length to the time to detect another failure,** for 10.9 s in all. See below.
+- **A stuck worker was timed from its waiters' last bytes,** and dialling a link counted as bytes. Seed 3135 took 8.9 s and
+  looked like load. On 8 machines with `"tcp"` and a round trip of 20 ms it took 11.2 s, and 7.2 s once timed from entry.
 - **`"auto"` folded in flat rank order** while the docs promised islands, until the shared-memory path landed. Exact
   integer inputs would have hidden it.
 
@@ -84,3 +86,9 @@ Two rules were corrected at the same time:
   bits hides nearly every difference. Two members now hold huge values that cancel, and `folded_backwards` is caught.
 - Placement may pass over a host that is slow to answer and take the spare, so a fault once froze an idle agent.
   Faults now follow the hosts that the session really has.
+- Any exception in a traffic thread was taken for the end of the session. In seed 3377 one came from outside a recorded call, and
+  the living session failed `store` and `fencing`. Its text was lost. It came as another thread finished NumPy's lazy import of
+  `numpy.random`, where a thread held by a profile callback makes a second one raise `RecursionError`. That import is now
+  eager, and such an exception is recorded and fails the run.
+- Running the suite's fault tests one at a time was expected to cure slow starts on 2 cores. The TLS runs still took over 10 s in
+  one suite of two: an idle restart takes 0.29 s with TLS against 0.04 s without, and the other tests stretch both.
