@@ -56,6 +56,10 @@ The link alone needs 108 and 13.5 ms, so this is 61% of it. Two whole runs of `o
 58% and 47%, no better than before; at 1 Gbit/s it gave 94%. We have not found the rest. Each batch still waits twice for its slowest stream. Smaller batches won
 here, but this link has no delay, and each batch costs a round trip on one that does, so 4 MiB stays.
 
+Between two other real machines, the benchmark's 512 MiB reached only 50 to 63% of the link, where the first pair had given 84% before any overlap.
+That is not the overlap's doing. Alternating on the new pair, 128 MiB ran at 73, 71 and 55 MB/s with it and 65, 66 and 59 without on
+8 workers, and at about 50 either way on 16. Plain sockets carried 79 one way, and from 40 to 93 each way at once.
+
 ## Streams on one host
 
 With `"tcp"` on one host, 16 KiB took seven sends a worker, where MPI's tree takes three but folds in another order. Gathering
