@@ -1,6 +1,8 @@
 # Collectives beside MPI: what was tried, and what still loses
 
-The aim was to be no slower than the best peer. Of 15 figures on one host, 4 meet it and 11 do not.
+The aim was to be no slower than the best peer. At first 4 of 15 figures on one host met it. The changes in
+[islands.md](islands.md) brought that to 9, and docs/benchmarks.md has them. The six that lose are the barrier, a small broadcast, a large
+all-gather and all-to-all, and `send` and `recv` at both sizes, for the reasons below.
 
 Figures are medians of three runs with 8 workers, on a quiet 32-core EPYC virtual machine, from the trial behind
 `make bench BENCH='--rows 19'`. A size is that of the largest array on any worker. The best peer is the best of
@@ -59,6 +61,8 @@ They first used a Unix socket (commit 6c754d5): 110 µs and 65 ms there and back
 value in one frame, took 90 µs and 49 ms in the same runs, and holds 1 MiB of unread values. It still copies three
 times, since a ring hands over new bytes. Cutting the first frame's share from 32 KiB to 2 KiB, to save two copies of a
 small value, lost: 57 µs against 46, on the busy machine. Direct reads were not tried here.
+
+Building and taking a small letter's frame in one native call each (`6f62aae`) cut 8 bytes there and back from 34 and 33 µs to 22 and 18.
 
 ## Over TCP
 

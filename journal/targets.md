@@ -4,16 +4,16 @@ docs/benchmarks.md has the figures. This says what we know of each miss, and whe
 
 | Rows | What limits it | Designs measured | Next |
 |---|---|---|---|
-| 1 | The slowest steps are the largest. A 256 KiB sum on two hosts takes about 180 µs: about 85 as on one host, and the rest in loopback TCP, on float32 partials of twice the size. | [crossing.md](crossing.md), [waiting.md](waiting.md) | Send the start of a slice while the rest is folded. |
-| 2, 3, 7 | Core-to-core bandwidth, about 7 GB/s a core, which MPI pays too. Then waking: spinning between steps took a third off p99, and we refuse its price. | [islands.md](islands.md), [waiting.md](waiting.md) | Fold straight from the neighbours' arrays, which saves one copy. Not built for allreduce. |
-| 4, 5 | The interpreter: about 1.5 µs to issue a command, through three Python calls. | [commands.md](commands.md) | Issue in C, or let a call carry its own fetch. |
-| 6 | Two rounds of cache misses. The timed parts of 16 KiB were 3.4 µs to post, 3 to fold, 1.7 to collect and 3.4 waiting. | [islands.md](islands.md) | |
-| 8 | At 16 KiB, seven sends a worker, where a tree needs three but folds in another order. At 512 MiB we are no faster than the baseline, and have no profile. | [crossing.md](crossing.md), [channels.md](channels.md) | Gather by doubling, and fold last. |
-| 9, 10 | Every byte is read twice more than MPI reads it, for the two checksums, and lands in fresh pages where the peers reuse a buffer. gloo, given a device for each worker, was ten times as fast as we had been told. | The journal's files on pushes | Reuse a freed shard's pages. |
-| 11 | A push reaches 94% of the link. An allreduce does not overlap its folds with its sends. | [crossing.md](crossing.md) | Overlap them. |
-| 12 | Slower than the baseline, and not profiled. We suspect the 1 MiB of slots that each worker faults in at the start, and 64 forks in a row. | One | Fault the slots in at the first collective, and fork in a tree. |
+| 2, p99 | The slowest steps are 64 sums of about 256 KiB, of which nine tenths is moving bytes between cores. About 1 ms more is waking and replying. | [islands.md](islands.md), [commands.md](commands.md) | Give slow processors smaller pieces to fold. We expect a tenth, which is not enough. |
+| 3 | The same, with two workers on each processor and a switch or more in every round. | [waiting.md](waiting.md) | Pinning was up to 18% better than spreading, but fixed seats were ruinous beside a busy process. |
+| 4, 5 at 8 workers | The interpreter, spread thinly over both ends. | [commands.md](commands.md) | Check and marshal arguments in C. |
+| 6 at 8 workers | Two rounds of cache misses, and 2 to 3 µs of Python. | [islands.md](islands.md) | Enter the collective in C. |
+| 7 at 16 MiB | Core-to-core bandwidth, on input that has left the cache. It ranged from 5.6 to 8.4 ms in one day. | [islands.md](islands.md) | |
+| 8 at 512 MiB | The kernel's copies and page clearing. | [crossing.md](crossing.md) | Lend pages, with a last round to get them back. |
+| 9, 10 | Memory bandwidth. Bare TCP with no checksum is short of row 10's target too. | [push-in-cache.md](push-in-cache.md) | |
+| 11 | Not known. The same pair of machines gave from 55% to 92% of the link for an allreduce, and 68% to 131% for a push. | [crossing.md](crossing.md) | Measure on a steadier link, in both directions at once. |
+| 12 | Two interpreters importing NumPy in turn, and a chain of forks. | [start.md](start.md) | Spare workers. |
+| 13, gets | Our store is one Python thread. It was met in an earlier run, and its code has not changed. | [store-speed.md](store-speed.md), [store-throughput.md](store-throughput.md) | |
+| 14, CPU | An idle worker looks around every 20 ms. That has measured from 0.93% to 1.06% of a core. | One | Look less often while idle, where nobody needs the error within 100 ms. |
 
-## Scale
-
-The run on 900 hosts has not been made: no more than 9 machines could be had. [placement.md](placement.md) has
-placement measured on 900 agents on one machine, and what should break first beyond that.
+[scale.md](scale.md) covers the runs on 64 to 900 hosts.

@@ -7,6 +7,9 @@ group kept 1 MiB for each member until the generation ended: 300 groups of 6 too
 
 ## The soak
 
+After the fixes below, the full soak passed at f92e675. One at e6d19e2 failed, on 8 cores shared with a load of up to 160: calls queued for
+over 10 s, and the workers' memory, which scattered from 1,290 to 2,010 MiB, was 9% higher in the last quarter than in the second.
+
 Four workers failed the same rule in 6 minutes. We then ran the soak's traffic on 16 workers, and every 15 s read each
 worker's `smaps`, `mallinfo2`, Python's count of blocks, and its number of plans. No one thing leaked. Four things
 rose slowly toward a ceiling:
