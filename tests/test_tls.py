@@ -207,6 +207,21 @@ def test_a_tunnel_leaves_when_idle_and_comes_back(encrypted):
         assert status_of(process.host).leased == 0
 
 
+def is_forked(tunnel):
+    return b"tunnel.py" not in Path(f"/proc/{tunnel.pid}/cmdline").read_bytes()
+
+
+def test_hosts_fork_their_tunnels_until_user_code_may_have_run(encrypted):
+    with rig.open_session(2, (1, 1)) as session:
+        time.sleep(2)  # Longer than an idle tunnel waits. Rank 0 has not used its own yet.
+        owners = [part_of(session, kind) for kind in ("worker", "relay", "store", "agent")]
+        assert [set(map(is_forked, tunnels_of(owner))) for owner in owners] == [{True}] * 4
+        tunnels_of(owners[0])[0].kill()
+        until(lambda: not tunnels_of(owners[0]), 10)
+        rig.works(session)
+        assert list(map(is_forked, tunnels_of(owners[0]))) == [False]
+
+
 def test_without_tls_nothing_imports_ssl():
     source = """
         import oarlock, sys

@@ -24,13 +24,14 @@ from dataclasses import dataclass
 from functools import partial
 
 from oarlock.errors import ChannelError
-from oarlock.host.forks import Forwarder, adopt_orphans, fork_group, libc, on_child_exit
+from oarlock.host.forks import Forwarder, adopt_orphans, fork, fork_group, libc, on_child_exit
 from oarlock.host.relay import run_relay
 from oarlock.host.shelf import Shelf
 from oarlock.membership.commands import LAUNCH
 from oarlock.membership.leases import LAPSE_S, TO_AGENT, Held, HostStatus, LeaseStatus, Stop, Take
 from oarlock.membership.messages import Part, Spec
 from oarlock.membership.timing import KILL_AFTER_S, LINK_SILENCE_S, PING_S, now_s
+from oarlock.wire import tls
 from oarlock.wire.channel import Channel
 from oarlock.wire.frames import Frame, pack, unpack
 from oarlock.wire.handshake import Admission, Answer, Gate, Hello
@@ -323,6 +324,7 @@ def main() -> None:
     # Once here, instead of in every worker that meets bfloat16 and every relay that looks up an address.
     for module in ("ml_dtypes", "encodings.idna"):
         importlib.import_module(module)
+    tls.fork_tunnels(fork)
     gc.freeze()
     agent.run()
     os._exit(0)

@@ -3,6 +3,8 @@
 TLS ends in a tunnel process (see `tunnel.py`), and what comes back is a plain socket. So it can be
 handed to another process or to native code, and needs no thread here and no GIL. A tunnel is started when
 one is needed. If it dies, its streams hang up, and the next connection starts another.
+
+A tunnel is a new interpreter, unless its owner has said that it is safe to fork, which costs far less.
 """
 
 from __future__ import annotations
@@ -15,6 +17,8 @@ import signal
 import socket
 import sys
 import threading
+from collections.abc import Callable, Iterable
+from typing import ClassVar, TypeAlias
 
 from oarlock.errors import ChannelError, Refused
 from oarlock.wire.locks import interruptible
@@ -23,6 +27,8 @@ from oarlock.wire.streams import Stream, socket_pair
 _PROGRAM = os.path.join(os.path.dirname(os.path.abspath(__file__)), "tunnel.py")
 _OWNERS_SIGNALS = signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT
 """A terminal or a service manager sends these to every process. The tunnel waits for its owner instead."""
+Fork: TypeAlias = Callable[[str, Iterable[int], Callable[[], object]], int]
+"""Takes a child's name, the descriptors that it keeps and what it runs. Returns its pid."""
 
 
 class Tunnelled(Stream):
@@ -48,9 +54,28 @@ def check_files() -> None:
         from oarlock.wire.tunnel import load_context  # Without TLS, nothing imports `ssl`.
 
         try:
-            load_context(path, listening=True)
+            for listening in (False, True):
+                load_context(path, listening)
         except ValueError as error:
             raise Refused(str(error)) from None
+
+
+def fork_tunnels(fork: Fork) -> None:
+    """For a process with one thread and no user code. Its children, and their tunnels, inherit the setting.
+
+    They inherit the loaded certificates too. Files that are at fault are reported to each dialler.
+    """
+    _Tunnel.fork = fork
+    with contextlib.suppress(Refused):
+        check_files()
+
+
+def stop_forking(*, will_dial: bool) -> None:
+    """Call it before starting threads or user code. With `will_dial`, first forks a tunnel that stays."""
+    if will_dial and folder():
+        with contextlib.suppress(OSError):  # The first dial tries again, and reports it.
+            _tunnels[0].start(stay=True)
+    _Tunnel.fork = None
 
 
 def ends(stream: Stream) -> tuple[str, str]:
@@ -81,6 +106,8 @@ def secure(network: Stream, folder: str, *, listening: bool, spread: bool = Fals
 
 
 class _Tunnel:
+    fork: ClassVar[Fork | None] = None
+
     def __init__(self) -> None:
         self._lock = interruptible(threading.Lock())
         self._mailbox: Stream | None = None
@@ -92,30 +119,20 @@ class _Tunnel:
             if self._mailbox:
                 with contextlib.suppress(ConnectionError):  # It has retired or died.
                     return self._send(self._mailbox, letter, fds)
-            self._send(self._start(), letter, fds)
+            self._send(self.start(), letter, fds)
 
     @staticmethod
     def _send(mailbox: Stream, letter: bytes, fds: list[int]) -> None:
         with socket.socket(fileno=os.dup(mailbox.write_fd)) as sock:
             socket.send_fds(sock, [letter], fds)
 
-    def _start(self) -> Stream:
+    def start(self, stay: bool = False) -> Stream:
         self._close()
         self._children = [pid for pid in self._children if not _reaped(pid)]
         ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         with ours, theirs:
-            self._children.append(
-                os.posix_spawn(
-                    sys.executable,
-                    [sys.executable, "-P", "-S", _PROGRAM, str(os.getpid())],
-                    os.environ,
-                    file_actions=[
-                        (os.POSIX_SPAWN_DUP2, theirs.fileno(), 0),
-                        (os.POSIX_SPAWN_OPEN, 1, os.devnull, os.O_WRONLY, 0),
-                    ],
-                    setsigmask=_OWNERS_SIGNALS,
-                )
-            )
+            fork, fd = _Tunnel.fork, theirs.fileno()
+            self._children.append(_fork(fork, fd, stay) if fork else _spawn(fd))
             self._mailbox = Stream.of(ours)
         return self._mailbox
 
@@ -128,6 +145,34 @@ class _Tunnel:
         """A forked child gets a tunnel of its own, and must not keep its parent's alive."""
         self._close()
         self._lock, self._children = interruptible(threading.Lock()), []
+
+
+def _spawn(mailbox_fd: int) -> int:
+    return os.posix_spawn(
+        sys.executable,
+        [sys.executable, "-P", "-S", _PROGRAM, str(os.getpid())],
+        os.environ,
+        file_actions=[
+            (os.POSIX_SPAWN_DUP2, mailbox_fd, 0),
+            (os.POSIX_SPAWN_OPEN, 1, os.devnull, os.O_WRONLY, 0),
+        ],
+        setsigmask=_OWNERS_SIGNALS,
+    )
+
+
+def _fork(fork: Fork, mailbox_fd: int, stay: bool) -> int:
+    from oarlock.wire import tunnel
+
+    def main() -> None:
+        os.dup2(mailbox_fd, 0)
+        os.dup2(os.open(os.devnull, os.O_WRONLY), 1)
+        tunnel.main(owner, stay)
+
+    owner, mask = os.getpid(), signal.pthread_sigmask(signal.SIG_BLOCK, _OWNERS_SIGNALS)
+    try:
+        return fork("oarlock-tunnel", [mailbox_fd], main)
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
 
 def _reaped(pid: int) -> bool:

@@ -1,4 +1,4 @@
-"""The process in which TLS ends. Run by path, with the standard library alone, so that it starts quickly.
+"""The process in which TLS ends. It is forked, or else run by path with the standard library alone.
 
 Its owner mails it, on standard input, a TCP connection and one end of a socket pair. On that pair it first
 writes "+" and 32 bytes that identify the TLS session, or "-" and why it failed, and then the plain bytes.
@@ -6,7 +6,7 @@ writes "+" and 32 bytes that identify the TLS session, or "-" and why it failed,
 - One thread gives each ready connection a piece a turn, so a bulk transfer starves no heartbeat.
 - Each direction holds one piece at most, and reads no more until that has been taken.
 - A hangup on either side closes the other, once what came before it has been passed on.
-- The process exits when it has nothing to carry, and within 2 s of its owner.
+- The process exits within 2 s of its owner, and when it has nothing to carry unless it is to `stay`.
 """
 
 from __future__ import annotations
@@ -220,7 +220,7 @@ class _Tunnel:
         self._open = True
         self._epoll.register(mailbox, select.POLLIN)
 
-    def run(self, owner: int) -> None:
+    def run(self, owner: int, stay: bool) -> None:
         busy_at = patrolled_at = shy_until = owned_at = now = time.monotonic()
         while (self._open or self._tasks) and now - owned_at < _LAST_WORDS_S:
             eager = shy_until <= now < busy_at + _EAGER_S
@@ -240,7 +240,7 @@ class _Tunnel:
                 for task in {task for task in self._tasks.values() if task.waits[0] & select.POLLOUT}:
                     if task.abandoned:
                         self._end(task)
-                if not self._tasks and now - busy_at > _IDLE_S:
+                if not (stay or self._tasks) and now - busy_at > _IDLE_S:
                     # Letters already sent are still read. The owner starts another tunnel for later ones.
                     self._mailbox.shutdown(socket.SHUT_RD)
 
@@ -291,16 +291,16 @@ class _Tunnel:
             sock.close()
 
 
-def main() -> None:
+def main(owner: int, stay: bool = False) -> None:
     hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     os.closerange(3, max(map(int, os.listdir("/proc/self/fd"))) + 1)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
     with open("/proc/self/comm", "w") as name:
         name.write("oarlock-tunnel")
     with socket.socket(fileno=0) as mailbox:
-        _Tunnel(mailbox).run(owner=int(sys.argv[1]))
+        _Tunnel(mailbox).run(owner, stay)
         os._exit(0)  # The kernel closes whatever is still being carried.
 
 
 if __name__ == "__main__":
-    main()
+    main(int(sys.argv[1]))

@@ -25,6 +25,7 @@ from oarlock.membership.messages import Member, Spec, Wait
 from oarlock.membership.standing import Standing
 from oarlock.membership.timing import ORPHAN_S, PING_S
 from oarlock.store.client import Store
+from oarlock.wire import tls
 from oarlock.wire.channel import Channel
 from oarlock.wire.mail import Mailbox
 from oarlock.wire.streams import Stream
@@ -94,6 +95,7 @@ class _WorkerStore(Store):
 
 def run_worker(berth: Berth) -> None:
     spec = berth.spec
+    tls.stop_forking(will_dial=len(spec.parts) > 1 or spec.transport != "auto")
     standing = Standing(spec, berth.rank, berth.board, berth.relay, berth.notice)
     beat = standing.words[BEAT_NS:], berth.board.head[LEASE_NS:], int(PING_S * 1000), int(ORPHAN_S * 1e9)
     threading.Thread(target=_native.beat, args=beat, name="oarlock-heartbeat", daemon=True).start()
