@@ -55,6 +55,21 @@ which idles for long loses its place and its caches on the host, but did not con
 Spinning is quickest, and is the very price that we set out not to pay; it was not committed. Naps are used only where
 a host has more cores than the session has workers there.
 
+## An idle worker
+
+An idle worker used up to 1.04% of a core, against a limit of 1%, because it checked its lease every 20 ms. It has nobody to
+tell of an ending, and only has to exit before it is killed, 1 s later. `oarlock bench idle`, three alternating runs:
+
+| | CPU, % | Idle survivors of a kill have exited after, ms |
+|---|---|---|
+| Look every 20 ms | 0.80, 0.79, 0.88 | 24, 29, 19 |
+| **Double the sleep, up to 250 ms** | 0.34, 0.35, 0.33 | 51, 112, 98 |
+| Look every second, and have the mail thread exit on the monitor's notice (a prototype) | 0.28, 0.26, 0.27 | 13, 16, 12 |
+
+What is left is mostly the two heartbeats. The prototype needs a second way for a worker to exit, from a thread that must first
+be sure that no command is running, and that was not worth 0.07% of a core. A worker in a wait still looks every 20 ms. So does
+one that has just had a command, which is why `close` is no slower.
+
 ## What it costs neighbours
 
 A wait burns at most 15 ms, and only on a core that nobody else wants. Between commands a worker does not even do

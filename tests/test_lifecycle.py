@@ -108,6 +108,18 @@ def test_leaving_through_an_exception_waits_for_nothing_and_keeps_the_exception(
     assert time.monotonic() - began < 5
 
 
+def test_an_idle_worker_wakes_only_a_few_times_a_second(session):
+    def sleeps():
+        import resource
+
+        return resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw, time.monotonic()
+
+    before = session.call(sleeps).gather()
+    time.sleep(3)
+    for (first, start), (last, end) in zip(before, session.call(sleeps).gather(), strict=True):
+        assert last - first < 30 + 10 * (end - start)  # Up to 20 are the naps after a command.
+
+
 def test_processes_that_user_code_started_end_with_the_generation(session):
     def start():
         return subprocess.Popen(["sleep", "600"]).pid

@@ -47,6 +47,9 @@ class RingStream(Stream):
             watch()
             ready = self.ring.wait(False, 0, 0, Pace.stretch * SLICE_NS)
 
+    def rest(self, timeout_s: float) -> bool:
+        return self.ring.wait(False, 0, 0, int(timeout_s * 1e9))
+
     def wait_writable(self, watch: Watch) -> None:
         while not self.ring.wait(True, YIELD_NS, 0, SLICE_NS):
             watch()

@@ -1,7 +1,7 @@
 """Non-blocking byte streams over pipes and sockets, and single frames in flight on them.
 
 A read has three outcomes that are never mixed up: bytes, None for no data yet, and zero for a hangup.
-Nothing here blocks for longer than `Pace.stretch` slices without asking its `Watch` whether to go on.
+No wait here blocks for longer than `Pace.stretch` slices without asking its `Watch` whether to go on.
 """
 
 from __future__ import annotations
@@ -99,6 +99,12 @@ class Stream:
     def wait_readable(self, watch: Watch, eager: bool = False) -> None:
         """`eager` says that more is likely within microseconds, which a ring can make use of."""
         wait_ready(self.read_fd, select.POLLIN, watch)
+
+    def rest(self, timeout_s: float) -> bool:
+        """One sleep of less than a second, with no watch. Returns whether the stream is readable."""
+        poller = select.poll()
+        poller.register(self.read_fd, select.POLLIN)
+        return bool(poller.poll(timeout_s * 1000))
 
     def wait_writable(self, watch: Watch) -> None:
         wait_ready(self.write_fd, select.POLLOUT, watch)

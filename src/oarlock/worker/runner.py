@@ -14,10 +14,12 @@ from oarlock.membership.board import IDLE, WATCHED
 from oarlock.membership.commands import CALL, POSITIONAL, SEND, held, resolve, spoiled
 from oarlock.membership.messages import Failure
 from oarlock.membership.standing import Standing
+from oarlock.membership.timing import PING_S
 from oarlock.wire.channel import Channel
 from oarlock.wire.flat import NUMBERS, unflatten
 from oarlock.wire.frames import Payload
 from oarlock.wire.rings import RingStream
+from oarlock.wire.streams import SLICE_S, Pace
 from oarlock.wire.values import load
 from oarlock.worker.lanes import Lanes
 from oarlock.worker.replier import Replier
@@ -65,11 +67,11 @@ class Runner:
             receive = functools.partial(stream.ring.frames, _BATCH_BYTES)
             if not standing.spec.direct:
                 stream.doze_ns = _RELAYED_DOZE_NS
-        finish, loads, done = standing.done.finish, marshal.loads, 0
+        finish, rest, loads, done = standing.done.finish, self._rest, marshal.loads, 0
         while True:
             words[IDLE] = 1
             # A controller that has just had an answer is likely to issue a command or two and ask again.
-            stream.wait_readable(check, done < self._eager_until)
+            stream.wait_readable(rest, done < self._eager_until)
             frames = receive()
             words[IDLE] = 0
             check()
@@ -89,6 +91,15 @@ class Runner:
                 # Each check of the lease covers one command's result and the next one's start.
                 if not finish(number):
                     standing.finish(number)
+
+    def _rest(self) -> None:
+        """Sleeps until a command comes. It looks around ever less often, since an idle worker has nobody to
+        tell of an ending. It still sees one, and exits, well before it would be killed."""
+        sleep_s = Pace.stretch * SLICE_S
+        self._standing.check()
+        while not self._channel.stream.rest(sleep_s):
+            self._standing.check()
+            sleep_s = min(2 * sleep_s, PING_S)
 
     def _block(self, form: int, payload: Payload) -> Payload | memoryview:
         return payload if form == commands.PARCEL else self._lanes.take(marshal.loads(payload))
