@@ -208,6 +208,39 @@ def test_many_threads_put_to_many_workers_within_the_usual_descriptor_limit():
     assert rig.run(program) == "True\n"
 
 
+@pytest.mark.parametrize(("sessions", "workers", "threads"), [(1, 48, 30), (1, 2, 600), (8, 8, 80)])
+def test_many_striped_pushes_at_once_stay_within_the_usual_descriptor_limit(sessions, workers, threads):
+    program = """
+        import contextlib, resource, sys, threading, time
+        from concurrent.futures import ThreadPoolExecutor
+        import numpy as np, oarlock
+        from oarlock.controller import push, stripes
+
+        def slowly(*args, send=stripes.send_span):
+            # Pushes are held until no more lanes open, so that they overlap as larger ones would.
+            arrivals.append(time.monotonic())
+            while not crowded.is_set() and not crowded.wait(1):
+                if time.monotonic() > arrivals[-1] + 2:
+                    crowded.set()
+            return send(*args)
+
+        def scatter(number):
+            session = started[number % sessions]
+            return session.call(np.sum, session.scatter([shard] * workers)).gather()
+
+        sessions, workers, threads = map(int, sys.argv[1:])
+        arrivals, crowded = [], threading.Event()
+        stripes.send_span, push.usable_cores, push._POLITE_LANES = slowly, lambda: 32, 32
+        resource.setrlimit(resource.RLIMIT_NOFILE, (1024, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
+        shard = np.ones(1_100_000, np.uint8)
+        with contextlib.ExitStack() as stack, ThreadPoolExecutor(threads) as pool:
+            layouts = [workers] * sessions
+            started = [stack.enter_context(oarlock.Session(each, transport="pipe")) for each in layouts]
+            print(list(pool.map(scatter, range(threads))) == [[len(shard)] * workers] * threads)
+    """
+    assert rig.run(program, sessions, workers, threads) == "True\n"
+
+
 def test_a_span_damaged_on_its_lane_ends_the_generation(monkeypatch):
     def send_other_bytes(lane, span, beat, send=stripes.send_span):
         send(lane, memoryview(bytes(len(span))), beat)

@@ -20,6 +20,7 @@ from functools import partial
 from oarlock.controller.doors import MailDoor, usable_cores
 from oarlock.controller.generation import Generation
 from oarlock.controller.issuer import Issuer
+from oarlock.controller.lanes import LanePool
 from oarlock.controller.stripes import JOINED_SPAN_BYTES, Exchange, loan_of
 from oarlock.errors import Cause, ChannelError, ChannelTimeout, LinkFailed, Refused
 from oarlock.membership.cargo import MISSING, WHOLE, Claim, Loan, Offer, Request, Seal, names_of, seated
@@ -35,6 +36,8 @@ from oarlock.wire.values import SPAN_BYTES, Parcel
 
 Progress = Callable[[int, int], object]
 """Gets the bytes that have reached workers, and the total."""
+_Job = Callable[[int, int], object]
+"""Gets the number of its lane, and how many lanes there are."""
 
 _LANES, _NEAR_LANES = 16, 32
 _FAR_LANES, _FAR_TURNS = 8, 16
@@ -43,7 +46,6 @@ _COPYING_LANES = 6
 """Each holds two copied spans, so this bounds the memory taken to send a parcel that needs copying."""
 _POLITE_LANES, _FAR_POLITE_LANES, _POLITE_S = 1, 4, 0.5
 """While commands flow, and for this long after, a push uses few lanes: each competes for the GIL."""
-_IDLE_LANES = 80
 _THREADS = 1024
 _NEAR_STRIPE_BYTES, _FAR_STRIPE_BYTES = 4 << 20, 256 << 10
 """The shortest stripe worth a thread. A real link limits each stream, so there more of them pay sooner."""
@@ -92,8 +94,7 @@ class Pusher:
         self.lends = generation.spec.transport == "auto" and isinstance(generation.door_of(0), MailDoor)
         """Whether workers read this process's memory. The first stripe that they cannot read ends that."""
         self.polite_until = 0.0
-        self._idle: list[tuple[int, Stream]] = []
-        self._lock = interruptible(threading.Lock())
+        self.lanes = LanePool(generation)
 
     def push(
         self,
@@ -111,11 +112,11 @@ class Pusher:
         generation, lane = self.generation, None
         try:
             hello = Hello("lane", generation.spec.generation, rank)
-            if not (lane := self._reuse(rank)):
+            if not (lane := self.lanes.reuse(rank)):
                 narrow(lane := generation.door_of(rank).open(hello, exchange.watch))
             yield lane
             finished, lane = lane, None
-            self._keep(rank, finished)
+            self.lanes.keep(rank, finished)
         except (ChannelError, Refused) as error:
             exchange.check()  # A worker closes the lanes of a push that was given up.
             text = f"a push to {generation.spec.name(rank)} failed: {error}"
@@ -127,23 +128,10 @@ class Pusher:
             if lane:
                 lane.close()
 
-    def _reuse(self, rank: int) -> Stream | None:
-        with self._lock:
-            found = next((i for i, (owner, _) in enumerate(self._idle) if owner == rank), None)
-            return None if found is None else self._idle.pop(found)[1]
-
-    def _keep(self, rank: int, lane: Stream) -> None:
-        with self._lock:
-            self._idle.append((rank, lane))
-            if len(self._idle) > _IDLE_LANES or self.generation.cause:
-                self._idle.pop(0)[1].close()
-
     def close(self) -> None:
         """The generation must have ended, so that pushes under way stop."""
         self.threads.shutdown()
-        with self._lock:
-            while self._idle:
-                self._idle.pop()[1].close()
+        self.lanes.close()
 
 
 class _Push:
@@ -191,11 +179,12 @@ class _Push:
                 owed.append(_Route(parcel, [rank]))
 
         with contextlib.ExitStack() as stack:
+            lanes = stack.enter_context(self._pusher.lanes.share(_LANES))
             asked: deque[Generator[None]] = deque()
             for route in routes:
                 loan = loan_of(route.parcel, self._transfer)
                 for rank in route.ranks:
-                    if len(asked) == _LANES:  # Each takes a descriptor, and many threads may be pushing.
+                    if len(asked) == lanes:
                         next(asked.popleft(), None)
                     asked.append(stack.enter_context(contextlib.closing(lend(route.parcel, rank, loan))))
                     next(asked[-1])
@@ -218,7 +207,7 @@ class _Push:
     def _claim(self, claims: list[tuple[_Route, int]]) -> dict[int, bytes]:
         verdicts = {}
 
-        def claim(route: _Route, rank: int, _lane: int) -> None:
+        def claim(route: _Route, rank: int, _lane: int, _lanes: int) -> None:
             verdicts[rank] = self._ask(rank, Claim(self._transfer, route.parcel.size_bytes, route.name))
             if verdicts[rank] == WHOLE:
                 self._count(1, route.parcel.size_bytes)
@@ -227,7 +216,7 @@ class _Push:
         self._run([partial(claim, *each) for each in claims], 4 * _LANES)
         return verdicts
 
-    def _seal(self, rank: int, _lane: int) -> None:
+    def _seal(self, rank: int, _lane: int, _lanes: int) -> None:
         self._ask(rank, Seal(self._transfer))
 
     def _ask(self, rank: int, request: Request) -> bytes:
@@ -257,9 +246,8 @@ class _Push:
         ]
         # Across routes first, so that the lanes at work lead to different workers.
         stripes.sort(key=lambda stripe: stripe[1].cuts[0])
-        lanes, polite_lanes = min(lanes, len(stripes)), _FAR_POLITE_LANES if far else _POLITE_LANES
 
-        def send(route: _Route, offer: Offer, lane: int) -> None:
+        def send(route: _Route, offer: Offer, lane: int, lanes: int) -> None:
             long = offer.cuts[-1] - offer.cuts[0] >= _SEATED_STRIPE_BYTES
             apart = long and not far and lanes > 1 and not self._commands_flow()
             # With a lane for most processors, its two ends take turns on one, and share that one's cache.
@@ -268,7 +256,8 @@ class _Push:
             with seated((ends * lane, ends * lanes) if apart else None):
                 self._send_stripe(route.parcel, route.ranks[0], offer)
 
-        self._run([partial(send, *stripe) for stripe in stripes], lanes, polite_lanes)
+        jobs = [partial(send, *stripe) for stripe in stripes]
+        self._run(jobs, lanes, _FAR_POLITE_LANES if far else _POLITE_LANES)
 
     def _offer(self, route: _Route, start: int, stop: int) -> Offer:
         copied_bytes = JOINED_SPAN_BYTES if route.parcel.fragmented else SPAN_BYTES
@@ -311,14 +300,14 @@ class _Push:
         if self._abandoned:
             raise _Abandoned
 
-    def _run(self, jobs: Iterable[Callable[[int], object]], lanes: int, polite_lanes: int = _THREADS) -> None:
-        """Runs jobs on numbered lanes, of which only `polite_lanes` start jobs while commands flow.
+    def _run(self, jobs: Iterable[_Job], most_lanes: int, polite_lanes: int = _THREADS) -> None:
+        """Runs jobs on as many lanes as can be had. Only `polite_lanes` start jobs while commands flow.
 
         However it ends, no job is still reading the caller's memory.
         """
         waiting, drained = deque(jobs), threading.Event()
 
-        def work(lane: int) -> None:
+        def work(lanes: int, lane: int) -> None:
             while True:
                 self._check()
                 if lane >= polite_lanes and self._commands_flow() and not drained.wait(_PROGRESS_S):
@@ -327,13 +316,18 @@ class _Push:
                     job = waiting.popleft()
                 except IndexError:
                     return drained.set()
-                job(lane)
+                job(lane, lanes)
 
-        if len(waiting) <= 1 and not self._progress:
+        if waiting:
+            with self._pusher.lanes.share(min(most_lanes, len(waiting))) as lanes:
+                self._work_on(lanes, partial(work, lanes))
+
+    def _work_on(self, lanes: int, work: Callable[[int], None]) -> None:
+        if lanes == 1 and not self._progress:
             return work(0)
         gang = Gang(self._pusher.threads)
         try:
-            gang.start(work, min(lanes, len(waiting)))
+            gang.start(work, lanes)
             while not gang.wait(_PROGRESS_S):
                 self._report()
         except BaseException as error:
