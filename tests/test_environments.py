@@ -9,6 +9,7 @@ import sys
 import textwrap
 import threading
 import time
+import types
 
 import pytest
 import rig
@@ -414,3 +415,17 @@ def test_close_waits_for_a_slow_terminal_to_take_the_workers_output(monkeypatch)
     assert begun.wait(60)
     session.close(60)
     assert terminal.getvalue().count("\n") == 6000
+
+
+def test_output_reaches_a_stand_in_for_a_file_even_after_that_has_raised(monkeypatch):
+    written = []
+
+    def write(text):
+        written.append(text)
+        if len(written) == 1:
+            raise RuntimeError("the log is being rotated")
+
+    monkeypatch.setattr(sys, "stdout", types.SimpleNamespace(write=write, flush=lambda: None))
+    with oarlock.Session(1) as session:
+        session.call(print, "\n".join(["x" * 999] * 20_000), "last").get(timeout_s=60)
+    assert written[-1].endswith("last\n")

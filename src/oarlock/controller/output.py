@@ -66,7 +66,8 @@ def _print(rank: int, fd: int, lines: list[bytes]) -> None:
     file = sys.stdout if fd == 1 else sys.stderr
     if lines and file:
         text = "".join(f"[rank {rank}] {line.decode(errors='backslashreplace')}\n" for line in lines)
-        encoding = file.encoding or "utf-8"
-        with contextlib.suppress(OSError, ValueError):  # The user has closed the file.
+        # The file may be closed, or any object of the user's. Without this thread, workers that print hang.
+        with contextlib.suppress(Exception):
+            encoding = getattr(file, "encoding", None) or "utf-8"
             file.write(text.encode(encoding, "backslashreplace").decode(encoding))
             file.flush()
