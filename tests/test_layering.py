@@ -9,18 +9,18 @@ import oarlock
 
 PACKAGE = Path(oarlock.__file__).parent
 LAYERS = [
-    ("errors", "version", "_native"),
+    ("errors", "version", "machine", "_native"),
     ("wire",),
     ("store",),
     ("membership",),
     ("collectives",),
-    ("worker", "controller"),
-    ("host",),
+    ("worker",),
+    ("host", "controller"),
     ("__init__",),
     ("cli",),
     ("__main__",),
 ]
-"""Parts in one layer may not import each other."""
+"""Parts in one layer may not import each other, and the controller may not import the worker."""
 LEVELS = {part: level for level, parts in enumerate(LAYERS) for part in parts}
 FILES = [*PACKAGE.rglob("*.py"), *PACKAGE.rglob("*.pyi")]
 MODULES = {path.relative_to(PACKAGE).with_suffix("").parts: path for path in FILES}
@@ -51,7 +51,8 @@ def test_imports_point_left_only():
         f"{'.'.join(module)} imports {'.'.join(target)}"
         for module, path in MODULES.items()
         for target in _imports(path)
-        if target[0] != module[0] and LEVELS[target[0]] >= LEVELS[module[0]]
+        if target[0] != module[0]
+        and (LEVELS[target[0]] >= LEVELS[module[0]] or (module[0], target[0]) == ("controller", "worker"))
     ]
 
 

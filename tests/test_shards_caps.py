@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 import rig
 from fleet_rig import agent, status_of, until
+from test_machine import control_groups
 from test_shards_kept import entries
 
 import oarlock
@@ -83,15 +84,6 @@ def test_past_the_most_entries_the_least_recently_used_goes(descriptors, most):
 def test_the_default_cache_is_a_quarter_of_the_lowest_memory_limit(
     groups, files, limit_bytes, tmp_path, monkeypatch
 ):
-    for name, text in {
-        "proc/self/cgroup": groups,
-        **{f"sys/fs/cgroup/{k}": v for k, v in files.items()},
-    }.items():
-        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
-        (tmp_path / name).write_text(text + "\n")
-    real = shelf.Path
-    monkeypatch.setattr(
-        shelf, "Path", lambda top, *rest: real(f"{tmp_path}{top}" if top[:1] == "/" else top, *rest)
-    )
+    control_groups(groups, files, tmp_path, monkeypatch)
     monkeypatch.delenv("OARLOCK_KEEP_MIB", raising=False)
     assert shelf._capacity_bytes() == limit_bytes // 4

@@ -18,6 +18,7 @@ from oarlock.collectives.api import (
     store,
 )
 from oarlock.collectives.group import Group
+from oarlock.controller.fleet import local_fleet
 from oarlock.controller.hosts import hosts_from_env
 from oarlock.controller.refs import Ref
 from oarlock.controller.session import Session
@@ -39,7 +40,6 @@ from oarlock.errors import (
     WorkerLost,
     WorkerStuck,
 )
-from oarlock.host.fleet import local_fleet
 from oarlock.store.client import Store
 from oarlock.version import VERSION as __version__
 from oarlock.wire.tensors import to_tensor

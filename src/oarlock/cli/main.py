@@ -15,9 +15,10 @@ import typer
 from oarlock.cli.bench.commands import app as bench
 from oarlock.cli.bench.fleet import fleet
 from oarlock.cli.status import drain, status
-from oarlock.controller.doors import agent_command, usable_cores
+from oarlock.controller.doors import agent_command
+from oarlock.controller.fleet import local_fleet
 from oarlock.errors import OarlockError
-from oarlock.host.fleet import local_fleet
+from oarlock.machine import usable_cores
 from oarlock.membership.leases import DEFAULT_PORT
 from oarlock.store.server import serve
 from oarlock.version import VERSION

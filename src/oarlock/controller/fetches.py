@@ -17,12 +17,12 @@ from collections.abc import Callable, Generator
 from concurrent.futures import Future
 from typing import Any, TypeAlias
 
-from oarlock.controller.doors import usable_cores
 from oarlock.controller.generation import Generation
 from oarlock.controller.issuer import Issuer
 from oarlock.controller.ranks import Ranks, RankSets
 from oarlock.controller.results import Need, Request
 from oarlock.errors import CommandError, SessionEnded
+from oarlock.machine import usable_cores
 from oarlock.membership.commands import CALL, FETCH, OFFER, OFFERED_BYTES, PLAIN_VALUE, SYNC
 from oarlock.membership.timing import PING_S
 from oarlock.wire.flat import unflatten

@@ -17,12 +17,13 @@ from collections.abc import Callable, Generator, Iterable, Iterator
 from dataclasses import dataclass, replace
 from functools import partial
 
-from oarlock.controller.doors import MailDoor, usable_cores
+from oarlock.controller.doors import MailDoor
 from oarlock.controller.generation import Generation
 from oarlock.controller.issuer import Issuer
 from oarlock.controller.lanes import LanePool
 from oarlock.controller.stripes import JOINED_SPAN_BYTES, Exchange, loan_of
 from oarlock.errors import Cause, ChannelError, ChannelTimeout, LinkFailed, Refused
+from oarlock.machine import usable_cores
 from oarlock.membership.cargo import MISSING, WHOLE, Claim, Loan, Offer, Request, Seal, names_of, seated
 from oarlock.membership.timing import KILL_AFTER_S, SILENCE_S
 from oarlock.wire.gangs import Gang

@@ -18,9 +18,9 @@ from functools import partial
 from typing import TextIO
 
 from oarlock.collectives.arena import create_arena
-from oarlock.controller.doors import usable_cores
 from oarlock.errors import ChannelError
 from oarlock.host.forks import Forwarder, adopt_orphans, describe_exit, fork
+from oarlock.machine import usable_cores
 from oarlock.membership.board import BEAT_NS, IDLE, JOINED, PID, PYTHON_BEAT_NS, Board, Row
 from oarlock.membership.commands import OUTPUT
 from oarlock.membership.messages import Spec, WorkerReport

@@ -11,9 +11,9 @@ import os
 import resource
 import socket
 import sys
-from pathlib import Path
 
 from oarlock.errors import ChannelError
+from oarlock.machine import usable_memory_bytes
 from oarlock.membership.cargo import DROP, FIND, KEEP
 from oarlock.wire.handshake import Hello
 from oarlock.wire.loop import Loop
@@ -21,21 +21,6 @@ from oarlock.wire.mail import Mailbox
 from oarlock.wire.memory_files import is_sealed
 
 MAX_ENTRIES = 4096
-
-
-def usable_memory_bytes() -> int:
-    """The host's memory, or the lowest limit of this process's control group and those above it."""
-    limits = [os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")]
-    places = {"": ("", "memory.max"), "memory": ("memory", "memory.limit_in_bytes")}
-    with contextlib.suppress(OSError):
-        for line in Path("/proc/self/cgroup").read_text().splitlines():
-            _, controller, group = line.split(":", 2)
-            if controller in places:
-                mount, file = places[controller]
-                for level in (path := Path(group.lstrip("/")), *path.parents):
-                    with contextlib.suppress(OSError, ValueError):  # Absent, or "max".
-                        limits.append(int(Path("/sys/fs/cgroup", mount, level, file).read_text()))
-    return min(limits)
 
 
 def _capacity_bytes() -> int:

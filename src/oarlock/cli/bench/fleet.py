@@ -22,8 +22,8 @@ import msgspec
 import typer
 
 import oarlock
+from oarlock.controller.fleet import Fleet
 from oarlock.controller.hosts import hosts_in_setting
-from oarlock.host.fleet import Fleet
 
 from .fleet_driver import Load, Record, drive
 from .fleet_summary import Fault, Results, summarize
