@@ -14,6 +14,7 @@ import rig
 
 import oarlock
 from oarlock.collectives import api, arena, chutes, group, meeting
+from oarlock.controller.ranks import Ranks
 from oarlock.worker import memory
 
 MIB = 1 << 20
@@ -194,3 +195,19 @@ def test_tidying_survives_memory_that_user_code_has_locked(local):
 
     local.on(1).send(lambda: oarlock.send(oarlock.recv(0), 0))
     local.on(0).call(tidy_with_a_locked_chute).get()
+
+
+def test_the_controller_forgets_sets_of_ranks_but_not_what_it_gave_them():
+    def count():
+        return sum(type(each) is Ranks for each in gc.get_objects())
+
+    with oarlock.Session(12) as session:
+        for _ in range(2):  # The second use of a function is a command for everybody.
+            session.send(int)
+        before, first = count(), session.on([0, 1])
+        kept, last = first.put(5), session.on(11).put(0).command
+        for ranks in subsets(11):
+            session.on(ranks).send(int)
+        assert count() - before < 1100 < len(subsets(11))
+        assert session._dispatcher.sets.latest()[11] == last
+        assert session.on([0, 1]).call(abs, kept).gather() == first.call(abs, kept).gather() == [5, 5]

@@ -87,7 +87,7 @@ class Issuer:
         self.numbering.number = number
 
     def last_given(self) -> int:
-        return max(ranks.last for ranks in list(self._sets.known.values()))
+        return max(self._sets.latest())
 
     def issue(self, kind: int, form: int, payload: bytes | list[Any], ranks: Ranks) -> int:
         """Returns the command's number. Blocks while the window is full, and raises `SessionEnded`."""
@@ -213,5 +213,5 @@ class Issuer:
 
     def _backed_up(self, mark: int) -> list[int]:
         """Ranks short of `mark` that have commands of their own queued, not merely other ranks'."""
-        done, sets = self._generation.results.done, list(self._sets.known.values())
-        return sorted({r for each in sets for r in each.order if done[r] < mark and each.last > done[r] + 1})
+        done, latest = self._generation.results.done, self._sets.latest()
+        return [rank for rank, last in enumerate(latest) if done[rank] < mark and last > done[rank] + 1]
