@@ -55,6 +55,7 @@ class Worker:
         self.idle, self.busy, self.wait, self.beat_at = True, False, None, 0
         self.entered, self.entered_in = Tally(0, [0] * world.size), Tally(0, [0] * world.size)
         self.moved_at = self.waiting_since = 0
+        self.read, self.written = [0] * world.size, [0] * world.size
         self.life = self._live()
 
     def step(self):
@@ -106,10 +107,13 @@ class Worker:
         for targets, missing in rounds:
             for peer in targets:
                 self.world.send(self.rank, peer, self._tag(meet, number, peer))
+                self.written[peer] += 1
             began_ns, group = int(self.world.now * 1e9), [] if whole else [*meet.members]
             while missing:
                 late = [p for p in missing if not self.world.has(p, self.rank, self._tag(meet, number, p))]
-                self.progress += len(missing) - len(late)
+                for peer in set(missing) - set(late):
+                    self.progress += 1
+                    self.read[peer] += 1
                 if missing := late:
                     self.wait = Wait(
                         number, meet.what, late, self.entered, group, 0, dict.fromkeys(late, began_ns)
@@ -125,7 +129,7 @@ class Worker:
         tallies = self.entered, self.entered_in
         state = self.done, self.idle, self.progress, silent_s, False, self.busy, *tallies, self.wait
         ages_s = self.world.now - self.moved_at, self.world.now - self.waiting_since
-        return WorkerReport(self.rank, *state, [], *ages_s)
+        return WorkerReport(self.rank, *state, [], *ages_s, [*self.read], [*self.written])
 
 
 class World:

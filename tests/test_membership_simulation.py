@@ -199,10 +199,11 @@ def test_a_pause_of_those_who_watch_adds_nothing_to_the_time_of_a_verdict(fault,
         assert earliest_s <= world.now - began <= latest_s, (seed, cause)
 
 
-def test_bytes_from_a_late_third_member_do_not_restart_a_silent_links_clock():
+@pytest.mark.parametrize("ways", [1, 2])
+def test_bytes_from_a_late_third_member_do_not_restart_a_silent_links_clock(ways):
     for seed, world in each_seed(50):
         *ends, late = world.chance.sample(everyone(world), 3)
-        world.halted |= {("wire", *ends), ("wire", *reversed(ends))}
+        world.halted |= set([("wire", *ends), ("wire", *reversed(ends))][:ways])
         meet = Meet(everyone(world))
         world.commands.append(Command(with_odd_steps(world, late, [meet], [Work(4), meet])))
         cause = run_until_a_verdict(world, seed)

@@ -43,6 +43,7 @@ def width(recipe: int, of_output: bool, /) -> int:
 def swap(
     views: tuple[Mapping[int, memoryview], Mapping[int, memoryview]],
     fds: _Bytes,
+    totals: _Bytes,
     kind: int,
     tag: int,
     flags: int,
@@ -51,10 +52,11 @@ def swap(
 ) -> int | list[tuple[int, int]] | tuple[int, int, int]:
     """Sends and receives one frame for each entry of two dicts, by peer, for at most a slice or two.
 
-    `fds` has two C ints for each peer, to read and to write. The views must be contiguous, and stay alive
-    until the swap is done. Returns everyone's flags when it is; a list when it must be resumed, of each
-    awaited frame's peer and when it last moved, or empty if bytes moved; or what went wrong, the peer, and
-    the errno or bytes received. If it may not wait it moves what it can, and a list is empty.
+    `fds` has two C ints for each peer, to read and to write, and `totals` two 64-bit counts of the bytes so
+    moved. The views must be contiguous, and stay alive until the swap is done. Returns everyone's flags when
+    it is; a list when it must be resumed, of each awaited frame's peer and, if it is being read, when it
+    last moved, or empty if bytes moved; or what went wrong, the peer, and the errno or bytes received. If it
+    may not wait it moves what it can, and a list is empty.
     """
 
 def resume_swap(may_wait: bool, /) -> int | list[tuple[int, int]] | tuple[int, int, int]: ...

@@ -24,7 +24,7 @@ from oarlock.collectives.arena import Arena
 from oarlock.collectives.links import Links
 from oarlock.collectives.spread import better_processor, move_to
 from oarlock.errors import ChannelError, CollectiveMismatch, CorruptFrame, SessionEnded
-from oarlock.membership.board import ENTERED, ENTERED_IN, IN_GROUPS
+from oarlock.membership.board import ENTERED, ENTERED_IN, HAS_LINKS, IN_GROUPS
 from oarlock.membership.commands import CHUNK
 from oarlock.membership.messages import Wait
 from oarlock.membership.standing import Standing
@@ -64,7 +64,7 @@ class Meeting:
         self.standing, self._links, self.ranks = standing, links, ranks
         self._is_world = len(ranks) == standing.size
         self._linked: set[int] = set()
-        self._fds = np.full((standing.size, 2), -1, np.intc)
+        self._fds, self._link_bytes = np.full((standing.size, 2), -1, np.intc), standing.row.link_bytes
         self._members, self._pairs_entered = np.array(ranks), np.asarray(standing.row.pairs_entered)
         self._command, self._base = -1, 0
         self._what = ""
@@ -132,10 +132,10 @@ class Meeting:
         if (processor := better_processor(self.seat.processors.tolist(), self.place)) is not None:
             move_to(processor)
 
-    def stall(self, peers: list[int], moved_ns: dict[int, int] | None = None) -> None:
+    def stall(self, peers: list[int], read_ns: dict[int, int] | None = None) -> None:
         group = [] if self._is_world else list(self.ranks)
         entered = self.standing.row.entered()
-        self.standing.stall(Wait(self._command, self._what, peers, entered, group, moved_ns=moved_ns or {}))
+        self.standing.stall(Wait(self._command, self._what, peers, entered, group, read_ns=read_ns or {}))
 
     def disagree(self, peer: int) -> NoReturn:
         while True:
@@ -175,8 +175,9 @@ class Meeting:
                 stream = self._links.to(peer, "collective", partial(self.stall, [peer]))
                 self._fds[peer] = stream.read_fd, stream.write_fd
                 linked.add(peer)
+                self.standing.words[HAS_LINKS] = 1
                 self.standing.moved()
-        outcome = swap((sends, receives), self._fds, CHUNK, self.tag, flags, not meanwhile)
+        outcome = swap((sends, receives), self._fds, self._link_bytes, CHUNK, self.tag, flags, not meanwhile)
         for chore in meanwhile:
             if type(outcome) is tuple:
                 break
@@ -190,8 +191,7 @@ class Meeting:
             if isinstance(outcome, tuple):
                 self._give_up(*outcome)
             if outcome:
-                moved_ns = dict(sorted(outcome))  # Of a peer's two flights, the one that moved last.
-                self.stall(list(moved_ns), moved_ns)
+                self.stall(sorted(dict(outcome)), {peer: read_ns for peer, read_ns in outcome if read_ns})
             else:
                 self.standing.moved()
                 self.standing.check()

@@ -26,9 +26,21 @@ from oarlock.controller.ports import Ports
 from oarlock.controller.results import Results
 from oarlock.errors import Cause, ChannelError, HostLost, Refused, SessionClosed, SessionEnded
 from oarlock.membership.commands import Launch
+from oarlock.membership.deputy import Deputy
 from oarlock.membership.join import wait_for_members
-from oarlock.membership.messages import FROM_MONITOR, STATUS, Ended, Fault, Member, MemberStatus, Part, Spec
-from oarlock.membership.timing import KILL_AFTER_S, LINK_SILENCE_S, PING_S, STORE_SILENCE_S, now_s
+from oarlock.membership.messages import (
+    FROM_MONITOR,
+    STATUS,
+    Ended,
+    Fault,
+    Forecast,
+    Member,
+    MemberStatus,
+    Part,
+    Signs,
+    Spec,
+)
+from oarlock.membership.timing import KILL_AFTER_S, LINK_SILENCE_S, PING_S, STORE_SILENCE_S
 from oarlock.store.client import Store
 from oarlock.wire.channel import Channel
 from oarlock.wire.frames import Frame, pack, unpack
@@ -69,8 +81,10 @@ class Generation:
         self._bell_lock = interruptible(threading.RLock())
         self._is_reading, self._is_ringing = holding(self.results.lock), holding(self._bell_lock)
         self._monitor: Connection | None = None
-        self._ticked_at, self._store_silent_s = now_s(), 0.0
+        self._deputy = Deputy()
         self._outputs: list[Stream] = []
+        self._asides: list[Channel] = []
+        """The output links again, for forecasts, which go the other way."""
         self._cleanup = contextlib.ExitStack()
         self.loop.on_readable(self._bell, self._do_chores)
         self._thread = threading.Thread(target=self._run, name="oarlock-io", daemon=True)
@@ -91,6 +105,7 @@ class Generation:
             except BaseException as error:
                 self.leave(f"the controller gave up starting the session: {error!r}")
                 raise
+        self._asides = [Channel(Stream([os.dup(each.write_fd)])) for each in self._outputs]
         self._output, self._outputs = Output(self._outputs), []
         self._cleanup.callback(self._output.close, PING_S)
         self.soon(lambda: self.loop.every(PING_S, self._tick_ports))
@@ -146,6 +161,7 @@ class Generation:
         def attach() -> None:
             lost = self.spec.store_lost("has died or been disconnected")
             self._monitor = Connection(self.loop, channel, self._hear_monitor, lambda _: self.end(lost))
+            self._deputy.serve(self.loop, self.end)
             self.loop.every(PING_S, self._tick_store)
             attached.set()
 
@@ -175,19 +191,33 @@ class Generation:
             self._chores.popleft()()
 
     def _hear_monitor(self, frames: list[Frame]) -> None:
-        self._store_silent_s = 0
         for frame in frames:
             if isinstance(message := unpack(frame[3], FROM_MONITOR), Ended):
+                self._deputy.hear_monitor(Forecast())
                 self.end(message.cause)
             else:
-                self.stalled_ranks = message.stalled_ranks
+                self.stalled_ranks, before = message.stalled_ranks, self._deputy.cause
+                self._deputy.hear_monitor(message.forecast)
+                if before and before != self._deputy.cause:
+                    self._tell_relays(message.forecast)
+
+    def hear_signs(self, signs: Signs) -> None:
+        def weigh() -> None:
+            if not self.cause and self._deputy.is_refuted_by(signs):
+                self._deputy.adopt(Forecast())
+                self._tell_relays(Forecast())
+
+        if self._deputy.cause:
+            self.soon(weigh)
+
+    def _tell_relays(self, forecast: Forecast) -> None:
+        """For those that cannot hear the monitor."""
+        for aside in self._asides:
+            with contextlib.suppress(ChannelError):
+                aside.post(pack(forecast))
 
     def _tick_store(self) -> None:
-        # Time in which this thread could not run, as when the GIL is held, counts against nobody.
-        now = now_s()
-        self._store_silent_s += min(now - self._ticked_at, 2 * PING_S)
-        self._ticked_at = now
-        if self._store_silent_s >= STORE_SILENCE_S:
+        if self._deputy.silent_s >= STORE_SILENCE_S:
             self.end(self.spec.store_lost("is frozen or cut off"))
 
     def _tick_ports(self) -> None:
@@ -228,6 +258,8 @@ class Generation:
                 action()
             self.results.end(cause)
         self.tell_monitor(Fault(cause))
+        if self._deputy.is_alone:
+            self.soon(lambda: self._tell_relays(Forecast(cause)))
 
     def check(self) -> None:
         if self.cause:
@@ -286,6 +318,6 @@ class Generation:
     def clean_up(self) -> None:
         for lease in self._leases:
             lease.door.on_knock = None
-        for stream in self._outputs:
+        for stream in (*self._outputs, *(aside.stream for aside in self._asides)):
             stream.close()
         self._cleanup.close()

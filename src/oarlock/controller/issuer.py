@@ -205,7 +205,7 @@ class Issuer:
             while not reached.wait(PING_S / 4):
                 if time.monotonic() > self._expiry:
                     raise TimeoutError
-                generation.tell_monitor(Blocked(self._backed_up(number)))
+                generation.tell_monitor(Blocked(self._backed_up(number), time.monotonic() - since))
         finally:
             if time.monotonic() - since >= PING_S / 4:
                 generation.tell_monitor(Blocked([]))

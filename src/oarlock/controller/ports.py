@@ -12,7 +12,7 @@ from oarlock.controller.ranks import Ranks
 from oarlock.controller.results import Results
 from oarlock.errors import Cause, ChannelError, LinkFailed, Refused, SessionEnded
 from oarlock.membership.commands import FROM_RELAY, REPLY_CHUNK_BYTES, Ack
-from oarlock.membership.messages import Ended, Part, Spec
+from oarlock.membership.messages import Ended, Part, Signs, Spec
 from oarlock.membership.timing import LINK_SILENCE_S
 from oarlock.wire.channel import Channel
 from oarlock.wire.frames import MESSAGE, unpack
@@ -23,6 +23,8 @@ from oarlock.wire.values import allocate
 
 _BATCH_S = 0.001
 """How long a command that nobody waits for may be held back to share a packet with later ones."""
+_VERDICT_S = 1.0
+"""How long a link that has had its time waits for the monitor, which may itself have stopped."""
 
 
 class Owner(Protocol):
@@ -35,12 +37,18 @@ class Owner(Protocol):
     def soon(self, action: Callable[[], object]) -> None: ...
     def fault(self, cause: Cause) -> None: ...
     def end(self, cause: Cause) -> None: ...
+    def hear_signs(self, signs: Signs) -> None: ...
 
 
 def store_port_in(launched: bytes | memoryview) -> int:
     if (message := unpack(launched, FROM_RELAY)).refusal:
         raise Refused(message.refusal)
     return int(message.store_port)
+
+
+def _lost_link(part: Part, problem: str) -> Cause:
+    text = f"the controller lost its link with {part.host}: {problem}"
+    return Cause.of(LinkFailed, text, rank=part.first, host=part.host)
 
 
 class _Host:
@@ -162,6 +170,8 @@ class Ports:
                 results.acknowledge(host.part.first, message.done)
                 if message.received_bytes > host.acknowledged_bytes:
                     host.acknowledged_bytes, host.deaf_s = message.received_bytes, 0
+            elif isinstance(message, Signs):
+                self._owner.hear_signs(message)
             elif isinstance(message, Ended):
                 self._owner.end(message.cause)
         if host.channel.received_bytes > before:
@@ -177,12 +187,12 @@ class Ports:
             if host.acknowledged_bytes < host.posted_bytes and not host.replied:
                 host.deaf_s += elapsed_s
             host.replied = False
-            if max(host.unheard_s, host.deaf_s) >= LINK_SILENCE_S:
-                self._blame(host, f"no bytes got through for {LINK_SILENCE_S:g} s")
+            if (silent_s := max(host.unheard_s, host.deaf_s)) >= LINK_SILENCE_S:
+                cause = _lost_link(host.part, f"no bytes got through for {LINK_SILENCE_S:g} s")
+                (self._owner.end if silent_s >= LINK_SILENCE_S + _VERDICT_S else self._owner.fault)(cause)
 
     def _blame(self, host: _Host, problem: str) -> None:
-        text = f"the controller lost its link with {host.part.host}: {problem}"
-        self._owner.fault(Cause.of(LinkFailed, text, rank=host.part.first, host=host.part.host))
+        self._owner.fault(_lost_link(host.part, problem))
 
     def close(self) -> None:
         self.ear.close()

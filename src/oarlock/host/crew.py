@@ -26,7 +26,7 @@ from oarlock.membership.commands import OUTPUT
 from oarlock.membership.messages import Spec, WorkerReport
 from oarlock.membership.timing import now_ns
 from oarlock.wire.channel import Channel
-from oarlock.wire.frames import encode, pack
+from oarlock.wire.frames import Frame, encode, pack
 from oarlock.wire.loop import Connection, Loop
 from oarlock.wire.mail import Mailbox
 from oarlock.wire.streams import Pace, Stream, pipe_pair, tcp_pair
@@ -211,10 +211,11 @@ class Printer:
         if self._link:
             self._loop.on_readable(source.read_fd, self._sources[source])
 
-    def attach(self, stream: Stream) -> None:
+    def attach(self, stream: Stream, hear: Callable[[list[Frame]], None]) -> None:
+        """`hear` gets what the controller sends the other way."""
         if self._link:
             return stream.close()
-        self._link = Connection(self._loop, Channel(stream), lambda _: None, lambda _: self._listen(True))
+        self._link = Connection(self._loop, Channel(stream), hear, lambda _: self._listen(True))
         self._link.on_drained = lambda: self._listen(True)
         self._listen(True)
 

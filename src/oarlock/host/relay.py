@@ -16,7 +16,9 @@ from oarlock.host.crew import Crew
 from oarlock.host.forks import describe_exit, fork, on_child_exit
 from oarlock.membership.board import Board
 from oarlock.membership.commands import WINDOW_BYTES, Ack, Launched
+from oarlock.membership.deputy import Deputy
 from oarlock.membership.messages import (
+    FORECAST,
     FROM_MONITOR,
     TO_RELAY,
     Ended,
@@ -25,6 +27,7 @@ from oarlock.membership.messages import (
     Knock,
     Part,
     Report,
+    Signs,
     Spec,
 )
 from oarlock.membership.replies import Replies
@@ -90,6 +93,7 @@ class Relay:
         self._monitor: Connection | None = None
         self._workers: list[Connection] = []
         self._failures: list[Failure] = []
+        self._deputy = Deputy()
         self._received_bytes = 0
         self._answered_at = self._agent_heard_at = now_s()
         self._alert_until = 0.0
@@ -123,6 +127,7 @@ class Relay:
             self._report()
         self._agent_lives()
         loop.every(PING_S, self._tick)
+        self._deputy.serve(loop, self._end)
         loop.run()
 
     def _start_workers(self) -> None:
@@ -196,6 +201,8 @@ class Relay:
             self._hear_workers()
             self._monitor.post(pack(Report(sent_ns, workers, self._failures, now_s() - self._agent_heard_at)))
             self._failures = []
+            if len(self._controller.channel.unsent) <= WINDOW_BYTES:
+                self._controller.post(pack(Signs.of(workers)))
 
     def _report_while_alert(self) -> None:
         self._report()
@@ -220,11 +227,15 @@ class Relay:
         for frame in frames:
             if isinstance(message := unpack(frame[3], FROM_MONITOR), Ended):
                 return self._end(message.cause)
+            self._deputy.hear_monitor(message.forecast)
             self._answered_at = max(self._answered_at, message.sent_ns / 1e9)
             self._board.renew(message.sent_ns + int((SILENCE_S - message.controller_silent_s) * 1e9))
         if not self._started:
             self._started = True
             self._start_workers()
+
+    def _hear_forecasts(self, frames: list[Frame]) -> None:
+        self._deputy.adopt(unpack(frames[-1][3], FORECAST))
 
     def _hear_agent(self) -> None:
         try:
@@ -237,7 +248,7 @@ class Relay:
         elif letter and letter[1]:
             hello, stream = letter[0], Stream(letter[1])
             if hello.route == "output":
-                self._crew.printer.attach(stream)
+                self._crew.printer.attach(stream, self._hear_forecasts)
             elif hello.route == "stack":
                 self._crew.send_stack(hello.rank, stream)
             else:

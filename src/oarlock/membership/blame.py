@@ -9,16 +9,25 @@ from __future__ import annotations
 import math
 from collections import defaultdict
 from collections.abc import Iterator
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from oarlock.errors import Cause, CollectiveMismatch, LinkFailed, SessionEnded, WorkerStuck
 from oarlock.membership.messages import Failure, MemberStatus, Spec, Wait, WorkerReport, spans
+from oarlock.membership.timing import FORECAST_AFTER_S, STORE_SILENCE_S
 from oarlock.membership.track import Track
 
 _KEPT_FAILURES = 64
 _MISMATCH_WAIT_S = 0.5
 """How long a mismatch waits for the remaining members, so that its error can show them too."""
+
+
+class Finding(NamedTuple):
+    """A verdict, and when it is due if nothing changes."""
+
+    due: float
+    cause: Cause
 
 
 def _named(ranks: list[int]) -> str:
@@ -35,10 +44,11 @@ def _spread(hopes: list[float], edges: list[tuple[int, int]]) -> list[float]:
 
 class Blame:
     def __init__(self, spec: Spec, now: float) -> None:
-        self._spec = spec
+        self._spec, self._limit = spec, f"stall_timeout_s={spec.stall_timeout_s:g}"
         self._workers = [Track(rank, now) for rank in range(spec.size)]
         self._mismatch_since: float | None = None
         self.blocking: list[int] = []
+        self._blocked_since = math.inf
 
     @property
     def stalled_ranks(self) -> frozenset[int]:
@@ -46,6 +56,9 @@ class Blame:
 
     def observe(self, report: WorkerReport, sent_s: float, now: float) -> None:
         self._workers[report.rank].observe(report, sent_s, now)
+
+    def block(self, ranks: list[int], since: float) -> None:
+        self.blocking, self._blocked_since = ranks, since
 
     def note(self, failure: Failure) -> None:
         failures = self._workers[failure.rank].failures
@@ -72,8 +85,13 @@ class Blame:
             wait.peers if wait else [],
         )
 
-    def verdict(self, now: float) -> Cause | None:
-        return self._disagreement(now) or self._straggler(now) or self._dead_end(now) or self._mute_pair(now)
+    def finding(self, now: float) -> Finding | None:
+        """The first verdict that is due or, failing that, the next one, if it is near."""
+        if cause := self._disagreement(now):
+            return Finding(now, cause)
+        horizon = now + min(max(self._spec.stall_timeout_s - FORECAST_AFTER_S, 0), STORE_SILENCE_S)
+        findings = self._straggler(now, horizon), self._dead_end(now, horizon), self._lost_bytes(now, horizon)
+        return min(filter(None, findings), key=lambda each: max(each.due, now), default=None)
 
     def _cause(self, kind: type[SessionEnded], rank: int, command: int, text: str) -> Cause:
         host = self._spec.part_of(rank).host
@@ -154,37 +172,39 @@ class Blame:
             latest = worker.report.entered_in.latest
             if left_at := [other.moved_at for other in ahead if latest(other.report.rank) == command]:
                 awaited[rank] = min(left_at), "the others had finished that command, which held a collective"
-            elif rank in self.blocking and any(other.report.idle for other in ahead):
-                awaited[rank] = now, "its full queue blocked the controller"
+            elif rank in self.blocking and (idle_at := [each.moved_at for each in ahead if each.report.idle]):
+                since = min(max(self._blocked_since, min(idle_at)), now)
+                awaited[rank] = since, "its full queue blocked the controller"
         return awaited
 
-    def _straggler(self, now: float) -> Cause | None:
+    def _straggler(self, now: float, horizon: float) -> Finding | None:
         awaited, spec = self._awaited(now), self._spec
+        limits: list[tuple[float, int, str]] = []
         for rank, worker in enumerate(self._workers):
-            command = worker.report.done + 1
             since, how = awaited.get(rank, (math.inf, ""))
             worker.awaited_since = since = min(since, worker.awaited_since) if how else math.inf
             if worker.report.busy:
                 continue
-            if now - max(since, worker.moved_at, worker.released_at) >= spec.stall_timeout_s:
-                limit = f"stall_timeout_s={spec.stall_timeout_s:g}, while {how}"
-            elif self._works_alone(worker) and now - worker.moved_at >= spec.command_timeout_s:
-                limit = f"command_timeout_s={spec.command_timeout_s:g}"
-            else:
-                continue
-            text = (
-                f"made no progress in command {command} for {limit}. If the work is meant to be that long, "
-                "put it inside `with oarlock.busy(timeout_s):` or raise the setting"
-            )
-            return self._cause(WorkerStuck, rank, command, text)
-        return None
+            if (due := max(since, worker.moved_at, worker.released_at) + spec.stall_timeout_s) <= horizon:
+                limits.append((due, rank, f"{self._limit}, while {how}"))
+            if (due := worker.moved_at + spec.command_timeout_s) <= horizon and self._works_alone(worker):
+                limits.append((due, rank, f"command_timeout_s={spec.command_timeout_s:g}"))
+        if not limits:
+            return None
+        due, rank, limit = min(limits, key=lambda each: max(each[0], now))
+        command = self._workers[rank].report.done + 1
+        text = (
+            f"made no progress in command {command} for {limit}. If the work is meant to be that long, "
+            "put it inside `with oarlock.busy(timeout_s):` or raise the setting"
+        )
+        return Finding(due, self._cause(WorkerStuck, rank, command, text))
 
     @staticmethod
     def _works_alone(worker: Track) -> bool:
         wait = worker.report.wait
         return not wait.peers if wait else not worker.report.idle
 
-    def _dead_end(self, now: float) -> Cause | None:
+    def _dead_end(self, now: float, horizon: float) -> Finding | None:
         """Finds waits that lead to no one who could end them: a cycle, or a link that has gone silent."""
         edges = [
             (rank, peer.report.rank)
@@ -194,48 +214,48 @@ class Blame:
         hopes = _spread([worker.hope() for worker in self._workers], edges)
         for worker, hope in zip(self._workers, hopes, strict=True):
             worker.hopeful_at = hope
-        if now - min(hopes) < self._spec.stall_timeout_s:
+        if min(hopes) + self._spec.stall_timeout_s > horizon:
             return None
         # Whoever was free at its last report may still be. That is no hope to keep: its next report tells.
         hopes = _spread([each.hopeful_at if each.waits_for_peers else now for each in self._workers], edges)
-        lost = [rank for rank, hope in enumerate(hopes) if now - hope >= self._spec.stall_timeout_s]
-        return self._trace(lost[0]) if lost else None
+        dues = [hope + self._spec.stall_timeout_s for hope in hopes]
+        rank = min(range(len(dues)), key=lambda rank: max(dues[rank], now))
+        return Finding(dues[rank], self._trace(rank)) if dues[rank] <= horizon else None
 
-    def _mute_pair(self, now: float) -> Cause | None:
-        """Of two members that wait for each other in one collective, one has sent what the other needs.
-
-        So only their link can be at fault, whatever either still gets from other peers.
-        """
-        timeout_s = self._spec.stall_timeout_s
-        for rank, wait, peer in self._edges():
-            other, theirs = peer.report.rank, peer.report.wait
-            if not theirs or (theirs.command, theirs.what) != (wait.command, wait.what):
-                continue
-            since = max(self._workers[rank].silent_since(other), peer.silent_since(rank))
-            if theirs.group == wait.group and now - since >= timeout_s:
-                return self._silent_link(rank, replace(wait, peers=[other]), f"stall_timeout_s={timeout_s:g}")
-        return None
+    def _lost_bytes(self, now: float, horizon: float) -> Finding | None:
+        """Finds a link that holds bytes back, whatever else its two ends wait for or still get."""
+        lost = [
+            (due, rank, peer.report.rank, wait)
+            for rank, wait, peer in self._edges()
+            if (due := self._workers[rank].owed_since(peer) + self._spec.stall_timeout_s) <= horizon
+        ]
+        if not lost:
+            return None
+        due, rank, other, wait = min(lost, key=lambda each: max(each[0], now))
+        return Finding(due, self._silent_link(rank, replace(wait, peers=[other])))
 
     def _trace(self, rank: int) -> Cause:
         """Follows hopeless waits from `rank` to the link or the cycle at their root."""
         path: list[tuple[int, Wait]] = []
-        limit = f"stall_timeout_s={self._spec.stall_timeout_s:g}"
         while rank not in (seen := [step for step, _ in path]):
             wait = self._workers[rank].report.wait
             assert wait
             path.append((rank, wait))
             if self._has_passed(self._workers[wait.peers[0]].report, rank, wait):
-                return self._silent_link(rank, wait, limit)
+                return self._silent_link(rank, wait)
             rank = wait.peers[0]
         cycle = path[seen.index(rank) :]
         wait = cycle[0][1]
         if wait.entered and all((w.what, w.group) == (wait.what, wait.group) for _, w in cycle):
             # One collective cannot deadlock with itself, so bytes between these members are not arriving.
             remote = (step for step in cycle if step[1].peers[0] not in self._spec.part_of(step[0]).ranks)
-            return self._silent_link(*next(remote, cycle[0]), limit)
+            return self._silent_link(*next(remote, cycle[0]))
         steps = "".join(f"\n  rank {step} waits for rank {w.peers[0]} in {w.what}" for step, w in cycle)
-        return self._cause(WorkerStuck, rank, wait.command, f"was in a cycle of waits for {limit}:{steps}")
+        return self._cause(
+            WorkerStuck, rank, wait.command, f"was in a cycle of waits for {self._limit}:{steps}"
+        )
 
-    def _silent_link(self, rank: int, wait: Wait, limit: str) -> Cause:
-        text = f"moved no bytes on its link with {self._spec.name(wait.peers[0])} for {limit}, in {wait.what}"
+    def _silent_link(self, rank: int, wait: Wait) -> Cause:
+        peer = self._spec.name(wait.peers[0])
+        text = f"moved no bytes on its link with {peer} for {self._limit}, in {wait.what}"
         return self._cause(LinkFailed, rank, wait.command, text)

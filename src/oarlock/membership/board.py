@@ -33,7 +33,7 @@ WATCHED = 8
 _DONE = 0
 IDLE, PROGRESS, WAITING, BUSY_UNTIL_NS, ENTERED, ENTERED_IN, IN_GROUPS, JOINED = range(8, 16)
 BEAT_NS, PYTHON_BEAT_NS, PID, _STEPS, _STEPS_NS = range(16, 21)
-HAS_SENT = 23
+HAS_LINKS, HAS_SENT = 22, 23
 _PAIRS = 24
 
 PYTHON_BEAT_S = 0.5
@@ -64,7 +64,8 @@ class Row:
         self.pairs_entered = self.words[_PAIRS : _PAIRS + size]
         self.pairs_entered_in = self.words[_PAIRS + size : _PAIRS + 2 * size]
         self.sent = self.words[_PAIRS + 2 * size : _PAIRS + 3 * size]
-        self._wait = memory[8 * (_PAIRS + 3 * size) :]
+        self.link_bytes = self.words[_PAIRS + 3 * size : _PAIRS + 5 * size]
+        self._wait = memory[8 * (_PAIRS + 5 * size) :]
 
     def entered(self) -> Tally:
         return Tally(self.words[ENTERED], self.pairs_entered.tolist() if self.words[IN_GROUPS] else [])
@@ -94,8 +95,10 @@ class Row:
         return max((now - self.words[PYTHON_BEAT_NS]) / 1e9 - PYTHON_BEAT_S, 0)
 
     def report(self, done: int) -> WorkerReport:
+        # Before the counts of progress, by which the monitor dates these.
+        link_bytes = self.link_bytes.tolist() if self.words[HAS_LINKS] else []
         words, now = self.words, now_ns()
-        # First: a worker that leaves `busy` counts that as progress before it lowers this.
+        # Next: a worker that leaves `busy` counts that as progress before it lowers this.
         busy = words[BUSY_UNTIL_NS] > now
         return WorkerReport(
             self.rank,
@@ -111,6 +114,8 @@ class Row:
             self.sent.tolist() if words[HAS_SENT] else [],
             self._quiet_s(now),
             max(now - (words[WAITING] or now), 0) / 1e9,
+            link_bytes[::2],
+            link_bytes[1::2],
         )
 
 
@@ -119,7 +124,7 @@ class Board:
 
     def __init__(self, fd: int, part: Part, size: int) -> None:
         replied_bytes = -(-8 * part.count // 128) * 128
-        self._row_bytes = row_bytes = 4096 + -(-56 * size // 128) * 128
+        self._row_bytes = row_bytes = 4096 + -(-72 * size // 128) * 128
         rows_at = _HEAD_BYTES + _CAUSE_BYTES + replied_bytes
         rings_at = rows_at + part.count * row_bytes
         total_bytes = rings_at + _COMMAND_RING_BYTES + part.count * _REPLY_RING_BYTES

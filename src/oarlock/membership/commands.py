@@ -9,7 +9,7 @@ from typing import Any
 
 from msgspec import Struct
 
-from oarlock.membership.messages import Ended, Failure, Spec
+from oarlock.membership.messages import Ended, Failure, Signs, Spec
 from oarlock.wire.frames import decoder_for
 
 # Kinds of frame from the controller. The frame's number is the command's.
@@ -51,7 +51,7 @@ class Ack(Struct, tag=True):
 
 
 LAUNCH, FAILURE_REPORT = decoder_for(Launch), decoder_for(Failure)
-FROM_RELAY = decoder_for(Launched | Ack | Ended)
+FROM_RELAY = decoder_for(Launched | Ack | Signs | Ended)
 
 
 class Poisoned(Exception):

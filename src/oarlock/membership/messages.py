@@ -94,8 +94,8 @@ class Wait(Struct, frozen=True, array_like=True):
     """The collective's members, when they are not all workers."""
     message: int = 0
     """In a receive, which of the peer's messages is due, counted from 1."""
-    moved_ns: dict[int, int] = {}
-    """In an exchange on streams, when bytes last moved with each of `peers`, on this worker's clock."""
+    read_ns: dict[int, int] = {}
+    """In an exchange on streams, when bytes last came from those that it reads, on this worker's clock."""
 
 
 class WorkerReport(Struct, array_like=True):
@@ -115,11 +115,18 @@ class WorkerReport(Struct, array_like=True):
     quiet_s: float = 0
     """It has made no progress for at least this long."""
     waited_s: float = 0
+    read_bytes: list[int] = []
+    """From each rank, in exchanges on streams. Empty, like `written_bytes`, if it has had none."""
+    written_bytes: list[int] = []
 
     @property
     def command(self) -> int:
         """The command that it is in or, when idle, the last that it finished."""
         return self.done + (not self.idle)
+
+    @property
+    def still_s(self) -> float:
+        return 0 if self.busy else min(self.quiet_s, self.waited_s) if self.wait else self.quiet_s
 
 
 class Failure(Struct, tag=True):
@@ -144,13 +151,14 @@ class Report(Struct, tag=True):
         waits = [worker.wait for worker in self.workers if worker.wait]
         tallies = [wait.entered for wait in waits if wait.entered]
         tallies += [tally for worker in self.workers for tally in (worker.entered, worker.entered_in)]
-        by_rank = [*(tally.pairs for tally in tallies), *(worker.sent for worker in self.workers)]
+        by_rank = [tally.pairs for tally in tallies]
+        by_rank += [each for w in self.workers for each in (w.sent, w.read_bytes, w.written_bytes)]
         return (
             all(
                 rank in part.ranks
                 for rank in [w.rank for w in self.workers] + [f.rank for f in self.failures]
             )
-            and all(0 <= rank < size for wait in waits for rank in (*wait.peers, *wait.group))
+            and all(0 <= rank < size for wait in waits for rank in (*wait.peers, *wait.group, *wait.read_ns))
             and all(len(numbers) in (0, size) for numbers in by_rank)
         )
 
@@ -159,6 +167,7 @@ class Blocked(Struct, tag=True):
     """The ranks whose full queues hold the controller up. Empty when it is free again."""
 
     ranks: list[int]
+    for_s: float = 0
 
 
 class Knock(Struct, tag=True):
@@ -173,17 +182,40 @@ class Fault(Struct, tag=True):
     cause: Cause
 
 
+class Forecast(Struct, frozen=True):
+    """The verdict that will be due `in_s` from now if nothing changes, if there is one."""
+
+    cause: Cause | None = None
+    in_s: float = 0
+
+
+class Signs(Struct, tag=True):
+    """What a relay tells the controller of its workers, by rank, so that a forecast can be withdrawn."""
+
+    silent_s: dict[int, float]
+    still_s: dict[int, float]
+    """Since it last made progress, began a wait or was `busy`."""
+
+    @classmethod
+    def of(cls, workers: list[WorkerReport]) -> Signs:
+        return cls(
+            {each.rank: each.silent_s for each in workers}, {each.rank: each.still_s for each in workers}
+        )
+
+
 class Pong(Struct, tag=True):
     """Renews a lease from `sent_ns`, less the time since the controller was last heard."""
 
     sent_ns: int
     controller_silent_s: float
+    forecast: Forecast
 
 
 class Tick(Struct, tag=True):
     """Tells the controller that the store lives, and which workers cannot run Python just now."""
 
     stalled_ranks: frozenset[int]
+    forecast: Forecast
 
 
 class Ended(Struct, tag=True):
@@ -207,4 +239,5 @@ class MemberStatus(Struct, frozen=True):
 TO_MONITOR = decoder_for(Report | Blocked | Knock | Fault)
 FROM_MONITOR = decoder_for(Pong | Tick | Ended)
 TO_RELAY = decoder_for(Failure | Knock | Fault)
+FORECAST = decoder_for(Forecast)
 STATUS = decoder_for(list[MemberStatus])

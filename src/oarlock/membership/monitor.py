@@ -5,13 +5,21 @@ Everyone reports to it and takes its verdict, so all name the same first cause. 
 
 from __future__ import annotations
 
+from collections.abc import Iterator
+
 from oarlock.errors import Cause, ControllerLost, HostLost, LinkFailed, WorkerFrozen
-from oarlock.membership.blame import Blame
-from oarlock.membership.messages import Part, Pong, Report, Spec
-from oarlock.membership.timing import LINK_SILENCE_S, SILENCE_S
+from oarlock.membership.blame import Blame, Finding
+from oarlock.membership.messages import Forecast, Part, Pong, Report, Spec, WorkerReport
+from oarlock.membership.timing import FORECAST_AFTER_S, LINK_SILENCE_S, PING_S, SILENCE_S
 
 LINK_DOUBT_S = 0.5
 """A dying process breaks its links first, so a broken link waits this long for a better explanation."""
+_SILENT = f"is frozen or cut off: no heartbeat for {SILENCE_S:g} s"
+
+
+def _lost(part: Part, how: str) -> Cause:
+    text = f"the relay on {part.host}, with ranks {part.first} to {part.ranks[-1]}, {how}"
+    return Cause.of(HostLost, text, rank=part.first, host=part.host)
 
 
 class Monitor:
@@ -21,6 +29,9 @@ class Monitor:
         self._heard = dict.fromkeys(spec.parts, now)
         self._agent_silent_s = dict.fromkeys(spec.parts, 0.0)
         self._broken_link: tuple[Cause, float] | None = None
+        self._quietest: dict[Part, WorkerReport] = {}
+        self._coming: Finding | None = None
+        self._judged_at = now
         self.blame = Blame(spec, now)
         self.cause: Cause | None = None
 
@@ -35,12 +46,14 @@ class Monitor:
         for worker in report.workers:
             self.blame.observe(worker, report.sent_ns / 1e9, now)
             if worker.silent_s >= SILENCE_S:
-                text = f"{self._spec.name(worker.rank)} is frozen: no heartbeat for {SILENCE_S:g} s"
-                self.fault(
-                    Cause.of(WorkerFrozen, text, rank=worker.rank, host=part.host, command=worker.command),
-                    now,
-                )
-        return None if self.cause else Pong(report.sent_ns, now - self._controller_heard)
+                self.fault(self._frozen(part, worker), now)
+        if report.workers:
+            self._quietest[part] = max(report.workers, key=lambda worker: worker.silent_s)
+        return None if self.cause else Pong(report.sent_ns, now - self._controller_heard, self.forecast(now))
+
+    def _frozen(self, part: Part, worker: WorkerReport) -> Cause:
+        text = f"{self._spec.name(worker.rank)} is frozen: no heartbeat for {SILENCE_S:g} s"
+        return Cause.of(WorkerFrozen, text, rank=worker.rank, host=part.host, command=worker.command)
 
     def hear_knock(self, rank: int, now: float) -> None:
         """A dial's patience runs from when the agent went silent, however much later the dial began."""
@@ -56,8 +69,7 @@ class Monitor:
         self.fault(Cause.of(ControllerLost, f"the controller {how}"), now)
 
     def lose_host(self, part: Part, how: str, now: float) -> None:
-        text = f"the relay on {part.host}, with ranks {part.first} to {part.ranks[-1]}, {how}"
-        self.fault(Cause.of(HostLost, text, rank=part.first, host=part.host), now)
+        self.fault(_lost(part, how), now)
 
     def fault(self, cause: Cause, now: float) -> None:
         if cause.kind == LinkFailed.__name__:
@@ -66,13 +78,31 @@ class Monitor:
             self.cause = self.cause or cause
 
     def judge(self, now: float) -> Cause | None:
-        silent = f"is frozen or cut off: no heartbeat for {SILENCE_S:g} s"
         if now - self._controller_heard >= SILENCE_S:
-            self.lose_controller(silent, now)
+            self.lose_controller(_SILENT, now)
         for part, heard in self._heard.items():
             if now - heard >= SILENCE_S:
-                self.lose_host(part, silent, now)
+                self.lose_host(part, _SILENT, now)
         if self._broken_link and now - self._broken_link[1] >= LINK_DOUBT_S:
             self.cause = self.cause or self._broken_link[0]
-        self.cause = self.cause or self.blame.verdict(now)
+        if not self.cause:
+            finding = self.blame.finding(now)
+            if finding and finding.due <= now:
+                self.cause = finding.cause
+            coming = filter(None, [finding, *self._silences(now)])
+            self._coming, self._judged_at = min(coming, key=lambda each: each.due, default=None), now
         return self.cause
+
+    def _silences(self, now: float) -> Iterator[Finding]:
+        """Deputies allow more than `SILENCE_S`, since word of a heartbeat has further to go to them."""
+        for part, heard in self._heard.items():
+            if now - heard >= FORECAST_AFTER_S:
+                yield Finding(heard + LINK_SILENCE_S, _lost(part, _SILENT))
+            elif (worker := self._quietest.get(part)) and worker.silent_s >= FORECAST_AFTER_S:
+                yield Finding(heard - worker.silent_s + LINK_SILENCE_S, self._frozen(part, worker))
+
+    def forecast(self, now: float) -> Forecast:
+        """What deputies are to do if they hear no more. One from before a pause may be wrong by now."""
+        if not self._coming or now - self._judged_at > PING_S:
+            return Forecast()
+        return Forecast(self._coming.cause, self._coming.due - now)

@@ -75,7 +75,9 @@ class Service:
 
         def tick() -> None:
             if len(connection.channel.unsent) < _MAX_UNSENT_BYTES:
-                connection.post(pack(Tick(self._monitor.blame.stalled_ranks)))
+                connection.post(
+                    pack(Tick(self._monitor.blame.stalled_ranks, self._monitor.forecast(now_s())))
+                )
 
         connection = Connection(self._loop, Channel(stream), hear, lose)
         if route != "heartbeat":
@@ -88,7 +90,7 @@ class Service:
         if isinstance(message, Fault):
             self._monitor.fault(message.cause, now_s())
         elif isinstance(message, Blocked):
-            self._monitor.blame.blocking = message.ranks
+            self._monitor.blame.block(message.ranks, now_s() - message.for_s)
         elif isinstance(message, Knock):
             self._monitor.hear_knock(message.rank, now_s())
         elif not part or not message.fits(part, self._spec.size):

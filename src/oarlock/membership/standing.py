@@ -28,7 +28,7 @@ _NOTICE_BYTES = 1 << 16
 class Standing:
     def __init__(self, spec: Spec, rank: int, board: Board, relay: Mailbox, notice: int) -> None:
         self.spec, self.rank, self.board, self._relay = spec, rank, board, relay
-        self._notice, self.size = notice, spec.size
+        self.notice, self.size = notice, spec.size
         self.row = board.rows[rank - board.part.first]
         self.words = self.row.words
         self._head = board.head
@@ -64,9 +64,8 @@ class Standing:
             lease_ns = self._head[LEASE_NS]
             if lease_ns > now_ns():
                 return
-            if noticed := self._read_notice():
-                self._cause = noticed
-            elif lease_ns and now_ns() > lease_ns + VERDICT_WAIT_S * 1e9:
+            self.heed_notice()
+            if not self._cause and lease_ns and now_ns() > lease_ns + VERDICT_WAIT_S * 1e9:
                 self._cause = self.spec.store_lost("is frozen or cut off")
                 # A relay that wakes now must not revive a worker that has already raised this.
                 self.tell(Fault(self._cause))
@@ -74,17 +73,15 @@ class Standing:
             time.sleep(max(self.board.part.count, 4) / _LOOKS_PER_S)
         raise cause.error(self.spec.generation)
 
-    def _read_notice(self) -> Cause | None:
-        """The verdict, straight from the monitor, in case the relay is frozen.
+    def heed_notice(self) -> None:
+        """Takes the verdict straight from the monitor, in case the relay is stopped. Any thread may call it.
 
         A host's workers share the connection, so each only peeks. The bytes stay after the store has gone.
         """
-        with contextlib.suppress(OSError, ChannelError), socket.socket(fileno=os.dup(self._notice)) as sock:
+        with contextlib.suppress(OSError, ChannelError), socket.socket(fileno=os.dup(self.notice)) as sock:
             sock.setblocking(False)  # Or Python would wait for any default timeout that user code has set.
             for frame in Decoder().feed(sock.recv(_NOTICE_BYTES, socket.MSG_PEEK)):
-                cause: Cause = unpack(frame[3], FROM_MONITOR).cause
-                return cause
-        return None
+                self._cause = self._cause or unpack(frame[3], FROM_MONITOR).cause
 
     def stall(self, wait: Wait) -> None:
         """Shows what this worker is blocked on, until `moved`, and checks the lease."""

@@ -17,9 +17,12 @@ KILL_AFTER_S = 1.0
 ORPHAN_S = VERDICT_WAIT_S + KILL_AFTER_S
 """After its lease runs out, a worker that nobody has killed ends itself."""
 DEFAULT_STALL_S = 7.0
+FORECAST_AFTER_S = 1.5
+"""Trouble that has lasted this long is forecast, since the store might now fall silent at a bad moment."""
 
 assert 4 + 2 * PING_S < SILENCE_S, "a stall of 4 s is survived"
 assert max(LINK_SILENCE_S, SILENCE_S + VERDICT_WAIT_S, DEFAULT_STALL_S) + 3 * PING_S <= 8
+assert FORECAST_AFTER_S + STORE_SILENCE_S + 3 * PING_S <= 8
 assert max(DEFAULT_STALL_S + KILL_AFTER_S, SILENCE_S + ORPHAN_S) + 3 * PING_S <= 9
 
 

@@ -27,6 +27,8 @@ class Track:
         self.hopeful_at = now
         """When it, or someone it waits for, last moved or had a good reason not to."""
         self.awaited_since = math.inf
+        self._owed: dict[int, tuple[int, float]] = {}
+        """By peer: a count of bytes read, and when the peer had written more than that."""
         self._sent_s = -math.inf
         self._entered_s = 0.0
         """When it entered its last collective, at the latest, on its host's clock."""
@@ -64,12 +66,19 @@ class Track:
         entered_ago_s = self._sent_s - self._entered_s if wait and wait.entered == self.report.entered else 0
         return self._heard_at - (entered_ago_s if wait and wait.entered else self.report.waited_s)
 
-    def silent_since(self, peer: int) -> float:
-        """Since when its exchange has waited for `peer` with no bytes either way. Infinite if it does not."""
-        wait = self.report.wait
-        if not wait or peer not in wait.moved_ns:
+    def owed_since(self, peer: Track) -> float:
+        """Since when it has tried in vain to read bytes that `peer` has written. Infinite if it has not."""
+        mine, theirs = self.report, peer.report
+        if not (mine.wait and theirs.rank in mine.wait.read_ns and mine.read_bytes and theirs.written_bytes):
             return math.inf
-        return self._heard_at - (self._sent_s - wait.moved_ns[peer] / 1e9)
+        read_bytes = mine.read_bytes[theirs.rank]
+        if theirs.written_bytes[mine.rank] <= read_bytes:
+            return math.inf
+        # Writing is progress, so the peer had written them by the time that it last moved.
+        known_at, written_at = self._owed.get(theirs.rank, (-1, math.inf))
+        written_at = min(peer.moved_at, written_at if known_at == read_bytes else math.inf)
+        self._owed[theirs.rank] = read_bytes, written_at
+        return max(written_at, self._heard_at - (self._sent_s - mine.wait.read_ns[theirs.rank] / 1e9))
 
     def hope(self) -> float:
         """`hopeful_at`, with what its own last report adds."""

@@ -8,7 +8,7 @@ typedef struct {
     Header header;
     char *data;
     size_t size, moved;
-    int64_t moved_ns;
+    int64_t moved_ns, *total; /* The relay reads `total` with no ordering: the monitor acts only on values that last. */
     int peer, fd, error;
     bool reading;
 } Flight;
@@ -26,7 +26,7 @@ static int advance(Flight *f) {
     ssize_t count = (f->reading ? readv : writev)(f->fd, parts, 2);
     if (count < 0) return (f->error = errno) == EAGAIN || errno == EINTR ? GOING : BROKEN;
     if (count == 0) return HUNG_UP;
-    f->moved += count;
+    f->moved += count, *f->total += count;
     if (f->reading && f->moved >= sizeof(Header)) {
         if (!is_sound(&f->header)) return DAMAGED;
         if (f->header.number != tag || f->header.length != f->size) return UNEXPECTED;
@@ -36,14 +36,15 @@ static int advance(Flight *f) {
     return !f->reading || crc(0, f->data, f->size, NULL) == f->header.payload_crc ? LANDED : DAMAGED;
 }
 
-static bool board(PyObject *views, bool reading, Py_buffer *fds, uint8_t kind) {
+static bool board(PyObject *views, bool reading, Py_buffer *fds, Py_buffer *totals, uint8_t kind) {
     PyObject *key, *value;
     for (Py_ssize_t at = 0; PyDict_Next(views, &at, &key, &value);) {
         size_t peer = PyLong_AsSize_t(key);
         Py_buffer *view = PyMemoryView_Check(value) ? PyMemoryView_GET_BUFFER(value) : NULL;
-        if (peer >= fds->len / 2 / sizeof(int) || !view || (reading && view->readonly) || flying == 2 * MAX_SOURCES) return false;
+        if (peer >= MIN(fds->len / sizeof(int), totals->len / sizeof(int64_t)) / 2 || !view || (reading && view->readonly) || flying == 2 * MAX_SOURCES) return false;
         Flight *f = &flights[flying++], *last = flying > 1 ? f - 1 : NULL;
         *f = (Flight){.data = view->buf, .size = view->len, .moved_ns = began_ns, .peer = peer, .fd = ((int *)fds->buf)[2 * peer + !reading], .reading = reading};
+        f->total = (int64_t *)totals->buf + 2 * peer + !reading;
         if (reading) continue;
         bool same = last && last->data == f->data && last->size == f->size;
         f->header = same ? last->header : make_header(kind, flags, tag, f->size, crc(0, f->data, f->size, NULL));
@@ -75,15 +76,15 @@ FUNCTION(resume_swap, "n") {
         return Py_BuildValue("iin", outcome, flights[i].peer, outcome == BROKEN ? (size_t)flights[i].error : flights[i].moved);
     if (!flying) return PyLong_FromUnsignedLongLong(flags);
     PyObject *peers = PyList_New(moved ? 0 : flying);
-    for (i = 0; peers && !moved && i < flying; i++) PyList_SET_ITEM(peers, i, Py_BuildValue("iL", flights[i].peer, (long long)flights[i].moved_ns));
+    for (i = 0; peers && !moved && i < flying; i++) PyList_SET_ITEM(peers, i, Py_BuildValue("iL", flights[i].peer, (long long)flights[i].moved_ns * flights[i].reading));
     return peers;
 }
 
-FUNCTION(swap, "ornnnn") {
+FUNCTION(swap, "orwnnnn") {
     PyObject *sends, *receives;
     if (!PyArg_ParseTuple(object, "O!O!", &PyDict_Type, &sends, &PyDict_Type, &receives)) return NULL;
     flying = 0, tag = n[1], flags = n[2], began_ns = now_ns(), yield_until_ns = began_ns + PATIENCE_NS;
-    REQUIRE(board(sends, false, buffer, n[0]) && board(receives, true, buffer, n[0]));
+    REQUIRE(board(sends, false, buffer, buffer + 1, n[0]) && board(receives, true, buffer, buffer + 1, n[0]));
     return resume_swap_body(self, buffer, n + 3, object);
 }
 

@@ -133,9 +133,14 @@ def _adopt_surroundings(spec: Spec) -> None:
 def _answer_mail(inbox: Mailbox, standing: Standing, links: Links, lanes: Lanes) -> None:
     poller = select.poll()
     poller.register(inbox.fd, select.POLLIN)
+    poller.register(standing.notice, select.POLLIN)
     while True:
         standing.row.beat_in_python()
-        if poller.poll(PYTHON_BEAT_S * 1000) and (letter := inbox.receive()):
+        ready = dict(poller.poll(PYTHON_BEAT_S * 1000))
+        if standing.notice in ready:
+            poller.unregister(standing.notice)
+            standing.heed_notice()
+        if inbox.fd in ready and (letter := inbox.receive()):
             hello, stream = letter[0], Stream(letter[1])
             try:
                 if not stream.fds:

@@ -1,0 +1,117 @@
+"""A second fault, just before the verdict on the first, neither delays the error nor causes a false one."""
+
+import contextlib
+import threading
+import time
+
+import pytest
+import rig
+import rig_work as work
+from rig_processes import Process, part_of
+
+import oarlock
+
+pytestmark = pytest.mark.long
+BOUND_S = 8.5
+"""The documented 8 s, with room for a crowded machine. Without deputies each of these takes over 10 s."""
+LAYOUTS = pytest.mark.parametrize("layout", ["auto", (2, 1, 1)], ids=str)
+
+
+@contextlib.contextmanager
+def stopped(processes, at):
+    time.sleep(max(at - time.monotonic(), 0))
+    for process in processes:
+        process.pause()
+    try:
+        yield
+    finally:
+        for process in processes:
+            process.resume()
+
+
+def sum_after(seconds, rank, busy_s=0):
+    if oarlock.rank() == rank:
+        time.sleep(seconds)
+        with oarlock.busy(60):
+            time.sleep(busy_s)
+    return work.sum_once(1000).size
+
+
+@LAYOUTS
+@pytest.mark.parametrize("part", ["store", "relay"])
+def test_a_stuck_worker_is_named_in_time_though_a_watcher_stops_at_the_last_moment(layout, part, tmp_path):
+    with rig.open_session(4, layout) as session:
+        rig.works(session)
+        watcher, began = part_of(session, part), time.monotonic()
+        ref = session.call(work.witness, tmp_path, sum_after, 60, 3)
+        with stopped([watcher], began + 6.5):
+            with rig.raises_within(BOUND_S, oarlock.WorkerStuck, began) as caught:
+                ref.get()
+            assert caught.value.rank == 3
+            rig.assert_all_saw(caught.value, tmp_path, range(3), began, BOUND_S)
+
+
+@LAYOUTS
+@pytest.mark.parametrize(("part", "kind"), [("worker", oarlock.WorkerFrozen), ("relay", oarlock.HostLost)])
+def test_a_frozen_part_is_named_in_time_though_the_store_stops_at_the_last_moment(layout, part, kind):
+    with rig.open_session(4, layout) as session:
+        rig.works(session)
+        store, victim, began = part_of(session, "store"), part_of(session, part, 3), time.monotonic()
+        with stopped([victim], began), stopped([store], began + 4.3):
+            with rig.raises_within(BOUND_S, kind, began) as caught:
+                session.call(work.sum_forever, 1000).get()
+            assert caught.value.host == session.members[3].host
+
+
+def test_a_stuck_worker_is_named_in_time_though_the_stores_whole_host_stops(tmp_path):
+    with rig.open_session(4, (2, 1, 1)) as session:
+        rig.works(session)
+        host = [part_of(session, part) for part in ("store", "relay", "agent")]
+        host += [Process(member.pid) for member in session.members[:2]]
+        began, ref = time.monotonic(), session.call(work.witness, tmp_path, sum_after, 60, 3)
+        with stopped(host, began + 6.5):
+            with rig.raises_within(BOUND_S, oarlock.WorkerStuck, began) as caught:
+                ref.get()
+            rig.assert_all_saw(caught.value, tmp_path, [2], began, BOUND_S)
+
+
+@LAYOUTS
+def test_a_full_queue_is_timed_from_when_it_filled_though_the_store_was_paused(layout):
+    with rig.open_session(4, layout) as session:
+        rig.works(session)
+        store, began = part_of(session, "store"), time.monotonic()
+        store.pause()
+        waker = threading.Timer(3.9, store.resume)
+        waker.start()
+        session.send(work.block_forever, [2])
+        with rig.raises_within(rig.PROMISE_S, oarlock.WorkerStuck, began):
+            while True:
+                session.send(abs, 1)
+        waker.join()
+
+
+@LAYOUTS
+@pytest.mark.parametrize("busy_s", [0, 5])
+def test_a_slow_worker_that_stirs_while_the_store_is_paused_is_not_stuck(layout, busy_s):
+    with rig.open_session(4, layout) as session:
+        rig.works(session)
+        store, began = part_of(session, "store"), time.monotonic()
+        ref = session.call(sum_after, 5.5, 3, busy_s)
+        with stopped([store], began + 5):
+            time.sleep(3.9)
+        assert ref.gather() == [1000] * 4
+        rig.works(session)
+
+
+@LAYOUTS
+def test_overlapping_pauses_of_a_worker_and_the_store_are_survived(layout):
+    with rig.open_session(4, layout) as session:
+        rig.works(session)
+        store, worker, began = part_of(session, "store"), part_of(session, "worker", 3), time.monotonic()
+        worker.pause()
+        ref = session.call(sum_after, 0, 3)
+        with stopped([store], began + 3.6):
+            time.sleep(0.3)
+            worker.resume()
+            time.sleep(3.6)
+        assert ref.gather() == [1000] * 4
