@@ -92,5 +92,4 @@ link or hearing from any other peer is progress. A test in which one peer is 5 s
 the waiter entered the collective, as the promise says. Our first version dated that on the monitor's clock, and the simulation
 showed at once that a paused monitor then added its pause.
 
-Still open: if the store freezes while a worker is stuck, the error comes 5.6 s after the freeze. Seed 3768 took 8.4 s so, and the
-worst case is about 12.6 s after the first of the two faults. Only a second judge could close that.
+A store that froze while a worker was stuck added its own 5.6 s. Seed 3768 showed that, and [one-judge.md](one-judge.md#deputies) has the cure.

@@ -38,16 +38,33 @@ its counts change, and a wait is stamped when it is first shown. Reports carry t
 clock. A held GIL stops the thread, but it also stops progress, so the last beat bounds the date. The same pairs now
 take about 7.2 s.
 
-A waiter also had one clock for all its peers, so late bytes from a third member restarted a silent link's. A wait now
-says when bytes last moved with each peer. That alone proves nothing, since the peer may be in an earlier round, but two
-members that wait for each other in one collective can blame only their link.
+A waiter also had one clock for all its peers, so late bytes from a third member restarted a silent link's. Our first cure was that
+two members who wait for each other in one collective can blame only their link. That left out a link that is silent one way. Workers now count
+the bytes that they write to and read from each peer, and a link is blamed for bytes that were written and that a reader has not got.
 
 The clock also runs while a host's reports are missing. A straggler of 4.5 s, whose relay pauses from 4 to 7.8 s, is called
 stuck at 7 s though it has finished. Waiting for a fresh report would spare it, but would put the error for one that is
 really stuck as late as 11 s.
 
-Two waits still start late. A full queue is timed from when the monitor hears of it. A link that is silent only one way
-is timed from the waiter's last bytes from anybody; to do better, every report would need byte counts for every link.
+## Deputies
+
+With one judge, two bounds could run one after the other. A store that stopped 6.5 s after a worker stuck put the error at 10.4 s if it
+woke, and 12.1 s if it did not. While looking for a cure we found the same for a relay that stops then, whose workers kept their lease for
+5 s more, and for a frozen worker and then a frozen store.
+
+| Option | Outcome |
+|---|---|
+| A second monitor, in the controller or on another host | Not built. It is exact, but does nothing for a host that is cut off at the last moment, and that host cannot hear any judge. |
+| Let no lease outlast a verdict that is coming | Not built. It is the smallest, but a worker that is slow for 6 s and then moves would lose its session to any pause of the store or a relay. |
+| Each relay gives up if its own workers still wait | Not built. They also wait, rightly, for a peer that has entered `busy`, and a host of idle workers would never give up. |
+| **The monitor forecasts its verdict, and a forecast stands until it is withdrawn** | The error comes at the usual time, with the true cause. |
+
+No design can be right in every case. A host that hears nobody from 6.5 s on cannot know whether the suspect moved at 6.6 s. It must end a sound
+generation or be late, and the promise says which. So we made the withdrawal take a second path, from the suspect's relay through the controller,
+and a false alarm now needs a slow worker and the loss of both paths.
+
+Workers also watch their own connection from the monitor at all times, where they used to look only once their lease had lapsed. The
+controller says for how long a queue has been full, so a paused store no longer starts that clock late.
 
 ## A window counted in commands
 
