@@ -1,4 +1,4 @@
-"""A start that goes wrong between the relay and its workers is an error in time, and leaves nothing."""
+"""A start imports late. One that goes wrong in a nursery is an error in time, and leaves nothing."""
 
 import os
 
@@ -38,3 +38,23 @@ def test_a_nursery_that_stops_between_two_workers_fails_the_start(mishap, kind, 
     with rig.raises_within(rig.PROMISE_S, kind) as caught:
         oarlock.Session(6)
     assert text in str(caught.value)
+
+
+def test_a_local_agent_is_started_before_numpy_is_loaded():
+    source = """
+        import oarlock, sys
+        sys.addaudithook(lambda event, _: event == "subprocess.Popen" and print("numpy" in sys.modules))
+        with oarlock.Session(1) as session:
+            print(session.call(oarlock.rank).get())
+    """
+    assert rig.run(source) == "False\n0\n"
+
+
+def test_every_public_name_is_found_whatever_was_imported_first():
+    source = """
+        import oarlock.store.client
+        assert set(oarlock.__all__) <= set(dir(oarlock)) and not hasattr(oarlock, "nothing")
+        from oarlock import *
+        print(store.__module__, [name for name in oarlock.__all__ if name not in globals()])
+    """
+    assert rig.run(source) == "oarlock.collectives.api []\n"

@@ -65,18 +65,19 @@ class Placement(ABC):
 
 
 class LocalPlacement(Placement):
-    """All workers on this machine, under an agent of the session's own."""
+    """All workers on this machine, under an agent of the session's own. That begins to load at once."""
 
     def __init__(self, workers: int, transport: Transport) -> None:
         super().__init__(workers, local_secret())
         self._transport = transport
-        self._agent: LocalAgent | None = None
+        self._agent: LocalAgent | None = LocalAgent(workers, workers)
 
     def _fill(self) -> None:
         if self.leases and self.leases[0].open:
             return
-        self._stop_agent()
-        agent = self._agent = LocalAgent(self._workers, self._workers)
+        if self.leases:
+            self._stop_agent()
+        agent = self._agent = self._agent or LocalAgent(self._workers, self._workers)
         if self._transport == "tcp":
             door = Door(agent.address, self.secret, "localhost")
         else:

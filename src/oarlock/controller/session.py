@@ -1,4 +1,7 @@
-"""The session: one generation of workers, and everything that a controller program can ask of it."""
+"""The session: one generation of workers, and everything that a controller program can ask of it.
+
+Whatever needs NumPy is imported late, so that it loads while a local session's agent does.
+"""
 
 from __future__ import annotations
 
@@ -14,23 +17,22 @@ import sys
 import threading
 from collections.abc import Callable, Iterable
 from types import TracebackType
-from typing import Any, NoReturn, Self, get_args
+from typing import TYPE_CHECKING, Any, NoReturn, Self, get_args
 
-from oarlock.collectives import api
-from oarlock.collectives.folds import check_operation
-from oarlock.controller import checkpoints, shards
-from oarlock.controller.dispatch import Dispatcher
-from oarlock.controller.fetches import ErrorHandler
-from oarlock.controller.generation import Generation
 from oarlock.controller.hosts import Hosts
 from oarlock.controller.placement import FleetPlacement, LocalPlacement, Placement
-from oarlock.controller.push import Progress
-from oarlock.controller.refs import Ref
 from oarlock.errors import HostLost, SessionEnded
 from oarlock.membership.commands import CALL, SEND
 from oarlock.membership.messages import MemberStatus, Spec, Transport
 from oarlock.membership.timing import DEFAULT_STALL_S, KILL_AFTER_S
 from oarlock.wire.locks import interruptible
+
+if TYPE_CHECKING:
+    from oarlock.controller import checkpoints
+    from oarlock.controller.dispatch import Dispatcher
+    from oarlock.controller.fetches import ErrorHandler
+    from oarlock.controller.push import Progress
+    from oarlock.controller.refs import Ref
 
 MAX_WORKERS = 512
 CLOSE_TIMEOUT_S = 7.0
@@ -66,10 +68,14 @@ class Workers:
 
         With `keep`, hosts cache the bytes, and those that have them already are sent nothing.
         """
+        from oarlock.controller import shards
+
         return shards.put(self._dispatcher, self._ranks, value, keep)
 
     def scatter(self, values: Iterable[Any], *, keep: bool = False) -> Ref:
         """Like `put`, with one of `values` for each worker, in order. An iterator is read lazily."""
+        from oarlock.controller import shards
+
         return shards.scatter(self._dispatcher, self._ranks, self._order, values, keep)
 
     def load_checkpoint(
@@ -85,6 +91,8 @@ class Workers:
         `rule` gives the axis along which to split a tensor; others are replicated. Blocks, calling
         `progress(sent_bytes, total_bytes)`. A bad file or rule raises `ValueError`, and nothing takes effect.
         """
+        from oarlock.controller import checkpoints, shards
+
         shares = checkpoints.shares_of(path, rule, self._order)
         return shards.place(self._dispatcher, self._ranks, shares, keep, progress)
 
@@ -134,6 +142,12 @@ class Session(Workers):
         self._closed = self._replaced = False
         with contextlib.ExitStack() as undo:
             undo.callback(placement.release)
+            from oarlock.collectives import api, folds
+            from oarlock.controller.dispatch import Dispatcher
+            from oarlock.controller.generation import Generation
+            from oarlock.controller.refs import Ref
+
+            self._allreduce, self._check_operation, self._ref_type = api.allreduce, folds.check_operation, Ref
             placement.acquire()
             self._spec = _next_spec(settings, placement, count)
             self._generation = generation = Generation(self._spec, placement)
@@ -165,10 +179,10 @@ class Session(Workers):
 
     def allreduce(self, ref: Ref, op: str = "sum") -> Ref:
         """Has the workers combine the arrays that `ref` names. Returns at once."""
-        check_operation(op)
-        if not isinstance(ref, Ref):
+        self._check_operation(op)
+        if not isinstance(ref, self._ref_type):
             raise TypeError(f"allreduce needs a Ref, such as scatter returns, not {type(ref).__name__}")
-        return self.call(api.allreduce, ref, op)
+        return self.call(self._allreduce, ref, op)
 
     def sync(self, timeout_s: float | None = None) -> None:
         """Blocks until all earlier commands have finished. Raises the first error that nobody has seen."""

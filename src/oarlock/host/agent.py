@@ -324,6 +324,11 @@ def main() -> None:
     # Once here, instead of in every worker that meets bfloat16 and every relay that looks up an address.
     for module in ("ml_dtypes", "encodings.idna"):
         importlib.import_module(module)
+    if not mailbox:
+        # An agent that stays may outlive an upgrade of the files, and nobody waits for it to start.
+        package = importlib.import_module("oarlock")
+        for name in package.__all__:
+            getattr(package, name)
     tls.fork_tunnels(fork)
     gc.freeze()
     agent.run()
