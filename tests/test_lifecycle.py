@@ -10,6 +10,7 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -110,14 +111,14 @@ def test_leaving_through_an_exception_waits_for_nothing_and_keeps_the_exception(
 
 def test_an_idle_worker_wakes_only_a_few_times_a_second(session):
     def sleeps():
-        import resource
+        status = Path(f"/proc/{session.members[0].pid}/status").read_text()
+        return int(status.partition("\nvoluntary_ctxt_switches:")[2].split()[0])
 
-        return resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw, time.monotonic()
-
-    before = session.call(sleeps).gather()
-    time.sleep(3)
-    for (first, start), (last, end) in zip(before, session.call(sleeps).gather(), strict=True):
-        assert last - first < 30 + 10 * (end - start)  # Up to 20 are the naps after a command.
+    session.sync()
+    time.sleep(1)
+    start, before = time.monotonic(), sleeps()
+    time.sleep(2)
+    assert sleeps() - before < 10 * (time.monotonic() - start)
 
 
 def test_processes_that_user_code_started_end_with_the_generation(session):
