@@ -15,6 +15,7 @@ import numpy as np
 import pytest
 from typer.testing import CliRunner
 
+import oarlock
 from oarlock.cli.bench.commands import app
 from oarlock.cli.bench.measures import delivery_gb_per_s
 from oarlock.cli.bench.serving import Load, Serving
@@ -161,6 +162,14 @@ def test_each_benchmark_runs_on_a_real_session(arguments, figures):
     report = json.loads(result.stdout)
     assert (report["workers"], report["real_hosts"], report["error"]) == (3, False, None)
     assert all(report[name] > 0 for name in figures.split())
+
+
+def test_a_benchmark_takes_a_hosts_file(tmp_path):
+    with oarlock.local_fleet(2, 1) as fleet:
+        (path := tmp_path / "hosts.txt").write_text("\n".join(fleet.hosts))
+        options = ["--hosts", str(path), "--workers", "2", "--duration", "0.1", "--json"]
+        result = CliRunner().invoke(app, ["idle", *options])
+    assert json.loads(result.stdout)["hosts"] == 2
 
 
 @pytest.mark.parametrize(

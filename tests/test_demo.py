@@ -150,6 +150,14 @@ def test_every_layout_gives_the_reference_tokens(checkpoint, workers, stages, ho
         assert generate(service, checkpoint) == expected
 
 
+def test_the_hosts_may_be_in_a_file(checkpoint, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with oarlock.local_fleet(2, 1) as fleet:
+        (tmp_path / "hosts.txt").write_text("\n".join(fleet.hosts))
+        with open_service(checkpoint, 2, hosts="hosts.txt") as service:
+            assert [member.host for member in service.engine().session.members] == fleet.hosts
+
+
 @pytest.mark.parametrize(("stages", "hosts"), [(1, None), (2, "2")])
 def test_a_text_is_the_same_when_workers_are_killed_in_the_middle_of_it(checkpoint, stages, hosts):
     with open_service(checkpoint, 4, stages, hosts) as service:

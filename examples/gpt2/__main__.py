@@ -53,7 +53,7 @@ def main(
     workers: Annotated[int, typer.Option(min=1, help="How many workers share the model.")] = 8,
     stages: Annotated[int, typer.Option(min=1, help="How many pipeline stages they form.")] = 1,
     hosts: Annotated[
-        str | None, typer.Option(help="Agents, as host:port,host:port, or a number of hosts to simulate.")
+        str | None, typer.Option(help="host:port,host:port, a hosts file, or a number of hosts to simulate.")
     ] = None,
     transport: Annotated[Transport, typer.Option(help="How processes on one host talk.")] = Transport.auto,
     model: Annotated[str, typer.Option(help="A folder, or a name on the model hub.")] = DEFAULT_MODEL,

@@ -6,6 +6,7 @@
 """
 
 import math
+import os
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
@@ -46,10 +47,10 @@ class Service:
 
 
 @contextmanager
-def open_hosts(workers: int, hosts: str | None) -> Iterator[list[str] | None]:
-    """This machine, a number of simulated hosts, or a comma-separated list of agents."""
-    if hosts is None:
-        yield None
+def open_hosts(workers: int, hosts: str | None) -> Iterator[list[str] | str | None]:
+    """This machine, a hosts file, a comma-separated list of agents, or a number of simulated hosts."""
+    if hosts is None or "/" in hosts or (os.path.isfile(hosts) and not hosts.isdecimal()):
+        yield hosts
     elif not hosts.isdecimal():
         yield [address.strip() for address in hosts.split(",")]
     elif 1 <= (simulated := int(hosts)) <= workers:

@@ -15,10 +15,12 @@ import numpy as np
 import typer
 
 import oarlock
+from oarlock.controller.hosts import hosts_in_setting
+from oarlock.membership import messages
 
 from . import links, measures, variants
 from .collectives import measure_us
-from .layout import Layout, TransportName
+from .layout import Layout
 from .meters import Figures
 from .recover import recover as run_recover
 from .serve import serve as run_serve
@@ -40,7 +42,7 @@ _UNITS = {None: 1, "KiB": 1 << 10, "MiB": 1 << 20, "GiB": 1 << 30}
 
 Workers = Annotated[int, typer.Option(min=1, help="Worker processes.")]
 Hosts = Annotated[
-    str, typer.Option(help="Agents as host:port,host:port, or a number of hosts to simulate on this machine.")
+    str, typer.Option(help="host:port,host:port, a hosts file, or a number of hosts to simulate here.")
 ]
 Via = Annotated[Transport, typer.Option(help="How processes on one host reach each other.")]
 Duration = Annotated[float, typer.Option(min=0.01, max=86_400, help="Seconds to measure for.")]
@@ -53,9 +55,9 @@ Json = Annotated[bool, typer.Option("--json", help="Print one JSON object. An in
 
 
 def _layout(workers: int, hosts: str, transport: Transport) -> Layout:
-    name = cast(TransportName, transport.value)
+    name = cast(messages.Transport, transport.value)
     if not hosts.isdecimal():
-        return Layout(workers, [host.strip() for host in hosts.split(",")], name)
+        return Layout(workers, hosts_in_setting(hosts, "--hosts"), name)
     if not 1 <= int(hosts) <= workers:
         raise typer.BadParameter(f"{workers} workers can fill 1 to {workers} hosts", param_hint="--hosts")
     return Layout(workers, int(hosts), name)
@@ -65,6 +67,10 @@ def _size_bytes(text: str, option: str) -> int:
     if not (match := re.fullmatch(r"([1-9][0-9]*)([KMG]iB)?", text.strip())):
         raise typer.BadParameter(f"{text!r} is not a size such as 4096, 16KiB or 2GiB", param_hint=option)
     return int(match[1]) * _UNITS[match[2]]
+
+
+def _sizes_bytes(sizes: str) -> dict[str, int]:
+    return {size.strip(): _size_bytes(size, "--sizes") for size in sizes.split(",")}
 
 
 def _seed(given: int | None) -> int:
@@ -156,7 +162,7 @@ def allreduce(
 ) -> None:
     """The median time of an allreduce at each size: in place inside a command, unless --ordered."""
     layout, seed = _layout(workers, hosts, transport), _seed(seed)
-    sizes_bytes = {size.strip(): _size_bytes(size, "--sizes") for size in sizes.split(",")}
+    sizes_bytes = _sizes_bytes(sizes)
     if any(size_bytes % np.dtype(dtype.value).itemsize for size_bytes in sizes_bytes.values()):
         raise typer.BadParameter(
             f"each size must be a whole number of {dtype} elements", param_hint="--sizes"
@@ -187,7 +193,7 @@ def collectives(
 ) -> None:
     """The median time of each other collective, and of a send and recv there and back, at each size."""
     layout, seed = _layout(workers, hosts, transport), _seed(seed)
-    sizes_bytes = {size.strip(): _size_bytes(size, "--sizes") for size in sizes.split(",")}
+    sizes_bytes = _sizes_bytes(sizes)
     with _measuring(layout, as_json, benchmark="collectives", seed=seed) as (system, figures):
         for name, elapsed_us in measure_us(system, sizes_bytes, duration, seed):
             figures[f"{name.replace(' ', '_')}_us"] = elapsed_us

@@ -25,6 +25,7 @@ import oarlock
 from oarlock.controller.fleet import Fleet
 from oarlock.controller.hosts import hosts_in_setting
 
+from .commands import Hosts
 from .fleet_driver import Load, Record, drive
 from .fleet_summary import Fault, Results, summarize
 from .meters import Figures, process_tree
@@ -101,9 +102,7 @@ def fleet(
     files: Annotated[
         list[Path] | None, typer.Argument(help="With --summarize: the machines' output.")
     ] = None,
-    hosts: Annotated[
-        str, typer.Option(help="host:port,host:port, a hosts file, or a number of hosts to simulate here.")
-    ] = "8",
+    hosts: Hosts = "8",
     slots: Annotated[int, typer.Option(min=1, help="Slots on each host.")] = 8,
     sessions: Annotated[int, typer.Option(min=1, max=10_000, help="Sessions, of 8 to 64 workers.")] = 3,
     fill: Annotated[float, typer.Option(min=0, max=1, help="The share of all slots that they take.")] = 0.85,

@@ -5,14 +5,12 @@ from __future__ import annotations
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
-from typing import Literal
 
 import oarlock
+from oarlock.membership.messages import Transport
 
 from .meters import Figures, boot_id
 from .system import SessionSystem
-
-TransportName = Literal["auto", "pipe", "tcp"]
 
 
 @dataclass(frozen=True)
@@ -20,7 +18,7 @@ class Layout:
     workers: int
     hosts: int | list[str] = 1
     """Running agents, or how many hosts to simulate on this machine."""
-    transport: TransportName = "auto"
+    transport: Transport = "auto"
 
     @contextmanager
     def agents(self) -> Iterator[list[str] | None]:
