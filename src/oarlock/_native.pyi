@@ -67,6 +67,15 @@ def carry(state: _Bytes, span: _Bytes, fd: int, sending: bool, lender: int, addr
     checksum, and whether the memory of the process `lender` could not be read at `address`.
     """
 
+def pour(ring: Ring, heading: bytes, data: _Bytes, at: int, kind: int, detail: int, number: int, /) -> int:
+    """Writes any `heading` as a message with `detail`, and `data` as frames of `kind`, for at most a slice.
+
+    It starts at byte `at` of the two together, and returns where it got to.
+    """
+
+def drain(ring: Ring, into: _Bytes, at: int, number: int, /) -> int:
+    """Fills `into` from what `pour` wrote, and returns likewise. Raises `CorruptFrame`."""
+
 def relax(since_ns: int, /) -> bool:
     """Yields the processor once, unless a wait that began at `since_ns` should now sleep instead."""
 

@@ -8,15 +8,16 @@ from __future__ import annotations
 import mmap
 import os
 import threading
-from collections.abc import Sequence
 
+import numpy as np
+
+from oarlock._native import drain, pour
+from oarlock.wire.frames import CHUNK
 from oarlock.wire.memory_files import memory_file
 from oarlock.wire.rings import SLICE_NS, YIELD_NS, RingStream
-from oarlock.wire.streams import Stream, Watch
+from oarlock.wire.streams import Beat, Stream
 
 _MEMORY_BYTES = 1 << 20
-_READ_BYTES = 64 << 10
-"""A ring hands over new bytes, which are copied again. This many are still in cache for that."""
 
 
 class Chute(RingStream):
@@ -28,10 +29,6 @@ class Chute(RingStream):
         """The ring's two counters: the bytes written, and the bytes read."""
         self._writing, self._tidied_at = threading.Lock(), 0
 
-    def write(self, buffers: Sequence[bytes | bytearray | memoryview]) -> int:
-        with self._writing:
-            return RingStream.write(self, buffers)
-
     def tidy(self) -> None:
         """Frees the pages of an empty ring, unless it has gone all the way round since last time."""
         with self._writing:
@@ -40,22 +37,29 @@ class Chute(RingStream):
                 self._mapping.madvise(mmap.MADV_REMOVE, mmap.PAGESIZE)
             self._tidied_at = written
 
-    def read_into(self, buffers: Sequence[memoryview]) -> int | None:
-        total, read = 0, self.ring.read
-        for buffer in buffers:
-            at, size_bytes = 0, len(buffer)
-            while at < size_bytes:
-                if (data := read(min(size_bytes - at, _READ_BYTES))) is None:
-                    return total + at or None
-                buffer[at : (at := at + len(data))] = data
-            total += at
-        return total
+    def send_letter(self, heading: bytes, detail: int, number: int, array: np.ndarray, beat: Beat) -> None:
+        before = 0
+        while True:
+            with self._writing:
+                at = pour(self.ring, heading, array, before, CHUNK, detail, number)
+            if at == len(heading) + array.nbytes:
+                return
+            beat(at > before)
+            before = at
 
-    def wait_readable(self, watch: Watch, eager: bool = False) -> None:
-        yield_ns = YIELD_NS
-        while not self.ring.wait(False, yield_ns, 0, SLICE_NS):
+    def receive_heading(self, beat: Beat) -> tuple[int, bytes]:
+        ring, yield_ns = self.ring, YIELD_NS
+        while not (ring.wait(False, yield_ns, 0, SLICE_NS) and (frames := ring.frames(1))):
             yield_ns = 0
-            watch()
+            beat(False)
+        _, detail, _, payload = frames[0]
+        return detail, bytes(payload)
+
+    def receive_chunks(self, number: int, array: np.ndarray, beat: Beat) -> None:
+        before = 0
+        while (at := drain(self.ring, array, before, number)) < array.nbytes:
+            beat(at > before)
+            before = at
 
 
 _written_here: list[Chute] = []

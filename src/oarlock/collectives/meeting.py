@@ -25,11 +25,10 @@ from oarlock.collectives.links import Links
 from oarlock.collectives.spread import better_processor, move_to
 from oarlock.errors import ChannelError, CollectiveMismatch, CorruptFrame, SessionEnded
 from oarlock.membership.board import ENTERED, ENTERED_IN, HAS_LINKS, IN_GROUPS
-from oarlock.membership.commands import CHUNK
 from oarlock.membership.messages import Wait
 from oarlock.membership.standing import Standing
 from oarlock.membership.timing import now_ns
-from oarlock.wire.frames import hangup
+from oarlock.wire.frames import CHUNK, hangup
 from oarlock.wire.streams import SLICE_S, Pace
 
 _MIX = 0x9E3779B97F4A7C15

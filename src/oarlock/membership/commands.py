@@ -19,7 +19,7 @@ POSITIONAL, WITH_REFS, PARCEL, STAGED = range(4)
 # Kinds of frame from a worker. The detail is its rank, and the number is the fetch's id.
 PLAIN_VALUE, VALUE, VALUE_START, VALUE_CHUNK, NO_VALUE, FAILURE, RELEASED, OFFERED = range(16, 24)
 # Kinds of frame on other channels.
-OUTPUT, CHUNK = 32, 33
+OUTPUT = 32
 
 INLINE_BYTES = 1 << 20
 """A larger value goes over bulk lanes instead of inside its command."""

@@ -64,7 +64,7 @@ PyMODINIT_FUNC PyInit__native(void) {
         PyModule_AddObject(module, "Numbering", PyType_FromSpec(&numbering_spec)) ||
         PyModule_AddFunctions(module, fold_functions) || PyModule_AddFunctions(module, wait_functions) ||
         PyModule_AddFunctions(module, swap_functions) || PyModule_AddFunctions(module, carry_functions) ||
-        add_type(module, "oarlock._native.Counters", counters_methods) ||
+        PyModule_AddFunctions(module, chute_functions) || add_type(module, "oarlock._native.Counters", counters_methods) ||
         add_type(module, "oarlock._native.Ring", ring_methods) || add_type(module, "oarlock._native.Island", island_methods))
         Py_CLEAR(module);
     return module;

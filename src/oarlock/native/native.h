@@ -61,7 +61,7 @@ PyObject *invoke(Body *body, const char *format, PyObject *self, PyObject *const
 
 extern PyObject *CorruptFrame;
 extern int64_t forks; /* Between the first process and this one. A child must not answer for its parent. */
-extern PyMethodDef frame_functions[], fold_functions[], wait_functions[], swap_functions[], carry_functions[];
+extern PyMethodDef frame_functions[], fold_functions[], wait_functions[], swap_functions[], carry_functions[], chute_functions[];
 extern PyMethodDef counters_methods[], ring_methods[], island_methods[];
 extern PyType_Spec numbering_spec;
 
@@ -73,6 +73,8 @@ bool fold_sources(uint64_t recipe, char *out, const char **sources, size_t sourc
 size_t item_bytes(uint64_t recipe, bool of_output);
 Header make_header(uint8_t kind, uint32_t detail, uint64_t number, uint64_t length, uint32_t payload_crc);
 bool is_sound(const Header *header);
+/* Where this process has got to in a ring. */
+Cursor cursor(Shared *ring);
 /* Copies to or from the cursor, advances it, and continues `sum` unless that is NULL. */
 void copy_at(Cursor *cursor, void *outside, size_t size, bool inward, uint32_t *sum);
 bool borrow(Payload *payload, PyObject *object);

@@ -16,7 +16,7 @@ static Counter *haste(Shared *self) { return (Counter *)((char *)counter(self, 0
    the rest. Both are only for speed: a dozer that is missed soon looks by itself. */
 static _Atomic uint64_t *baton(Shared *self) { return (_Atomic uint64_t *)haste(self)->tags; }
 
-static Cursor cursor(Shared *self) {
+Cursor cursor(Shared *self) {
     return (Cursor){(char *)counter(self, self->count), self->memory.len - self->count * self->stride, self->position};
 }
 

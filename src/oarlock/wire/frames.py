@@ -26,6 +26,8 @@ HEADER_BYTES = 32
 MAX_PAYLOAD_BYTES = 16 << 20
 MESSAGE = 0
 """The kind of a frame that holds one msgpack message. Each channel defines its other kinds."""
+CHUNK = 33
+"""The kind of a frame of bare bytes, whose receiver knows what they are."""
 
 Payload: TypeAlias = bytes | bytearray
 """A `bytearray`, which its receiver owns, from 4 KiB up. That of a `MESSAGE` is always `bytes`."""

@@ -15,16 +15,12 @@ import os
 import socket
 import struct
 from array import array
-from collections.abc import Callable
 
 from oarlock._native import carry
 from oarlock.errors import TruncatedFrame
-from oarlock.wire.streams import Inbound, Stream, Watch, broken, read_frame, write_frame
+from oarlock.wire.frames import CHUNK
+from oarlock.wire.streams import Beat, Inbound, Stream, Watch, broken, read_frame, write_frame
 
-Beat = Callable[[bool], None]
-"""Called after each slice of work or waiting, with whether any bytes moved. It raises to give up."""
-
-_KIND = 33
 _NUMBER = struct.Struct("<Q")
 _LOOPBACK_BYTES = 256 << 10
 _UNREAD = 1 << 32
@@ -55,7 +51,7 @@ def receive_span(lane: Stream, into: memoryview, beat: Beat, lender: int = 0, ad
 
 def tell(lane: Stream, start: int, number: int, watch: Watch) -> None:
     """Sends the checksum or the address of the span at `start`."""
-    write_frame(lane, _KIND, start, _NUMBER.pack(number), watch)
+    write_frame(lane, CHUNK, start, _NUMBER.pack(number), watch)
 
 
 def hear(lane: Stream, start: int, watch: Watch) -> int:

@@ -21,10 +21,9 @@ from oarlock.collectives.loans import read_from
 from oarlock.errors import ChannelError, CorruptFrame, SessionEnded
 from oarlock.membership import cargo
 from oarlock.membership.cargo import WHOLE, Claim, Loan, Offer, Seal
-from oarlock.membership.commands import CHUNK
 from oarlock.membership.standing import Standing
 from oarlock.membership.timing import PING_S
-from oarlock.wire.frames import MESSAGE, checksum, unpack
+from oarlock.wire.frames import CHUNK, MESSAGE, checksum, unpack
 from oarlock.wire.mail import Mailbox
 from oarlock.wire.spans import hear, narrow, receive_span, send_span, tell
 from oarlock.wire.streams import Inbound, Stream, Watch, read_frame, write_frame
