@@ -13,7 +13,7 @@ _Frames: TypeAlias = list[tuple[int, int, int, bytes | bytearray]]
 YIELD_NS: int
 """How long a wait yields the processor before it sleeps."""
 SLICE_NS: int
-"""The longest that any wait blocks."""
+"""The longest that any wait blocks, unless the slice has been stretched."""
 MAX_PARTS: int
 """A payload may be a list of this many buffers, which are joined."""
 
@@ -75,6 +75,12 @@ def pour(ring: Ring, heading: bytes, data: _Bytes, at: int, kind: int, detail: i
 
 def drain(ring: Ring, into: _Bytes, at: int, number: int, /) -> int:
     """Fills `into` from what `pour` wrote, and returns likewise. Raises `CorruptFrame`."""
+
+def slice_ns() -> int:
+    """How long this process's waits block between looks."""
+
+def stretch_slice(times: int, /) -> None:
+    """Hundreds of workers on a core, each looking every `SLICE_NS`, would starve those that they wait for."""
 
 def relax(since_ns: int, /) -> bool:
     """Yields the processor once, unless a wait that began at `since_ns` should now sleep instead."""

@@ -29,7 +29,7 @@ from oarlock.membership.messages import Wait
 from oarlock.membership.standing import Standing
 from oarlock.membership.timing import now_ns
 from oarlock.wire.frames import CHUNK, hangup
-from oarlock.wire.streams import SLICE_S, Pace
+from oarlock.wire.streams import SLICE_S
 
 _MIX = 0x9E3779B97F4A7C15
 _MASK = (1 << 62) - 1
@@ -148,8 +148,6 @@ class Meeting:
                 self.disagree(self.neighbours[status - len(self.neighbours)])
             if late := self._late():
                 self.stall(late)
-                if Pace.stretch > 1:
-                    time.sleep((Pace.stretch - 1) * SLICE_S)
             status = step(*args)
         self.standing.moved()
         return status

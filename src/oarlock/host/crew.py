@@ -17,6 +17,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import TextIO
 
+from oarlock._native import stretch_slice
 from oarlock.collectives.arena import create_arena
 from oarlock.errors import ChannelError
 from oarlock.host.forks import Forwarder, adopt_orphans, describe_exit, fork
@@ -29,7 +30,7 @@ from oarlock.wire.channel import Channel
 from oarlock.wire.frames import Frame, encode, pack
 from oarlock.wire.loop import Connection, Loop
 from oarlock.wire.mail import Mailbox
-from oarlock.wire.streams import Pace, Stream, pipe_pair, tcp_pair
+from oarlock.wire.streams import Stream, pipe_pair, tcp_pair
 from oarlock.worker.main import STACK_SIGNAL, Berth, run_worker
 
 _MAX_OUTPUT_BYTES = 1 << 20
@@ -127,7 +128,7 @@ class Crew:
                 os.dup2(end, fd)
                 os.close(end)
             sys.stdout, sys.stderr = _text_file(1), _text_file(2)
-            Pace.stretch = -(-self._board.part.count // (_WORKERS_A_CORE * self._cores))
+            stretch_slice(-(-self._board.part.count // (_WORKERS_A_CORE * self._cores)))
             run_worker(berth)
 
         row.words[IDLE] = 1

@@ -18,6 +18,14 @@ int64_t now_ns(void) {
     return now.tv_sec * 1000000000LL + now.tv_nsec;
 }
 
+static int64_t slice_ns = SLICE_NS;
+FUNCTION(slice_ns, "") { return PyLong_FromLongLong(slice_ns); }
+FUNCTION(stretch_slice, "n") {
+    REQUIRE(n[0] && n[0] < 1000000000 / SLICE_NS);
+    slice_ns = n[0] * SLICE_NS;
+    Py_RETURN_NONE;
+}
+
 /* Whether the last yield let another thread run, which is to say that this core is shared. */
 static _Thread_local bool crowded;
 
@@ -70,7 +78,7 @@ static long await_for(Shared *self, int64_t target, int64_t yield_ns, int64_t li
 }
 
 long await_all(Shared *self, int64_t target) {
-    long lagging = await_for(self, target, self->overdue == target ? 0 : PATIENCE_NS, SLICE_NS);
+    long lagging = await_for(self, target, self->overdue == target ? 0 : PATIENCE_NS, slice_ns);
     if (lagging >= 0) self->overdue = target;
     return lagging;
 }
@@ -139,4 +147,4 @@ FUNCTION(ping, "nrn") {
     Py_RETURN_NONE;
 }
 
-PyMethodDef wait_functions[] = {EXPORT(relax), EXPORT(await_readable), EXPORT(beat), EXPORT(ping), {NULL}};
+PyMethodDef wait_functions[] = {EXPORT(slice_ns), EXPORT(stretch_slice), EXPORT(relax), EXPORT(await_readable), EXPORT(beat), EXPORT(ping), {NULL}};

@@ -9,8 +9,8 @@ from collections.abc import Sequence
 
 from oarlock._native import SLICE_NS as SLICE_NS
 from oarlock._native import YIELD_NS as YIELD_NS
-from oarlock._native import Ring
-from oarlock.wire.streams import Pace, Stream, Watch
+from oarlock._native import Ring, slice_ns
+from oarlock.wire.streams import Stream, Watch
 
 _LINE_BYTES = 128
 _READ_BYTES = 1 << 19
@@ -45,7 +45,7 @@ class RingStream(Stream):
         ready = self.ring.wait(False, eager * YIELD_NS, self.doze_ns, SLICE_NS)
         while not ready:
             watch()
-            ready = self.ring.wait(False, 0, 0, Pace.stretch * SLICE_NS)
+            ready = self.ring.wait(False, 0, 0, slice_ns())
 
     def rest(self, timeout_s: float) -> bool:
         return self.ring.wait(False, 0, 0, int(timeout_s * 1e9))

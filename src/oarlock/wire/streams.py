@@ -1,7 +1,7 @@
 """Non-blocking byte streams over pipes and sockets, and single frames in flight on them.
 
 A read has three outcomes that are never mixed up: bytes, None for no data yet, and zero for a hangup.
-No wait here blocks for longer than `Pace.stretch` slices without asking its `Watch` whether to go on.
+No wait here blocks for longer than a slice without asking its `Watch` whether to go on.
 """
 
 from __future__ import annotations
@@ -16,7 +16,7 @@ from typing import Self, TypeAlias
 
 import numpy as np
 
-from oarlock._native import SLICE_NS, relax
+from oarlock._native import SLICE_NS, relax, slice_ns
 from oarlock.errors import ChannelError, ChannelTimeout, CorruptFrame
 from oarlock.wire.frames import (
     CHUNK,
@@ -41,12 +41,6 @@ Beat: TypeAlias = Callable[[bool], None]
 """Called after each slice of work or waiting, with whether any bytes moved. It raises to give up."""
 
 
-class Pace:
-    stretch = 1
-    """How many slices this process's long waits let pass between looks. Hundreds of workers on a core, each
-    looking every slice, would leave none of it for those that they wait for."""
-
-
 def deadline(timeout_s: float, what: str, first: Watch | None = None) -> Watch:
     """A watch that calls `first`, and raises `ChannelTimeout` once `timeout_s` has passed from now."""
     expiry = time.monotonic() + timeout_s
@@ -63,7 +57,7 @@ def deadline(timeout_s: float, what: str, first: Watch | None = None) -> Watch:
 def wait_ready(fd: int, events: int, watch: Watch) -> None:
     poller = select.poll()
     poller.register(fd, events)
-    while not poller.poll(Pace.stretch * SLICE_S * 1000):
+    while not poller.poll(slice_ns() / 1e6):
         watch()
 
 

@@ -8,6 +8,7 @@ import traceback
 from collections.abc import Callable
 from typing import Any
 
+from oarlock._native import slice_ns
 from oarlock.errors import Cause, SessionEnded, clip
 from oarlock.membership import commands
 from oarlock.membership.board import IDLE, WATCHED
@@ -19,7 +20,6 @@ from oarlock.wire.channel import Channel
 from oarlock.wire.flat import NUMBERS, unflatten
 from oarlock.wire.frames import Payload
 from oarlock.wire.rings import RingStream
-from oarlock.wire.streams import SLICE_S, Pace
 from oarlock.wire.values import load
 from oarlock.worker.lanes import Lanes
 from oarlock.worker.replier import Replier
@@ -95,7 +95,7 @@ class Runner:
     def _rest(self) -> None:
         """Sleeps until a command comes. It looks around ever less often, since an idle worker has nobody to
         tell of an ending. It still sees one, and exits, well before it would be killed."""
-        sleep_s = Pace.stretch * SLICE_S
+        sleep_s = slice_ns() / 1e9
         self._standing.check()
         while not self._channel.stream.rest(sleep_s):
             self._standing.check()
