@@ -111,15 +111,47 @@ def test_a_slow_member_still_reads_what_one_that_has_moved_on_posted(local, tmp_
     assert local.call(work).gather(60) == [50_000, 50_000, None, None]
 
 
-def test_small_collectives_keep_more_islands_than_large_ones(local):
-    def held_after(items):
-        for ranks in subsets(4):
-            add_up(ranks, items)
-        return len(api.context._arena._held)
+def test_going_from_group_to_group_touches_no_new_slots():
+    def lap():
+        for ranks in subsets(6):
+            add_up(ranks, MIB // 4)
+            oarlock.barrier()
+        return file_bytes("oarlock-islands")
 
-    local.call(setattr, arena, "HELD_BYTES", 2 * MIB).get()
-    assert local.call(held_after, 10).gather(60) == [6] * 4
-    assert local.call(held_after, MIB).gather(60) == [2] * 4
+    with rig.open_session(6, "auto") as session:
+        # The host's own island has a pair of slots for each worker, and all the others share one more.
+        assert session.call(lap).gather(60)[0] < 6 * 2.2 * MIB
+
+
+def hold_back_a_reader(folder):
+    """Rank 0 has one berth, and needs it for another group while rank 1 is slow to read from it."""
+    rank, persist = oarlock.rank(), meeting.Meeting.persist
+
+    def persist_late(*args):
+        (folder / "posted").touch()
+        until((folder / "go on").exists)
+        return persist(*args)
+
+    del api.context._arena._marks[1:]
+    if rank == 1:
+        meeting.Meeting.persist = persist_late
+    until(lambda: rank == 1 or (folder / "posted").exists())
+    groups = [oarlock.group(ranks) for ranks in ([0, 1], [0, 2], [0, 2, 3]) if rank in ranks]
+    return [each.broadcast(np.full(50_000, sum(each.ranks) * (not rank))).min() for each in groups]
+
+
+def test_a_worker_with_no_free_berth_waits_for_its_slow_reader(local, tmp_path):
+    ref = local.call(hold_back_a_reader, tmp_path)
+    until(lambda: "has left" in local.status()[0].waiting_in)
+    (tmp_path / "go on").touch()
+    assert ref.gather(60) == [[1, 2, 5], [1], [2, 5], [5]]
+
+
+def test_a_reader_that_never_frees_a_berth_is_blamed(tmp_path):
+    with rig.open_session(4, "auto", stall_timeout_s=2) as session:
+        with rig.raises_within(rig.PROMISE_S, oarlock.WorkerStuck) as caught:
+            session.call(hold_back_a_reader, tmp_path).gather()
+        assert caught.value.rank == 1, caught.value
 
 
 def test_dropped_plans_need_no_garbage_collection(session):

@@ -162,7 +162,18 @@ class Island:
     happened: it is the index of a member that lags, or `count` plus that of one whose tag differs.
     """
 
-    def __new__(cls, memory: memoryview, stride: int, count: int, index: int, /) -> Island: ...
+    def __new__(
+        cls,
+        memory: memoryview,
+        stride: int,
+        count: int,
+        index: int,
+        berths: memoryview = ...,
+        berth_bytes: int = 0,
+        /,
+    ) -> Island:
+        """With `berths`, a member's slots are at the offset there that the sixth word of its line gives."""
+
     def resume(self) -> None:
         """Carries on from this member's counter, after other memory has been mapped at the same address."""
 

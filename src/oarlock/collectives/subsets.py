@@ -40,9 +40,9 @@ class SubsetMeeting(Meeting):
 
     def _seated(self, run: Callable[[Any, Any], _T], arrays: tuple[Any, Any]) -> _T:
         self._counts.bases[self._mask] = self._base
-        if not self.seat.region:
+        if not self.seat.berthed:
             return run(*arrays)
-        self._arena.enter(self.seat, max(arrays[0].nbytes, arrays[1].nbytes))
+        self._arena.enter(self.seat, self.tag)
         result = run(*arrays)
         self._arena.leave()
         return result

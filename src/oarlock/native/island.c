@@ -13,12 +13,15 @@ typedef struct { uint32_t sums[MAX_SOURCES]; char data[]; } Slot;
 enum { OK = -1, OVERFLOWED = -2, DAMAGED = -3, STRIP = 1024, NOBODY = MAX_SOURCES };
 enum { FIRST_HALF = 1, SECOND_HALF };
 
-static size_t room(Shared *self) { return (self->stride - LINE_BYTES) / 2 - sizeof(Slot); }
+static size_t room(Shared *self) { return ((self->berth_bytes ?: self->stride) - LINE_BYTES) / 2 - sizeof(Slot); }
 static size_t span(size_t piece_bytes) { return (piece_bytes + 63) / 64 * 64; }
 static uint32_t seed(int64_t round, uint64_t tag) { return tag ^ tag >> 32 ^ round; }
 
+/* A member's slots follow its counter, or else are in the berth that it named before it stored that counter. */
 static Slot *slot(Shared *self, size_t member, int64_t round) {
-    return (Slot *)((char *)counter(self, member) + LINE_BYTES + (round & 1) * (sizeof(Slot) + room(self)));
+    Counter *c = counter(self, member);
+    char *base = self->berth_bytes ? (char *)self->berths.buf + (MIN(c->berth, self->berths.len - self->berth_bytes) & -64) : (char *)c;
+    return (Slot *)(base + LINE_BYTES + (round & 1) * (sizeof(Slot) + room(self)));
 }
 
 /* A round's tag has its lowest bit replaced by a flag, which readers get or-ed over all members. */

@@ -25,9 +25,10 @@ PyObject *invoke(Body *body, const char *format, PyObject *self, PyObject *const
 
 static PyObject *create(PyTypeObject *type, PyObject *args, PyObject *keywords) {
     Shared *self = (Shared *)type->tp_alloc(type, 0);
-    if (self && PyArg_ParseTuple(args, "w*nnn|y*", &self->memory, &self->stride, &self->count, &self->index, &self->lease)) {
+    if (self && PyArg_ParseTuple(args, "w*nnn|y*n", &self->memory, &self->stride, &self->count, &self->index, &self->lease, &self->berth_bytes)) {
         self->forks = forks;
         bool fits = self->stride % 64 == 0 && self->stride && self->stride * self->count <= (size_t)self->memory.len;
+        fits &= self->berth_bytes % 64 == 0 && self->berth_bytes <= (size_t)self->berths.len;
         if (fits && self->index < self->count && self->count <= MAX_SOURCES) return (PyObject *)self;
         PyErr_SetString(PyExc_ValueError, "the counters do not fit their memory");
     }

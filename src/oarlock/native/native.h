@@ -33,14 +33,16 @@ typedef struct {
     _Atomic uint32_t bell;
     uint64_t tags[2];
     _Atomic int64_t processor;
+    uint64_t berth;
 } Counter;
 enum { ASLEEP = 1, DOZING = 2, LINE_BYTES = 128 };
 
 /* `count` counters in shared memory, `stride` bytes apart, of which this process writes number `index`. */
 typedef struct {
     PyObject_HEAD
-    Py_buffer memory, lease;
-    size_t stride, count, index;
+    Py_buffer memory;
+    union { Py_buffer lease, berths; };
+    size_t stride, count, index, berth_bytes;
     int64_t position, seen, wanted, forks, overdue, posted;
 } Shared;
 

@@ -14,7 +14,8 @@ import weakref
 import numpy as np
 
 HUGE_BYTES = 2 << 20
-_MAP_FIXED, _MADV_FREE, _MADV_POPULATE_WRITE, _MADV_COLLAPSE = 0x10, 8, 23, 25
+_MAP_FIXED, _MAP_NORESERVE = 0x10, 0x4000
+_MADV_FREE, _MADV_POPULATE_WRITE, _MADV_COLLAPSE = 8, 23, 25
 _ANONYMOUS = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
 _RELEASE_BYTES = 32 << 20
 
@@ -50,7 +51,7 @@ class Pages:
 
     def __init__(self, size_bytes: int, huge: bool = True) -> None:
         reserved_bytes = size_bytes + huge * HUGE_BYTES
-        base = _map(0, reserved_bytes, _ANONYMOUS)
+        base = _map(0, reserved_bytes, _ANONYMOUS | (0 if huge else _MAP_NORESERVE))
         weakref.finalize(self, _unmap, base, reserved_bytes).atexit = False
         self._address, self.size_bytes = base + huge * (-base % HUGE_BYTES), size_bytes
         self.__array_interface__ = {"data": (self._address, False), "shape": (size_bytes,), "typestr": "|u1"}
@@ -75,11 +76,6 @@ class Pages:
     def unshare(self) -> None:
         """From now on, views are of private zeros."""
         _map(self._address, self.size_bytes, _ANONYMOUS | _MAP_FIXED)
-
-    def erase(self, start: int, size_bytes: int) -> None:
-        """Frees whole pages of the shared file, which then read as zeros. Raises `OSError`."""
-        if _libc.madvise(self._address + start, size_bytes, mmap.MADV_REMOVE):
-            raise OSError(code := ctypes.get_errno(), os.strerror(code))
 
     def borrow(self, fd: int) -> None:
         """From now on, views read the file, and a write goes to a private copy of its page."""
