@@ -31,6 +31,6 @@ sanitize: install
 		ASAN_OPTIONS=detect_leaks=0 PYTHONMALLOC=malloc PYTHONPATH=$(CURDIR)/build/sanitize/lib \
 		$(BIN)/pytest -q -n auto -k 'not 512_mb and not 200_000' tests/test_native.py tests/test_wire_frames.py \
 		tests/test_reductions.py tests/test_commands.py tests/test_collectives.py tests/test_command_paths.py \
-		tests/test_spans.py tests/test_islands.py
+		tests/test_spans.py tests/test_islands.py tests/test_chutes.py
 
 include $(wildcard */rules.mk)

@@ -43,6 +43,18 @@ def test_an_element_damaged_in_either_half_of_a_reduction_is_refused(half, at):
         step(*(owner if half == "input" else other))
 
 
+@pytest.mark.parametrize("start", [0, 1, 15, 16, 63])
+def test_a_huge_result_is_filled_exactly_at_any_alignment(start):
+    memory, out = mmap.mmap(-1, 2 * STRIDE), np.zeros(8 << 20, "u1")
+    islands = [Island(memoryview(memory), STRIDE, 2, place) for place in range(2)]
+    for size in 1, 15, 17, 1024, 5003:
+        rows, out[:] = np.random.default_rng(size).integers(1, 256, (2, size), "u1"), 0
+        for island, row in zip(islands, rows, strict=True):
+            island.post(row, 0, size, size, TAG, 0, 0)
+        assert islands[0].collect(out, start, start + 2 * size, size, 0, 0, size) == -1
+        assert out[start:][: 2 * size].tobytes() == rows.tobytes() and np.count_nonzero(out) == rows.size
+
+
 def test_groups_go_on_when_their_shared_memory_cannot_be_freed(local):
     """The kernel refuses to free locked pages, as after `mlockall`."""
 

@@ -177,6 +177,9 @@ class Island:
     def resume(self) -> None:
         """Carries on from this member's counter, after other memory has been mapped at the same address."""
 
+    def meet(self, tag: int, /) -> int:
+        """A round with no bytes. It posts once, and is called again until done."""
+
     def post(
         self, data: _Bytes, start: int, stop: int, piece_bytes: int, tag: int, flag: int, step: int, /
     ) -> None:

@@ -72,7 +72,7 @@ class Group:
         self.size = len(self.ranks)
         self._reductions: dict[tuple[str, np.dtype, tuple[int, ...]], _Plan] = {}
         self._plans: dict[tuple[object, ...], _Plan] = {}
-        self._barrier = "barrier", meeting.fingerprint("barrier"), roll_call(meeting), NOTHING, NOTHING
+        self._barrier = meeting.fingerprint("barrier"), roll_call(meeting)
         budget.make_room(self, 0)
 
     def __repr__(self) -> str:
@@ -128,7 +128,8 @@ class Group:
 
     def barrier(self) -> None:
         """Returns once every member has called it."""
-        self._meeting.attend(*self._barrier)
+        fingerprint, run = self._barrier
+        self._meeting.attend("barrier", fingerprint, run, NOTHING, NOTHING)
 
     def send(self, x: Any, to: int, *, tag: int = 0) -> None:
         """Sends any value to one member. Blocks only while the link is full; then `x` may be reused."""

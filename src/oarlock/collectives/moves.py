@@ -13,7 +13,7 @@ from typing import NamedTuple
 from oarlock.collectives.arena import SLOT_BYTES
 from oarlock.collectives.loans import LOAN_BYTES, Round, by_loan
 from oarlock.collectives.meeting import Meeting
-from oarlock.collectives.steps import Pieces, copy, exchange, island_round, roll_call
+from oarlock.collectives.steps import Pieces, copy, empty_round, exchange, island_round, roll_call
 from oarlock.collectives.turns import Step, cut, in_turn
 
 _WINDOW_BYTES = 1 << 20
@@ -96,7 +96,7 @@ class Move:
                 else:
                     yield from self._directly(start, stop, vouch)
         if vouch and len(self._near) > 1:
-            yield island_round(meeting, Pieces(), Pieces())
+            yield empty_round(meeting)
 
     def _in_source(self, receiver: int) -> int:
         return self._offsets[receiver] if self._pattern.dealt else 0
@@ -115,7 +115,7 @@ class Move:
             return
         if (pattern.from_root or pattern.to_root) and self._root not in near:
             if not start:
-                yield island_round(meeting, Pieces(), Pieces())
+                yield empty_round(meeting)
             return
         piece = meeting.place if pattern.dealt else 0
         first = near.index(self._root) if pattern.from_root else 0

@@ -19,7 +19,6 @@ Ranges: TypeAlias = Mapping[int, slice]
 """The bytes to or from each peer."""
 
 NOTHING = np.empty(0, np.uint8)
-_NO_READING = 0, 0, 1, 0, 0, 1
 
 
 class Pieces(NamedTuple):
@@ -37,14 +36,25 @@ def island_round(
     """Posts from the source or, if `relayed`, the result. Reads `piece` of the neighbours from `first` on."""
     post, collect = meeting.island.post, meeting.island.collect
     start, stop, width, step = posted.start, posted.stop, posted.width or 1, posted.step
-    reading = read.start, read.stop, read.width or 1, piece, first, read.step or read.width or 1
+    at, end, read_width = read.start, read.stop, read.width or 1
+    read_step = read.step or read_width
 
     def run(source: np.ndarray, out: np.ndarray) -> None:
         post(out if relayed else source, start, stop, width, meeting.tag, 0, step)
         # The root of a broadcast in place already has what it posted.
-        wanted = _NO_READING if source is out else reading
-        if (status := collect(out, *wanted)) >= 0:
-            meeting.persist(status, collect, out, *wanted)
+        until = at if source is out else end
+        if (status := collect(out, at, until, read_width, piece, first, read_step)) >= 0:
+            meeting.persist(status, collect, out, at, until, read_width, piece, first, read_step)
+
+    return run
+
+
+def empty_round(meeting: Meeting) -> Step:
+    meet = meeting.island.meet
+
+    def run(source: np.ndarray, out: np.ndarray) -> None:
+        if (status := meet(meeting.tag)) >= 0:
+            meeting.persist(status, meet, meeting.tag)
 
     return run
 
@@ -77,6 +87,6 @@ def copy(start: int, stop: int, to: int) -> Step:
 def roll_call(meeting: Meeting) -> Step:
     """Returns once every member has been heard from, with the same tag."""
     if len(meeting.islands) == 1:
-        return island_round(meeting, Pieces(), Pieces())
+        return empty_round(meeting)
     reduce = plan_allreduce(meeting, "max", NOTHING.dtype, 0)
     return lambda source, out: reduce(NOTHING, NOTHING)

@@ -60,7 +60,12 @@ FUNCTION(drain, "ownn") {
         copy_at(&s.cursor, &h, sizeof h, false, NULL);
         if (!is_sound(&h)) return end(&s, at, "a frame's header fails its checksum");
         if (h.number != n[1] || h.length > length - at) return end(&s, at, "a frame is not the one that was due");
-        copy_at(&s.cursor, (char *)buffer->buf + at, h.length, false, &sum);
+        char *from = s.cursor.data + s.cursor.at % s.cursor.capacity, *to = (char *)buffer->buf + at, strip[STRIP];
+        for (size_t done = 0, asked = 0, size; (size = MIN(STRIP, h.length - done)); done += size) {
+            for (; asked < done + STRIPS_AHEAD * STRIP; asked += STRIP) prefetch(from, asked, h.length);
+            copy_at(&s.cursor, length >= HUGE_BYTES ? strip : to + done, size, false, &sum);
+            if (length >= HUGE_BYTES) copy_past_cache(to + done, strip, size);
+        }
         if (sum != h.payload_crc) return end(&s, at, "a frame's payload fails its checksum");
         publish(counter(s.ring, 1), s.ring->position = s.cursor.at);
     }

@@ -68,4 +68,13 @@ void crc_init(void) {
 #endif
 }
 
+void copy_past_cache(char *to, const char *from, size_t size) {
+#if defined(__x86_64__)
+    size_t head = MIN(size, -(uintptr_t)to % 16);
+    if (head) memcpy(to, from, head);
+    for (to += head, from += head, size -= head; size >= 16; to += 16, from += 16, size -= 16) _mm_stream_si128((void *)to, _mm_loadu_si128((void *)from));
+#endif
+    if (size) memcpy(to, from, size);
+}
+
 uint32_t crc(uint32_t seed, const void *from, size_t size, void *to) { return size ? ~best(~seed, from, size, to) : seed; }

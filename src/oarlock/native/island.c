@@ -10,7 +10,7 @@
 #include <stdatomic.h>
 
 typedef struct { uint32_t sums[MAX_SOURCES]; char data[]; } Slot;
-enum { OK = -1, OVERFLOWED = -2, DAMAGED = -3, STRIP = 1024, NOBODY = MAX_SOURCES };
+enum { OK = -1, OVERFLOWED = -2, DAMAGED = -3, NOBODY = MAX_SOURCES };
 enum { FIRST_HALF = 1, SECOND_HALF };
 
 static size_t room(Shared *self) { return ((self->berth_bytes ?: self->stride) - LINE_BYTES) / 2 - sizeof(Slot); }
@@ -42,20 +42,15 @@ static long arrive(Shared *self, uint64_t *tag) {
     return status;
 }
 
-/* One core draws twice as much from several others at once as from each in turn. So pieces are read a strip
-   at a time, side by side, and each strip asks for the next. */
-static void prefetch(const char *data, size_t at, size_t size) {
-    for (size = MIN(size, at + STRIP); at < size; at += 64) __builtin_prefetch(data + at);
-}
-
+/* One core draws twice as much from several others at once as from each in turn. So pieces are read side by side. */
 static const char *approach(Slot *from, size_t index, size_t width, size_t size) {
     __builtin_prefetch(&from->sums[index]);
     prefetch(from->data + index * span(width), 0, size);
     return from->data + index * span(width);
 }
 
-static void read_strip(uint32_t *sum, const char *data, size_t at, size_t size, char *to) {
-    prefetch(data, at + STRIP, size);
+static void read_strip(uint32_t *sum, const char *data, size_t at, size_t size, char *to, size_t ahead) {
+    prefetch(data, at + ahead, size);
     if (at < size) *sum = crc(*sum, data + at, MIN(STRIP, size - at), to ? to + at : NULL);
 }
 
@@ -107,7 +102,7 @@ static long fold_pieces(Shared *self, uint64_t recipe, size_t index, size_t widt
     }
     for (size_t at = 0; at < size; at += STRIP) {
         for (size_t m = 0; m < self->count; m++) {
-            if (m != kept) read_strip(&sums[m], data[m], at, size, NULL);
+            if (m != kept) read_strip(&sums[m], data[m], at, size, NULL, STRIP);
             strips[m] = data[m] + at;
         }
         lost |= fold_sources(recipe, out + at / in_bytes * out_bytes, strips, self->count, MIN(STRIP, size - at) / in_bytes);
@@ -118,20 +113,25 @@ static long fold_pieces(Shared *self, uint64_t recipe, size_t index, size_t widt
 }
 
 /* Copies piece `index` of the members from `first` on into `runs`, but for run `kept`. */
-static long collect_runs(Shared *self, Runs runs, size_t index, size_t first, size_t kept) {
+static long collect_runs(Shared *self, Runs runs, size_t index, size_t first, size_t kept, bool huge) {
     uint64_t tag;
     long status = arrive(self, &tag);
     if (status >= 0) return status;
     const char *data[MAX_SOURCES];
     uint32_t sums[MAX_SOURCES];
-    size_t count = count_of(runs);
+    size_t count = count_of(runs), ahead = count == 1 ? STRIPS_AHEAD * STRIP : STRIP;
     for (size_t i = 0; i < count; i++) {
         data[i] = approach(slot(self, first + i, self->position), index, runs.width, size_of(runs, i));
+        for (size_t at = STRIP; at < ahead; at += STRIP) prefetch(data[i], at, size_of(runs, i));
         sums[i] = seed(self->position, tag);
     }
     for (size_t at = 0; at < size_of(runs, 0); at += STRIP)
-        for (size_t i = 0; i < count; i++)
-            if (i != kept) read_strip(&sums[i], data[i], at, size_of(runs, i), runs.data + i * runs.step);
+        for (size_t i = 0; i < count; i++) {
+            size_t size = i == kept ? 0 : size_of(runs, i);
+            read_strip(&sums[i], data[i], at, size, huge ? NULL : runs.data + i * runs.step, ahead);
+            if (huge && at < size) copy_past_cache(runs.data + i * runs.step + at, data[i] + at, MIN(STRIP, size - at));
+        }
+    if (huge) atomic_thread_fence(memory_order_seq_cst);
     for (size_t i = 0; i < count; i++)
         if (i != kept && sums[i] != slot(self, first + i, self->position)->sums[index]) return damaged(first + i);
     return status;
@@ -156,7 +156,14 @@ FUNCTION(collect, "wnnnnnn") {
     Runs runs = {(char *)buffer->buf + n[0], n[1] - n[0], n[2], n[5]};
     REQUIRE(n[0] <= n[1] && n[1] <= (size_t)buffer->len && runs.width && runs.step >= runs.width);
     REQUIRE(n[3] < MAX_SOURCES && n[4] + count_of(runs) <= self->count && (!runs.size || (n[3] + 1) * span(runs.width) <= room(self)));
-    return report(collect_runs(self, runs, n[3], n[4], NOBODY));
+    return report(collect_runs(self, runs, n[3], n[4], NOBODY, buffer->len >= HUGE_BYTES));
+}
+
+FUNCTION(meet, "n") {
+    if (!self->posted) commit(self, n[0], false);
+    long status = arrive(self, n);
+    self->posted = status >= 0;
+    return report(status);
 }
 
 FUNCTION(resume, "") {
@@ -179,7 +186,7 @@ static long share_mine(Shared *self, uint64_t tag, bool flag, char *mine, Runs o
         post_runs(self, (Runs){mine, size, out.width, out.step}, NOBODY, tag, flag);
         if (size && mine != out.data + self->index * out.step) memcpy(out.data + self->index * out.step, mine, size);
     }
-    long status = collect_runs(self, out, 0, 0, self->index);
+    long status = collect_runs(self, out, 0, 0, self->index, false);
     self->posted = status >= 0 ? SECOND_HALF : 0;
     return status;
 }
@@ -213,4 +220,4 @@ FUNCTION(share_mine, "rwnnnnnn") {
 }
 
 PyMethodDef island_methods[] = {EXPORT(resume), EXPORT(post),      EXPORT(fold_into),  EXPORT(collect),
-                                EXPORT(reduce), EXPORT(fold_mine), EXPORT(share_mine), {NULL}};
+                                EXPORT(reduce), EXPORT(fold_mine), EXPORT(share_mine), EXPORT(meet), {NULL}};

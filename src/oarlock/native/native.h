@@ -48,6 +48,12 @@ typedef struct {
 
 static inline Counter *counter(Shared *self, size_t i) { return (Counter *)((char *)self->memory.buf + i * self->stride); }
 
+/* Bytes that another core wrote are read a strip at a time, and each strip asks for a later one. */
+enum { STRIP = 1024, STRIPS_AHEAD = 4 };
+static inline void prefetch(const char *data, size_t at, size_t size) {
+    for (size = MIN(size, at + STRIP); at < size; at += 64) __builtin_prefetch(data + at);
+}
+
 /* Defines a function whose arguments arrive as buffers (r, w), integers (n) and an object (o). */
 typedef PyObject *Body(Shared *self, Py_buffer *buffer, uint64_t *n, PyObject *object);
 PyObject *invoke(Body *body, const char *format, PyObject *self, PyObject *const *args, Py_ssize_t count);
@@ -70,6 +76,10 @@ extern PyType_Spec numbering_spec;
 void crc_init(void);
 /* CRC32C of `from`, continuing from `seed`. Also copies it, in the same pass, unless `to` is NULL. */
 uint32_t crc(uint32_t seed, const void *from, size_t size, void *to);
+/* For a result of HUGE_BYTES or more, which will not stay in cache: it saves fetching the lines that it fills.
+   On x86 its stores are not ordered with later ones until a sequentially consistent fence or store. */
+enum { HUGE_BYTES = 8 << 20 };
+void copy_past_cache(char *to, const char *from, size_t size);
 /* Returns whether an integer did not fit. folds.py makes the recipe. */
 bool fold_sources(uint64_t recipe, char *out, const char **sources, size_t source_count, size_t items);
 size_t item_bytes(uint64_t recipe, bool of_output);
