@@ -16,11 +16,10 @@ import typer
 
 import oarlock
 from oarlock.controller.hosts import hosts_in_setting
-from oarlock.membership import messages
 
 from . import links, measures, variants
 from .collectives import measure_us
-from .layout import Layout
+from .layout import Layout, TransportName
 from .meters import Figures
 from .recover import recover as run_recover
 from .serve import serve as run_serve
@@ -55,7 +54,7 @@ Json = Annotated[bool, typer.Option("--json", help="Print one JSON object. An in
 
 
 def _layout(workers: int, hosts: str, transport: Transport) -> Layout:
-    name = cast(messages.Transport, transport.value)
+    name = cast(TransportName, transport.value)
     if not hosts.isdecimal():
         return Layout(workers, hosts_in_setting(hosts, "--hosts"), name)
     if not 1 <= int(hosts) <= workers:

@@ -5,12 +5,15 @@ from __future__ import annotations
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
+from typing import Literal
 
 import oarlock
-from oarlock.membership.messages import Transport
 
 from .meters import Figures, boot_id
 from .system import SessionSystem
+
+TransportName = Literal["auto", "pipe", "tcp"]
+"""Not imported, because this module also runs on older versions of Oarlock."""
 
 
 @dataclass(frozen=True)
@@ -18,7 +21,7 @@ class Layout:
     workers: int
     hosts: int | list[str] = 1
     """Running agents, or how many hosts to simulate on this machine."""
-    transport: Transport = "auto"
+    transport: TransportName = "auto"
 
     @contextmanager
     def agents(self) -> Iterator[list[str] | None]:
