@@ -182,3 +182,19 @@ def test_16_workers_and_busy_loops_sharing_one_core_live(transport):
         for _ in range(3):
             hogs.enter_context(rig.python("while True: pass", under=core))
         assert program.output() == ""
+
+
+def test_a_worker_is_busy_exactly_while_any_of_its_threads_is():
+    def overlap(then_s):
+        if oarlock.rank() == 0:
+            first, second = oarlock.busy(60), oarlock.busy(60)
+            first.__enter__(), second.__enter__(), first.__exit__(None, None, None)
+            time.sleep(4)
+            second.__exit__(None, None, None)
+            time.sleep(then_s)
+        oarlock.barrier()
+
+    with oarlock.Session(2, stall_timeout_s=2) as session:
+        session.call(overlap, 0).get()
+        with pytest.raises(oarlock.WorkerStuck):
+            session.call(overlap, 600).get(timeout_s=30)

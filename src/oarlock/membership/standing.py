@@ -35,6 +35,7 @@ class Standing:
         self._cause: Cause | None = None
         self.done = board.done(rank - board.part.first)
         self._pid = os.getpid()
+        self._busy_until_ns: list[int] = []
         self.command = 0
         self.targets: frozenset[int] | None = None
         """Who got the current command, if not everybody."""
@@ -116,11 +117,17 @@ class Standing:
         if not 0 < timeout_s < math.inf:
             raise ValueError(f"busy needs a positive, finite number of seconds, not {timeout_s!r}")
         self.check()
-        outer_ns = self.words[BUSY_UNTIL_NS]
-        self.words[BUSY_UNTIL_NS] = max(outer_ns, min(now_ns() + int(timeout_s * 1e9), 1 << 62))
+        self._busy_until_ns.append(until_ns := min(now_ns() + int(timeout_s * 1e9), 1 << 62))
         try:
+            self._show_busy()
             yield
         finally:
             self.words[PROGRESS] += 1
-            self.words[BUSY_UNTIL_NS] = outer_ns
+            self._busy_until_ns.remove(until_ns)
+            self._show_busy()
         self.check()
+
+    def _show_busy(self) -> None:
+        """Threads' blocks overlap without nesting. Whoever may have shown a stale time looks again."""
+        while self.words[BUSY_UNTIL_NS] != (until_ns := max(self._busy_until_ns, default=0)):
+            self.words[BUSY_UNTIL_NS] = until_ns
