@@ -142,10 +142,10 @@ class Issuer:
             pass
         return commands
 
-    def _free(self) -> None:
+    def _free(self, forced: bool = False) -> None:
         commands = self._take_freed()
         try:
-            if self._post(self._ports.write, FREE, 0, payload := marshal.dumps(commands), None, False) < 0:
+            if self._post(self._ports.write, FREE, 0, payload := marshal.dumps(commands), None, forced) < 0:
                 self._post_with_room(FREE, 0, payload, None)
         except BaseException:
             self.freed += commands  # Freeing twice is harmless.
@@ -163,7 +163,7 @@ class Issuer:
                 self._repay()
                 # So far inside the window that there is room, whatever other threads add meanwhile.
                 if self.numbering.spent - self._repaid < WINDOW_BYTES // 2:
-                    self._post(self._ports.write, FREE, 0, marshal.dumps(self._take_freed()), None, True)
+                    self._free(forced=True)
                     self._ports.flush()
             finally:
                 self._lock.release()
