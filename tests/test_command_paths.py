@@ -1,8 +1,10 @@
 """The short cuts on a command's way change nothing that a caller can see."""
 
+import marshal
 import mmap
 import os
 import random
+import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -14,7 +16,7 @@ import rig_work as work
 from rig_processes import until
 
 import oarlock
-from oarlock._native import Numbering, Ring
+from oarlock._native import Numbering, Ring, is_plain, marshal_call, marshal_value
 from oarlock.errors import CorruptFrame
 from oarlock.wire.frames import encode
 
@@ -165,3 +167,61 @@ def test_small_commands_cannot_starve_a_large_one(session):
         stop.set()
         flooder.join()
     rig.works(session)
+
+
+def test_a_frame_is_put_in_a_ring_whole_or_not_at_all():
+    (writer, reader, _), chance, sent, received = ring_ends(), random.Random(0), [], []
+    for number in range(2000):
+        parts = [chance.randbytes(chance.choice([0, 1, 300, 2500])) for _ in range(2)]
+        if writer.put(1, 2, number, parts):
+            sent.append((1, 2, number, b"".join(parts)))
+        else:
+            unread = sum(len(encode(*frame)) for frame in sent[len(received) :])
+            assert unread + len(encode(1, 2, number, parts)) > 10_007
+            received += reader.frames(chance.choice([1, 5000]))
+    assert received + reader.frames(1 << 20) == sent
+    assert not writer.put(1, 2, 3, bytes(10_007 - 31))
+
+
+def test_a_ring_unmarshals_only_brief_calls_and_only_after_their_checksum():
+    writer, reader, memory = ring_ends()
+    brief, long = marshal_call(7, (1, "marker"), 1000), marshal_call(7, (bytes(256),), 1000)
+    for kind, detail, payload in [(1, 0, brief), (1, 0, long), (1, 1, brief), (2, 0, brief), (65, 0, brief)]:
+        writer.put(kind, detail, 0, payload)
+    payloads = [frame[3] for frame in reader.commands(1 << 20, 1 << 1)]
+    assert payloads == [(7, (1, "marker")), long, brief, brief, brief]
+    writer.put(1, 0, 0, brief)
+    memory[bytes(memory).rindex(b"marker")] ^= 1
+    with pytest.raises(CorruptFrame):
+        reader.commands(1 << 20, 1 << 1)
+
+
+def test_only_values_that_marshal_carries_faithfully_are_plain():
+    for value in [0, 1 << 100, -0.0, True, None, "\udc80", "x" * 65_536, b""]:
+        assert is_plain(value)
+        assert repr(marshal.loads(marshal_value(value, 1 << 20))) == repr(value)
+        assert repr(marshal.loads(marshal_call(1 << 40, (1, value), 1 << 20))) == repr((1 << 40, (1, value)))
+    for value in [np.float64(1), np.str_("x"), signal.SIGINT, bytearray(1), (1,), [], 1j, bytes(65_537)]:
+        assert not is_plain(value)
+        assert marshal_value(value, 1 << 20) is marshal_call(1, (1, value), 1 << 20) is None
+    assert marshal_value(1 << 100, 10) is marshal_call(1, (1 << 100,), 20) is None
+
+
+def test_a_child_forked_by_a_call_offers_no_result(local):
+    def fork():
+        if not (pid := os.fork()):
+            return "from the child, and longer"
+        os.waitpid(pid, 0)
+        return "parent"
+
+    for _ in range(5):
+        expect_offers(local)
+        assert local.call(fork).get() == "parent"
+
+
+def test_an_ending_after_the_last_result_was_taken_leaves_nothing_unfinished():
+    with oarlock.Session(2) as session:
+        expect_offers(session)
+        os.kill(session.members[1].pid, signal.SIGKILL)
+        until(lambda: session.ending)
+    assert isinstance(session.ending, oarlock.WorkerLost)

@@ -16,6 +16,7 @@ SLICE_NS: int
 """The longest that any wait blocks, unless the slice has been stretched."""
 MAX_PARTS: int
 """A payload may be a list of this many buffers, which are joined."""
+MARSHAL_VERSION: int
 
 def checksum(data: _Bytes, /) -> int:
     """CRC32C. Like the functions below, it releases the GIL from 512 KiB up."""
@@ -33,6 +34,15 @@ def split(data: _Bytes, limit_bytes: int, /) -> tuple[_Frames, int]:
 
     Except in kind 0, a payload of 4 KiB or more is a `bytearray`, on which arrays need no further copy.
     """
+
+def is_plain(value: object, /) -> bool:
+    """Whether it is exactly an int, float, bool or None, or a str or bytes of length at most 65,536."""
+
+def marshal_value(value: object, limit_bytes: int, /) -> bytes | None:
+    """None if `value` is not plain, or comes to more than the limit."""
+
+def marshal_call(function: int, args: tuple[object, ...], limit_bytes: int, /) -> bytes | None:
+    """The same, of the pair of `function` and `args`."""
 
 def fold(recipe: int, out: _Bytes, sources: list[memoryview], /) -> bool:
     """Folds contiguous sources in order. Returns whether an integer did not fit. `out` may be a source."""
@@ -85,9 +95,6 @@ def stretch_slice(times: int, /) -> None:
 def relax(since_ns: int, /) -> bool:
     """Yields the processor once, unless a wait that began at `since_ns` should now sleep instead."""
 
-def await_readable(fd: int, since_ns: int, /) -> None:
-    """Yields until `fd` is readable, the core is wanted, or 15 ms have passed since `since_ns`."""
-
 def beat(stamp: memoryview, lease: memoryview, period_ms: int, grace_ns: int, /) -> NoReturn:
     """Without the GIL, keeps writing the time to `stamp`. Ends the process `grace_ns` after `lease`."""
 
@@ -118,10 +125,20 @@ class Ring:
     def write(self, data: _Bytes, /) -> int:
         """Takes what fits, and wakes readers who are asleep but not those who doze."""
 
+    def put(self, kind: int, detail: int, number: int, payload: _Payload, /) -> bool:
+        """Like writing what `encode` returns, with one copy fewer. Does nothing unless it all fits."""
+
     def wake(self) -> None: ...
+    def expect(self, within_ns: int, /) -> None:
+        """For that long, readers who wake by themselves yield rather than doze again."""
+
     def read(self, limit_bytes: int, /) -> bytes | None: ...
     def frames(self, enough_bytes: int, /) -> _Frames:
         """Like `split`. Part of a frame stays in the ring, and `wait` then waits for the rest of it."""
+
+    def commands(self, enough_bytes: int, marshalled: int, /) -> list[tuple[int, int, int, Any]]:
+        """Like `frames`. A payload of up to 256 bytes comes unmarshalled, if its kind has a bit set in
+        `marshalled` and its detail is 0."""
 
     def gather(self, rings: tuple[Ring, ...], /) -> _Frames:
         """All the whole frames of each of `rings`, which need not include this one."""
@@ -139,6 +156,8 @@ class Numbering:
     spent: int
     limit: int
     least_cost: int
+    barred: int
+    """The identity of a thread that is treated as if there were never room."""
     def post(
         self,
         write: Callable[[bytes], object],

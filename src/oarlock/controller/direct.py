@@ -7,12 +7,13 @@ import os
 import socket
 import threading
 
+from msgspec import Struct
+
+from oarlock._native import Counters, Ring
 from oarlock.controller.ports import Owner, Ports, store_port_in
 from oarlock.controller.ranks import Ranks
 from oarlock.errors import Cause, ChannelError, LinkFailed, PeerClosed
 from oarlock.membership.board import WATCHED, Board
-from oarlock.membership.replies import Replies
-from oarlock.wire.channel import Channel
 from oarlock.wire.frames import Decoder
 from oarlock.wire.streams import Stream, Watch
 
@@ -22,12 +23,21 @@ _GLANCE_NS = 15_000
 """Some ranks that are still looking for work answer within this, and then the rest need not be woken."""
 
 
+class _Shared(Struct):
+    """Workers write their replies and then mark a command done, so these are read in the opposite order."""
+
+    commands: Ring
+    done: Counters
+    replies: tuple[Ring, ...]
+    head: memoryview
+
+
 class DirectPort(Ports):
     def __init__(self, owner: Owner) -> None:
         super().__init__(owner)
         self.batching = True  # Workers that have had a command lately look for more by themselves.
         self._doorbell = -1
-        self._replies: Replies | None = None
+        self._shared: _Shared | None = None
         self._watching = threading.Lock()
 
     def greet(self, stream: Stream, watch: Watch) -> int:
@@ -45,73 +55,76 @@ class DirectPort(Ports):
             os.close(memory)
         board.warm_command_ring()
         ring = board.command_ring().ring
-        self.write, self._wake, self._head = ring.write, ring.wake, board.head
-        self._replies = Replies(board, [Channel(board.reply_ring(index)) for index in range(spec.size)])
+        replies = tuple(board.reply_ring(index).ring for index in range(spec.size))
+        self.write, self.expect = ring.write, ring.expect
+        self._shared = _Shared(ring, board.done(), replies, board.head)
         self.ear.add(self._doorbell, self._answer_doorbell)
         return store_port
 
     def flush(self) -> None:
-        self._wake()
+        if (shared := self._shared) is not None:
+            shared.commands.wake()
 
-    def hurry(self, command: int, ranks: Ranks) -> None:
+    def hurry(self, command: int, ranks: Ranks) -> bool:
         """Watches for a moment, since waking the loop's thread and then this one takes far longer."""
-        replies, head = self._replies, self._head
-        if not replies or not self._watching.acquire(False):
-            return self._wake()
+        if (shared := self._shared) is None or not self._watching.acquire(False):
+            self.flush()
+            return False
         try:
-            head[WATCHED] = 1
+            shared.head[WATCHED] = 1
             if not ranks.mask:
-                self._wake()
-                replies.done.reached(command, _WATCH_NS)
-            elif not all(replies.done.reached_by(rank, command, _GLANCE_NS) for rank in ranks.order):
-                self._wake()
-                all(replies.done.reached_by(rank, command, _WATCH_NS) for rank in ranks.order)
+                shared.commands.wake()
+                shared.done.reached(command, _WATCH_NS)
+            elif not all(shared.done.reached_by(rank, command, _GLANCE_NS) for rank in ranks.order):
+                shared.commands.wake()
+                all(shared.done.reached_by(rank, command, _WATCH_NS) for rank in ranks.order)
         finally:
-            head[WATCHED] = 0
+            shared.head[WATCHED] = 0
             self._watching.release()
         # Covers every ring that workers left out meanwhile, whoever it was for.
-        self._collect()
+        return self._collect()
 
     def watch(self, command: int) -> bool:
-        if not (replies := self._replies) or not replies.done.reached(command, _WATCH_NS):
+        if (shared := self._shared) is None or not shared.done.reached(command, _WATCH_NS):
             return False
-        self._collect()
-        return True
+        return self._collect(command)
 
     def _answer_doorbell(self) -> None:
         with contextlib.suppress(BlockingIOError):
             os.eventfd_read(self._doorbell)
         self._collect()
 
-    def _collect(self) -> None:
+    def _collect(self, watched: int = 0) -> bool:
+        """Returns whether replies could be read. A command `watched` to its end stands for the counters."""
         results = self._owner.results
         with results.lock:
-            if not self._replies:
-                return
+            if (shared := self._shared) is None:
+                return False
             try:
-                frames, done = self._replies.collect()
-                for frame in frames:
+                done = None if watched else shared.done.values()
+                for frame in shared.commands.gather(shared.replies):
                     results.hear(frame)
-                results.acknowledge(0, done)
+                if done is None:
+                    results.watched = watched
+                else:
+                    results.acknowledge(0, done)
             except BaseException as error:
                 # Even Ctrl-C: an error that was read and dropped here would let a failed command pass.
-                self._replies = None
+                self._shared = None
                 self._owner.fault(Cause.of(LinkFailed, f"the controller could not read replies: {error!r}"))
                 if not isinstance(error, ChannelError):
                     raise
+                return False
+            return True
 
     def tick(self, elapsed_s: float) -> None:
         self._collect()
 
     def close(self) -> None:
         super().close()
-        with self._owner.results.lock:
-            self._replies = None
         # A closed session may be kept for a long time, and must not keep the shared memory with it.
-        self.write, self._wake, self._head = len, _nothing, memoryview(bytearray(128)).cast("q")
+        with self._owner.results.lock:
+            self._shared = None
+        self.write, self.expect = len, bool
         if self._doorbell >= 0:
             os.close(self._doorbell)
-
-
-def _nothing() -> None:
-    pass

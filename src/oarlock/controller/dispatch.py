@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator
 from marshal import dumps
 from typing import Any
 
+from oarlock._native import MARSHAL_VERSION, is_plain, marshal_call
 from oarlock.controller.fetches import ErrorHandler, Fetches
 from oarlock.controller.functions import Guard, guards_for
 from oarlock.controller.generation import Generation
@@ -18,11 +19,13 @@ from oarlock.controller.refs import Ref
 from oarlock.controller.results import Need
 from oarlock.errors import SessionEnded
 from oarlock.membership import commands
-from oarlock.membership.commands import INLINE_BYTES, POSITIONAL, SEND, WITH_REFS
-from oarlock.wire.flat import MARSHAL_VERSION, NUMBERS, flatten, is_short_text, with_tail
+from oarlock.membership.commands import CALL, INLINE_BYTES, POSITIONAL, SEND, WITH_REFS
+from oarlock.wire.flat import flatten, with_tail
 from oarlock.wire.values import Parcel
 
 _MAX_FUNCTIONS = 1024
+_ENCODING_NS = 400_000
+"""How long workers stay awake for a call that is being encoded, which is slow when caches are cold."""
 
 
 class Dispatcher:
@@ -32,7 +35,6 @@ class Dispatcher:
         self.issuer = Issuer(generation, self.sets)
         self.fetches = Fetches(generation, self.issuer, self.sets, on_error)
         self.pusher = Pusher(generation, self.issuer)
-        self._issue = self.issuer.issue
         self._functions: dict[object, tuple[Ref, list[Guard]]] = {}
         self._sightings: dict[int, bool] = {}
 
@@ -61,18 +63,16 @@ class Dispatcher:
             ):  # If its value were an int, a worker would take it for a function's number.
                 fn, args = operator.call, (fn, *args)
             return self._general(kind, ranks, (fn, args, kwargs))
-        for arg in args:
-            if type(arg) not in NUMBERS and not is_short_text(arg):
-                break
-        else:
-            if not kwargs and len(payload := dumps((known.command, args), MARSHAL_VERSION)) <= INLINE_BYTES:
-                number = self._issue(kind, POSITIONAL, payload, ranks)
-                return None if kind == SEND else Ref(self.fetches, self.issuer.freed, number, ranks, ())
-        return self._with_refs(kind, ranks, known.command, args, kwargs)
+        if kwargs or (payload := marshal_call(known.command, args, INLINE_BYTES)) is None:
+            return self._with_refs(kind, ranks, known.command, args, kwargs)
+        number = self.issuer.issue(kind, POSITIONAL, payload, ranks)
+        return None if kind == SEND else Ref(self.fetches, self.issuer.freed, number, ranks, ())
 
     def _with_refs(
         self, kind: int, ranks: Ranks, fn: int, args: tuple[Any, ...], kwargs: dict[str, Any]
     ) -> Any:
+        if kind == CALL and self.issuer.next_call:
+            self._generation.ports.expect(_ENCODING_NS)
         sources: tuple[Need, ...] = ()
         tail: list[Any] = []
         encoded, tail_bytes = list(args), 0
@@ -81,7 +81,7 @@ class Dispatcher:
                 if arg.holders is not ranks or arg.sources:
                     sources += self.sources([arg], ranks)
                 encoded[index] = (arg.command,)
-            elif type(arg) not in NUMBERS and not is_short_text(arg):
+            elif not is_plain(arg):
                 # An array that is passed twice must arrive as one, which takes pickle.
                 if tail and any(arg is other for other in tail):
                     break
@@ -89,10 +89,12 @@ class Dispatcher:
                     break
                 encoded[index], tail_bytes = flat, flat[-1]
         else:
-            if not kwargs or all(type(arg) in NUMBERS or is_short_text(arg) for arg in kwargs.values()):
+            if not kwargs or all(map(is_plain, kwargs.values())):
                 head = dumps((fn, encoded, kwargs), MARSHAL_VERSION)
                 if len(head) + tail_bytes <= INLINE_BYTES:
-                    number = self._issue(kind, WITH_REFS, with_tail(head, tail) if tail else head, ranks)
+                    number = self.issuer.issue(
+                        kind, WITH_REFS, with_tail(head, tail) if tail else head, ranks
+                    )
                     return None if kind == SEND else self.ref(number, ranks, sources)
         return self._general(kind, ranks, (fn, args, kwargs))
 
@@ -100,11 +102,11 @@ class Dispatcher:
         parcel = Parcel(contents)
         sources = self.sources(parcel.handles, ranks)
         if parcel.size_bytes <= INLINE_BYTES:
-            number = self._issue(kind, commands.PARCEL, parcel.whole(), ranks)
+            number = self.issuer.issue(kind, commands.PARCEL, parcel.whole(), ranks)
         else:
             with self.transfer() as transfer:
                 self.pusher.push(transfer, [(parcel, ranks.order)])
-                number = self._issue(kind, commands.STAGED, dumps(transfer), ranks)
+                number = self.issuer.issue(kind, commands.STAGED, dumps(transfer), ranks)
         return None if kind == SEND else self.ref(number, ranks, sources)
 
     @contextlib.contextmanager
@@ -116,7 +118,7 @@ class Dispatcher:
             yield transfer
         except BaseException:
             with contextlib.suppress(SessionEnded):
-                self._issue(commands.DISCARD, 0, dumps(transfer), self.sets.everyone)
+                self.issuer.issue(commands.DISCARD, 0, dumps(transfer), self.sets.everyone)
             raise
 
     def _define(self, fn: Any) -> Ref | None:

@@ -11,8 +11,6 @@ import select
 import threading
 from collections.abc import Callable
 
-from oarlock._native import await_readable
-from oarlock.membership.timing import now_ns
 from oarlock.wire.locks import interruptible
 from oarlock.wire.loop import Loop
 
@@ -57,22 +55,16 @@ class Ear:
             except FileNotFoundError:  # The loop has just removed it.
                 continue
 
-    def borrow(self, idle: Callable[[], bool], eager: bool) -> None:
-        """Listens on this thread for as long as `idle`. Whoever ends that from elsewhere must `nudge`.
-
-        If `eager`, it yields for a while before it sleeps, as a worker in a collective does.
-        """
+    def borrow(self, idle: Callable[[], bool]) -> None:
+        """Listens on this thread for as long as `idle`. Whoever ends that from elsewhere must `nudge`."""
         with self._lent:
             if not self._open:
                 return
             try:
                 self._borrower = threading.get_ident()
                 self._tell_loop_of(0)
-                listener, since_ns = self._for_borrower, now_ns()
                 while self._open and idle():
-                    if eager:
-                        await_readable(listener.fileno(), since_ns)
-                    self._read(listener.poll(-1, len(self._readers) + 1))
+                    self._read(self._for_borrower.poll(-1, len(self._readers) + 1))
             finally:
                 self._borrower = None
                 self._tell_loop_of(select.EPOLLIN)

@@ -32,6 +32,7 @@ from oarlock.wire.values import PLAIN, load
 ErrorHandler: TypeAlias = Callable[[CommandError], object]
 NO_OFFER = object()
 _MAX_TRIFLES = 256
+_PATIENCE_S = 0.015
 _log = logging.getLogger("oarlock")
 
 
@@ -69,13 +70,12 @@ class Fetches:
         self._on_error = on_error or (lambda error: _log.error("%s", error))
         self._errands: queue.SimpleQueue[Callable[[], object] | None] = queue.SimpleQueue()
         self._ripe: CommandError | None = None
+        self._eager = generation.spec.direct and usable_cores() > generation.spec.size + 1
         self._courier = threading.Thread(target=self._run_errands, name="oarlock-callbacks", daemon=True)
         self._courier.start()
         generation.soon(lambda: generation.loop.every(PING_S / 2, self._report_ripe))
 
     def _run_errands(self) -> None:
-        spec = self._generation.spec
-        eager = spec.direct and usable_cores() > spec.size + 1
         while errand := self._errands.get():
             try:
                 errand()
@@ -86,7 +86,16 @@ class Fetches:
             if len(self._results.requests) == 1 and self._errands.empty():
                 # A reader that raised has ended the generation, which the futures will hear.
                 with contextlib.suppress(Exception):
-                    self._ports.ear.borrow(self._errands.empty, eager)
+                    self._ports.ear.borrow(self._errands.empty)
+
+    def _watch_for(self, fetch: Need) -> None:
+        """Yields for the one request's answer, as a worker in a collective does, until the core is wanted."""
+        requests, start_s, start_cpu_s = self._results.requests, time.monotonic(), time.thread_time()
+        with contextlib.suppress(Exception):
+            while len(requests) == 1 and self._errands.empty() and self._ports.hurry(*fetch) and requests:
+                waited_s = time.monotonic() - start_s
+                if waited_s > min(_PATIENCE_S, 2 * (time.thread_time() - start_cpu_s)):
+                    return
 
     def _hand_over(self, errand: Callable[[], object] | None) -> None:
         self._errands.put(errand)
@@ -174,18 +183,13 @@ class Fetches:
             or self._is_reading()
         ):
             return NO_OFFER
+        if len(issuer.trifles) >= _MAX_TRIFLES:
+            issuer.free_trifles()
         if not self._ports.watch(command):
             return NO_OFFER
         offered, payload = results.offer
-        if (
-            offered != command
-            or min(results.done) < command
-            or command in results.failed
-            or numbering.limit < 0
-        ):
+        if offered != command or command in results.failed or numbering.limit < 0:
             return NO_OFFER
-        if len(issuer.trifles) >= _MAX_TRIFLES:
-            issuer.free_trifles()
         issuer.next_call = OFFER
         return marshal.loads(payload)
 
@@ -234,11 +238,13 @@ class Fetches:
         request = Request(needs, 1, settle)
         self._generation.check()
         with contextlib.suppress(SessionEnded):  # The future has it.
-            self._submit(request, rank)
+            fetch = self._submit(request, rank)
             self._ports.flush()
             if len(self._results.requests) <= 1:
                 self._issuer.next_call = CALL
-                if not self._ports.ear.is_lent and self._errands.empty():
+                if self._eager and not fetch[1].mask:
+                    self._hand_over(lambda: self._watch_for(fetch))
+                elif not self._ports.ear.is_lent and self._errands.empty():
                     self._hand_over(bool)  # Wakes the courier, to listen.
         return future
 

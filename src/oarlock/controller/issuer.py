@@ -17,7 +17,6 @@ import threading
 import time
 import weakref
 from collections import deque
-from threading import get_ident
 from typing import Any
 
 from oarlock._native import Numbering
@@ -52,9 +51,9 @@ class Issuer:
         self._generation, self._sets, self._ports = generation, sets, generation.ports
         self._lock = interruptible(threading.RLock())
         self._expiry = math.inf
-        self.numbering = numbering = Numbering()
+        self.numbering = Numbering()
         """Its limit is how far commands may go before anything needs checking, and negative to stop them."""
-        numbering.least_cost, self._post = MIN_COST_BYTES, numbering.post
+        self.numbering.least_cost, self.numbering.barred = MIN_COST_BYTES, generation.loop_ident or 0
         self.freed: deque[int] = deque()
         """Results whose refs have gone. Appending takes no lock, so a finalizer may do it."""
         self.trifles: deque[int] = deque()
@@ -91,9 +90,6 @@ class Issuer:
 
     def issue(self, kind: int, form: int, payload: bytes | list[Any], ranks: Ranks) -> int:
         """Returns the command's number. Blocks while the window is full, and raises `SessionEnded`."""
-        if get_ident() == self._generation.loop_ident:
-            # The collector ran a finalizer on the one thread that can reopen a full window.
-            raise RuntimeError("a finalizer cannot issue commands: hand the call to a thread, or drop a Ref")
         if self.freed:
             self._free()
         if awaited := kind == CALL and self.next_call:  # Read once, as another thread may clear it.
@@ -102,7 +98,7 @@ class Issuer:
             prefix = b"%b%c" % (ranks.mask, kind)
             kind, payload = SUBSET, [prefix, *payload] if isinstance(payload, list) else prefix + payload
         ports = self._ports
-        if (number := self._post(ports.write, kind, form, payload, ranks, False)) < 0:
+        if (number := self.numbering.post(ports.write, kind, form, payload, ranks, False)) < 0:
             number = self._post_with_room(kind, form, payload, ranks)
         if not ports.batching:
             ports.start_batching()
@@ -127,8 +123,11 @@ class Issuer:
             self._lock.release()
 
     def _post_with_room(self, kind: int, form: int, payload: bytes | list[Any], ranks: Ranks | None) -> int:
+        if threading.get_ident() == self.numbering.barred:
+            # The collector ran a finalizer on the one thread that can reopen a full window.
+            raise RuntimeError("a finalizer cannot issue commands: hand the call to a thread, or drop a Ref")
         with self._lock:
-            while (number := self._post(self._ports.write, kind, form, payload, ranks, False)) < 0:
+            while (number := self.numbering.post(self._ports.write, kind, form, payload, ranks, False)) < 0:
                 self._make_room(-number)
         return number
 
@@ -145,7 +144,12 @@ class Issuer:
     def _free(self, forced: bool = False) -> None:
         commands = self._take_freed()
         try:
-            if self._post(self._ports.write, FREE, 0, payload := marshal.dumps(commands), None, forced) < 0:
+            if (
+                self.numbering.post(
+                    self._ports.write, FREE, 0, payload := marshal.dumps(commands), None, forced
+                )
+                < 0
+            ):
                 self._post_with_room(FREE, 0, payload, None)
         except BaseException:
             self.freed += commands  # Freeing twice is harmless.
@@ -169,7 +173,7 @@ class Issuer:
                 self._lock.release()
 
     def _repay(self) -> None:
-        reached = min(self._generation.results.done)
+        reached = self._generation.results.finished_everywhere()
         while self._marks and self._marks[0][0] <= reached:
             self._repaid = self._marks.popleft()[1]
 
@@ -183,7 +187,7 @@ class Issuer:
         if (spent := numbering.spent) + cost > self._marked + _MARK_BYTES and spent > self._marked:
             # While the queue is short, the acknowledgements of fetches and ticks are enough.
             if spent - self._repaid > 2 * _MARK_BYTES:
-                self._post(self._ports.write, SYNC, 0, b"", None, True)
+                self.numbering.post(self._ports.write, SYNC, 0, b"", None, True)
                 self._ports.flush()
             self._marked = numbering.spent
             self._marks.append((numbering.number, self._marked))

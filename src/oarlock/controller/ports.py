@@ -72,6 +72,8 @@ class Ports:
         self._lock = interruptible(threading.RLock())
         self.is_writing = holding(self._lock)
         self.write: Callable[[bytes], object] = self._pending.append
+        self.expect: Callable[[int], object] = bool
+        """Says that a command that is waited for will be written within so many nanoseconds."""
         self.batching = False
         """While true, the loop flushes on a timer, and writers need not."""
 
@@ -83,9 +85,13 @@ class Ports:
         """Reads a new relay's first message, and returns the store's port."""
         return store_port_in(read_frame(Inbound(stream, limit_bytes=1 << 16), watch))
 
-    def hurry(self, command: int, ranks: Ranks) -> None:
-        """Sends what is held back, for a caller who is about to wait for `command` on `ranks`."""
+    def hurry(self, command: int, ranks: Ranks) -> bool:
+        """Sends what is held back, for a caller who is about to wait for `command` on `ranks`.
+
+        Returns whether it also watched for that, for a moment, and then read the replies.
+        """
         self.flush()
+        return False
 
     def watch(self, command: int) -> bool:
         """Reads replies on the calling thread, if all workers finish `command` within a moment."""

@@ -60,6 +60,8 @@ class Results:
         self._spec = spec
         self.lock = interruptible(threading.RLock())
         self.done = [0] * spec.size
+        self.watched = 0
+        """A command that its caller saw every worker finish. To save that caller time, `done` may lag."""
         self.requests: dict[int, Request] = {}
         self._ids = itertools.count(1)
         self._queues: dict[Ranks, list[tuple[int, int]]] = {}
@@ -78,6 +80,9 @@ class Results:
         self.bulky = 0
         """The last OFFER whose result is not tiny on some rank."""
         self._cause: Cause | None = None
+
+    def finished_everywhere(self) -> int:
+        return max(self.watched, min(self.done))
 
     def add(self, request: Request) -> None:
         request.id = next(self._ids)

@@ -44,7 +44,6 @@ class Workers:
 
     def __init__(self, dispatcher: Dispatcher, order: list[int]) -> None:
         self._dispatcher, self._order, self._ranks = dispatcher, order, dispatcher.sets.of(order)
-        self._command = dispatcher.command
 
     def __reduce__(self) -> NoReturn:
         raise TypeError(
@@ -57,11 +56,11 @@ class Workers:
 
         Returns once the arguments are captured, or later if the queue is full. Raises `SessionEnded`.
         """
-        return self._command(CALL, self._ranks, fn, args, kwargs)  # type: ignore[no-any-return]
+        return self._dispatcher.command(CALL, self._ranks, fn, args, kwargs)  # type: ignore[no-any-return]
 
     def send(self, fn: Callable[..., Any] | Ref, /, *args: Any, **kwargs: Any) -> None:
         """Like `call`, but keeps no result."""
-        self._command(SEND, self._ranks, fn, args, kwargs)
+        self._dispatcher.command(SEND, self._ranks, fn, args, kwargs)
 
     def put(self, value: Any, *, keep: bool = False) -> Ref:
         """Gives each worker a copy of `value`. The caller may reuse its buffers once this returns.
@@ -218,7 +217,7 @@ class Session(Workers):
                 if not generation.end_seen:
                     self._finish(timeout_s)
             except SessionEnded as error:
-                ending = error if min(generation.results.done) < last else None
+                ending = error if generation.results.finished_everywhere() < last else None
             finally:
                 self._shut_down("the controller closed the session", gently=True)
             if ending:

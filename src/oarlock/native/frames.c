@@ -1,5 +1,6 @@
 /* The layout of a frame. wire/frames.py has the rules, and docs/wire-format.md the picture. */
 #include "native.h"
+#include <marshal.h>
 
 Header make_header(uint8_t kind, uint32_t detail, uint64_t number, uint64_t length, uint32_t payload_crc) {
     Header header = {{'O', 'L', 2}, kind, detail, number, length, payload_crc};
@@ -92,23 +93,26 @@ FUNCTION(decode_header, "rn") {
     return accept_header(memcpy(&h, buffer->buf, sizeof h), n[0]) ? Py_BuildValue("BIKKI", h.kind, h.detail, h.number, h.length, h.payload_crc) : NULL;
 }
 
-static PyObject *take_frame(Cursor *c, Header *h) {
+static PyObject *take_frame(Cursor *c, Header *h, uint64_t marshalled) {
+    char brief[256];
     bool large = h->kind && h->length >= WRITABLE_BYTES;
-    PyObject *payload = (large ? PyByteArray_FromStringAndSize : PyBytes_FromStringAndSize)(NULL, h->length);
-    if (!payload) return NULL;
+    bool opened = h->kind < 64 && marshalled >> h->kind & 1 && !h->detail && h->length <= sizeof brief;
+    PyObject *payload = opened ? NULL : (large ? PyByteArray_FromStringAndSize : PyBytes_FromStringAndSize)(NULL, h->length);
+    if (!payload && !opened) return NULL;
     uint32_t sum = 0;
-    char *to = large ? PyByteArray_AS_STRING(payload) : PyBytes_AS_STRING(payload);
+    char *to = opened ? brief : large ? PyByteArray_AS_STRING(payload) : PyBytes_AS_STRING(payload);
     PyThreadState *thread = step_aside(h->length);
     copy_at(c, to, h->length, false, &sum);
     step_back(thread);
-    if (sum != h->payload_crc) return Py_DECREF(payload), damaged();
+    if (sum != h->payload_crc) return Py_XDECREF(payload), damaged();
+    if (opened) payload = PyMarshal_ReadObjectFromString(brief, h->length);
     PyObject *fields[] = {PyLong_FromLong(h->kind), PyLong_FromUnsignedLong(h->detail), PyLong_FromUnsignedLongLong(h->number), payload};
-    PyObject *frame = fields[1] && fields[2] ? PyTuple_Pack(4, fields[0], fields[1], fields[2], fields[3]) : NULL;
-    for (int i = 0; i < 4; i++) Py_XDECREF(fields[i]);
+    PyObject *frame = fields[1] && fields[2] && payload ? PyTuple_New(4) : NULL;
+    for (int i = 0; i < 4; i++) frame ? PyTuple_SET_ITEM(frame, i, fields[i]) : Py_XDECREF(fields[i]);
     return frame;
 }
 
-PyObject *take_frames(Cursor *c, uint64_t end, uint64_t enough, uint64_t limit, size_t *lacking) {
+PyObject *take_frames(Cursor *c, uint64_t end, uint64_t enough, uint64_t limit, uint64_t marshalled, size_t *lacking) {
     PyObject *frames = PyList_New(0);
     for (*lacking = 0; frames && c->at < enough && end - c->at >= sizeof(Header);) {
         Header h;
@@ -116,7 +120,7 @@ PyObject *take_frames(Cursor *c, uint64_t end, uint64_t enough, uint64_t limit, 
         copy_at(&next, &h, sizeof h, false, NULL);
         bool sound = accept_header(&h, limit);
         if (sound && h.length > end - next.at) return *lacking = sizeof h + h.length, frames;
-        PyObject *frame = sound ? take_frame(&next, &h) : NULL;
+        PyObject *frame = sound ? take_frame(&next, &h, marshalled) : NULL;
         if (frame && !PyList_Append(frames, frame)) *c = next;
         else Py_CLEAR(frames);
         Py_XDECREF(frame);
@@ -126,9 +130,36 @@ PyObject *take_frames(Cursor *c, uint64_t end, uint64_t enough, uint64_t limit, 
 
 FUNCTION(split, "rn") {
     Cursor c = {buffer->buf, SIZE_MAX};
-    PyObject *frames = take_frames(&c, buffer->len, buffer->len, n[0], &(size_t){0});
+    PyObject *frames = take_frames(&c, buffer->len, buffer->len, n[0], 0, &(size_t){0});
     return frames ? Py_BuildValue("NK", frames, c.at) : NULL;
 }
 
-PyMethodDef frame_functions[] = {EXPORT(checksum),      EXPORT(verify), EXPORT(encode), EXPORT(encode_header),
-                                 EXPORT(decode_header), EXPORT(split),  {NULL}};
+/* The values that marshal carries faithfully, and that nothing can alter. Subclasses are neither. */
+static bool plain(PyObject *value) {
+    if (PyLong_CheckExact(value) || PyFloat_CheckExact(value) || PyBool_Check(value) || value == Py_None) return true;
+    return (PyUnicode_CheckExact(value) || PyBytes_CheckExact(value)) && PyObject_Length(value) <= 1 << 16;
+}
+
+FUNCTION(is_plain, "o") { return PyBool_FromLong(plain(object)); }
+
+static PyObject *marshal_within(PyObject *value, uint64_t limit) {
+    PyObject *bytes = value ? PyMarshal_WriteObjectToString(value, MARSHAL_VERSION) : NULL;
+    if (bytes && (uint64_t)PyBytes_GET_SIZE(bytes) > limit) Py_SETREF(bytes, Py_NewRef(Py_None));
+    return bytes;
+}
+
+FUNCTION(marshal_value, "on") { return plain(object) ? marshal_within(object, n[0]) : Py_NewRef(Py_None); }
+
+FUNCTION(marshal_call, "non") {
+    REQUIRE(PyTuple_CheckExact(object));
+    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(object); i++)
+        if (!plain(PyTuple_GET_ITEM(object, i))) Py_RETURN_NONE;
+    PyObject *function = PyLong_FromUnsignedLongLong(n[0]), *call = function ? PyTuple_Pack(2, function, object) : NULL;
+    PyObject *bytes = marshal_within(call, n[1]);
+    Py_XDECREF(function);
+    Py_XDECREF(call);
+    return bytes;
+}
+
+PyMethodDef frame_functions[] = {EXPORT(checksum), EXPORT(verify),   EXPORT(encode),        EXPORT(encode_header), EXPORT(decode_header),
+                                 EXPORT(split),    EXPORT(is_plain), EXPORT(marshal_value), EXPORT(marshal_call),  {NULL}};

@@ -61,7 +61,7 @@ PyMODINIT_FUNC PyInit__native(void) {
     CorruptFrame = errors ? PyObject_GetAttrString(errors, "CorruptFrame") : NULL;
     Py_XDECREF(errors);
     PyObject *module = CorruptFrame ? PyModule_Create(&definition) : NULL;
-    if (!module || ADD_NUMBER(YIELD_NS) || ADD_NUMBER(SLICE_NS) || ADD_NUMBER(MAX_PARTS) ||
+    if (!module || ADD_NUMBER(YIELD_NS) || ADD_NUMBER(SLICE_NS) || ADD_NUMBER(MAX_PARTS) || ADD_NUMBER(MARSHAL_VERSION) ||
         PyModule_AddObject(module, "Numbering", PyType_FromSpec(&numbering_spec)) ||
         PyModule_AddFunctions(module, fold_functions) || PyModule_AddFunctions(module, wait_functions) ||
         PyModule_AddFunctions(module, swap_functions) || PyModule_AddFunctions(module, carry_functions) ||

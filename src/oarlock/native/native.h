@@ -25,6 +25,7 @@ _Static_assert(sizeof(Header) == 32 && __BYTE_ORDER__ == __ORDER_LITTLE_ENDIAN__
 typedef struct { char *data; size_t capacity; uint64_t at; } Cursor;
 /* A frame's payload, borrowed from one buffer or a list of them. */
 enum { MAX_PARTS = 32, WRITABLE_BYTES = 4096 };
+enum { MARSHAL_VERSION = 2 }; /* The last that keeps no table of repeated objects. */
 typedef struct { Py_buffer parts[MAX_PARTS]; size_t count, size; } Payload;
 
 /* A value that only grows, with one writer, and the futex on which its readers sleep. */
@@ -94,8 +95,9 @@ void release(Payload *payload);
 /* Writes a frame at the cursor, or into new bytes. */
 void lay(Cursor *cursor, uint8_t kind, uint32_t detail, uint64_t number, Payload *payload);
 PyObject *build(uint8_t kind, uint32_t detail, uint64_t number, Payload *payload, bool may_step_aside);
-/* The verified frames that start before `enough` and stop by `end`. `lacking` is the size of one that does not. */
-PyObject *take_frames(Cursor *cursor, uint64_t end, uint64_t enough, uint64_t limit, size_t *lacking);
+/* The verified frames that start before `enough` and stop by `end`. `lacking` is the size of one that does not.
+   `marshalled` has a bit for each kind whose payload, if it is brief and its detail is 0, is to be unmarshalled. */
+PyObject *take_frames(Cursor *cursor, uint64_t end, uint64_t enough, uint64_t limit, uint64_t marshalled, size_t *lacking);
 int64_t now_ns(void);
 bool linger(int64_t until_ns);
 void publish(Counter *counter, int64_t value);

@@ -20,7 +20,29 @@ Cursor cursor(Shared *self) {
     return (Cursor){(char *)counter(self, self->count), self->memory.len - self->count * self->stride, self->position};
 }
 
-static void wrote(Shared *self, Cursor *c) { publish(counter(self, 0), self->position = c->at); }
+/* Until when the writer expects to want haste, so that readers who wake meanwhile stay awake. Only for speed. */
+static _Atomic int64_t *expected(Shared *self) { return &haste(self)->processor; }
+
+/* A cache line that changes hands costs as much as several Python calls, unless it is asked for early. */
+static void read_ahead(Cursor c, size_t size) {
+    for (size_t ahead = 0; ahead < size; ahead += 64) __builtin_prefetch(c.data + (c.at + ahead) % c.capacity);
+}
+
+#if defined(__x86_64__)
+__attribute__((target("prfchw")))
+#endif
+static void wrote(Shared *self, Cursor *c) {
+    publish(counter(self, 0), self->position = c->at);
+    for (size_t ahead = 256; ahead < 384; ahead += 64) __builtin_prefetch(c->data + (c->at + ahead) % c->capacity, 1);
+}
+
+/* Loads the reader's counter only if the last load, kept in `posted`, leaves too little. An old load is as good an
+   acquire as a new one, for the bytes that it covered. The same goes for `seen`, a reader's last load. */
+static size_t room(Shared *self, Cursor *c, size_t size) {
+    if (self->count == 1) return c->capacity;
+    if (c->at + size > self->posted + c->capacity) self->posted = counter(self, 1)->value;
+    return self->posted + c->capacity - c->at;
+}
 
 static void consumed(Shared *self, Cursor *c) {
     if (self->count > 1 && (int64_t)c->at > self->position) publish(counter(self, 1), c->at);
@@ -29,10 +51,21 @@ static void consumed(Shared *self, Cursor *c) {
 
 FUNCTION(write, "r") {
     Cursor c = cursor(self);
-    size_t room = c.capacity - (self->count > 1 ? c.at - counter(self, 1)->value : 0), size = MIN((size_t)buffer->len, room);
+    size_t most = room(self, &c, buffer->len), size = MIN((size_t)buffer->len, most);
     copy_at(&c, buffer->buf, size, true, NULL);
     wrote(self, &c);
     return PyLong_FromSize_t(size);
+}
+
+FUNCTION(put, "nnno") {
+    Payload payload;
+    REQUIRE(n[0] <= UINT8_MAX && n[1] <= UINT32_MAX);
+    if (!borrow(&payload, object)) return NULL;
+    Cursor c = cursor(self);
+    bool fits = room(self, &c, sizeof(Header) + payload.size) >= sizeof(Header) + payload.size;
+    if (fits) lay(&c, n[0], n[1], n[2], &payload), wrote(self, &c);
+    release(&payload);
+    return PyBool_FromLong(fits);
 }
 
 FUNCTION(read, "n") {
@@ -44,14 +77,19 @@ FUNCTION(read, "n") {
     return bytes;
 }
 
-FUNCTION(frames, "n") {
+static PyObject *take(Shared *self, uint64_t enough, uint64_t marshalled) {
     Cursor c = cursor(self);
-    uint64_t end = counter(self, 0)->value;
+    /* A reader that is far behind leaves the writer's counter, and so its cache line, alone. */
+    uint64_t end = self->seen >= MAX((int64_t)(c.at + enough), self->wanted) ? self->seen : counter(self, 0)->value;
     size_t lacking;
-    PyObject *frames = take_frames(&c, end, c.at + n[0], c.capacity - sizeof(Header), &lacking);
+    read_ahead(c, MIN(end - c.at, MIN(enough, 1024)));
+    PyObject *frames = take_frames(&c, end, c.at + enough, c.capacity - sizeof(Header), marshalled, &lacking);
     if (frames) consumed(self, &c), self->seen = end, self->wanted = c.at + (lacking ?: sizeof(Header));
     return frames;
 }
+
+FUNCTION(frames, "n") { return take(self, n[0], 0); }
+FUNCTION(commands, "nn") { return take(self, n[0], n[1]); }
 
 FUNCTION(gather, "o") {
     REQUIRE(PyTuple_CheckExact(object));
@@ -59,8 +97,9 @@ FUNCTION(gather, "o") {
     for (Py_ssize_t i = 0; all && i < PyTuple_GET_SIZE(object); i++) {
         Shared *ring = (Shared *)PyTuple_GET_ITEM(object, i);
         if (Py_TYPE(ring) != Py_TYPE(self)) return Py_DECREF(all), PyErr_Format(PyExc_TypeError, "expected rings");
+        if (!i) read_ahead(cursor(ring), 128);
         if (counter(ring, 0)->value == ring->seen) continue;
-        PyObject *frames = frames_body(ring, NULL, &(uint64_t){cursor(ring).capacity}, NULL);
+        PyObject *frames = take(ring, cursor(ring).capacity, 0);
         if (!frames || PyList_SetSlice(all, PY_SSIZE_T_MAX, PY_SSIZE_T_MAX, frames)) Py_CLEAR(all);
         Py_XDECREF(frames);
     }
@@ -71,14 +110,15 @@ FUNCTION(wait, "nnnn") {
     REQUIRE(self->stride >= 128 && n[0] < self->count && n[2] + n[3] < 1000000000);
     Counter *c = counter(self, n[0]);
     int64_t target = n[0] ? self->position + 1 - (int64_t)cursor(self).capacity : MAX(self->position + 1, self->wanted);
-    bool dozes_anyway = n[2] && !n[1] && self->seen < target;
-    if (!dozes_anyway && c->value >= target) Py_RETURN_TRUE;
+    bool dozes_anyway = n[2] && !n[1];
+    if ((!n[0] && self->seen >= target) || (!dozes_anyway && c->value >= target)) Py_RETURN_TRUE;
     PyThreadState *thread = PyEval_SaveThread();
-    int64_t start = now_ns();
-    bool ready = n[1] && await_one(c, target, start + n[1], 0, 0);
+    int64_t start = now_ns(), awake_until = n[1] ? start + (int64_t)n[1] : MIN(*expected(self), start + YIELD_NS);
+    bool ready = awake_until > start && await_one(c, target, awake_until, 0, 0);
     if (!ready && n[2] && await_one(haste(self), target, 0, DOZING, start + n[2]) && *baton(self))
         if (syscall(SYS_futex, &haste(self)->bell, FUTEX_WAKE, FAN_OUT) < FAN_OUT) *baton(self) = false;
     ready = c->value >= target || (n[3] && await_one(c, target, 0, ASLEEP, now_ns() + n[3]));
+    read_ahead(cursor(self), 128);
     PyEval_RestoreThread(thread);
     return PyBool_FromLong(ready);
 }
@@ -91,11 +131,18 @@ FUNCTION(wake, "") {
     Py_RETURN_NONE;
 }
 
-PyMethodDef ring_methods[] = {EXPORT(write), EXPORT(read), EXPORT(frames), EXPORT(gather), EXPORT(wait), EXPORT(wake), {NULL}};
+FUNCTION(expect, "n") {
+    REQUIRE(self->stride >= 128 && n[0] <= YIELD_NS);
+    *expected(self) = now_ns() + n[0];
+    Py_RETURN_NONE;
+}
+
+PyMethodDef ring_methods[] = {EXPORT(write),  EXPORT(put),  EXPORT(read), EXPORT(frames), EXPORT(commands),
+                              EXPORT(gather), EXPORT(wait), EXPORT(wake), EXPORT(expect), {NULL}};
 
 typedef struct {
     PyObject_HEAD
-    long long number, spent, limit, least_cost;
+    long long number, spent, limit, least_cost, barred;
 } Numbering;
 
 /* Holds the GIL throughout and runs no Python, so no thread, signal handler or finalizer can come between a
@@ -108,7 +155,8 @@ static PyObject *post(Numbering *self, PyObject *const *args, Py_ssize_t count) 
     Payload payload;
     if (PyErr_Occurred() || !borrow(&payload, args[3])) return NULL;
     long long cost = MAX(self->least_cost, (long long)(sizeof(Header) + payload.size));
-    if (self->spent + cost > self->limit && args[5] != Py_True) return release(&payload), PyLong_FromLongLong(-cost);
+    bool refused = self->spent + cost > self->limit || (long long)PyThread_get_thread_ident() == self->barred;
+    if (refused && args[5] != Py_True) return release(&payload), PyLong_FromLongLong(-cost);
     if (PyCFunction_Check(write) && PyCFunction_GET_FUNCTION(write) == (PyCFunction)py_write) {
         Shared *ring = (Shared *)PyCFunction_GET_SELF(write);
         Cursor c = cursor(ring);
@@ -129,7 +177,7 @@ static PyObject *post(Numbering *self, PyObject *const *args, Py_ssize_t count) 
 }
 
 #define MEMBER(name) {#name, T_LONGLONG, offsetof(Numbering, name)}
-static PyMemberDef members[] = {MEMBER(number), MEMBER(spent), MEMBER(limit), MEMBER(least_cost), {NULL}};
+static PyMemberDef members[] = {MEMBER(number), MEMBER(spent), MEMBER(limit), MEMBER(least_cost), MEMBER(barred), {NULL}};
 static PyMethodDef methods[] = {{"post", (PyCFunction)post, METH_FASTCALL}, {NULL}};
 static PyType_Slot slots[] = {{Py_tp_members, members}, {Py_tp_methods, methods}, {0}};
 PyType_Spec numbering_spec = {"oarlock._native.Numbering", sizeof(Numbering), 0, Py_TPFLAGS_DEFAULT, slots};

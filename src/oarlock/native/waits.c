@@ -120,15 +120,6 @@ FUNCTION(relax, "n") {
     return PyBool_FromLong(yielded);
 }
 
-FUNCTION(await_readable, "nn") {
-    struct pollfd source = {.fd = n[0], .events = POLLIN};
-    Py_BEGIN_ALLOW_THREADS
-    /* Interrupts make a few yields slow. More than that, and another thread wants this core. */
-    for (int slow = 0; slow < 20 && !poll(&source, 1, 0) && linger(n[1] + PATIENCE_NS);) slow += crowded;
-    Py_END_ALLOW_THREADS
-    Py_RETURN_NONE;
-}
-
 FUNCTION(beat, "wrnn") {
     PyEval_SaveThread();
     for (int64_t held_until = now_ns(); now_ns() < held_until + (int64_t)n[1]; poll(NULL, 0, n[0])) {
@@ -147,4 +138,4 @@ FUNCTION(ping, "nrn") {
     Py_RETURN_NONE;
 }
 
-PyMethodDef wait_functions[] = {EXPORT(slice_ns), EXPORT(stretch_slice), EXPORT(relax), EXPORT(await_readable), EXPORT(beat), EXPORT(ping), {NULL}};
+PyMethodDef wait_functions[] = {EXPORT(slice_ns), EXPORT(stretch_slice), EXPORT(relax), EXPORT(beat), EXPORT(ping), {NULL}};

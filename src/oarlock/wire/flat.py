@@ -15,19 +15,11 @@ import numpy as np
 from oarlock._native import MAX_PARTS
 from oarlock.wire.frames import Payload
 
-NUMBERS = frozenset({int, float, bool, type(None)})
-MARSHAL_VERSION = 2
-"""The last that keeps no table of repeated objects."""
-
 _ALIGN = 16
 _PADDINGS = [bytes(count) for count in range(_ALIGN)]
 _MAX_TAIL_PARTS = MAX_PARTS - 5
 _dtype_names: dict[type, tuple[np.dtype, bytes]] = {}
 _dtype_named = functools.lru_cache(64)(pickle.loads)
-
-
-def is_short_text(value: Any) -> bool:
-    return type(value) in (str, bytes) and len(value) <= 1 << 16
 
 
 def flatten(value: Any, tail: list[Any], tail_bytes: int, limit_bytes: int) -> list[Any] | None:

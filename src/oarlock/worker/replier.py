@@ -8,19 +8,15 @@ from typing import Any
 
 import msgspec
 
+from oarlock._native import MARSHAL_VERSION, marshal_value
 from oarlock.membership import commands
 from oarlock.membership.messages import Failure, Wait
 from oarlock.membership.standing import Standing
-from oarlock.wire.flat import MARSHAL_VERSION, NUMBERS, flatten, is_short_text, with_tail
+from oarlock.wire.flat import flatten, with_tail
 from oarlock.wire.frames import encode, encode_header
+from oarlock.wire.rings import RingStream
 from oarlock.wire.streams import Stream
 from oarlock.wire.values import Parcel
-
-
-def _marshalled(value: Any, limit_bytes: int) -> bytes | None:
-    if type(value) not in NUMBERS and not is_short_text(value):
-        return None
-    return payload if len(payload := marshal.dumps(value, MARSHAL_VERSION)) <= limit_bytes else None
 
 
 class Replier:
@@ -28,6 +24,9 @@ class Replier:
         self._standing, self._stream, self._doorbell = standing, stream, doorbell
         self._replied_bytes = standing.board.replied_bytes
         self._index = standing.rank - standing.board.part.first
+        self._shared = stream.ring if isinstance(stream, RingStream) else None
+        # That sends a child which user code forks to `_put`, to be stopped.
+        os.register_at_fork(after_in_child=lambda: setattr(self, "_shared", None))
 
     def ring(self) -> None:
         """Asks whoever gathers this host's replies to look now."""
@@ -43,10 +42,13 @@ class Replier:
 
     def offer(self, command: int, value: Any) -> None:
         """Rank 0 sends a tiny value. Any rank says that its own is not tiny, so that it is freed in time."""
-        if not (payload := _marshalled(value, commands.OFFERED_BYTES)):
-            self._write(commands.OFFERED, command, b"")
-        elif not self._standing.rank:
-            self._put(encode(commands.OFFERED, 0, command, payload))
+        if (payload := marshal_value(value, commands.OFFERED_BYTES)) is None:
+            return self._write(commands.OFFERED, command, b"")
+        if self._standing.rank:
+            return
+        # No check of the lease: the value counts only once its command is finished, which has one.
+        if self._shared is None or not self._shared.put(commands.OFFERED, 0, command, payload):
+            self._write(commands.OFFERED, command, payload)
 
     @staticmethod
     def prepare(value: Any) -> bytes | list[Any] | Parcel:
@@ -54,7 +56,7 @@ class Replier:
         tail: list[Any] = []
         if flat := flatten(value, tail, 0, commands.REPLY_CHUNK_BYTES):
             return with_tail(marshal.dumps(flat, MARSHAL_VERSION), tail)
-        return _marshalled(value, commands.REPLY_CHUNK_BYTES) or Parcel(value)
+        return marshal_value(value, commands.REPLY_CHUNK_BYTES) or Parcel(value)
 
     def value(self, fetch: int, prepared: bytes | list[Any] | Parcel) -> None:
         step = commands.REPLY_CHUNK_BYTES
@@ -74,6 +76,7 @@ class Replier:
         self._put(encode(kind, self._standing.rank, number, payload))
 
     def _put(self, data: bytes | memoryview) -> None:
+        self._standing.end_if_forked(0)
         self._standing.check()
         written = self._stream.write((data,))
         self._replied_bytes[self._index] += written

@@ -17,7 +17,7 @@ from oarlock.membership.messages import Failure
 from oarlock.membership.standing import Standing
 from oarlock.membership.timing import PING_S
 from oarlock.wire.channel import Channel
-from oarlock.wire.flat import NUMBERS, unflatten
+from oarlock.wire.flat import unflatten
 from oarlock.wire.frames import Payload
 from oarlock.wire.rings import RingStream
 from oarlock.wire.values import load
@@ -29,6 +29,8 @@ _RELAYED_DOZE_NS = 3_000_000
 """A relay wakes its workers for every batch. A doze that ended before the next would waste a wake-up."""
 _BATCH_BYTES = 1024
 """How much to take from a ring at a time. A fetch need not wait while all that is behind it is decoded."""
+_CALLS = 1 << SEND | 1 << CALL | 1 << commands.OFFER
+"""The kinds that may be `POSITIONAL`, and that a ring then unmarshals if they are brief."""
 _IMPORT_REMEDY = (
     "Each host must be able to import that module. Install it there, or send it along with "
     "cloudpickle.register_pickle_by_value(module).\n"
@@ -64,7 +66,7 @@ class Runner:
         handlers, functions = self._handlers, self._functions
         stream, receive, check = self._channel.stream, self._channel.receive, standing.check
         if isinstance(stream, RingStream):
-            receive = functools.partial(stream.ring.frames, _BATCH_BYTES)
+            receive = functools.partial(stream.ring.commands, _BATCH_BYTES, _CALLS)
             if not standing.spec.direct:
                 stream.doze_ns = _RELAYED_DOZE_NS
         finish, rest, loads, done = standing.done.finish, self._rest, marshal.loads, 0
@@ -82,7 +84,7 @@ class Runner:
                 if kind == SEND and form == POSITIONAL:
                     # The commonest command, spared two calls.
                     try:
-                        function, args = loads(payload)
+                        function, args = payload if type(payload) is tuple else loads(payload)
                         functions[function](*args)
                     except BaseException as error:
                         self._report_unnamed(number, error)
@@ -104,9 +106,9 @@ class Runner:
     def _block(self, form: int, payload: Payload) -> Payload | memoryview:
         return payload if form == commands.PARCEL else self._lanes.take(marshal.loads(payload))
 
-    def _evaluate(self, form: int, payload: Payload) -> Any:
+    def _evaluate(self, form: int, payload: Any) -> Any:
         if form == POSITIONAL:
-            function, args = marshal.loads(payload)
+            function, args = payload if type(payload) is tuple else marshal.loads(payload)
             return self._functions[function](*args)
         if form == commands.WITH_REFS:
             function, args, kwargs = marshal.loads(payload)
@@ -130,7 +132,7 @@ class Runner:
     def _offer(self, form: int, number: int, payload: Payload) -> None:
         self._call(form, number, payload)
         self._eager_until = number + _EAGER_COMMANDS
-        if number in held and (not self._standing.rank or type(held[number]) not in NUMBERS):
+        if number in held:
             self._replier.offer(number, held[number])
 
     def _scatter(self, form: int, number: int, payload: Payload) -> None:
