@@ -101,6 +101,9 @@ def test_a_module_that_workers_lack_can_be_sent_by_value(session, monkeypatch):
     module = type(sys)("sent_by_value")
     exec("x = 1\ndef f(): return x", module.__dict__)
     monkeypatch.setitem(sys.modules, module.__name__, module)
+    for _ in range(3):
+        with pytest.raises(oarlock.CommandError, match="register_pickle_by_value"):
+            session.call(module.f).get()
     cloudpickle.register_pickle_by_value(module)
     try:
         assert settled(session, module.f) == 1

@@ -10,7 +10,7 @@ from typing import Any
 
 from oarlock._native import MARSHAL_VERSION, is_plain, marshal_call
 from oarlock.controller.fetches import ErrorHandler, Fetches
-from oarlock.controller.functions import Guard, guards_for
+from oarlock.controller.functions import BY_VALUE, Guard, guards_for
 from oarlock.controller.generation import Generation
 from oarlock.controller.issuer import Issuer
 from oarlock.controller.push import Pusher
@@ -37,6 +37,7 @@ class Dispatcher:
         self.pusher = Pusher(generation, self.issuer)
         self._functions: dict[object, tuple[Ref, list[Guard]]] = {}
         self._sightings: dict[int, bool] = {}
+        self._by_value = set(BY_VALUE)
 
     def ref(self, command: int, ranks: Ranks, sources: tuple[Need, ...] = ()) -> Ref:
         """The caller still holds the refs that `sources` came from, so none of those is forgotten yet."""
@@ -48,6 +49,9 @@ class Dispatcher:
 
     def command(self, kind: int, ranks: Ranks, fn: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
         """Issues a SEND, or a CALL and returns its ref."""
+        if self._by_value != BY_VALUE:
+            self._functions.clear()
+            self._by_value = set(BY_VALUE)
         known: Ref | None
         try:
             # `known` stays referenced until the command is issued, so no other thread can free it first.

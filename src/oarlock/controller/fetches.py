@@ -54,6 +54,11 @@ class Fetch(Future[Any]):
         self.exception(timeout)
         return super().result()
 
+    def _get_snapshot(self) -> Any:
+        """How asyncio reads a future from Python 3.15 on, in place of `exception`."""
+        self.exception()
+        return super()._get_snapshot()  # type: ignore[misc]
+
     def __await__(self) -> Generator[Any, None, Any]:
         import asyncio  # Slow to import, and already loaded wherever something is awaited.
 

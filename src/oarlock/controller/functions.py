@@ -20,6 +20,9 @@ from oarlock.wire.values import PLAIN
 Guard = tuple[Callable[..., Any], tuple[Any, ...], Any]
 """A getter, its arguments, and the very object that it must still return."""
 
+BY_VALUE: set[str] = cloudpickle.cloudpickle._PICKLE_BY_VALUE_MODULES
+"""The registry itself, since copying it for each call would be slow. A change to it voids all guards."""
+
 _MISSING = object()
 _STORES_ATTRIBUTES: Guard = (id, (), None)
 _NAMED = (types.FunctionType, types.BuiltinFunctionType, type, type(np.sum))
