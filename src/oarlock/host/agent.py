@@ -330,6 +330,7 @@ def main() -> None:
         for name in package.__all__:
             getattr(package, name)
     tls.fork_tunnels(fork)
+    importlib.invalidate_caches()  # Workers call it, and on newer Pythons the first call imports a lot.
     gc.freeze()
     agent.run()
     os._exit(0)

@@ -1,7 +1,8 @@
 """A relay's workers: forks them, wires them up, and passes on what they print.
 
 A fork takes milliseconds, so the relay forks a few nurseries, which fork the workers side by side and then
-exit. The relay adopts the workers, and none starts before that. Until then its nursery beats for it.
+exit, so that the relay adopts them. A nursery beats for the workers that it has yet to fork. Its last worker
+starts only once adopted, and the rest at once. So when all have joined, all are the relay's children.
 """
 
 from __future__ import annotations
@@ -20,7 +21,7 @@ from typing import TextIO
 from oarlock._native import stretch_slice
 from oarlock.collectives.arena import create_arena
 from oarlock.errors import ChannelError
-from oarlock.host.forks import Forwarder, adopt_orphans, describe_exit, fork
+from oarlock.host.forks import Forwarder, adopt_orphans, describe_exit, die_with, fork
 from oarlock.machine import usable_cores
 from oarlock.membership.board import BEAT_NS, IDLE, JOINED, PID, PYTHON_BEAT_NS, Board, Row
 from oarlock.membership.commands import OUTPUT
@@ -83,15 +84,16 @@ class Crew:
         rows = self._board.rows[len(self.channels) :]
         rows, relay = rows[: round(math.sqrt(2 * len(rows)))], os.getpid()
 
-        def show_life() -> None:
-            for row in rows:
+        def show_life(start: int = 0) -> None:
+            for row in rows[start:]:
                 row.words[BEAT_NS] = row.words[PYTHON_BEAT_NS] = now_ns()
 
         def nurse() -> None:
-            for row, (fds, main) in zip(rows, births, strict=True):
-                show_life()
+            for index, (row, (fds, main)) in enumerate(zip(rows, births, strict=True)):
+                show_life(index)
+                guardian = relay if row is rows[-1] else 0
                 try:
-                    row.words[PID] = fork(f"oarlock-rank{row.rank}", fds, main, guardian=relay)
+                    row.words[PID] = fork(f"oarlock-rank{row.rank}", fds, main, guardian=guardian)
                 except OSError as error:
                     os._exit(error.errno or 1)
 
@@ -120,6 +122,7 @@ class Crew:
             self._notes_in,
             self._shelf,
             self._neighbours,
+            partial(die_with, os.getpid()),
         )
         (out, out_end), (err, err_end) = os.pipe(), os.pipe()
 

@@ -31,14 +31,29 @@ def _outlive(parent: int) -> None:
     signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
 
+def die_with(parent: int) -> None:
+    """Exits at once if `parent` is not this process's parent any more."""
+    libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    if os.getppid() != parent:
+        os._exit(1)
+
+
+def _close_all_but(keep: Iterable[int]) -> None:
+    start = 3
+    for fd in sorted(keep):
+        os.closerange(start, fd)
+        start = max(start, fd + 1)
+    # A generous bound will not do: on conda's Pythons, and before Linux 5.9, `closerange` tries each number.
+    os.closerange(start, max(map(int, os.listdir("/proc/self/fd"))) + 1)
+
+
 def fork(name: str, keep: Iterable[int], main: Callable[[], object], *, guardian: int = 0) -> int:
     """Runs `main` in a child that holds no descriptor but `keep` and the standard three.
 
     The child dies with `guardian`, a pid. If that is not the caller's, it must be of the ancestor that
     adopts orphans, and `main` starts only when the caller has exited.
     """
-    # A generous bound will not do: on conda's Pythons, and before Linux 5.9, `closerange` tries each number.
-    parent, highest = os.getpid(), max(map(int, os.listdir("/proc/self/fd")))
+    parent = os.getpid()
     if pid := os.fork():
         return pid
     status = 1
@@ -50,16 +65,11 @@ def fork(name: str, keep: Iterable[int], main: Callable[[], object], *, guardian
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
         signal.signal(signal.SIGINT, signal.SIG_DFL)
-        start = 3
-        for fd in sorted({*keep, highest + 1}):
-            os.closerange(start, fd)
-            start = max(start, fd + 1)
+        _close_all_but(keep)
         if guardian:
             if guardian != parent:
                 _outlive(parent)
-            libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-            if os.getppid() != guardian:
-                os._exit(1)
+            die_with(guardian)
         main()
         status = 0
     except BaseException:

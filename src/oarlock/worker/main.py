@@ -10,7 +10,7 @@ import select
 import signal
 import sys
 import threading
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from oarlock import _native
@@ -56,6 +56,7 @@ class Berth:
     relay: Mailbox
     shelf: Mailbox
     neighbours: dict[int, Mailbox]
+    on_joined: Callable[[], None]
 
     def fds(self) -> list[int]:
         mailboxes = (self.inbox, self.relay, self.shelf, *self.neighbours.values())
@@ -109,11 +110,14 @@ def run_worker(berth: Berth) -> None:
     with contextlib.suppress(SessionEnded):
         try:
             store = _WorkerStore(standing, berth.secret)
-            join(store, Member(berth.rank, berth.board.part.host, os.getpid()), spec.size)
             api.context = api.Context(standing, store, links, Arena(berth.arena, standing))
-            standing.words[JOINED] = 1
             replier = Replier(standing, berth.replies, berth.doorbell)
-            Runner(standing, Channel(berth.commands), replier, lanes).run()
+            runner = Runner(standing, Channel(berth.commands), replier, lanes)
+            # Last, since everybody leaves it at once, and whatever follows delays the first command.
+            join(store, Member(berth.rank, berth.board.part.host, os.getpid()), spec.size)
+            berth.on_joined()
+            standing.words[JOINED] = 1
+            runner.run()
         except ChannelError as error:
             standing.fail(f"lost its link with the controller: {error}")
         except SessionEnded as error:
