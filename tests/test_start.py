@@ -1,12 +1,16 @@
 """A start imports late. One that goes wrong in a nursery is an error in time, and leaves nothing."""
 
+import ctypes
 import os
+import signal
+from pathlib import Path
 
 import pytest
 import rig
 
 import oarlock
 
+_PR_GET_PDEATHSIG = 2
 _MISHAP = """
 import errno, os, signal
 from pathlib import Path
@@ -38,6 +42,38 @@ def test_a_nursery_that_stops_between_two_workers_fails_the_start(mishap, kind, 
     with rig.raises_within(rig.PROMISE_S, kind) as caught:
         oarlock.Session(6)
     assert text in str(caught.value)
+
+
+_LATE_EXIT = """
+import os, signal, time
+from pathlib import Path
+
+def leave(status, real=os._exit):
+    if Path("/proc/self/comm").read_text() == "oarlock-nursery\\n":
+        {}
+    real(status)
+
+os._exit = leave
+"""
+
+
+@pytest.mark.long
+def test_a_nursery_that_freezes_after_its_last_fork_fails_the_start(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(_LATE_EXIT.format("signal.raise_signal(signal.SIGSTOP)"))
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    with rig.raises_within(rig.PROMISE_S, oarlock.WorkerFrozen):
+        oarlock.Session(6)
+
+
+def test_workers_that_began_before_their_nursery_exited_die_with_the_relay(tmp_path, monkeypatch):
+    def death_signal():
+        ctypes.CDLL(None).prctl(_PR_GET_PDEATHSIG, ctypes.byref(number := ctypes.c_int()))
+        return number.value, Path(f"/proc/{os.getppid()}/comm").read_text()
+
+    (tmp_path / "sitecustomize.py").write_text(_LATE_EXIT.format("time.sleep(0.5)"))
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    with oarlock.Session(6) as session:
+        assert session.call(death_signal).gather() == [(signal.SIGKILL, "oarlock-relay\n")] * 6
 
 
 def test_a_local_agent_is_started_before_numpy_is_loaded():

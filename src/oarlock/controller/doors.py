@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import contextlib
-import math
 import os
 import secrets
 import socket
@@ -16,6 +15,7 @@ from typing import TypeVar
 import msgspec
 
 from oarlock.errors import Refused
+from oarlock.machine import usable_cores
 from oarlock.membership.knocks import knocking
 from oarlock.membership.messages import Knock
 from oarlock.wire import tls
@@ -83,14 +83,6 @@ def local_secret() -> bytes:
             raise
         os.environ["OARLOCK_TOKEN"] = secrets.token_hex(32)
         return load_secret()
-
-
-def usable_cores() -> int:
-    cores = len(os.sched_getaffinity(0))
-    with contextlib.suppress(OSError, ValueError):
-        quota, period = map(int, Path("/sys/fs/cgroup/cpu.max").read_text().split())
-        cores = min(cores, math.ceil(quota / period))
-    return cores
 
 
 def agent_command(

@@ -59,7 +59,7 @@ def read_hosts(hosts: Hosts) -> list[str]:
     except UnicodeError:
         raise ValueError(f"{source} is not UTF-8: save it in that encoding") from None
     except OSError as error:
-        hint = f" (for an address, pass [{hosts!r}])" if isinstance(hosts, str) else ""
+        hint = f" (for addresses, pass {hosts.split(',')})" if isinstance(hosts, str) else ""
         raise ValueError(f"cannot read {source}: {error.strerror}{hint}") from None
     return _parse_lines(text, source)
 
