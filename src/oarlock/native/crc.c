@@ -33,12 +33,16 @@ WORDS static uint32_t by_words(uint32_t state, const uint8_t *from, size_t size,
 /* For each distance d in bytes, x^(8d+31) and x^(8d-33) modulo the polynomial: they move a lane d bytes on. */
 static const uint64_t by16[] = {0xf20c0dfe, 0x493c7d27}, by64[] = {0x740eef02, 0x9e4addf8}, by256[] = {0xdcb17aa4, 0xb9e02b86};
 
+/* Asking for lines this far ahead reads memory about a fifth faster than the processor does by itself. */
+enum { AHEAD = 4096 };
+
 #define FOLDER(name, features, Vector, multiply, spread, by_one, by_four)                                        \
     __attribute__((target(features))) static uint32_t name(uint32_t state, const uint8_t *from, size_t size, uint8_t *to) { \
         if (size < 4 * sizeof(Vector)) return by_words(state, from, size, to);                                   \
         Vector lanes[4] = {{state}}, k = spread(_mm_loadu_si128((void *)by_four)), carried[4] = {{state}};       \
         for (; size >= sizeof lanes; from += sizeof lanes, size -= sizeof lanes, to = to ? to + sizeof lanes : NULL) \
             _Pragma("GCC unroll 4") for (int i = 0; i < 4; i++) {                                                \
+                if (size > AHEAD && i * sizeof(Vector) % 64 == 0) __builtin_prefetch(from + AHEAD + i * sizeof(Vector)); \
                 Vector next = ((const Vector##_u *)from)[i];                                                     \
                 if (to) ((Vector##_u *)to)[i] = next;                                                            \
                 lanes[i] = carried[i] ^ next;                                                                    \
