@@ -1,4 +1,4 @@
-"""A one-way stream between two workers that share memory. It carries the same frames as a socket would.
+"""A one-way stream between two workers that share memory. It carries letters as a `Courier` does.
 
 Its memory has no name, and goes when both workers do. A death shows through the lease, not as a hangup.
 """

@@ -17,6 +17,8 @@ import numpy as np
 from xxhash import xxh3_64_hexdigest
 
 from oarlock.collectives.buffers import deliver, writable
+from oarlock.collectives.chutes import Chute
+from oarlock.collectives.couriers import CHUNK_BYTES, Courier
 from oarlock.collectives.links import Links
 from oarlock.collectives.meeting import ONE_AT_A_TIME, break_off, in_collective
 from oarlock.collectives.turns import cut
@@ -24,7 +26,6 @@ from oarlock.errors import CollectiveMismatch
 from oarlock.membership.board import HAS_SENT
 from oarlock.membership.messages import Wait
 from oarlock.membership.standing import Standing
-from oarlock.wire.streams import CHUNK_BYTES, Stream
 from oarlock.wire.tensors import is_tensor, to_array, to_tensor
 from oarlock.wire.values import Parcel, allocate, load
 
@@ -53,8 +54,8 @@ class Letters:
     def __init__(self, standing: Standing, links: Links) -> None:
         self._standing, self._links = standing, links
         self._received = [0] * standing.size
-        self._outbound: dict[int, Stream] = {}
-        self._inbound: dict[int, Stream] = {}
+        self._outbound: dict[int, Courier | Chute] = {}
+        self._inbound: dict[int, Courier | Chute] = {}
         self._wait: tuple[str, int, int] = ("", 0, 0)
 
     def send(self, value: Any, peer: int, tag: int) -> None:

@@ -7,6 +7,7 @@ import threading
 from functools import partial
 
 from oarlock.collectives.chutes import Chute, chute_pair
+from oarlock.collectives.couriers import Courier
 from oarlock.errors import ChannelError, Refused
 from oarlock.membership.knocks import knocking
 from oarlock.membership.messages import Wait
@@ -55,17 +56,17 @@ class Links:
             self._streams[key] = self.dial(peer, "link", f"{rank} {purpose}".encode())
         return self._await(key, watch)
 
-    def outbound(self, peer: int) -> Stream:
+    def outbound(self, peer: int) -> Courier | Chute:
         """A stream that only writes to `peer`. Call it once."""
         stream = self.dial(peer, "link", f"{self._standing.rank} {_ONE_WAY}".encode(), one_way=True)
         self._standing.moved()
-        return stream
+        return stream if isinstance(stream, Chute) else Courier(stream)
 
-    def inbound(self, peer: int, watch: Watch) -> Stream:
+    def inbound(self, peer: int, watch: Watch) -> Courier | Chute:
         """The other end of `peer`'s `outbound`. Call it once."""
         stream = self._await((peer, _ONE_WAY), watch)
         if self._standing.spec.transport != "auto" or peer not in self._neighbours:
-            return stream
+            return Courier(stream)
         with contextlib.closing(stream):
             return Chute(stream.read_fd)
 

@@ -14,25 +14,11 @@ import time
 from collections.abc import Callable, Sequence
 from typing import Self, TypeAlias
 
-import numpy as np
-
-from oarlock._native import SLICE_NS, relax, slice_ns
+from oarlock._native import SLICE_NS, slice_ns
 from oarlock.errors import ChannelError, ChannelTimeout, CorruptFrame
-from oarlock.wire.frames import (
-    CHUNK,
-    HEADER_BYTES,
-    MAX_PAYLOAD_BYTES,
-    MESSAGE,
-    decode_header,
-    encode,
-    encode_header,
-    hangup,
-    verify,
-)
-from oarlock.wire.values import bytes_of
+from oarlock.wire.frames import HEADER_BYTES, decode_header, encode_header, hangup, verify
 
 SLICE_S = SLICE_NS / 1e9
-CHUNK_BYTES = 256 << 10
 _SMALL_READ_BYTES, _LARGE_READ_BYTES = 1 << 15, 1 << 19
 
 Watch: TypeAlias = Callable[[], None]
@@ -119,47 +105,10 @@ class Stream:
     def wait_writable(self, watch: Watch) -> None:
         wait_ready(self.write_fd, select.POLLOUT, watch)
 
-    def send_letter(self, heading: bytes, detail: int, number: int, array: np.ndarray, beat: Beat) -> None:
-        """Sends any `heading` in one frame, and then `array` in chunks. Like the two below, it blocks.
-
-        An array may go in several calls, if all but the last have a multiple of `CHUNK_BYTES`.
-        """
-        opening = heading and encode(MESSAGE, detail, number, heading)
-        for chunk in _chunks(array) or [memoryview(b"")]:
-            header = encode_header(CHUNK, 0, number, chunk) if chunk else b""
-            _persist(Outbound(self, opening + header, chunk).advance, self.wait_writable, beat)
-            opening = b""
-
-    def receive_heading(self, beat: Beat) -> tuple[int, bytes]:
-        """Returns its detail too."""
-        frame = Inbound(self, limit_bytes=MAX_PAYLOAD_BYTES)
-        _persist(frame.advance, self.wait_readable, beat)
-        return frame.detail, bytes(frame.payload)
-
-    def receive_chunks(self, number: int, array: np.ndarray, beat: Beat) -> None:
-        for chunk in _chunks(array):
-            _persist(Inbound(self, chunk, number).advance, self.wait_readable, beat)
-
     def close(self) -> None:
         self.read_fd = self.write_fd = -1
         while self.fds:
             os.close(self.fds.pop())
-
-
-def _chunks(array: np.ndarray) -> list[memoryview]:
-    data = bytes_of(array)
-    return [data[at : at + CHUNK_BYTES] for at in range(0, len(data), CHUNK_BYTES)]
-
-
-def _persist(advance: Callable[[], bool], wait: Callable[[Watch], None], beat: Beat) -> None:
-    """Yields the processor between tries at first, and then sleeps."""
-    since_ns = 0
-    while not advance():
-        if not relax(since_ns := since_ns or time.clock_gettime_ns(time.CLOCK_BOOTTIME)):
-            wait(lambda: beat(False))
-            beat(True)
-            since_ns = 0
-    beat(True)
 
 
 def broken(error: OSError) -> ChannelError:
