@@ -34,9 +34,9 @@ static PyObject *end(Shift *s, size_t at, const char *fault) {
 
 static bool put(Shift *s, uint8_t kind, uint32_t detail, uint64_t number, char *data, size_t size) {
     if (!reaches(s, 1, s->cursor.at + sizeof(Header) + size - s->cursor.capacity)) return false;
-    Payload part;
-    part.parts[0].buf = data, part.parts[0].len = part.size = size, part.count = 1;
-    lay(&s->cursor, kind, detail, number, &part);
+    Header header = make_header(kind, detail, number, size, crc(0, data, size, NULL));
+    copy_at(&s->cursor, &header, sizeof header, true, NULL);
+    copy_at(&s->cursor, data, size, true, NULL);
     publish(counter(s->ring, 0), s->ring->position = s->cursor.at);
     return true;
 }
