@@ -21,6 +21,7 @@ MOVES = ["broadcast", "scatter", "gather", "allgather", "alltoall"]
 NUMBERS = [np.dtype(each) for each in ("f2", ml_dtypes.bfloat16, "f4", "f8", "i1", "u2", "i4", "u8")]
 DTYPES = [*NUMBERS, *map(np.dtype, ("?", "c16", ">i4", "M8[s]", "S3", [("a", "u1"), ("b", ">f8", 2)]))]
 FORMS = ["new", "out", "strided", "in place"]
+LENT_ALLTOALL = "alltoall", NUMBERS[2], (MB + 70_001,), range(4), 1, "out"
 
 
 def noise(dtype, shape, seed):
@@ -146,6 +147,11 @@ def test_large_rows_arrive_when_one_member_cannot_read_its_neighbours_memory(loc
     assert (
         wrong_moves(local, [(name, NUMBERS[2], (400_001,), range(4), 1, "in place") for name in MOVES]) == []
     )
+    assert wrong_moves(local, [LENT_ALLTOALL]) == []
+
+
+def test_an_alltoall_that_is_read_where_it_lies_matches_numpy(local):
+    assert wrong_moves(local, [LENT_ALLTOALL]) == []
 
 
 def test_an_overflow_in_one_row_is_an_error_for_all(session):

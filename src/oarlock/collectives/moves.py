@@ -7,6 +7,7 @@ Everyone hears from everyone, at least indirectly, so nobody can succeed when me
 
 from __future__ import annotations
 
+import math
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -30,13 +31,16 @@ class Pattern(NamedTuple):
     to_root: bool = False
     dealt: bool = False
     """The source has a row for each member. Otherwise all receivers get the whole of it."""
+    lent_over_bytes: float = math.inf
+    """A larger source is read where it lies. Slots are faster while the arrays stay in cache, where several
+    would read the same pages, and where a gather's root would read alone."""
 
 
 BROADCAST = Pattern("broadcast", from_root=True)
-SCATTER = Pattern("scatter", from_root=True, dealt=True)
+SCATTER = Pattern("scatter", from_root=True, dealt=True, lent_over_bytes=4 << 20)
 GATHER = Pattern("gather", to_root=True)
 ALLGATHER = Pattern("allgather")
-ALLTOALL = Pattern("alltoall", dealt=True)
+ALLTOALL = Pattern("alltoall", dealt=True, lent_over_bytes=16 << 20)
 
 
 class Move:
@@ -52,8 +56,8 @@ class Move:
 
     def plan(self) -> Step:
         through_slots = in_turn(self._meeting, self._steps())
-        # Slots are faster where several would read the same pages, or a gather's root would read alone.
-        if self._far or len(self._near) == 1 or self._row_bytes < LOAN_BYTES or not self._pattern.dealt:
+        large = self._row_bytes * len(self._near) > self._pattern.lent_over_bytes
+        if self._far or len(self._near) == 1 or self._row_bytes < LOAN_BYTES or not large:
             return through_slots
         return by_loan(self._meeting, self._loans, through_slots)
 
