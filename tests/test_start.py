@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 import rig
+from fleet_rig import agent
 
 import oarlock
 
@@ -74,6 +75,13 @@ def test_workers_that_began_before_their_nursery_exited_die_with_the_relay(tmp_p
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     with oarlock.Session(6) as session:
         assert session.call(death_signal).gather() == [(signal.SIGKILL, "oarlock-relay\n")] * 6
+
+
+def test_an_agent_says_that_it_listens_only_once_it_has_loaded(tmp_path):
+    slow = "import sys, time\nif '-c' in sys.orig_argv:\n    time.sleep(2)\n    open({!r}, 'w').close()\n"
+    (tmp_path / "sitecustomize.py").write_text(slow.format(str(tmp_path / "loaded")))
+    with agent("--slots", "1", env=rig.environment(tmp_path)):
+        assert (tmp_path / "loaded").exists()
 
 
 def test_a_local_agent_is_started_before_numpy_is_loaded():

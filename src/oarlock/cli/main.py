@@ -23,7 +23,7 @@ from oarlock.membership.leases import DEFAULT_PORT
 from oarlock.store.server import serve
 from oarlock.version import VERSION
 from oarlock.wire import tls
-from oarlock.wire.handshake import join_address, listen, split_address
+from oarlock.wire.handshake import announce, listen, split_address
 from oarlock.wire.secret import load_secret
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False, help=__doc__)
@@ -33,15 +33,13 @@ app.command()(status)
 app.command()(drain)
 
 
-def _listen(address: str, what: str) -> socket.socket:
+def _listen(address: str) -> socket.socket:
     load_secret()
     tls.check_files()
     try:
-        listener = listen(*split_address(address))
+        return listen(*split_address(address))
     except OSError as error:
         raise OSError(f"cannot listen on {address}: {error.strerror}") from None
-    print(f"{what} listening on {join_address(*listener.getsockname()[:2])}", flush=True)
-    return listener
 
 
 @app.command()
@@ -59,9 +57,9 @@ def agent(
 ) -> None:
     """Offers this host to controllers that have the secret."""
     slots = slots or usable_cores()
-    listener = _listen(address, f"agent with {slots} slots")
+    listener = _listen(address)
     listener.set_inheritable(True)
-    http_fd = _listen(http, "metrics").detach() if http else -1
+    http_fd = _listen(http).detach() if http else -1
     if http:
         os.set_inheritable(http_fd, True)
     command, environment = agent_command(listener, slots, slots, http_fd=http_fd)
@@ -89,7 +87,9 @@ def store(
 ) -> None:
     """Runs a store by itself, for programs that need only to rendezvous."""
     with contextlib.suppress(KeyboardInterrupt):
-        serve(_listen(address, "store"), load_secret())
+        listener = _listen(address)
+        announce("store", listener)
+        serve(listener, load_secret())
 
 
 @app.command()

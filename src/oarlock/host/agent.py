@@ -34,7 +34,7 @@ from oarlock.membership.timing import KILL_AFTER_S, LINK_SILENCE_S, PING_S, now_
 from oarlock.wire import tls
 from oarlock.wire.channel import Channel
 from oarlock.wire.frames import Frame, pack, unpack
-from oarlock.wire.handshake import Admission, Answer, Gate, Hello
+from oarlock.wire.handshake import Admission, Answer, Gate, Hello, announce
 from oarlock.wire.loop import Connection, Loop
 from oarlock.wire.mail import Mailbox
 from oarlock.wire.secret import load_secret
@@ -318,19 +318,24 @@ def main() -> None:
     libc.mallopt(_M_MMAP_THRESHOLD, 32 << 20)
     libc.mallopt(_M_TRIM_THRESHOLD, 64 << 20)
     mailbox = Mailbox(socket.socket(fileno=owner)) if owner >= 0 else None
-    agent = Agent(socket.socket(fileno=listener), slots, load_secret(), mailbox)
-    if http >= 0:
-        agent.serve_http(socket.socket(fileno=http))
+    port, metrics = socket.socket(fileno=listener), socket.socket(fileno=http) if http >= 0 else None
+    agent = Agent(port, slots, load_secret(), mailbox)
+    if metrics:
+        agent.serve_http(metrics)
     # Once here, instead of in every worker that meets bfloat16 and every relay that looks up an address.
     for module in ("ml_dtypes", "encodings.idna"):
         importlib.import_module(module)
     if not mailbox:
-        # An agent that stays may outlive an upgrade of the files, and nobody waits for it to start.
+        # An agent that stays may outlive an upgrade of the files, so its workers must find them loaded.
         package = importlib.import_module("oarlock")
         for name in package.__all__:
             getattr(package, name)
     tls.fork_tunnels(fork)
     importlib.invalidate_caches()  # Workers call it, and on newer Pythons the first call imports a lot.
     gc.freeze()
+    if not mailbox:
+        announce(f"agent with {slots} slots", port)
+        if metrics:
+            announce("metrics", metrics)
     agent.run()
     os._exit(0)

@@ -80,6 +80,11 @@ def listen(host: str, port: int) -> socket.socket:
     return socket.create_server((host, port), family=family, backlog=4096)
 
 
+def announce(what: str, listener: socket.socket) -> None:
+    """Scripts wait for this line and then dial, so print it only when an answer will come at once."""
+    print(f"{what} listening on {join_address(*listener.getsockname()[:2])}", flush=True)
+
+
 def listen_nearby(name: str) -> socket.socket:
     """A listener for `dial_nearby`. It is no file, so nothing of it outlives this process."""
     return socket.create_server("\0" + name, family=socket.AF_UNIX, backlog=4096)
