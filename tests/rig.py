@@ -76,9 +76,13 @@ def waiting_in_a_collective(session, ranks):
 def assert_all_saw(error, folder, ranks, since, timeout_s=PROMISE_S):
     """Checks what `rig_work.witness` wrote: each of `ranks` got the controller's `error` in time."""
     paths = {rank: Path(folder) / f"saw{rank}" for rank in ranks}
+
+    def silent():
+        return [rank for rank, path in paths.items() if not (path.exists() and path.stat().st_size)]
+
     with contextlib.suppress(AssertionError):
-        until(lambda: all(path.exists() for path in paths.values()), PROMISE_S)
-    assert [rank for rank, path in paths.items() if not path.exists()] == [], "these never saw an error"
+        until(lambda: not silent(), PROMISE_S)
+    assert silent() == [], "these never saw an error"
     for rank, path in paths.items():
         kind, cause, at = json.loads(path.read_text())
         assert (rank, kind) == (rank, type(error).__name__), cause

@@ -52,15 +52,16 @@ def fail_on(ranks, text="planned failure"):
 
 
 def witness(folder, function, *arguments):
-    """Records when and why `function` saw the generation end, in a file that appears whole."""
-    path = Path(folder) / f"saw{oarlock.rank()}"
-    try:
-        return function(*arguments)
-    except oarlock.SessionEnded as error:
-        draft = path.with_suffix(".draft")
-        draft.write_text(json.dumps([type(error).__name__, error.cause, time.monotonic()]))
-        draft.rename(path)
-        raise
+    """Records when and why `function` saw the generation end, in one write to a file that was empty.
+
+    The file is made first. On crowded cores, 63 workers queue for the folder for longer than they live.
+    """
+    with open(Path(folder) / f"saw{oarlock.rank()}", "wb", buffering=0) as file:
+        try:
+            return function(*arguments)
+        except oarlock.SessionEnded as error:
+            file.write(json.dumps([type(error).__name__, error.cause, time.monotonic()]).encode())
+            raise
 
 
 def sum_once(count, step=0):
