@@ -10,6 +10,8 @@ _Bytes: TypeAlias = Buffer | np.ndarray
 _Payload: TypeAlias = _Bytes | list[Any]
 _Frames: TypeAlias = list[tuple[int, int, int, bytes | bytearray]]
 
+PATIENCE_NS: int
+"""How long a wait in a collective yields the processor before it sleeps."""
 YIELD_NS: int
 """How long a wait yields the processor before it sleeps."""
 SLICE_NS: int
@@ -57,7 +59,7 @@ def swap(
     kind: int,
     tag: int,
     flags: int,
-    may_wait: bool,
+    aside: bool,
     /,
 ) -> int | list[tuple[int, int]] | tuple[int, int, int]:
     """Sends and receives one frame for each entry of two dicts, by peer, for at most a slice or two.
@@ -65,11 +67,11 @@ def swap(
     `fds` has two C ints for each peer, to read and to write, and `totals` two 64-bit counts of the bytes so
     moved. The views must be contiguous, and stay alive until the swap is done. Returns everyone's flags when
     it is; a list when it must be resumed, of each awaited frame's peer and, if it is being read, when it
-    last moved, or empty if bytes moved; or what went wrong, the peer, and the errno or bytes received. If it
-    may not wait it moves what it can, and a list is empty.
+    last moved, or empty if bytes moved; or what went wrong, the peer, and the errno or bytes received. One
+    other thread may swap `aside` meanwhile. That one sleeps at once when it has to wait.
     """
 
-def resume_swap(may_wait: bool, /) -> int | list[tuple[int, int]] | tuple[int, int, int]: ...
+def resume_swap(aside: bool, /) -> int | list[tuple[int, int]] | tuple[int, int, int]: ...
 def carry(state: _Bytes, span: _Bytes, fd: int, sending: bool, lender: int, address: int, /) -> int:
     """Works on one end of a span for a slice or two, without the GIL. Returns 0, an errno, or -1 at a hangup.
 
@@ -91,6 +93,9 @@ def slice_ns() -> int:
 
 def stretch_slice(times: int, /) -> None:
     """Hundreds of workers on a core, each looking every `SLICE_NS`, would starve those that they wait for."""
+
+def set_patience(patience_ns: int, /) -> None:
+    """Puts another time in the place of `PATIENCE_NS`, for this process."""
 
 def relax(since_ns: int, /) -> bool:
     """Yields the processor once, unless a wait that began at `since_ns` should now sleep instead."""

@@ -8,10 +8,11 @@ more than a send, so there little data is gathered by doubling, which takes the 
 from __future__ import annotations
 
 from collections.abc import Callable
-from typing import TypeAlias
+from functools import partial
+from typing import NamedTuple, TypeAlias
 
 from oarlock._native import fold, width
-from oarlock.collectives.meeting import Chores, Meeting
+from oarlock.collectives.meeting import Meeting, Views
 from oarlock.wire.values import allocate
 
 _HOP_BYTES = 128 << 10
@@ -21,18 +22,16 @@ _PIECE_BYTES = 32 << 10
 _DOUBLING_BYTES = {"tcp": 128 << 10, "pipe": 64 << 10}
 """Of all members together. Past this the bytes that doubling passes on cost more than the sends it saves."""
 
-Trip: TypeAlias = Callable[[Chores, Chores], bool]
-"""Does the first chores before it writes its result, and the second after it has read its data.
-
-It returns whether an integer did not fit, anywhere in the lane.
-"""
+Trip: TypeAlias = Callable[[], bool]
+"""Returns whether an integer did not fit, anywhere in the lane."""
 
 
-def stay(first: Chores, second: Chores) -> bool:
-    """The trip of a worker that is in no lane."""
-    for chore in (*first, *second):
-        chore()
-    return False
+class Leg(NamedTuple):
+    """One hop, and the fold that follows it, which says whether an integer did not fit."""
+
+    sends: Views
+    receives: Views
+    fold: Callable[[], bool] = bool
 
 
 class Scratch:
@@ -69,11 +68,21 @@ class Crossing:
 
     def plan(self, data: memoryview, out: memoryview) -> Trip:
         """`out` may be `data`."""
-        size, out_size, me, exchange = self._in_bytes, self._out_bytes, self._me, self._meeting.exchange
         if len(data) * len(self._ranks) <= self._doubling_bytes:
             return self._plan_doubling(data, out)
+        return partial(self.travel, self.legs(data, out))
+
+    def travel(self, legs: list[Leg]) -> bool:
+        flags = 0
+        for sends, receives, fold_them in legs:
+            flags = self._meeting.exchange(sends, receives, flags) | fold_them()
+        return bool(flags)
+
+    def legs(self, data: memoryview, out: memoryview) -> list[Leg]:
+        """Every member of the lane gets the same number, one or two."""
+        size, out_size, me = self._in_bytes, self._out_bytes, self._me
         if (items := len(data) // size) < self._one_hop_items:
-            return self.plan_fold(dict.fromkeys(self._others, data), data, out)
+            return [self.folding_leg(dict.fromkeys(self._others, data), data, out)]
         owners = self._ranks[: max(1, len(data) // _PIECE_BYTES)]
         step = -(-items // len(owners))
         pieces = {rank: data[i * step * size : (i + 1) * step * size] for i, rank in enumerate(owners)}
@@ -81,28 +90,17 @@ class Crossing:
             rank: out[i * step * out_size : (i + 1) * step * out_size] for i, rank in enumerate(owners)
         }
         if me not in pieces:
-            return lambda first, second: bool(
-                exchange(pieces, {}, 0, first) | exchange({}, results, 0, second)
-            )
+            return [Leg(pieces, {}), Leg({}, results)]
         mine = results.pop(me)
-        fold_mine, sends = self.plan_fold(pieces, pieces.pop(me), mine), dict.fromkeys(self._others, mine)
-        return lambda first, second: bool(exchange(sends, results, fold_mine(first, ()), second))
+        return [self.folding_leg(pieces, pieces.pop(me), mine), Leg(dict.fromkeys(self._others, mine), results)]
 
-    def plan_fold(self, sends: dict[int, memoryview], mine: memoryview, out: memoryview) -> Trip:
-        """Sends, and folds what arrives from each of the others with `mine`."""
-        size, exchange, recipe = len(mine), self._meeting.exchange, self._recipe
+    def folding_leg(self, sends: Views, mine: memoryview, out: memoryview) -> Leg:
+        """Folds what arrives from each of the others with `mine`."""
+        size = len(mine)
         block = _arrivals.take(size * len(self._others))
         theirs = {rank: block[i * size : (i + 1) * size] for i, rank in enumerate(self._others)}
         sources = [theirs.get(rank, mine) for rank in self._ranks]
-
-        def run(first: Chores, second: Chores) -> bool:
-            exchange(sends, theirs, 0, first)
-            overflowed = fold(recipe, out, sources)
-            for chore in second:
-                chore()
-            return overflowed
-
-        return run
+        return Leg(sends, theirs, partial(fold, self._recipe, out, sources))
 
     def _plan_doubling(self, data: memoryview, out: memoryview) -> Trip:
         """Row `k` of the block is from the member `k` places after this one. Each hop doubles the rows."""
@@ -115,9 +113,8 @@ class Crossing:
             hops.append(({ranks[place - rows]: sent}, {ranks[(place + rows) % count]: received}))
         sources = [block[(index - place) % count * size :][:size] for index in range(count)]
 
-        def run(first: Chores, second: Chores) -> bool:
+        def run() -> bool:
             sources[place][:] = data
-            stay(first, second)
             for sends, receives in hops:
                 exchange(sends, receives)
             return fold(recipe, out, sources)

@@ -12,7 +12,7 @@ import os
 import threading
 import time
 import traceback
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Any, NoReturn, TypeAlias, TypeVar
 
@@ -42,8 +42,10 @@ _SPREAD_EVERY = 16
 _SPREAD_REST_NS = 1_000_000
 _HUNG_UP, _DAMAGED, _UNEXPECTED = 2, 4, 5
 _T = TypeVar("_T")
-Chores: TypeAlias = Sequence[Callable[[], object]]
-"""Rounds on the island, to do while frames are on their way."""
+Views: TypeAlias = Mapping[int, memoryview]
+"""The bytes to or from each peer."""
+Outcome: TypeAlias = int | list[tuple[int, int]] | tuple[int, int, int]
+"""As `swap` returns it."""
 in_collective = threading.Lock()
 ONE_AT_A_TIME = "a worker can be in only one collective, send or recv at a time, and a forked child in none"
 
@@ -157,33 +159,27 @@ class Meeting:
         late = (rank for rank, done in zip(self.neighbours, self._rounds, strict=True) if done < due)
         return list(itertools.islice(late, _FULLY_SHOWN**2 // len(self.neighbours)))
 
-    def exchange(
-        self,
-        sends: Mapping[int, memoryview],
-        receives: Mapping[int, memoryview],
-        flags: int = 0,
-        meanwhile: Chores = (),
-    ) -> int:
-        """Moves one frame to or from each peer, all at once. Returns everyone's `flags`, or-ed together."""
-        linked = self._linked
-        if not (linked.issuperset(sends) and linked.issuperset(receives)):
-            # Higher ranks first: dialling them never waits, so no two workers wait for each other's call.
-            for peer in sorted({*sends, *receives} - linked, reverse=True):
-                stream = self._links.to(peer, "collective", partial(self.stall, [peer]))
-                self._fds[peer] = stream.read_fd, stream.write_fd
-                linked.add(peer)
-                self.standing.words[HAS_LINKS] = 1
-                self.standing.moved()
-        outcome = swap((sends, receives), self._fds, self._link_bytes, CHUNK, self.tag, flags, not meanwhile)
-        for chore in meanwhile:
-            if type(outcome) is tuple:
-                break
-            chore()
-            if type(outcome) is list:
-                outcome = resume_swap(False)
-        return outcome if type(outcome) is int else self._finish_exchange(outcome)
+    def link(self, peers: set[int]) -> None:
+        # Higher ranks first: dialling them never waits, so no two workers wait for each other's call.
+        for peer in sorted(peers - self._linked, reverse=True):
+            stream = self._links.to(peer, "collective", partial(self.stall, [peer]))
+            self._fds[peer] = stream.read_fd, stream.write_fd
+            self._linked.add(peer)
+            self.standing.words[HAS_LINKS] = 1
+            self.standing.moved()
 
-    def _finish_exchange(self, outcome: int | list[tuple[int, int]] | tuple[int, int, int]) -> int:
+    def exchange(self, sends: Views, receives: Views, flags: int = 0) -> int:
+        """Moves one frame to or from each peer, all at once. Returns everyone's `flags`, or-ed together."""
+        if not (self._linked.issuperset(sends) and self._linked.issuperset(receives)):
+            self.link({*sends, *receives})
+        outcome = swap((sends, receives), self._fds, self._link_bytes, CHUNK, self.tag, flags, False)
+        return outcome if type(outcome) is int else self.see_through(outcome, partial(resume_swap, False))
+
+    def send_aside(self, sends: Views, flags: int, side: int) -> Outcome:
+        """Starts a swap on the collective's second thread, with peers that are linked already."""
+        return swap((sends, {}), self._fds, self._link_bytes, CHUNK, self.tag, flags, side)
+
+    def see_through(self, outcome: Outcome, resume: Callable[[], Outcome]) -> int:
         while not isinstance(outcome, int):
             if isinstance(outcome, tuple):
                 self._give_up(*outcome)
@@ -192,7 +188,7 @@ class Meeting:
             else:
                 self.standing.moved()
                 self.standing.check()
-            outcome = resume_swap(True)
+            outcome = resume()
         self.standing.moved()
         return outcome
 

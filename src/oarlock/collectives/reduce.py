@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import functools
 import itertools
+import os
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -16,9 +17,10 @@ import numpy as np
 
 from oarlock._native import width
 from oarlock.collectives.arena import SLOT_BYTES
-from oarlock.collectives.crossing import Crossing, Scratch, Trip, stay
+from oarlock.collectives.conveyor import LAG, Batch, convey
+from oarlock.collectives.crossing import Crossing, Leg, Scratch
 from oarlock.collectives.folds import WIDE_IN, WIDE_OUT, recipe_for
-from oarlock.collectives.meeting import FLAGGED, Chores, Meeting
+from oarlock.collectives.meeting import FLAGGED, Meeting
 from oarlock.collectives.turns import Step, cut, in_turn
 from oarlock.wire.values import bytes_of
 
@@ -28,12 +30,12 @@ _PIECE_BYTES = 1 << 10
 """The least that is worth fetching from every other member."""
 _LANE_BYTES = 4 << 10
 """The least that is worth a lane, for each stream that the lane needs."""
-_CROSSING_BYTES = 4 << 20
+_CROSSING_BYTES = int(os.environ.get("X_BATCH", 2048)) << 10
 """What a lane carries at a time: enough to hide a network's round trip."""
 _STAGED_BYTES = 64 << 10
 """Copying up to this much in and out costs less than planning a crossing afresh for the caller's arrays."""
 
-_partials, _results = Scratch(), Scratch()
+_partials, _results = ([Scratch() for _ in range(LAG + 1)] for _ in range(2))
 
 
 class _Round(NamedTuple):
@@ -49,14 +51,14 @@ class _Batch(NamedTuple):
     """What crosses at one time: rounds, each with room for this worker's piece before and after."""
 
     rounds: list[tuple[_Round, memoryview, memoryview]]
-    cross: Trip
+    legs: list[Leg]
 
 
 def plan_allreduce(meeting: Meeting, op: str, dtype: np.dtype, items: int) -> Step:
     """The step takes C-contiguous arrays that are either the same memory or apart."""
     recipe, members = recipe_for(op, dtype, len(meeting.ranks)), len(meeting.ranks)
     if len(meeting.islands) == members:
-        return in_turn(meeting, _between_loners(meeting, recipe, items))
+        return _between_loners(meeting, recipe, items)
     if len(meeting.islands) > 1:
         return _across_islands(meeting, recipe, items)
     if items * dtype.itemsize * members <= _ONE_ROUND_BYTES:
@@ -97,28 +99,34 @@ def _in_two_rounds(meeting: Meeting, recipe: int, start: int, stop: int, piece: 
     return run
 
 
-def _between_loners(meeting: Meeting, recipe: int, items: int) -> Iterator[Step]:
+def _between_loners(meeting: Meeting, recipe: int, items: int) -> Step:
     crossing = Crossing(meeting, list(meeting.ranks), recipe, 1)
     size, out_size = width(recipe, False), width(recipe, True)
 
-    def run(start: int, stop: int, source: np.ndarray, out: np.ndarray) -> bool:
-        data, result = bytes_of(source), bytes_of(out)
-        return crossing.plan(data[start * size : stop * size], result[start * out_size : stop * out_size])(
-            (), ()
+    def run_whole(source: np.ndarray, out: np.ndarray) -> bool:
+        return crossing.plan(bytes_of(source), bytes_of(out))()
+
+    def run_batches(source: np.ndarray, out: np.ndarray) -> bool:
+        data, result, lost = bytes_of(source), bytes_of(out), set[bool]()
+        views = (
+            (data[start * size : stop * size], result[start * out_size : stop * out_size])
+            for start, stop in cut(0, items, _CROSSING_BYTES // size)
         )
+        convey(meeting, ((crossing.legs(*each), lost.add) for each in views))
+        return True in lost
 
     if items * size > _STAGED_BYTES:
-        return (functools.partial(run, *batch) for batch in cut(0, items, _CROSSING_BYTES // size))
-    data, result = _partials.take(items * size), _results.take(items * out_size)
+        return run_batches if items * size > _CROSSING_BYTES else run_whole
+    data, result = _partials[0].take(items * size), _results[0].take(items * out_size)
     cross = crossing.plan(data, result)
 
     def run_staged(source: np.ndarray, out: np.ndarray) -> bool:
         data[:] = bytes_of(source)
-        overflowed = cross((), ())
+        overflowed = cross()
         bytes_of(out)[:] = result
         return overflowed
 
-    return iter([run_staged])
+    return run_staged
 
 
 def _across_islands(meeting: Meeting, recipe: int, items: int) -> Step:
@@ -130,62 +138,57 @@ def _across_islands(meeting: Meeting, recipe: int, items: int) -> Step:
     crossing = Crossing(meeting, lane, recipe | WIDE_IN, lanes)
 
     @functools.cache
-    def load(*sizes: int) -> tuple[list[memoryview], Trip, list[memoryview]]:
+    def load(turn: int, *sizes: int) -> tuple[list[memoryview], list[Leg], list[memoryview]]:
         """Room for pieces of these sizes before the crossing and after it, and the crossing itself."""
-        partial, result = _partials.take(sum(sizes) * wide_size), _results.take(sum(sizes) * out_size)
+        partial = _partials[turn].take(sum(sizes) * wide_size)
+        result = _results[turn].take(sum(sizes) * out_size)
         starts = list(itertools.accumulate(sizes, initial=0))[:-1]
-        cross = crossing.plan(partial, result) if meeting.place < lanes else stay
-        return [partial[at * wide_size :] for at in starts], cross, [result[at * out_size :] for at in starts]
+        legs = crossing.legs(partial, result) if meeting.place < lanes else []
+        return [partial[at * wide_size :] for at in starts], legs, [result[at * out_size :] for at in starts]
 
     rounds = list(_rounds(meeting, recipe, items, lanes))
-    batches = []
+    batches: list[_Batch] = []
     for start, stop in cut(0, len(rounds), max(1, _CROSSING_BYTES // (rounds[0].piece * wide_size))):
-        partials, cross, results = load(*(each.mine for each in rounds[start:stop]))
-        batches.append(_Batch(list(zip(rounds[start:stop], partials, results, strict=True)), cross))
-    return _Carrier(meeting, recipe, batches).plan()
+        partials, legs, results = load(len(batches) % (LAG + 1), *(each.mine for each in rounds[start:stop]))
+        batches.append(_Batch(list(zip(rounds[start:stop], partials, results, strict=True)), legs))
+    carrier = _Carrier(meeting, recipe, crossing, batches)
+    return carrier.run_whole if len(batches) == 1 else carrier.run_batches
 
 
 class _Carrier:
-    """While one batch crosses, the island shares the batch before it and folds the batch after."""
+    """Folds each batch on the island before it crosses, and shares it there afterwards."""
 
-    def __init__(self, meeting: Meeting, recipe: int, batches: list[_Batch]) -> None:
-        self._meeting, self._batches = meeting, batches
+    def __init__(self, meeting: Meeting, recipe: int, crossing: Crossing, batches: list[_Batch]) -> None:
+        self._meeting, self._travel, self._batches = meeting, crossing.travel, batches
         self._recipe, self._size = recipe | WIDE_OUT, width(recipe, True)
         self._fold_mine, self._share_mine = meeting.island.fold_mine, meeting.island.share_mine
         self._overflowed = False
 
-    def plan(self) -> Step:
-        return self._run_one if len(self._batches[0].rounds) == len(self._batches) == 1 else self._run
+    def run_whole(self, source: np.ndarray, out: np.ndarray) -> bool:
+        self._overflowed, batch = False, self._batches[0]
+        self._fold(batch, source)
+        self._share(batch, out, self._travel(batch.legs))
+        return self._overflowed
 
-    def _run_one(self, source: np.ndarray, out: np.ndarray) -> bool:
-        ((each, partial, result),), cross = self._batches[0]
+    def run_batches(self, source: np.ndarray, out: np.ndarray) -> bool:
+        def folded() -> Iterator[Batch]:
+            for batch in self._batches:
+                self._fold(batch, source)
+                yield batch.legs, functools.partial(self._share, batch, out)
+
         self._overflowed = False
-        self._fold(each, source, partial)
-        self._share(each, result, out, cross((), ()))
+        convey(self._meeting, folded())
         return self._overflowed
 
-    def _run(self, source: np.ndarray, out: np.ndarray) -> bool:
-        standing, chore = self._meeting.standing, functools.partial
-        folds = ([chore(self._fold, each, source, mine) for each, mine, _ in b.rounds] for b in self._batches)
-        self._overflowed = stay((), next(folds))
-        shares: Chores = ()
-        for rounds, cross in self._batches:
-            standing.moved()
-            standing.check()
-            lost = cross(shares, next(folds, ()))
-            shares = [chore(self._share, each, mine, out, lost) for each, _, mine in rounds]
-        stay(shares, ())
-        return self._overflowed
+    def _fold(self, batch: _Batch, source: np.ndarray) -> None:
+        for (start, stop, piece, _), mine, _ in batch.rounds:
+            args = source, mine, self._meeting.tag, self._recipe, start, stop, piece
+            if (status := self._fold_mine(*args)) >= 0:
+                self._meeting.persist(status, self._fold_mine, *args)
 
-    def _fold(self, each: _Round, source: np.ndarray, mine: memoryview) -> None:
-        start, stop, piece, _ = each
-        args = source, mine, self._meeting.tag, self._recipe, start, stop, piece
-        if (status := self._fold_mine(*args)) >= 0:
-            self._meeting.persist(status, self._fold_mine, *args)
-
-    def _share(self, each: _Round, mine: memoryview, out: np.ndarray, lost: bool) -> None:
-        start, stop, piece, _ = each
-        args = mine, out, self._meeting.tag, lost, self._size, start, stop, piece
-        if (status := self._share_mine(*args)) >= 0:
-            status = self._meeting.persist(status, self._share_mine, *args)
-        self._overflowed |= status == FLAGGED
+    def _share(self, batch: _Batch, out: np.ndarray, lost: bool) -> None:
+        for (start, stop, piece, _), _, mine in batch.rounds:
+            args = mine, out, self._meeting.tag, lost, self._size, start, stop, piece
+            if (status := self._share_mine(*args)) >= 0:
+                status = self._meeting.persist(status, self._share_mine, *args)
+            self._overflowed |= status == FLAGGED

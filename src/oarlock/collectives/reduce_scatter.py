@@ -115,6 +115,6 @@ class ReduceScatter:
                 fold(source, np.asarray(data))
             parts = {ranks[row]: data[at : at + part_bytes] for row, at in zip(rows, offsets, strict=True)}
             result = bytes_of(out)[start * self._out_size : stop * self._out_size]
-            return crossing.plan_fold(parts, parts.pop(me), result)((), ())
+            return crossing.travel([crossing.folding_leg(parts, parts.pop(me), result)])
 
         return run

@@ -69,6 +69,7 @@ PyObject *invoke(Body *body, const char *format, PyObject *self, PyObject *const
     if (!(condition)) return PyErr_Format(PyExc_ValueError, "out of range: " #condition)
 
 extern PyObject *CorruptFrame;
+extern int64_t patience_ns; /* Of the collective under way. Only its own thread uses it. */
 extern int64_t forks; /* Between the first process and this one. A child must not answer for its parent. */
 extern PyMethodDef frame_functions[], fold_functions[], wait_functions[], swap_functions[], carry_functions[], chute_functions[];
 extern PyMethodDef counters_methods[], ring_methods[], island_methods[];

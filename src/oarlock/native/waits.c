@@ -77,8 +77,15 @@ static long await_for(Shared *self, int64_t target, int64_t yield_ns, int64_t li
     return i < self->count ? (long)i : -1;
 }
 
+int64_t patience_ns = PATIENCE_NS;
+
+FUNCTION(set_patience, "n") {
+    patience_ns = n[0];
+    Py_RETURN_NONE;
+}
+
 long await_all(Shared *self, int64_t target) {
-    long lagging = await_for(self, target, self->overdue == target ? 0 : PATIENCE_NS, slice_ns);
+    long lagging = await_for(self, target, self->overdue == target ? 0 : patience_ns, slice_ns);
     if (lagging >= 0) self->overdue = target;
     return lagging;
 }
@@ -138,4 +145,4 @@ FUNCTION(ping, "nrn") {
     Py_RETURN_NONE;
 }
 
-PyMethodDef wait_functions[] = {EXPORT(slice_ns), EXPORT(stretch_slice), EXPORT(relax), EXPORT(beat), EXPORT(ping), {NULL}};
+PyMethodDef wait_functions[] = {EXPORT(slice_ns), EXPORT(stretch_slice), EXPORT(set_patience), EXPORT(relax), EXPORT(beat), EXPORT(ping), {NULL}};
