@@ -16,6 +16,8 @@ YIELD_NS: int
 """How long a wait yields the processor before it sleeps."""
 SLICE_NS: int
 """The longest that any wait blocks, unless the slice has been stretched."""
+SENDERS: int
+"""How many threads may swap beside a collective's own."""
 MAX_PARTS: int
 """A payload may be a list of this many buffers, which are joined."""
 MARSHAL_VERSION: int
@@ -59,7 +61,7 @@ def swap(
     kind: int,
     tag: int,
     flags: int,
-    aside: bool,
+    sender: int,
     /,
 ) -> int | list[tuple[int, int]] | tuple[int, int, int]:
     """Sends and receives one frame for each entry of two dicts, by peer, for at most a slice or two.
@@ -67,11 +69,11 @@ def swap(
     `fds` has two C ints for each peer, to read and to write, and `totals` two 64-bit counts of the bytes so
     moved. The views must be contiguous, and stay alive until the swap is done. Returns everyone's flags when
     it is; a list when it must be resumed, of each awaited frame's peer and, if it is being read, when it
-    last moved, or empty if bytes moved; or what went wrong, the peer, and the errno or bytes received. One
-    other thread may swap `aside` meanwhile. That one sleeps at once when it has to wait.
+    last moved, or empty if bytes moved; or what went wrong, the peer, and the errno or bytes received. The
+    collective's own thread gives 0 as `sender`. Its senders count from 1, and sleep at once when they wait.
     """
 
-def resume_swap(aside: bool, /) -> int | list[tuple[int, int]] | tuple[int, int, int]: ...
+def resume_swap(sender: int, /) -> int | list[tuple[int, int]] | tuple[int, int, int]: ...
 def carry(state: _Bytes, span: _Bytes, fd: int, sending: bool, lender: int, address: int, /) -> int:
     """Works on one end of a span for a slice or two, without the GIL. Returns 0, an errno, or -1 at a hangup.
 

@@ -1,25 +1,25 @@
 """Keeps several batches of a long crossing in flight, so that a link never drains between them.
 
-A thread does the sending, which also gives the kernel's copies a second core. Every member starts and ends
-its legs in the same order, and reads a leg before it waits for its own sends of it, so none can deadlock
+Threads do the sending, which also gives the kernel's copies more cores. Every member starts and ends its
+legs in the same order, and reads a leg before it waits for its own sends of it, so none can deadlock
 however little the streams hold.
 """
 
 from __future__ import annotations
 
 import contextlib
-import os
 import queue
 import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 
-from oarlock._native import PATIENCE_NS, resume_swap, set_patience, slice_ns
+from oarlock._native import PATIENCE_NS, SENDERS, resume_swap, set_patience, slice_ns
 from oarlock.collectives.crossing import Leg
+from oarlock.collectives.links import is_far
 from oarlock.collectives.meeting import Meeting, Outcome, Views
 from oarlock.membership.board import PROGRESS
 
-LAG = int(os.environ.get("X_LAG", 2))
+LAG = 2
 """Batches that start between a leg's start and its end. A batch's memory is free `LAG + 1` batches later."""
 _HOPS = 2
 
@@ -28,11 +28,10 @@ Batch = tuple[Sequence[Leg], Callable[[bool], object]]
 
 
 class _Sender:
-    """Does one leg's sends after another's, and has stopped reading them once `stop` returns."""
+    """Does one leg's sends to `peers` after another's. It has stopped reading them once `close` returns."""
 
-    def __init__(self, meeting: Meeting, side: int) -> None:
-        self._side = side
-        self._meeting, self._stopped = meeting, False
+    def __init__(self, meeting: Meeting, number: int, peers: list[int]) -> None:
+        self._meeting, self._number, self._peers, self._stopped = meeting, number, peers, False
         self._due: queue.SimpleQueue[tuple[Views, int] | None] = queue.SimpleQueue()
         self._done: queue.SimpleQueue[Outcome | BaseException] = queue.SimpleQueue()
         self._awaited: list[tuple[int, int]] = []
@@ -40,13 +39,13 @@ class _Sender:
         self._thread.start()
 
     def start(self, sends: Views, flags: int) -> None:
-        self._due.put((sends, flags))
+        self._due.put(({peer: sends[peer] for peer in self._peers if peer in sends}, flags))
 
     def finish(self) -> None:
         """Waits for the oldest sends that have not been waited for."""
         self._meeting.see_through(self._look(), self._look)
 
-    def stop(self) -> None:
+    def close(self) -> None:
         self._stopped = True
         self._due.put(None)
         self._thread.join()
@@ -61,7 +60,7 @@ class _Sender:
         return outcome
 
     def _show(self, outcome: Outcome) -> Outcome:
-        """The monitor dates written bytes by progress, so writing counts even while the other thread waits."""
+        """The monitor dates written bytes by progress, so writing counts even while the collective waits."""
         self._awaited = outcome if isinstance(outcome, list) else []
         if not self._awaited:
             self._meeting.standing.words[PROGRESS] += 1
@@ -70,44 +69,48 @@ class _Sender:
     def _run(self) -> None:
         try:
             while (due := self._due.get()) and not self._stopped:
-                outcome = self._show(self._meeting.send_aside(*due, self._side))
+                outcome = self._show(self._meeting.send_aside(*due, self._number))
                 while isinstance(outcome, list) and not self._stopped:
-                    outcome = self._show(resume_swap(self._side))
+                    outcome = self._show(resume_swap(self._number))
                 self._done.put(outcome)
         except BaseException as error:
             self._done.put(error)
 
 
-def convey(meeting: Meeting, batches: Iterable[Batch]) -> None:
-    """Takes each batch only when it is about to be sent."""
+def _travel(meeting: Meeting, senders: list[_Sender], batch: Batch) -> Iterator[bool]:
+    """Yields at the end of each turn but its last."""
+    (legs, arrive), flags = batch, 0
+    # A batch of fewer legs takes as many turns, or lanes would reach their island's rounds out of order.
+    for leg in (*legs, *[None] * (_HOPS - len(legs))):
+        if leg:
+            meeting.link({*leg.sends, *leg.receives})
+            for sender in senders:
+                sender.start(leg.sends, flags)
+        yield from [True] * LAG
+        if leg:
+            flags = meeting.exchange({}, leg.receives, flags)
+            for sender in senders:
+                sender.finish()
+            flags |= leg.fold()
+    arrive(bool(flags))
 
-    def travel(legs: Sequence[Leg], arrive: Callable[[bool], object]) -> Iterator[bool]:
-        flags = 0
-        # A batch of fewer legs takes as many turns, or lanes would reach their island's rounds out of order.
-        for leg in (*legs, *[None] * (_HOPS - len(legs))):
-            if leg:
-                meeting.link({*leg.sends, *leg.receives})
-                for i, sender in enumerate(senders):
-                    sender.start(dict([*leg.sends.items()][i :: len(senders)]), flags)
-            yield from [True] * LAG
-            if leg:
-                flags = meeting.exchange({}, leg.receives, flags)
-                for sender in senders:
-                    sender.finish()
-                flags |= leg.fold()
-        arrive(bool(flags))
 
+def convey(meeting: Meeting, peers: list[int], batches: Iterable[Batch]) -> None:
+    """Takes each batch only when it is about to be sent. `peers` are all that any leg may send to."""
+    standing, waiting, flying = meeting.standing, iter(batches), deque[Iterator[bool]]()
     with contextlib.ExitStack() as stack:
-        senders = [_Sender(meeting, int(c)) for c in os.environ.get("X_S", "1")]
-        waiting, flying = iter(batches), deque[Iterator[bool]]()
-        for sender in senders:
-            stack.callback(sender.stop)
-        stack.callback(set_patience, PATIENCE_NS)
-        set_patience(int(os.environ.get("X_PAT", 0)))
+        senders = [
+            stack.enter_context(contextlib.closing(_Sender(meeting, 1 + index, peers[index::SENDERS])))
+            for index in range(min(SENDERS, len(peers)))
+        ]
+        if is_far(standing.spec, meeting.ranks[0]):
+            # Waits for a network are long, and yielding through them takes cores that its traffic needs.
+            stack.callback(set_patience, PATIENCE_NS)
+            set_patience(0)
         while (batch := next(waiting, None)) or flying:
             if batch:
-                flying.appendleft(travel(*batch))
+                flying.appendleft(_travel(meeting, senders, batch))
             if not all([next(each, False) for each in flying]):
                 flying.pop()
-            meeting.standing.moved()
-            meeting.standing.check()
+            standing.moved()
+            standing.check()

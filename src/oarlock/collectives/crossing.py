@@ -61,9 +61,9 @@ class Crossing:
         spec = meeting.standing.spec
         on_one_host = spec.part_of(ranks[0]) is spec.part_of(ranks[-1])
         self._doubling_bytes = _DOUBLING_BYTES.get(spec.transport, 0) if on_one_host else -1
-        self._others = [rank for rank in ranks if rank != self._me]
+        self.others = [rank for rank in ranks if rank != self._me]
         self._in_bytes, self._out_bytes = width(recipe, False), width(recipe, True)
-        extra = lanes * len(self._others) * (self._in_bytes - (self._in_bytes + self._out_bytes) / len(ranks))
+        extra = lanes * len(self.others) * (self._in_bytes - (self._in_bytes + self._out_bytes) / len(ranks))
         self._one_hop_items = 0.0 if len(ranks) > _ONE_HOP_PEERS else _HOP_BYTES / max(extra, 1e-9)
 
     def plan(self, data: memoryview, out: memoryview) -> Trip:
@@ -82,7 +82,7 @@ class Crossing:
         """Every member of the lane gets the same number, one or two."""
         size, out_size, me = self._in_bytes, self._out_bytes, self._me
         if (items := len(data) // size) < self._one_hop_items:
-            return [self.folding_leg(dict.fromkeys(self._others, data), data, out)]
+            return [self.folding_leg(dict.fromkeys(self.others, data), data, out)]
         owners = self._ranks[: max(1, len(data) // _PIECE_BYTES)]
         step = -(-items // len(owners))
         pieces = {rank: data[i * step * size : (i + 1) * step * size] for i, rank in enumerate(owners)}
@@ -92,13 +92,16 @@ class Crossing:
         if me not in pieces:
             return [Leg(pieces, {}), Leg({}, results)]
         mine = results.pop(me)
-        return [self.folding_leg(pieces, pieces.pop(me), mine), Leg(dict.fromkeys(self._others, mine), results)]
+        return [
+            self.folding_leg(pieces, pieces.pop(me), mine),
+            Leg(dict.fromkeys(self.others, mine), results),
+        ]
 
     def folding_leg(self, sends: Views, mine: memoryview, out: memoryview) -> Leg:
         """Folds what arrives from each of the others with `mine`."""
         size = len(mine)
-        block = _arrivals.take(size * len(self._others))
-        theirs = {rank: block[i * size : (i + 1) * size] for i, rank in enumerate(self._others)}
+        block = _arrivals.take(size * len(self.others))
+        theirs = {rank: block[i * size : (i + 1) * size] for i, rank in enumerate(self.others)}
         sources = [theirs.get(rank, mine) for rank in self._ranks]
         return Leg(sends, theirs, partial(fold, self._recipe, out, sources))
 

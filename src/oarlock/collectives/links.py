@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import ipaddress
 import threading
 from functools import partial
 
@@ -10,14 +11,20 @@ from oarlock.collectives.chutes import Chute, chute_pair
 from oarlock.collectives.couriers import Courier
 from oarlock.errors import ChannelError, Refused
 from oarlock.membership.knocks import knocking
-from oarlock.membership.messages import Wait
+from oarlock.membership.messages import Spec, Wait
 from oarlock.membership.standing import Standing
 from oarlock.membership.timing import LINK_SILENCE_S
-from oarlock.wire.handshake import Hello, dial
+from oarlock.wire.handshake import Hello, dial, split_address
 from oarlock.wire.mail import Mailbox
+from oarlock.wire.spans import narrow
 from oarlock.wire.streams import SLICE_S, Stream, Watch, deadline, pipe_pair, socket_pair
 
 _ONE_WAY = "one-way"
+
+
+def is_far(spec: Spec, rank: int) -> bool:
+    """Whether a real network leads to `rank`."""
+    return not ipaddress.ip_address(split_address(spec.part_of(rank).address)[0]).is_loopback
 
 
 class Links:
@@ -54,7 +61,8 @@ class Links:
         key, rank = (peer, purpose), self._standing.rank
         if key not in self._streams and rank < peer:
             self._streams[key] = self.dial(peer, "link", f"{rank} {purpose}".encode())
-        return self._await(key, watch)
+        narrow(stream := self._await(key, watch), buffers=False)
+        return stream
 
     def outbound(self, peer: int) -> Courier | Chute:
         """A stream that only writes to `peer`. Call it once."""

@@ -172,12 +172,12 @@ class Meeting:
         """Moves one frame to or from each peer, all at once. Returns everyone's `flags`, or-ed together."""
         if not (self._linked.issuperset(sends) and self._linked.issuperset(receives)):
             self.link({*sends, *receives})
-        outcome = swap((sends, receives), self._fds, self._link_bytes, CHUNK, self.tag, flags, False)
-        return outcome if type(outcome) is int else self.see_through(outcome, partial(resume_swap, False))
+        outcome = swap((sends, receives), self._fds, self._link_bytes, CHUNK, self.tag, flags, 0)
+        return outcome if type(outcome) is int else self.see_through(outcome, partial(resume_swap, 0))
 
-    def send_aside(self, sends: Views, flags: int, side: int) -> Outcome:
-        """Starts a swap on the collective's second thread, with peers that are linked already."""
-        return swap((sends, {}), self._fds, self._link_bytes, CHUNK, self.tag, flags, side)
+    def send_aside(self, sends: Views, flags: int, sender: int) -> Outcome:
+        """Starts a swap on one of the collective's sending threads, with peers that are linked already."""
+        return swap((sends, {}), self._fds, self._link_bytes, CHUNK, self.tag, flags, sender)
 
     def see_through(self, outcome: Outcome, resume: Callable[[], Outcome]) -> int:
         while not isinstance(outcome, int):

@@ -9,7 +9,6 @@ from __future__ import annotations
 
 import functools
 import itertools
-import os
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -30,8 +29,8 @@ _PIECE_BYTES = 1 << 10
 """The least that is worth fetching from every other member."""
 _LANE_BYTES = 4 << 10
 """The least that is worth a lane, for each stream that the lane needs."""
-_CROSSING_BYTES = int(os.environ.get("X_BATCH", 2048)) << 10
-"""What a lane carries at a time: enough to hide a network's round trip."""
+_CROSSING_BYTES = 2 << 20
+"""What a lane carries in one batch. `LAG` of them are enough to hide a network's round trip."""
 _STAGED_BYTES = 64 << 10
 """Copying up to this much in and out costs less than planning a crossing afresh for the caller's arrays."""
 
@@ -112,7 +111,7 @@ def _between_loners(meeting: Meeting, recipe: int, items: int) -> Step:
             (data[start * size : stop * size], result[start * out_size : stop * out_size])
             for start, stop in cut(0, items, _CROSSING_BYTES // size)
         )
-        convey(meeting, ((crossing.legs(*each), lost.add) for each in views))
+        convey(meeting, crossing.others, ((crossing.legs(*each), lost.add) for each in views))
         return True in lost
 
     if items * size > _STAGED_BYTES:
@@ -159,7 +158,7 @@ class _Carrier:
     """Folds each batch on the island before it crosses, and shares it there afterwards."""
 
     def __init__(self, meeting: Meeting, recipe: int, crossing: Crossing, batches: list[_Batch]) -> None:
-        self._meeting, self._travel, self._batches = meeting, crossing.travel, batches
+        self._meeting, self._crossing, self._batches = meeting, crossing, batches
         self._recipe, self._size = recipe | WIDE_OUT, width(recipe, True)
         self._fold_mine, self._share_mine = meeting.island.fold_mine, meeting.island.share_mine
         self._overflowed = False
@@ -167,7 +166,7 @@ class _Carrier:
     def run_whole(self, source: np.ndarray, out: np.ndarray) -> bool:
         self._overflowed, batch = False, self._batches[0]
         self._fold(batch, source)
-        self._share(batch, out, self._travel(batch.legs))
+        self._share(batch, out, self._crossing.travel(batch.legs))
         return self._overflowed
 
     def run_batches(self, source: np.ndarray, out: np.ndarray) -> bool:
@@ -177,7 +176,7 @@ class _Carrier:
                 yield batch.legs, functools.partial(self._share, batch, out)
 
         self._overflowed = False
-        convey(self._meeting, folded())
+        convey(self._meeting, self._crossing.others, folded())
         return self._overflowed
 
     def _fold(self, batch: _Batch, source: np.ndarray) -> None:

@@ -7,7 +7,6 @@ once, and the workers there pass it on. A push returns only when every target ha
 from __future__ import annotations
 
 import contextlib
-import ipaddress
 import itertools
 import math
 import threading
@@ -17,6 +16,7 @@ from collections.abc import Callable, Generator, Iterable, Iterator
 from dataclasses import dataclass, replace
 from functools import partial
 
+from oarlock.collectives.links import is_far
 from oarlock.controller.doors import MailDoor
 from oarlock.controller.generation import Generation
 from oarlock.controller.issuer import Issuer
@@ -27,7 +27,7 @@ from oarlock.machine import usable_cores
 from oarlock.membership.cargo import MISSING, WHOLE, Claim, Loan, Offer, Request, Seal, names_of, seated
 from oarlock.membership.timing import KILL_AFTER_S, SILENCE_S
 from oarlock.wire.gangs import Gang
-from oarlock.wire.handshake import Hello, split_address
+from oarlock.wire.handshake import Hello
 from oarlock.wire.locks import interruptible
 from oarlock.wire.pages import HUGE_BYTES
 from oarlock.wire.spans import narrow
@@ -275,9 +275,7 @@ class _Push:
         return now < self._pusher.polite_until
 
     def _is_far(self, rank: int) -> bool:
-        return not ipaddress.ip_address(
-            split_address(self._generation.spec.part_of(rank).address)[0]
-        ).is_loopback
+        return is_far(self._generation.spec, rank)
 
     def _send_stripe(self, parcel: Parcel, rank: int, offer: Offer) -> None:
         pusher, exchange = self._pusher, Exchange(self._generation, self._check, [rank, *offer.forward])

@@ -62,7 +62,7 @@ PyMODINIT_FUNC PyInit__native(void) {
     Py_XDECREF(errors);
     PyObject *module = CorruptFrame ? PyModule_Create(&definition) : NULL;
     if (!module || ADD_NUMBER(YIELD_NS) || ADD_NUMBER(SLICE_NS) || ADD_NUMBER(MAX_PARTS) || ADD_NUMBER(MARSHAL_VERSION) ||
-        ADD_NUMBER(PATIENCE_NS) ||
+        ADD_NUMBER(PATIENCE_NS) || ADD_NUMBER(SENDERS) ||
         PyModule_AddObject(module, "Numbering", PyType_FromSpec(&numbering_spec)) ||
         PyModule_AddFunctions(module, fold_functions) || PyModule_AddFunctions(module, wait_functions) ||
         PyModule_AddFunctions(module, swap_functions) || PyModule_AddFunctions(module, carry_functions) ||

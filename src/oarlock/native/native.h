@@ -8,6 +8,7 @@
 #define MIN(a, b) ((a) < (b) ? (a) : (b))
 #define MAX(a, b) ((a) > (b) ? (a) : (b))
 #define MAX_SOURCES 512
+#define SENDERS 2
 /* A wait yields for YIELD_NS before it sleeps. Inside a collective it first yields for up to PATIENCE_NS:
    one sleeper's slow wake-up would send the others to sleep too, round after round. */
 enum { YIELD_NS = 1000000, PATIENCE_NS = 15000000, SLICE_NS = 20000000 };

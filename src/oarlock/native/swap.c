@@ -1,7 +1,6 @@
 /* Moves one frame to or from each of several peers at once: the inner loop of every collective between
    islands. It can be resumed, and reports whatever goes wrong to collectives/meeting.py, which decides. */
 #include "native.h"
-#include <fcntl.h>
 #include <poll.h>
 #include <sys/uio.h>
 
@@ -15,16 +14,15 @@ typedef struct {
 } Flight;
 enum { GOING, LANDED, HUNG_UP, BROKEN, DAMAGED, UNEXPECTED };
 
-/* One collective runs at a time in a process, under a lock. It may have a second thread that only sends. */
+/* One collective runs at a time in a process, under a lock. Its thread has the first swap, and each of its senders another. */
 typedef struct {
     size_t flying;
     uint64_t tag, flags;
     uint8_t kind;
-    int lend, pipe[2], null;
     int64_t yield_until_ns;
     Flight sealed, flights[2 * MAX_SOURCES];
 } Swap;
-static Swap swaps[4];
+static Swap swaps[1 + SENDERS];
 
 /* Left until the bytes are about to go, so that they are in cache for the copy. Equal frames share a header. */
 static void seal(Swap *s, Flight *f) {
@@ -33,19 +31,11 @@ static void seal(Swap *s, Flight *f) {
     s->sealed = *f;
 }
 
-static ssize_t lend(Swap *s, int fd, struct iovec *part) {
-    if (!s->pipe[0]) pipe2(s->pipe, O_NONBLOCK), fcntl(s->pipe[1], F_SETPIPE_SZ, 1 << 20), s->null = open("/dev/null", O_WRONLY);
-    ssize_t held = vmsplice(s->pipe[1], part, 1, SPLICE_F_NONBLOCK), count = splice(s->pipe[0], NULL, fd, NULL, held, SPLICE_F_NONBLOCK);
-    int error = errno;
-    if (count < held) splice(s->pipe[0], NULL, s->null, NULL, held - MAX(count, 0), 0);
-    return errno = error, count;
-}
-
 static int advance(Swap *s, Flight *f) {
     if (!f->reading && !f->header.magic[0]) seal(s, f);
     size_t in_header = MIN(f->moved, sizeof(Header)), in_data = f->moved - in_header;
     struct iovec parts[] = {{(char *)&f->header + in_header, sizeof(Header) - in_header}, {f->data + in_data, f->size - in_data}};
-    ssize_t count = s->lend && !parts[0].iov_len ? lend(s, f->fd, parts + 1) : (f->reading ? readv : writev)(f->fd, parts, 2 - s->lend);
+    ssize_t count = (f->reading ? readv : writev)(f->fd, parts, 2);
     if (count < 0) return (f->error = errno) == EAGAIN || errno == EINTR ? GOING : BROKEN;
     if (count == 0) return HUNG_UP;
     f->moved += count, *f->total += count;
@@ -73,7 +63,8 @@ static bool board(Swap *s, PyObject *views, bool reading, Py_buffer *fds, Py_buf
 
 FUNCTION(resume_swap, "n") {
     struct pollfd ready[2 * MAX_SOURCES];
-    Swap *s = &swaps[n[0] & 3];
+    REQUIRE(n[0] <= SENDERS);
+    Swap *s = &swaps[n[0]];
     Flight *flights = s->flights;
     int outcome = GOING;
     bool moved = false;
@@ -105,9 +96,10 @@ FUNCTION(resume_swap, "n") {
 FUNCTION(swap, "orwnnnn") {
     PyObject *sends, *receives;
     if (!PyArg_ParseTuple(object, "O!O!", &PyDict_Type, &sends, &PyDict_Type, &receives)) return NULL;
-    Swap *s = &swaps[n[3] & 3];
+    REQUIRE(n[3] <= SENDERS);
+    Swap *s = &swaps[n[3]];
     int64_t began_ns = now_ns();
-    s->lend = n[3] >> 2, s->flying = 0, s->kind = n[0], s->tag = n[1], s->flags = n[2], s->sealed = (Flight){0};
+    s->flying = 0, s->kind = n[0], s->tag = n[1], s->flags = n[2], s->sealed = (Flight){0};
     s->yield_until_ns = began_ns + (n[3] ? 0 : patience_ns);
     REQUIRE(board(s, sends, false, buffer, buffer + 1, began_ns) && board(s, receives, true, buffer, buffer + 1, began_ns));
     return resume_swap_body(self, buffer, n + 3, object);

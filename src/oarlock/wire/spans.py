@@ -59,13 +59,13 @@ def hear(lane: Stream, start: int, watch: Watch) -> int:
     return int(_NUMBER.unpack(read_frame(frame, watch))[0])
 
 
-def narrow(lane: Stream) -> None:
+def narrow(lane: Stream, buffers: bool = True) -> None:
     """Keeps what is in flight on loopback TCP within the cache. Only a real link needs megabytes of it."""
     with contextlib.suppress(OSError):
         sock = socket.socket(fileno=lane.read_fd)
         try:
             if sock.family != socket.AF_UNIX and ipaddress.ip_address(sock.getsockname()[0]).is_loopback:
-                for option in (socket.SO_SNDBUF, socket.SO_RCVBUF):
+                for option in (socket.SO_SNDBUF, socket.SO_RCVBUF) if buffers else ():
                     sock.setsockopt(socket.SOL_SOCKET, option, _LOOPBACK_BYTES)
                 # Where the default is BBR, its pacing costs timers and idle time, and here prevents no loss.
                 sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
