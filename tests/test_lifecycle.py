@@ -447,3 +447,25 @@ def test_a_signal_handler_can_close_the_session_wherever_it_interrupts(where):
         print("closed")
     """
     assert rig.run(source, where).strip() == "closed"
+
+
+@pytest.mark.parametrize("lock", ["lanes._lock", "session._dispatcher.pusher.threads._lock"])
+def test_a_signal_handler_can_close_the_session_in_the_middle_of_a_push(lock):
+    source = f"""
+        import signal, numpy, oarlock
+        from oarlock.controller import lanes
+
+        def interrupt(*_):
+            with {lock}:
+                signal.raise_signal(signal.SIGTERM)
+
+        session = oarlock.Session(1)
+        signal.signal(signal.SIGTERM, lambda *_: session.close())
+        lanes.LanePool.reuse = interrupt
+        try:
+            while True:
+                session.put(numpy.ones(1 << 18))
+        except oarlock.SessionClosed:
+            print("closed")
+    """
+    assert rig.run(source).strip() == "closed"

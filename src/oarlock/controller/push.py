@@ -58,6 +58,7 @@ _FORWARDED_SPAN_BYTES = 16 << 20
 _LOAN_BYTES, _BORROWED_BYTES = 16 << 20, 128 << 20
 """A push of no more than this, to be checksummed and to be read in all, is not worth threads and stripes."""
 _PROGRESS_S = 0.1
+_this_thread = threading.local()
 
 
 class _Abandoned(Exception):
@@ -106,7 +107,17 @@ class Pusher:
     ) -> None:
         """Stages each parcel on its ranks. Raises `SessionEnded` if any byte cannot be delivered."""
         if parcels := list(parcels):
-            _Push(self, transfer, progress).deliver(parcels, keep)
+            outer = self.is_pushing()
+            try:
+                _this_thread.pushing = True
+                _Push(self, transfer, progress).deliver(parcels, keep)
+            finally:
+                _this_thread.pushing = outer
+
+    @staticmethod
+    def is_pushing() -> bool:
+        """Whether this thread is in a push, for any session, and so may hold a lock that `close` needs."""
+        return getattr(_this_thread, "pushing", False)
 
     @contextlib.contextmanager
     def lane(self, rank: int, exchange: Exchange) -> Iterator[Stream]:

@@ -206,7 +206,7 @@ class Session(Workers):
         """
         if os.getpid() != self._generation.pid:
             return
-        if self._generation.is_interrupted():
+        if self._generation.is_interrupted() or self._dispatcher.pusher.is_pushing():
             return threading.Thread(target=self.close, args=[timeout_s], name="oarlock-close").start()
         with self._closing:
             if self._closed:
