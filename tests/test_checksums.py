@@ -92,7 +92,7 @@ def test_a_damaged_contribution_in_a_pipe_is_never_summed():
             # A frame with the right tag and length, one bit of which changes after its checksum is taken.
             meeting = api.context.world._meeting
 
-            def swap_badly(views, fds, kind, tag, flags, may_wait):
+            def swap_badly(views, fds, totals, kind, tag, flags, sender):
                 frame = bytearray(frames.encode(kind, flags, tag, views[0][1]))
                 frame[-1] ^= 1
                 os.write(fds[1][1], frame)
