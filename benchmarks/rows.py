@@ -123,6 +123,9 @@ CASES = {
         [
             Line(11, "Push 512 MiB, real hosts", "one_of_link", "of the link", limit=0.9),
             Line(11, "Allreduce of 512 MiB, real hosts", "allreduce_of_link", "of the link", limit=0.9),
+            Line(
+                11, "The same, against plain TCP both ways at once", "allreduce_of_both_ways", "of the link"
+            ),
         ],
         sizes={"array": 512 * MIB},
         timeout_s=120,

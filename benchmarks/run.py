@@ -56,7 +56,8 @@ def on_real_hosts(case, hosts, seed):
         contenders.execute([sys.executable, "-m", "oarlock", "bench", *command, *common], {}, case.timeout_s)
         for command in (["push", "--to", "one", "--size", size], ["allreduce", "--sizes", size])
     )
-    figures = push | {"allreduce": allreduce, "allreduce_of_link": allreduce.get(f"{size}_of_link")}
+    shares = {f"allreduce_of_{what}": allreduce.get(f"{size}_of_{what}") for what in ("link", "both_ways")}
+    figures = push | shares | {"allreduce": allreduce}
     if error := push["error"] or allreduce["error"]:
         return figures | {"error": error}
     return figures if push["real_hosts"] else {"error": "those agents are not on separate machines"}

@@ -149,7 +149,10 @@ def test_a_wrong_step_fails_the_run():
         ("commands --transport pipe", "sends_per_s calls_per_s subset_sends_per_s round_trip_us"),
         ("allreduce --sizes 2,1MiB --dtype bfloat16 --transport tcp", "2_us 1MiB_us"),
         ("allreduce --sizes 1KiB --dtype int8 --op avg", "1KiB_us"),
-        ("allreduce --sizes 1KiB --op min --ordered --hosts 2 --link", "1KiB_us link_gb_per_s 1KiB_of_link"),
+        (
+            "allreduce --sizes 1KiB --op min --ordered --hosts 2 --link",
+            "1KiB_us link_gb_per_s 1KiB_of_link 1KiB_of_both_ways",
+        ),
         ("push --size 3MiB --arrays 100", "one_gb_per_s each_gb_per_s all_gb_per_s named_gb_per_s"),
         ("store", "gets_per_s adds_per_s"),
         ("start", "from_nothing_s from_agents_s"),

@@ -171,6 +171,7 @@ def allreduce(
     with _measuring(layout, as_json, benchmark="allreduce", **settings) as (system, figures):
         if link:
             figures["link_gb_per_s"] = links.between_hosts_gb_per_s(system.session)
+            figures["both_ways_gb_per_s"] = links.both_ways_gb_per_s(system.session)
         for name, size_bytes in sizes_bytes.items():
             elapsed_s = measure(system, size_bytes, dtype.value, op.value, duration, seed)
             figures[f"{name}_us"] = elapsed_s * 1e6
@@ -178,6 +179,7 @@ def allreduce(
                 # The least that any allreduce must send from each host.
                 least_gb = 2 * (1 - 1 / figures["hosts"]) * size_bytes / 1e9
                 figures[f"{name}_of_link"] = least_gb / elapsed_s / figures["link_gb_per_s"]
+                figures[f"{name}_of_both_ways"] = least_gb / elapsed_s / figures["both_ways_gb_per_s"]
 
 
 @app.command()

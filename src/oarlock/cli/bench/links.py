@@ -64,16 +64,30 @@ def _flood(host: str, port: int) -> None:
         list(pool.map(send, connections))
 
 
-def _open_sink(session: oarlock.Session) -> tuple[str, int, oarlock.Ref]:
-    last = session.members[-1]
-    host, worker = last.host.rpartition(":")[0].strip("[]"), session.on(last.rank)
-    listener = worker.call(_listen, host)
-    return host, worker.call(_port, listener).get(), worker.call(_drain, listener)
+def _trade(listener: socket.socket, host: str, port: int) -> float:
+    with ThreadPoolExecutor(1) as pool:
+        flood = pool.submit(_flood, host, port)
+        rate = _drain(listener)
+        flood.result()
+    return rate
+
+
+class _Sink:
+    """A listener on one worker."""
+
+    def __init__(self, session: oarlock.Session, rank: int) -> None:
+        host, self.worker = session.members[rank].host.rpartition(":")[0].strip("[]"), session.on(rank)
+        self.listener = self.worker.call(_listen, host)
+        self.address = host, self.worker.call(_port, self.listener).get()
+
+    def drain(self) -> oarlock.Ref:
+        return self.worker.call(_drain, self.listener)
 
 
 def to_last_worker_gb_per_s(session: oarlock.Session) -> float:
-    host, port, rate = _open_sink(session)
-    _flood(host, port)
+    sink = _Sink(session, len(session.members) - 1)
+    rate = sink.drain()
+    _flood(*sink.address)
     return float(rate.get())
 
 
@@ -81,6 +95,15 @@ def between_hosts_gb_per_s(session: oarlock.Session) -> float:
     """One way, from the first worker's host to the last one's."""
     if session.members[0].host == session.members[-1].host:
         raise ValueError("measuring the link between hosts needs workers on two hosts or more")
-    host, port, rate = _open_sink(session)
-    session.on(0).call(_flood, host, port).get()
+    sink = _Sink(session, len(session.members) - 1)
+    rate = sink.drain()
+    session.on(0).call(_flood, *sink.address).get()
     return float(rate.get())
+
+
+def both_ways_gb_per_s(session: oarlock.Session) -> float:
+    """Between the same two hosts, with both sending at once as in an allreduce: the slower direction."""
+    sinks = [_Sink(session, rank) for rank in (0, len(session.members) - 1)]
+    pairs = zip(sinks, reversed(sinks), strict=True)
+    rates = [sink.worker.call(_trade, sink.listener, *other.address) for sink, other in pairs]
+    return min(float(rate.get()) for rate in rates)
