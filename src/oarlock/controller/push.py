@@ -41,8 +41,8 @@ _Job = Callable[[int, int], object]
 """Gets the number of its lane, and how many lanes there are."""
 
 _LANES, _NEAR_LANES = 16, 32
-_FAR_LANES, _FAR_TURNS = 8, 16
-"""For each host across a real link: lanes, and stripes for each lane."""
+_FAR_TURNS = 8
+"""Stripes for each lane across a real link."""
 _COPYING_LANES = 6
 """Each holds two copied spans, so this bounds the memory taken to send a parcel that needs copying."""
 _POLITE_LANES, _FAR_POLITE_LANES, _POLITE_S = 1, 4, 0.5
@@ -241,8 +241,7 @@ class _Push:
         if not routes:
             return
         pusher, far = self._pusher, any(self._is_far(route.ranks[0]) for route in routes)
-        hosts = len({self._generation.spec.part_of(route.ranks[0]).address for route in routes})
-        lanes = min(_LANES, _FAR_LANES * hosts) if far else min(_NEAR_LANES, max(pusher.cores, 2))
+        lanes = _LANES if far else min(_NEAR_LANES, max(pusher.cores, 2))
         if any(route.parcel.fragmented or route.parcel.lazy for route in routes):
             lanes = min(lanes, _COPYING_LANES)
         if pusher.lends:
