@@ -13,19 +13,26 @@ from oarlock.wire.streams import Beat, Inbound, Outbound, Stream, Watch
 from oarlock.wire.values import bytes_of
 
 CHUNK_BYTES = 256 << 10
+_ENCLOSED_BYTES = 32 << 10
+"""Up to this much travels in the heading's frame, since copying it costs less than reading another."""
+_LENGTH_BYTES = 4
+_NOTHING = memoryview(b"")
 
 
 class Courier:
     def __init__(self, stream: Stream) -> None:
-        self._stream = stream
+        self._stream, self._enclosed = stream, _NOTHING
 
     def send_letter(self, heading: bytes, detail: int, number: int, array: np.ndarray, beat: Beat) -> None:
         """Sends any `heading` in one frame, and then `array` in chunks. Like the two below, it blocks.
 
         An array may go in several calls, if all but the last have a multiple of `CHUNK_BYTES`.
         """
-        opening = heading and encode(MESSAGE, detail, number, heading)
-        for chunk in _chunks(array) or [memoryview(b"")]:
+        opening, enclosed = b"", bool(heading) and array.nbytes <= _ENCLOSED_BYTES
+        if heading:
+            parts = [len(heading).to_bytes(_LENGTH_BYTES), heading, array if enclosed else _NOTHING]
+            opening = encode(MESSAGE, detail, number, parts)
+        for chunk in [_NOTHING] if enclosed else _chunks(array):
             header = encode_header(CHUNK, 0, number, chunk) if chunk else b""
             frame = Outbound(self._stream, opening + header, chunk)
             _persist(frame.advance, self._stream.wait_writable, beat)
@@ -35,9 +42,14 @@ class Courier:
         """Returns its detail too."""
         frame = Inbound(self._stream, limit_bytes=MAX_PAYLOAD_BYTES)
         _persist(frame.advance, self._stream.wait_readable, beat)
-        return frame.detail, bytes(frame.payload)
+        end = _LENGTH_BYTES + int.from_bytes(frame.payload[:_LENGTH_BYTES])
+        self._enclosed = frame.payload[end:]
+        return frame.detail, bytes(frame.payload[_LENGTH_BYTES:end])
 
     def receive_chunks(self, number: int, array: np.ndarray, beat: Beat) -> None:
+        if self._enclosed:
+            bytes_of(array)[:], self._enclosed = self._enclosed, _NOTHING
+            return
         for chunk in _chunks(array):
             _persist(Inbound(self._stream, chunk, number).advance, self._stream.wait_readable, beat)
 
