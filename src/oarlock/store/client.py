@@ -193,7 +193,7 @@ class Store:
             )
         lane = self._idle_lane() or self._new_lane()
         try:
-            kind, _, _, reply = lane.exchange(payload, isinstance(request, p.Write))
+            kind, _, _, reply = lane.exchange(payload, isinstance(request, p.Write), type(request) is p.Wait)
         except Unreachable as error:
             status.ended = status.ended or Cause.of(StoreLost, str(error))
             raise status.ended.error(status.generation) from None

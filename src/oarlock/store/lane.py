@@ -13,6 +13,7 @@ import time
 import msgspec
 
 from oarlock.errors import ChannelError, ChannelTimeout, CorruptFrame, Refused
+from oarlock.store.doze import Doze
 from oarlock.store.protocol import FORGOTTEN, MAX_HOLD_S, ROUTE, WELCOME, nearby_name
 from oarlock.wire.channel import Channel
 from oarlock.wire.frames import MESSAGE, Frame, encode
@@ -43,8 +44,9 @@ class Lane:
         self._silent_s = self._ticked = 0.0
         self._overdue_s = _OVERDUE_S
         self._most_moved_bytes = 0
+        self._doze: Doze | None = None
 
-    def exchange(self, payload: bytes, is_write: bool) -> Frame:
+    def exchange(self, payload: bytes, is_write: bool, may_hold: bool = False) -> Frame:
         """Returns the reply. Raises `Unreachable`, `Refused`, `SessionEnded` or what the watch raises."""
         if self._unfinished:
             # A second Ctrl-C can interrupt the clean-up after the first.
@@ -59,7 +61,7 @@ class Lane:
             try:
                 channel = self._channel or self._connect(in_doubt)
                 in_doubt = is_write
-                return self._attempt(channel, request)
+                return self._attempt(channel, request, None if may_hold else self._doze)
             except ChannelError as error:
                 self.close()
                 self._back_off(backoff_s, error)
@@ -74,6 +76,7 @@ class Lane:
         nearby = dial_nearby(nearby_name(self.generation), *how) if self._same_host else None
         stream, answer = nearby or dial(self._address, *how)
         self._channel = channel = Channel(stream)
+        self._doze = Doze() if nearby else None
         self.generation = answer.generation
         kind, _, client, _ = channel.next(self._check)
         if kind != WELCOME:
@@ -83,17 +86,24 @@ class Lane:
         self._id = client
         return channel
 
-    def _attempt(self, channel: Channel, request: bytes) -> Frame:
+    def _attempt(self, channel: Channel, request: bytes, doze: Doze | None) -> Frame:
         stream, start_bytes = channel.stream, channel.received_bytes
         sent = channel.post(request)
         while not sent:
             self._progress(len(request) - len(channel.unsent))
             stream.wait_writable(self._check)
             sent = channel.flush()
-        stream.wait_readable(self._check)
-        while not (frames := channel.receive()):
-            self._progress(len(request) + channel.received_bytes - start_bytes)
+        frames = []
+        if doze and (doze_s := doze.begin(time.monotonic())):
+            time.sleep(doze_s)
+            frames = channel.receive()
+        if was_woken := not frames:
             stream.wait_readable(self._check)
+            while not (frames := channel.receive()):
+                self._progress(len(request) + channel.received_bytes - start_bytes)
+                stream.wait_readable(self._check)
+        if doze:
+            doze.end(time.monotonic(), was_woken)
         if len(frames) > 1 or frames[0][2] != self._number:
             raise CorruptFrame("the store answered a request that was not made")
         self._unfinished = False
