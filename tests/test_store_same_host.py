@@ -1,12 +1,15 @@
 """Store clients on the store's own host. They are given a proxy's address, so any use of TCP shows."""
 
 import os
+import sys
 import threading
+import time
 
 import pytest
 from store_rig import Proxy, StoreProcess, cut
 
 from oarlock.errors import StoreLost
+from oarlock.store.doze import Doze
 
 
 @pytest.fixture
@@ -39,3 +42,36 @@ def test_a_client_falls_back_to_tcp_when_the_unix_socket_is_another_users(proxie
     with server.client(proxy.address, generation=server.generation, same_host=True) as store:
         assert store.add("n", 1) == 1
     assert proxy.on_request is None
+
+
+def dozes(doze, count, turn_s, ahead, pause_s=0.0):
+    """The doze before each of `count` replies, which each come `turn_s` after their request."""
+    lengths, now = [], doze._answered_at
+    for _ in range(count):
+        lengths.append(length_s := doze.begin(now := now + pause_s))
+        doze.end(now := now + max(turn_s, length_s), length_s < turn_s, ahead)
+    return lengths
+
+
+def test_a_doze_follows_the_queue_and_ends_with_it():
+    doze = Doze()
+    for turn_s in (0.001, 0.003, 0.0003):
+        settled = dozes(doze, 300, turn_s, 63)[100:]
+        assert sum(length_s >= turn_s for length_s in settled) > 0.9 * len(settled)
+        assert max(settled) <= 1.25 * turn_s
+    assert max(dozes(doze, 100, 1.0, 63)) <= 0.005
+    assert not any(dozes(doze, 100, 0.001, 0)[2:])
+    assert not any(dozes(doze, 100, 0.001, 63, pause_s=0.001))
+
+
+def test_a_client_dozes_only_among_others_and_its_adds_count_once(proxied, monkeypatch):
+    server, slept, sleep = proxied[0], [], time.sleep
+    store, other = (server.client(same_host=True) for _ in range(2))
+    monkeypatch.setattr(sys.modules[Doze.__module__], "_PAUSE_S", 60)
+    monkeypatch.setattr(time, "sleep", lambda seconds: (slept.append(seconds), sleep(seconds)))
+    assert [store.add("n", 1) for _ in range(50)] == list(range(1, 51))
+    assert not slept
+    for total in range(51, 61):
+        assert [other.get("n") for _ in range(20)] == [b"%d" % (total - 1)] * 20
+        assert store.add("n", 1) == total
+    assert len(slept) == 6

@@ -1,38 +1,36 @@
 """How long a client on the store's host sleeps before it looks for its reply. It reads no clock.
 
-Waking a client costs the store more than serving it. So while requests queue, a client that asks again and
-again sleeps for about as long as its turn takes, and the store finds nobody to wake.
+Waking a client costs the store more than serving it. So a client that asks again and again, among many
+others, sleeps for about as long as its turn takes, and the store finds nobody to wake.
 """
 
 from __future__ import annotations
 
+_CROWD, _RUN, _PAUSE_S = 12, 4, 0.0002
+"""It dozes after `_RUN` requests with no pause between, each behind `_CROWD` or more of others'.
+One lucky turn does not end that, but two do."""
 _SHORTEST_S, _LONGEST_S = 0.0001, 0.005
-_QUEUED_S = 0.0002
-"""A reply that takes longer than this was held up by other clients."""
-_PAUSE_S = 0.0002
-"""After a longer pause between requests, what the last one met says nothing about the next."""
-_GROWTH, _DECAY = 1.2, 0.995
-"""Decay compounds, so that about one doze in ten is too short, and dozing ends soon after the queue does."""
+_GROWTH, _DECAY = 1.2, 0.998
+"""Decay compounds, so that few dozes are too short, and one that is far too long does not last."""
 
 
 class Doze:
     def __init__(self) -> None:
-        self._length_s, self._decay = 0.0, 1.0
-        self._asked_at = self._answered_at = 0.0
+        self._length_s, self._decay, self._answered_at, self._run = _SHORTEST_S, 1.0, 0.0, 0
 
     def begin(self, now: float) -> float:
         """Seconds to sleep, for a request that has just been sent."""
         if now - self._answered_at > _PAUSE_S:
-            self._length_s = 0.0
-        self._asked_at = now
-        return self._length_s
+            self._run = 0
+        return self._length_s if self._run >= _RUN else 0.0
 
-    def end(self, now: float, was_woken: bool) -> None:
-        self._answered_at, waited_s = now, now - self._asked_at
-        if was_woken and waited_s > _QUEUED_S:
-            self._length_s, self._decay = min(self._length_s * _GROWTH or waited_s / 2, _LONGEST_S), 1.0
-        elif self._length_s:
-            self._decay *= _DECAY
-            self._length_s *= self._decay
-            if self._length_s < _SHORTEST_S:
-                self._length_s = 0.0
+    def end(self, now: float, was_woken: bool, ahead: int) -> None:
+        """`ahead` is how many replies went to others between this client's last two."""
+        if self._run >= _RUN:
+            self._decay = 1.0 if was_woken else self._decay * _DECAY
+            length_s = self._length_s * (_GROWTH if was_woken else self._decay)
+            self._length_s = min(max(length_s, _SHORTEST_S), _LONGEST_S)
+        self._answered_at, self._run = (
+            now,
+            min(self._run + 1, 2 * _RUN) if ahead >= _CROWD else self._run // 2,
+        )

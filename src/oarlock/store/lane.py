@@ -103,7 +103,7 @@ class Lane:
                 self._progress(len(request) + channel.received_bytes - start_bytes)
                 stream.wait_readable(self._check)
         if doze:
-            doze.end(time.monotonic(), was_woken)
+            doze.end(time.monotonic(), was_woken, frames[0][1])
         if len(frames) > 1 or frames[0][2] != self._number:
             raise CorruptFrame("the store answered a request that was not made")
         self._unfinished = False

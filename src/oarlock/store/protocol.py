@@ -1,7 +1,8 @@
 """What a store and its clients say to each other, and the limits on it.
 
 The store opens each connection with a `WELCOME` frame whose number is the client's id. The client then
-sends one numbered request at a time, and each gets one reply with the same number.
+sends one numbered request at a time, and each gets one reply with the same number. A reply's detail is how
+many went to other clients since this one's last.
 """
 
 from __future__ import annotations

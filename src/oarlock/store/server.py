@@ -22,11 +22,15 @@ from oarlock.wire.handshake import Admission, Answer, Gate, Hello, listen_nearby
 from oarlock.wire.loop import Connection, Loop
 from oarlock.wire.streams import Stream
 
+_DETAIL_MASK = (1 << 32) - 1
+
 
 class _Client(Connection):
     def __init__(self, server: StoreServer, stream: Stream, client: int) -> None:
         super().__init__(server.loop, Channel(stream), self._serve, lambda _: server._drop(self))
         self.id, self._server, self._parsed_bytes = client, server, 0
+        self.replies_then = server._replies
+        """How many replies the store had sent, when it last sent this client one."""
         self.on_drained = lambda: server._account(self)
 
     @property
@@ -69,7 +73,7 @@ class StoreServer:
         self._state = State(self._send, limits)
         self._clients: dict[int, _Client] = {}
         self._buffered: dict[_Client, int] = {}
-        self._buffered_bytes = 0
+        self._buffered_bytes = self._replies = 0
         Gate(loop, listener, secret, self._admit)
         Gate(loop, listen_nearby(nearby_name(generation)), secret, self._admit)
 
@@ -102,7 +106,10 @@ class StoreServer:
         client.post(encode(WELCOME, 0, client.id, b""))
 
     def _send(self, client: int, number: int, reply: Reply) -> None:
-        self._clients[client].post(encode(reply[0], 0, number, reply[1]))
+        asker = self._clients[client]
+        ahead = (self._replies - asker.replies_then) & _DETAIL_MASK
+        asker.replies_then = self._replies = self._replies + 1
+        asker.post(encode(reply[0], ahead, number, reply[1]))
 
     def _account(self, client: _Client) -> None:
         size_bytes = client.buffered_bytes
