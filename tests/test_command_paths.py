@@ -5,6 +5,7 @@ import mmap
 import os
 import random
 import signal
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -225,3 +226,15 @@ def test_an_ending_after_the_last_result_was_taken_leaves_nothing_unfinished():
         os.kill(session.members[1].pid, signal.SIGKILL)
         until(lambda: session.ending)
     assert isinstance(session.ending, oarlock.WorkerLost)
+
+
+def test_dropping_a_ref_runs_no_python_for_ctrl_c_to_land_in(local, monkeypatch):
+    events = []
+    monkeypatch.setattr(sys, "unraisablehook", events.append)
+    refs = [local.call(np.ones, 10), oarlock.Ref.__new__(oarlock.Ref)]  # As Ctrl-C leaves one half made.
+    command = refs[0].command
+    sys.setprofile(lambda frame, event, _: event == "call" and events.append(frame))
+    refs.clear()
+    sys.setprofile(None)
+    assert not events
+    assert not local.call(lambda: command in oarlock.membership.commands.held).get()

@@ -12,7 +12,6 @@ import marshal
 import queue
 import threading
 import time
-from collections import deque
 from collections.abc import Callable, Generator
 from concurrent.futures import Future
 from typing import Any, TypeAlias
@@ -70,8 +69,9 @@ class Fetches:
         self, generation: Generation, issuer: Issuer, sets: RankSets, on_error: ErrorHandler | None
     ) -> None:
         self._generation, self._issuer, self._sets = generation, issuer, sets
-        self._results, self._ports = generation.results, generation.ports
-        self._is_reading = holding(self._results.lock)
+        self.results, self._ports = generation.results, generation.ports
+        self.trifles = issuer.trifles
+        self._is_reading = holding(self.results.lock)
         self._on_error = on_error or (lambda error: _log.error("%s", error))
         self._errands: queue.SimpleQueue[Callable[[], object] | None] = queue.SimpleQueue()
         self._ripe: CommandError | None = None
@@ -88,14 +88,14 @@ class Fetches:
                 _log.exception("a future's callback raised")
             del errand
             # With several requests under way, changing listeners for each would cost more than it saves.
-            if len(self._results.requests) == 1 and self._errands.empty():
+            if len(self.results.requests) == 1 and self._errands.empty():
                 # A reader that raised has ended the generation, which the futures will hear.
                 with contextlib.suppress(Exception):
                     self._ports.ear.borrow(self._errands.empty)
 
     def _watch_for(self, fetch: Need) -> None:
         """Yields for the one request's answer, as a worker in a collective does, until the core is wanted."""
-        requests, start_s, start_cpu_s = self._results.requests, time.monotonic(), time.thread_time()
+        requests, start_s, start_cpu_s = self.results.requests, time.monotonic(), time.thread_time()
         with contextlib.suppress(Exception):
             while len(requests) == 1 and self._errands.empty() and self._ports.hurry(*fetch) and requests:
                 waited_s = time.monotonic() - start_s
@@ -108,8 +108,8 @@ class Fetches:
 
     def _report_ripe(self) -> None:
         """Reports errors a tick late, so that a fetch issued just after its command can claim one."""
-        unreported = self._results.unreported
-        with self._results.lock:
+        unreported = self.results.unreported
+        with self.results.lock:
             ripe = unreported.index(self._ripe) + 1 if self._ripe and self._ripe in unreported else 0
             errors = self._take_unreported(ripe)
             self._ripe = unreported[-1] if unreported else None
@@ -119,7 +119,7 @@ class Fetches:
     def _take_unreported(self, count: int) -> list[CommandError]:
         if not count:
             return []
-        unreported, awaited = self._results.unreported, self._results.is_awaited()
+        unreported, awaited = self.results.unreported, self.results.is_awaited()
         errors = [unreported.popleft() for _ in range(count)]
         # A fetch that awaits one may yet time out, or get the generation's ending instead.
         unreported.extendleft(filter(awaited, reversed(errors)))
@@ -134,16 +134,16 @@ class Fetches:
 
     def _mark_seen(self, error: BaseException | None) -> None:
         self._generation.end_seen |= isinstance(error, SessionEnded)
-        with self._results.lock:
-            self._results.mark_seen(error)
+        with self.results.lock:
+            self.results.mark_seen(error)
 
     def _submit(self, request: Request, rank: int | None, timeout_s: float | None = None) -> Need:
         """The last of a fetch's needs is the command whose result it wants."""
         command, ranks = request.needs[-1]
         if len(request.needs) > 1:
             ranks = self._sets.of(frozenset().union(*(each.members for _, each in request.needs)))
-        with self._results.lock:
-            self._results.add(request)
+        with self.results.lock:
+            self.results.add(request)
         kind, payload = (FETCH, marshal.dumps((request.id, command, rank))) if request.count else (SYNC, b"")
         if timeout_s is None:
             return self._issuer.issue(kind, 0, payload, ranks), ranks
@@ -167,8 +167,8 @@ class Fetches:
                 if not settled.acquire(True, max(0, start + limit_s - time.monotonic())):
                     raise TimeoutError
         except BaseException as error:
-            with self._results.lock:
-                self._results.requests.pop(request.id, None)
+            with self.results.lock:
+                self.results.requests.pop(request.id, None)
             if type(error) is TimeoutError and not error.args:
                 raise TimeoutError(f"command {needs[-1][0]} did not finish within {timeout_s:g} s") from None
             raise
@@ -179,7 +179,7 @@ class Fetches:
 
         Nothing can alter such a value, and no command has followed, so a fetch would return the same.
         """
-        issuer, results = self._issuer, self._results
+        issuer, results = self._issuer, self.results
         numbering = issuer.numbering
         if (
             issuer.offered != command
@@ -197,10 +197,6 @@ class Fetches:
             return NO_OFFER
         issuer.next_call = OFFER
         return marshal.loads(payload)
-
-    def bin_for(self, command: int) -> deque[int]:
-        """Where the ref of an offer that was taken goes when it is dropped."""
-        return self._issuer.freed if command == self._results.bulky else self._issuer.trifles
 
     def get(self, needs: list[Need], rank: int | None, timeout_s: float | None) -> list[Any]:
         """The value of `rank`, or with None, of every rank that holds one."""
@@ -245,7 +241,7 @@ class Fetches:
         with contextlib.suppress(SessionEnded):  # The future has it.
             fetch = self._submit(request, rank)
             self._ports.flush()
-            if len(self._results.requests) <= 1:
+            if len(self.results.requests) <= 1:
                 self._issuer.next_call = CALL
                 if self._eager and not fetch[1].mask:
                     self._hand_over(lambda: self._watch_for(fetch))
@@ -262,17 +258,17 @@ class Fetches:
             raise error
 
     def raise_unseen(self) -> None:
-        with self._results.lock:
-            errors = self._take_unreported(len(self._results.unreported))
-            unseen = self._results.unseen
+        with self.results.lock:
+            errors = self._take_unreported(len(self.results.unreported))
+            unseen = self.results.unseen
             first = unseen.pop(min(unseen)) if unseen else None
         self._report(errors)
         if first:
             raise copy.copy(first)
 
     def close(self, timeout_s: float) -> None:
-        with self._results.lock:
-            errors = self._take_unreported(len(self._results.unreported))
+        with self.results.lock:
+            errors = self._take_unreported(len(self.results.unreported))
         self._hand_over(lambda: self._report(errors))
         self._hand_over(None)
         if threading.current_thread() is not self._courier:

@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import operator
 from collections import deque
 from collections.abc import Callable
+from functools import partial
 from typing import Any, NoReturn
 
 from oarlock.controller.fetches import NO_OFFER, Fetch, Fetches
@@ -16,17 +18,18 @@ from oarlock.wire.values import Handle
 class Ref(Handle):
     """One command's result on each worker that ran it. The values are freed when the ref is dropped."""
 
-    __slots__ = ("__weakref__", "_freed", "command", "fetches", "holders", "sources")
+    __slots__ = ("__weakref__", "_release", "command", "fetches", "holders", "sources")
 
     def __init__(
         self, fetches: Fetches, freed: deque[int], command: int, holders: Ranks, sources: tuple[Need, ...]
     ) -> None:
-        self.fetches, self._freed, self.command, self.holders = fetches, freed, command, holders
+        self._release = partial(freed.append, command)
+        self.fetches, self.command, self.holders = fetches, command, holders
         self.sources = sources
         """Unconfirmed commands that fed this one and also ran elsewhere, where they may yet fail."""
 
-    def __del__(self) -> None:
-        self._freed.append(self.command)
+    # Native, because Ctrl-C can land in a Python function, and would be lost along with the release.
+    __del__ = property(operator.attrgetter("_release"))
 
     def __repr__(self) -> str:
         return f"<Ref to the result of command {self.command}>"
@@ -49,13 +52,13 @@ class Ref(Handle):
 
         Raises `CommandError` if the command failed on any worker, `SessionEnded`, or `TimeoutError`.
         """
-        if (
-            rank is None
-            and not self.sources
-            and (value := self.fetches.take_offer(self.command)) is not NO_OFFER
-        ):
-            self._freed = self.fetches.bin_for(self.command)
-            return value
+        if rank is None and not self.sources:
+            fetches, command = self.fetches, self.command
+            as_trifle = partial(fetches.trifles.append, command)
+            if (value := fetches.take_offer(command)) is not NO_OFFER:
+                if command != fetches.results.bulky:
+                    self._release = as_trifle
+                return value
         needs = [*self.sources, (self.command, self.holders)]
         return self.fetches.get(needs, self._holder(rank), timeout_s)[0]
 

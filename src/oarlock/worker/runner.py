@@ -31,6 +31,7 @@ _BATCH_BYTES = 1024
 """How much to take from a ring at a time. A fetch need not wait while all that is behind it is decoded."""
 _CALLS = 1 << SEND | 1 << CALL | 1 << commands.OFFER
 """The kinds that may be `POSITIONAL`, and that a ring then unmarshals if they are brief."""
+_TINY = frozenset({int, float, bool, type(None)})
 _IMPORT_REMEDY = (
     "Each host must be able to import that module. Install it there, or send it along with "
     "cloudpickle.register_pickle_by_value(module).\n"
@@ -132,7 +133,7 @@ class Runner:
     def _offer(self, form: int, number: int, payload: Payload) -> None:
         self._call(form, number, payload)
         self._eager_until = number + _EAGER_COMMANDS
-        if number in held:
+        if number in held and (not self._standing.rank or type(held[number]) not in _TINY):
             self._replier.offer(number, held[number])
 
     def _scatter(self, form: int, number: int, payload: Payload) -> None:
