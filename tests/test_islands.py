@@ -43,6 +43,52 @@ def test_an_element_damaged_in_either_half_of_a_reduction_is_refused(half, at):
         step(*(owner if half == "input" else other))
 
 
+def pooled(places):
+    """The memory, and for each member a function that works on a sum, in place, for as long as it can."""
+    memory = mmap.mmap(-1, (places + 1) * STRIDE)
+    islands = [Island(memoryview(memory), STRIDE, places, place) for place in range(places)]
+    return memory, [
+        lambda x, tag=TAG, island=island: island.reduce_pooled(x, x, tag, RECIPE, 0, ITEMS, PIECE)
+        for island in islands
+    ]
+
+
+@pytest.mark.parametrize("half", ["input", "result"])
+@pytest.mark.parametrize("at", [0, 256, PIECE, ITEMS - 1])
+def test_an_element_damaged_in_either_half_of_a_pooled_reduction_is_refused(half, at):
+    memory, (first, second, last) = pooled(MEMBERS)
+    x = np.zeros((MEMBERS, ITEMS), "f4")
+    x[0, at], x[2, at] = 1.2345, 5.4321
+    assert first(x[0]) >= 0 and second(x[1]) >= 0
+    if half == "result":
+        assert last(x[2]) == -1
+    memory[memory.find(x[0 if half == "input" else 2, at].tobytes())] ^= 1
+    with pytest.raises(CorruptFrame, match="checksum"):
+        last(x[2]) if half == "input" else first(x[0])
+
+
+def test_one_member_folds_for_all_and_may_begin_the_next_sum_before_they_have_looked():
+    _, steps = pooled(MEMBERS)
+    sums = np.random.default_rng(0).integers(0, 99, (4, MEMBERS, ITEMS)).astype("f4")
+    expected = np.broadcast_to(sums.sum(1, keepdims=True), sums.shape).copy()
+    at = [0] * MEMBERS
+    for place in itertools.islice(itertools.cycle(range(MEMBERS)), 8 * MEMBERS):
+        while (
+            at[place] < len(sums)
+            and (status := steps[place](sums[at[place], place], TAG + 2 * at[place])) < 0
+        ):
+            at[place] += 1
+        assert status < MEMBERS, "a tag was taken for a mismatch"
+    assert np.array_equal(sums, expected)
+
+
+def test_nobody_folds_a_pooled_sum_on_which_members_disagree():
+    _, steps = pooled(MEMBERS)
+    x = np.ones((MEMBERS, ITEMS), "f4")
+    outcomes = [steps[place](x[place], TAG + 2 * (place == 1)) for place in [*range(MEMBERS)] * 2]
+    assert min(outcomes[2:]) >= MEMBERS and (x == 1).all()
+
+
 @pytest.mark.parametrize("start", [0, 1, 15, 16, 63])
 def test_a_huge_result_is_filled_exactly_at_any_alignment(start):
     memory, out = mmap.mmap(-1, 2 * STRIDE), np.zeros(8 << 20, "u1")

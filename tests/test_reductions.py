@@ -3,6 +3,7 @@
 import functools
 import itertools
 import math
+import os
 import random
 import time
 
@@ -84,6 +85,35 @@ def test_every_size_matches_the_reference_bit_for_bit(layout):
     ]
     with rig.open_session(7, layout) as session:
         assert wrong_cases(session, layout, cases) == []
+
+
+def test_workers_that_share_two_cores_get_the_same_bits_among_other_collectives():
+    def mixed(seed):
+        chance, rank, size = random.Random(seed), oarlock.rank(), oarlock.size()
+        for step in range(300):
+            x = np.full(chance.choice([1, 3000, 70_000, 300_000]), step + rank, "i4")
+            kind = chance.choice(["sum"] * 4 + ["overflow", "broadcast", "barrier"])
+            if kind == "sum":
+                assert (oarlock.allreduce(x, out=x) == size * step + sum(range(size))).all()
+            elif kind == "overflow":
+                x[chance.randrange(len(x))] = 1 << 30
+                with pytest.raises(OverflowError):
+                    oarlock.allreduce(x)
+            elif kind == "broadcast":
+                assert (oarlock.broadcast(x, step % size) == step + step % size).all()
+            else:
+                oarlock.barrier()
+
+    allowed = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, sorted(allowed)[-2:])
+    try:
+        session = oarlock.Session(7)
+    finally:
+        os.sched_setaffinity(0, allowed)
+    with session:
+        cases = itertools.product(STEPS, FLOATS + INTEGERS, [(1009,), (150_001,)])
+        assert wrong_cases(session, "auto", cases) == []
+        session.call(mixed, 0).gather(120)
 
 
 def test_the_controller_can_order_a_reduction_whose_data_never_passes_through_it(session, layout):

@@ -231,6 +231,14 @@ class Island:
     ) -> int:
         """`fold_mine` and then `share_mine`. All three post once, and are called again until done."""
 
+    def reduce_pooled(
+        self, source: _Bytes, out: _Bytes, tag: int, recipe: int, start: int, stop: int, piece: int, /
+    ) -> int:
+        """`reduce` in one round, in which any member folds any piece. The memory needs one more stride.
+
+        While it waits for pieces that others have claimed, it returns this member's own index.
+        """
+
     def collect(
         self, out: _Bytes, start: int, stop: int, piece_bytes: int, piece: int, first: int, step: int, /
     ) -> int:

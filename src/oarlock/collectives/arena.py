@@ -69,8 +69,9 @@ def _region_bytes(workers: int) -> int:
 
 
 def _row_offset(workers: int, row: int) -> int:
-    """Row 0 is the whole host's island. Each of the others has a berth for every worker."""
-    return _head_bytes(workers) + workers * (HELD * _region_bytes(workers) + row * _stride(workers))
+    """Row 0 is the whole host's island and its pool. Each of the others has a berth for every worker."""
+    strides = row * workers + bool(row)
+    return _head_bytes(workers) + workers * HELD * _region_bytes(workers) + strides * _stride(workers)
 
 
 def create_arena(workers: int) -> int:
@@ -86,8 +87,9 @@ class Seat:
         """`berths` is their memory and the size of one, unless the island has slots of its own."""
         self.places, self.berthed, self.region, self.berth = places, bool(berths), 0, 0
         self.stride, self.index = _LINE_BYTES if berths else _stride(len(places)), places.index(place)
-        self.pages = Pages(len(places) * self.stride, huge=False)
+        self.pages = Pages((len(places) + (not berths)) * self.stride, huge=False)
         self.island = Island(memory := self.pages.view(), self.stride, len(places), self.index, *berths)
+        memory = memory[: len(places) * self.stride]
         self.rounds = memory.cast("q")[:: self.stride // 8]
         """Each member's round number."""
         self.processors = memory.cast("q")[4 :: self.stride // 8]

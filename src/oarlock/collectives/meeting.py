@@ -24,7 +24,7 @@ from oarlock.collectives.arena import Arena
 from oarlock.collectives.links import Links
 from oarlock.collectives.spread import better_processor, move_to
 from oarlock.errors import ChannelError, CollectiveMismatch, CorruptFrame, SessionEnded
-from oarlock.membership.board import ENTERED, ENTERED_IN, HAS_LINKS, IN_GROUPS
+from oarlock.membership.board import CORES, ENTERED, ENTERED_IN, HAS_LINKS, IN_GROUPS
 from oarlock.membership.messages import Wait
 from oarlock.membership.standing import Standing
 from oarlock.membership.timing import now_ns
@@ -79,7 +79,7 @@ class Meeting:
         """The members that share memory, in the order in which they fold. `ranks` is ascending."""
         self.neighbours = next(island for island in self.islands if standing.rank in island)
         self.place = self.neighbours.index(standing.rank)
-        self._crowded = len(self.neighbours) > len(os.sched_getaffinity(0))
+        self.cores = standing.board.head[CORES]
         self.seat = arena.seat(self.neighbours)
         self.island, self._rounds = self.seat.island, self.seat.rounds
 
@@ -120,7 +120,7 @@ class Meeting:
         if self._command < 0 and self._is_world:
             self.seat.warm()
         self._command, self._base = command, command * _MIX & _MASK
-        if self._crowded and now_ns() > self._spread_ns + _SPREAD_REST_NS:
+        if len(self.neighbours) > self.cores and now_ns() > self._spread_ns + _SPREAD_REST_NS:
             self._spread_at = self._base + 2
         if self._is_world:
             standing.words[ENTERED_IN] = command
@@ -148,15 +148,16 @@ class Meeting:
         while status >= 0:
             if status >= len(self.neighbours):
                 self.disagree(self.neighbours[status - len(self.neighbours)])
-            if late := self._late():
+            if late := self._late(anybody=status == self.place):
                 self.stall(late)
             status = step(*args)
         self.standing.moved()
         return status
 
-    def _late(self) -> list[int]:
-        due = self._rounds[self.place]
-        late = (rank for rank, done in zip(self.neighbours, self._rounds, strict=True) if done < due)
+    def _late(self, anybody: bool) -> list[int]:
+        """Those who have not posted or, while pieces of a pool are being folded, all who might hold one."""
+        due, rounds = self._rounds[self.place] + anybody, zip(self.neighbours, self._rounds, strict=True)
+        late = (rank for rank, done in rounds if done < due and rank != self.standing.rank)
         return list(itertools.islice(late, _FULLY_SHOWN**2 // len(self.neighbours)))
 
     def link(self, peers: set[int]) -> None:

@@ -9,7 +9,7 @@ from __future__ import annotations
 
 import functools
 import itertools
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -62,8 +62,11 @@ def plan_allreduce(meeting: Meeting, op: str, dtype: np.dtype, items: int) -> St
         return _across_islands(meeting, recipe, items)
     if items * dtype.itemsize * members <= _ONE_ROUND_BYTES:
         return _in_one_round(meeting, recipe, items)
-    rounds = _rounds(meeting, recipe, items, members)
-    return in_turn(meeting, (_in_two_rounds(meeting, recipe, *each[:3]) for each in rounds))
+    # Where members take turns on processors, nobody should have to be switched in just to fold a piece.
+    pooled = meeting.cores < members and not meeting.seat.berthed
+    reduce = meeting.island.reduce_pooled if pooled else meeting.island.reduce
+    rounds = _rounds(meeting, recipe, items, meeting.cores if pooled else members)
+    return in_turn(meeting, (_in_pieces(meeting, reduce, recipe, *each[:3]) for each in rounds))
 
 
 def _rounds(meeting: Meeting, recipe: int, items: int, owners: int) -> Iterator[_Round]:
@@ -87,9 +90,9 @@ def _in_one_round(meeting: Meeting, recipe: int, items: int) -> Step:
     return run
 
 
-def _in_two_rounds(meeting: Meeting, recipe: int, start: int, stop: int, piece: int) -> Step:
-    reduce = meeting.island.reduce
-
+def _in_pieces(
+    meeting: Meeting, reduce: Callable[..., int], recipe: int, start: int, stop: int, piece: int
+) -> Step:
     def run(source: np.ndarray, out: np.ndarray) -> bool:
         if (status := reduce(source, out, meeting.tag, recipe, start, stop, piece)) >= 0:
             status = meeting.persist(status, reduce, source, out, meeting.tag, recipe, start, stop, piece)

@@ -23,7 +23,7 @@ from oarlock.collectives.arena import create_arena
 from oarlock.errors import ChannelError
 from oarlock.host.forks import Forwarder, adopt_orphans, describe_exit, die_with, fork
 from oarlock.machine import usable_cores
-from oarlock.membership.board import BEAT_NS, IDLE, JOINED, PID, PYTHON_BEAT_NS, Board, Row
+from oarlock.membership.board import BEAT_NS, CORES, IDLE, JOINED, PID, PYTHON_BEAT_NS, Board, Row
 from oarlock.membership.commands import OUTPUT
 from oarlock.membership.messages import Spec, WorkerReport
 from oarlock.membership.timing import now_ns
@@ -52,7 +52,7 @@ class Crew:
     ) -> None:
         self._loop, self._spec, self._board = loop, spec, board
         self._secret, self._doorbell, self._shelf = secret, doorbell, shelf
-        self._cores = usable_cores()
+        self._cores = board.head[CORES] = usable_cores()
         self._arena = create_arena(board.part.count)
         self.notes, self._notes_in = Mailbox.pair()
         pairs = {rank: Mailbox.pair() for rank in board.part.ranks}

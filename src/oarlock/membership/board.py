@@ -25,6 +25,8 @@ from oarlock.wire.rings import RingStream
 
 # Words of the head.
 LEASE_NS, ENDED = 0, 1
+CORES = 2
+"""How many the relay could use when it began, so that all its workers plan by the same number."""
 WATCHED = 8
 """Set while the controller is itself watching `done`, so that workers need not ring for it."""
 # Words of a row. Those that different threads write, or that others poll, have a cache line each.

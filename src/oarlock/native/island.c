@@ -10,8 +10,9 @@
 #include <stdatomic.h>
 
 typedef struct { uint32_t sums[MAX_SOURCES]; char data[]; } Slot;
-enum { OK = -1, OVERFLOWED = -2, DAMAGED = -3, NOBODY = MAX_SOURCES };
+enum { OK = -1, OVERFLOWED = -2, DAMAGED = -3, NOBODY = MAX_SOURCES, POOL = MAX_SOURCES };
 enum { FIRST_HALF = 1, SECOND_HALF };
+enum { POOL_COUNTS = 4 * MAX_SOURCES }; /* A round's claims: one for each piece, and one too many for each member. */
 
 static size_t room(Shared *self) { return ((self->berth_bytes ?: self->stride) - LINE_BYTES) / 2 - sizeof(Slot); }
 static size_t span(size_t piece_bytes) { return (piece_bytes + 63) / 64 * 64; }
@@ -24,6 +25,9 @@ static Slot *slot(Shared *self, size_t member, int64_t round) {
     return (Slot *)(base + LINE_BYTES + (round & 1) * (sizeof(Slot) + room(self)));
 }
 
+/* After the last member comes the pool: a counter of folded pieces, a slot for them, and a counter of claimed ones. */
+static Slot *pool(Shared *self) { return slot(self, self->count, 0); }
+
 /* A round's tag has its lowest bit replaced by a flag, which readers get or-ed over all members. */
 static void commit(Shared *self, uint64_t tag, bool flag) {
     counter(self, self->index)->tags[++self->position & 1] = (tag & ~1ULL) | flag;
@@ -31,12 +35,14 @@ static void commit(Shared *self, uint64_t tag, bool flag) {
     publish(counter(self, self->index), self->position);
 }
 
+static uint64_t own_tag(Shared *self) { return counter(self, self->index)->tags[self->position & 1] & ~1ULL; }
+
 /* Returns a member that lags, `count` plus a member whose tag differs, or a negative status. */
-static long arrive(Shared *self, uint64_t *tag) {
+static long arrive(Shared *self) {
     long status = await_all(self, self->position);
-    *tag = counter(self, self->index)->tags[self->position & 1] & ~1ULL;
+    uint64_t tag = own_tag(self);
     for (size_t m = 0; status < 0 && m < self->count; m++) {
-        uint64_t difference = counter(self, m)->tags[self->position & 1] ^ *tag;
+        uint64_t difference = counter(self, m)->tags[self->position & 1] ^ tag;
         if (difference) status = difference > 1 ? (long)(self->count + m) : OVERFLOWED;
     }
     return status;
@@ -55,7 +61,8 @@ static void read_strip(uint32_t *sum, const char *data, size_t at, size_t size, 
 }
 
 static long damaged(size_t member) {
-    PyErr_Format(CorruptFrame, "bytes in shared memory from this host's member %zu fail their checksum", member);
+    if (member >= POOL) PyErr_SetString(CorruptFrame, "a result in shared memory fails its checksum");
+    else PyErr_Format(CorruptFrame, "bytes in shared memory from this host's member %zu fail their checksum", member);
     return DAMAGED;
 }
 
@@ -90,8 +97,8 @@ static void post_runs(Shared *self, Runs runs, size_t kept, uint64_t tag, bool f
 
 /* Folds one piece of every member's round into `out`, with `own`, if given, for this one's. The sums are compared last. */
 static long fold_pieces(Shared *self, uint64_t recipe, size_t index, size_t width, size_t size, const char *own, char *out) {
-    uint64_t tag;
-    long status = arrive(self, &tag);
+    uint64_t tag = own_tag(self);
+    long status = arrive(self);
     if (status >= 0 || !size) return MAX(status, OK);
     const char *data[MAX_SOURCES], *strips[MAX_SOURCES];
     uint32_t sums[MAX_SOURCES];
@@ -112,16 +119,18 @@ static long fold_pieces(Shared *self, uint64_t recipe, size_t index, size_t widt
     return lost ? OVERFLOWED : OK;
 }
 
-/* Copies piece `index` of the members from `first` on into `runs`, but for run `kept`. */
+/* Copies piece `index` of the members from `first` on, or else the pool's pieces, into `runs`, but for run `kept`. */
 static long collect_runs(Shared *self, Runs runs, size_t index, size_t first, size_t kept, bool huge) {
-    uint64_t tag;
-    long status = arrive(self, &tag);
+    uint64_t tag = own_tag(self);
+    long status = first == POOL ? OK : arrive(self);
     if (status >= 0) return status;
     const char *data[MAX_SOURCES];
-    uint32_t sums[MAX_SOURCES];
+    uint32_t sums[MAX_SOURCES], *expected[MAX_SOURCES];
     size_t count = count_of(runs), ahead = count == 1 ? STRIPS_AHEAD * STRIP : STRIP;
     for (size_t i = 0; i < count; i++) {
-        data[i] = approach(slot(self, first + i, self->position), index, runs.width, size_of(runs, i));
+        Slot *from = first == POOL ? pool(self) : slot(self, first + i, self->position);
+        if (first == POOL) index = i;
+        data[i] = approach(from, index, runs.width, size_of(runs, i)), expected[i] = &from->sums[index];
         for (size_t at = STRIP; at < ahead; at += STRIP) prefetch(data[i], at, size_of(runs, i));
         sums[i] = seed(self->position, tag);
     }
@@ -133,7 +142,7 @@ static long collect_runs(Shared *self, Runs runs, size_t index, size_t first, si
         }
     if (huge) atomic_thread_fence(memory_order_seq_cst);
     for (size_t i = 0; i < count; i++)
-        if (i != kept && sums[i] != slot(self, first + i, self->position)->sums[index]) return damaged(first + i);
+        if (i != kept && sums[i] != *expected[i]) return damaged(first + i);
     return status;
 }
 
@@ -161,7 +170,7 @@ FUNCTION(collect, "wnnnnnn") {
 
 FUNCTION(meet, "n") {
     if (!self->posted) commit(self, n[0], false);
-    long status = arrive(self, n);
+    long status = arrive(self);
     self->posted = status >= 0;
     return report(status);
 }
@@ -206,6 +215,53 @@ FUNCTION(reduce, "rwnnnnn") {
     return report(status >= 0 || status == DAMAGED ? status : share_mine(self, n[0], status == OVERFLOWED, mine, out));
 }
 
+/* Adds to a count that starts afresh in each round, and returns what it was. Sequentially consistent, as in waits.c. */
+static size_t count_up(_Atomic int64_t *total, int64_t round, size_t more) {
+    int64_t before = *total, zero = round * POOL_COUNTS;
+    while (!atomic_compare_exchange_weak(total, &before, MAX(before, zero) + more)) {}
+    return MAX(before, zero) - zero;
+}
+
+/* Whoever is running claims the pieces, one at a time. A member fills the pool only after all have posted, and so
+   have finished with it. It counts its pieces last, so one that dies part-way leaves the pool short for good.
+
+   A full pool shows that the tags agreed and that no slot is still being read. So the next pooled round skips a
+   number, to use the slot that is still in cache. A slow member may then see its tag, which it must overlook. */
+static long fold_any(Shared *self, uint64_t tag, uint64_t recipe, Runs in, Runs out) {
+    Counter *folded = counter(self, self->count);
+    if (!self->posted) {
+        self->position += self->position && folded->value / POOL_COUNTS == self->position, self->posted = FIRST_HALF;
+        post_runs(self, in, NOBODY, tag, false);
+    }
+    long status = arrive(self);
+    if (status >= 0) return folded->value >= self->position * POOL_COUNTS + (int64_t)count_of(in) ? OK : status;
+    _Atomic int64_t *claimed = (void *)slot(self, self->count, 1);
+    size_t mine = 0, pieces = count_of(in);
+    for (size_t i; *claimed < self->position * POOL_COUNTS + (int64_t)pieces && (i = count_up(claimed, self->position, 1)) < pieces; mine++) {
+        char *result = out.data + i * out.step;
+        status = fold_pieces(self, recipe, i, in.width, size_of(in, i), NULL, result);
+        if (status >= 0 || status == DAMAGED) return status;
+        if (status == OVERFLOWED) folded->processor = self->position; /* The pool runs nowhere, so the word is free. */
+        pool(self)->sums[i] = crc(seed(self->position, own_tag(self)), result, size_of(out, i), NULL);
+        overwrite(pool(self)->data + i * span(out.width), result, size_of(out, i));
+    }
+    if (mine && count_up(&folded->value, self->position, mine) + mine == pieces) ring_bell(folded, ASLEEP);
+    return OK;
+}
+
+FUNCTION(reduce_pooled, "rwnnnnn") {
+    Runs in, out;
+    REQUIRE(cut(self, &in, buffer, n + 2, item_bytes(n[1], false)) && cut(self, &out, buffer + 1, n + 2, item_bytes(n[1], true)));
+    REQUIRE(!self->berth_bytes && (self->count + 1) * self->stride <= (size_t)self->memory.len);
+    long status = self->posted == SECOND_HALF ? OK : fold_any(self, n[0], n[1], in, out);
+    if (status != OK) return report(status);
+    Shared filled = {.memory.buf = counter(self, self->count), .count = 1, .overdue = self->overdue};
+    self->posted = await_all(&filled, self->position * POOL_COUNTS + count_of(in)) < 0 ? 0 : SECOND_HALF;
+    if (self->posted) return self->overdue = filled.overdue, report(self->index);
+    status = collect_runs(self, out, 0, POOL, NOBODY, false);
+    return report(status == OK && counter(self, self->count)->processor == self->position ? OVERFLOWED : status);
+}
+
 FUNCTION(fold_mine, "rwnnnnn") {
     Runs in;
     REQUIRE(cut(self, &in, buffer, n + 2, item_bytes(n[1], false)));
@@ -220,4 +276,4 @@ FUNCTION(share_mine, "rwnnnnnn") {
 }
 
 PyMethodDef island_methods[] = {EXPORT(resume), EXPORT(post),      EXPORT(fold_into),  EXPORT(collect),
-                                EXPORT(reduce), EXPORT(fold_mine), EXPORT(share_mine), EXPORT(meet), {NULL}};
+                                EXPORT(reduce), EXPORT(reduce_pooled), EXPORT(fold_mine), EXPORT(share_mine), EXPORT(meet), {NULL}};

@@ -8,10 +8,10 @@ import traceback
 from collections.abc import Callable
 from typing import Any
 
-from oarlock._native import slice_ns
+from oarlock._native import YIELD_NS, slice_ns
 from oarlock.errors import Cause, SessionEnded, clip
 from oarlock.membership import commands
-from oarlock.membership.board import IDLE, WATCHED
+from oarlock.membership.board import CORES, ENTERED_IN, IDLE, WATCHED
 from oarlock.membership.commands import CALL, POSITIONAL, SEND, held, resolve, spoiled
 from oarlock.membership.messages import Failure
 from oarlock.membership.standing import Standing
@@ -48,6 +48,7 @@ class Runner:
         self._functions: dict[int, Callable[..., Any]] = {}
         self._eager_until, self._mask_bytes = 0, (standing.size + 7) // 8
         self._is_herald = standing.rank == standing.board.part.first + 1
+        self._crowded, self._met_in = standing.board.part.count > standing.board.head[CORES], 0
         self._handlers: dict[int, Callable[[int, int, Payload], None]] = {
             SEND: self._send,
             CALL: self._call,
@@ -181,6 +182,10 @@ class Runner:
         self._eager_until = number + _EAGER_COMMANDS
         if not standing.board.head[WATCHED] and (standing.targets or standing.done.reached(number, 0)):
             self._replier.ring()
+        if self._crowded and self._met_in != (met_in := standing.words[ENTERED_IN]):
+            # A neighbour on this processor may be one step short of the answer that somebody waits for.
+            self._met_in = met_in
+            standing.done.reached(number, YIELD_NS)
 
     def _subset(self, form: int, number: int, payload: Payload) -> None:
         standing, width = self._standing, self._mask_bytes
