@@ -6,7 +6,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from chaos import bugs, outside, pairs, plan, runs, soak
+from chaos import bugs, late, outside, pairs, plan, runs, soak
 from chaos.promises import PROMISES
 
 
@@ -17,7 +17,10 @@ def _options():
     add("--runs", type=int, default=100, help="how many seeds to run (default 100)")
     add("--seed", type=int, default=0, help="the first seed (default 0)")
     add("--seeds", help="exactly these seeds, separated by commas")
-    add("--pairs", action="store_true", help="run the fixed pairs of faults, or those that --seeds names")
+    one_of = parser.add_mutually_exclusive_group().add_argument
+    one_of("--pairs", action="store_true", help="run the fixed pairs of faults, or those that --seeds names")
+    one_of("--late", action="store_true", help="seeds whose second fault comes seconds after the first")
+    one_of("--slow", action="store_true", help="seeds with a slow worker and a pause, which must be survived")
     add("--only", default="", help="skip seeds whose description lacks this text, such as 'kill worker'")
     add("--jobs", type=int, default=cores, help="runs at once (default: one a core)")
     add("--records", type=Path, help="where records go (default: a new temporary folder)")
@@ -63,10 +66,9 @@ def main():
     if options.plant:
         return runs.run_all([bugs.planted(options.plant)], records, 1, options.keep)
     seeds = range(pairs.COUNT) if options.pairs else range(options.seed, options.seed + options.runs)
-    plans = map(
-        (pairs if options.pairs else plan).draw,
-        map(int, options.seeds.split(",")) if options.seeds else seeds,
-    )
+    kinds = [(options.pairs, pairs.draw), (options.late, late.draw), (options.slow, late.draw_slow)]
+    draw = next((draw for asked, draw in kinds if asked), plan.draw)
+    plans = map(draw, map(int, options.seeds.split(",")) if options.seeds else seeds)
     plans = (drawn | {"tls": True} if options.tls else drawn for drawn in plans)
     chosen = [drawn for drawn in plans if options.only in plan.summary(drawn)]
     return runs.run_all(chosen, records, options.jobs, options.keep)

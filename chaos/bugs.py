@@ -11,12 +11,14 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable
+from pathlib import Path
 from types import SimpleNamespace
 from typing import NamedTuple
 
 import numpy as np
 
 import oarlock
+from chaos import late, processes
 from chaos.plan import fault, plan
 from chaos.work import VERBS
 
@@ -157,6 +159,21 @@ def patience_past_8_s(start, session, *args, **kwargs):
 def patience_behind_a_pause(start, session, *args, **kwargs):
     """Rank 2 waits for rank 0 all along, so rank 1's pause excuses nothing."""
     start(session, *args, stall_timeout_s=10.1, **kwargs)
+
+
+@bug("bound", "had the error after", oarlock.SessionEnded, "__init__", STUCK, late.passing("store", 6.5))
+def verdict_waits_for_the_store(make, *args, **kwargs):
+    """A pause at the same instant as the first fault would be over in time, and hide this."""
+    for process in processes.descendants(os.getpid()):
+        with contextlib.suppress(*processes.GONE):
+            while "(oarlock-store) T" in Path(f"/proc/{process.pid}/stat").read_text():
+                time.sleep(0.02)
+    make(*args, **kwargs)
+
+
+@bug("alarms", "WorkerStuck", oarlock, "busy", late.dawdle("before-sum", 5, 4), late.passing("agent", 4))
+def busy_ignored(busy, timeout_s):
+    return contextlib.nullcontext()
 
 
 @bug("cause", "different first causes", oarlock.Ref, "get", KILL_IN_A_SUM)

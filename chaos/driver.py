@@ -33,7 +33,8 @@ def meet_faults(plan, folder, fresh):
         traffic.stop.set()
 
     orders = threading.Thread(target=await_orders, daemon=True)
-    traffic.begin(folder, 0, [fault for fault in plan["faults"] if fault["place"]], False)
+    placed = [fault for fault in plan["faults"] if fault["place"]]
+    traffic.begin(folder, 0, placed, False, flood=plan["flood"])
     orders.start()
     traffic.stop.wait()
     traffic.finish()

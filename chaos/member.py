@@ -53,7 +53,7 @@ class Member:
         if self.faults and (fault := self.due(place)):
             traps.stand(fault)
 
-    def small(self, number):
+    def small(self, number, ballast=b""):
         self.stand_at("command")
 
     def aside(self, serial):

@@ -39,7 +39,7 @@ def plan(seed, hosts, each, transport, faults, **fields):
     load = dict(rounds=4, commands_per_s=1000, large_bytes=(2 << 20) if workers <= 16 else (1 << 20))
     layout = dict(hosts=hosts, each=each, workers=workers, transport=transport)
     rest = dict(load=load, recovery="restart", spare=False, eager=False, duration_s=0.5, hogs=0)
-    rest.update(bug="", tls=False)
+    rest.update(bug="", tls=False, flood=False)
     return {"seed": seed, **layout, "faults": faults, **rest, **fields}
 
 
@@ -155,10 +155,14 @@ def label(fault):
     return f"{fault['kind']} {fault['target']}"
 
 
+def _when(fault):
+    if fault["point"] == "late":
+        return f"{fault['after_s']:.1f} s late"
+    return f"at {fault['point']}" + (f" ({fault['place']})" if fault["place"] else "")
+
+
 def summary(plan):
-    faults = " + ".join(
-        f"{label(f)} at {f['point']}" + (f" ({f['place']})" if f["place"] else "") for f in plan["faults"]
-    )
+    faults = " + ".join(f"{label(fault)} {_when(fault)}" for fault in plan["faults"])
     where = f"{plan['hosts']} hosts" if plan["hosts"] else "a local session"
-    how = plan["transport"] + (" with TLS" if plan["tls"] else "")
+    how = plan["transport"] + (" with TLS" if plan["tls"] else "") + (", flooded" if plan["flood"] else "")
     return f"{plan['workers']} workers on {where}, {how}: {faults or 'no faults'}"

@@ -88,6 +88,8 @@ def run_all(plans, records, jobs, keep):
 
 
 def _row(plan, verdict):
+    if verdict["points"][1:] == ["late"]:
+        return f"{verdict['faults'][0]} + late"
     if len(verdict["faults"]) != 1:
         return "two faults" if verdict["faults"] else "no fault"
     row = verdict["faults"][0].replace("rank0", "worker")
@@ -100,10 +102,10 @@ def _row(plan, verdict):
 
 def _show_spread(delays):
     print("\nMilliseconds from the fault until the last survivor had the error or was gone:")
-    print(f"{'fault':28}{'runs':>6}{'ended':>6}{'min':>8}{'median':>8}{'p90':>8}{'max':>8}  its seed")
+    print(f"{'fault':32}{'runs':>6}{'ended':>6}{'min':>8}{'median':>8}{'p90':>8}{'max':>8}  its seed")
     for row, runs in sorted(delays.items()):
         ended = [delay_s * 1000 for delay_s, _ in runs if delay_s is not None]
         slowest = max((run for run in runs if run[0] is not None), default=(0, ""))[1]
         spread = np.quantile(ended, [0, 0.5, 0.9, 1], method="higher") if ended else []
         columns = "".join(f"{value:8.0f}" for value in spread)
-        print(f"{row:28}{len(runs):6}{len(ended):6}{columns}  {slowest}".rstrip())
+        print(f"{row:32}{len(runs):6}{len(ended):6}{columns}  {slowest}".rstrip())

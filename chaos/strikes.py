@@ -4,7 +4,18 @@ import asyncio
 import signal
 import time
 
+from chaos.network import CONTROLLER
 from chaos.plan import LINK_KINDS, OWN_POINTS, STOPS
+
+# Targets that are sets of connections, given the fault's host.
+LINK_SETS = {
+    "host-links": lambda link, host: link.crosses(host),
+    "command-links": lambda link, host: link.crosses(host) and link.kind == "command",
+    "report-links": lambda link, host: link.source == host and link.kind == "store",
+    "peer-links": lambda link, host: link.crosses(host) and link.kind == "peer",
+    "controller-links": lambda link, host: link.source == CONTROLLER,
+    "store-links": lambda link, host: link.kind.startswith("store"),
+}
 
 
 class Strikes:
@@ -69,7 +80,7 @@ class Strikes:
             if fault["target"] == "link":
                 return link is chosen and (not one_way or upstream == fault["upstream"])
             outward = link.sender(upstream) == host
-            return link.crosses(host) and (not one_way or outward == fault["upstream"])
+            return LINK_SETS[fault["target"]](link, host) and (not one_way or outward == fault["upstream"])
 
         if fault["kind"] == "corrupt":
             chosen.flip.add(fault["upstream"])

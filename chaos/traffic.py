@@ -30,7 +30,25 @@ BURST_S = 0.01
 STRAY_FRAMES = 8
 KEPT_BYTES = (1 << 20) + 13
 CHAIN_BYTES = 6 << 20
+FLOOD_BYTES = 1 << 18
 SALTS = 509  # Steps repeat after this many, so that a long run needs few references.
+# Each thread, and the gap between its turns.
+MIX = [
+    ("step", STEP_S),
+    ("burst", BURST_S),
+    ("aside", 0.1),
+    ("push", 0.2),
+    ("keep", 0.3),
+    ("large", 0.25),
+    ("exchange", 0.05),
+    ("store_in_workers", 0.1),
+    ("store_in_session", 0.02),
+    ("store_wait", 0),
+    ("store_client", 0.01),
+    ("store_client", 0.01),
+    ("chain", 0.1),
+]
+FLOOD = [("flood", BURST_S)]  # With no collectives, only a full queue makes anybody wait for a worker.
 
 
 def start(recorder, begin, transport, layout=None):
@@ -82,26 +100,12 @@ class Traffic:
                 self.recorder.write("stray", thread=thread, traceback=traceback.format_exc(-STRAY_FRAMES))
             self.stop.set()
 
-    def begin(self, *member_args):
+    def begin(self, *member_args, flood=False):
         with self.attempt():
             with self.recorder.call("setup"):
                 self.member = self.session.call(Member, *member_args)
                 self.session.sync()
-            for name, gap_s in [
-                ("step", STEP_S),
-                ("burst", BURST_S),
-                ("aside", 0.1),
-                ("push", 0.2),
-                ("keep", 0.3),
-                ("large", 0.25),
-                ("exchange", 0.05),
-                ("store_in_workers", 0.1),
-                ("store_in_session", 0.02),
-                ("store_wait", 0),
-                ("store_client", 0.01),
-                ("store_client", 0.01),
-                ("chain", 0.1),
-            ]:
+            for name, gap_s in FLOOD if flood else MIX:
                 label = f"{name}{len(self._threads)}"
                 thread = threading.Thread(target=self._repeat, args=(name, label, gap_s), name=label)
                 thread.daemon = True
@@ -218,6 +222,11 @@ class Traffic:
             for _ in range(int(self.load["commands_per_s"] * BURST_S)):
                 self._number += 1
                 self.session.send(operator.call, self.member, "small", self._number)
+
+    def _flood(self, rng, serial, label):
+        with self._lock, self.recorder.call("flood"):
+            self._number += 1
+            self.session.send(operator.call, self.member, "small", self._number, bytes(FLOOD_BYTES))
 
     def _aside(self, rng, serial, label):
         ranks = rng.sample(range(self.size), rng.randint(1, min(self.size, 3)))

@@ -33,6 +33,11 @@ def stand(fault):
         raise ArithmeticError("planned")
     elif fault["kind"] == "rot":
         _rot(fault)
+    elif fault["kind"] == "dawdle":
+        time.sleep(fault["slow_s"])
+        if busy_s := fault["length_s"] - fault["slow_s"]:
+            with oarlock.busy(busy_s + 5):
+                time.sleep(busy_s)
     elif fault["kind"] == "busy":
         with oarlock.busy(BUSY_S + 5):
             ctypes.PyDLL(None).sleep(BUSY_S)  # PyDLL keeps the GIL.

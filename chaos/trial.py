@@ -160,11 +160,14 @@ class Trial:
         await until(lambda: self.began or self.controller_out(), 40)
         if self.at("close"):
             return await asyncio.sleep(self.faults[0]["after_s"])
-        done = lambda: len(self.strikes.struck) == len(self.faults) or self.controller_out()  # noqa: E731
+        prompt = [fault for fault in self.faults if fault["point"] != "late"]
+        done = lambda: len(self.strikes.struck) >= len(prompt) or self.controller_out()  # noqa: E731
         if not await until(done, POINT_WAIT_S):
-            for fault in self.faults:
+            for fault in prompt:
                 if fault["kind"] in FROM_OUTSIDE:
                     self.strike_now({**fault, "point": "random"})
+        for fault in self.at("late"):
+            await until(lambda: self.strikes.closed or not self.at("late"), fault["after_s"] + POINT_WAIT_S)
 
     def strike_now(self, fault):
         link = next((link for link in self.network.links if link.kind == fault["link"]), None)
@@ -173,6 +176,8 @@ class Trial:
     def strike_companions(self):
         for fault in self.at("together"):
             self.strike_now(fault)
+        for fault in self.at("late"):
+            self.later(fault["after_s"], self.strike_now, fault)
 
     async def sample_memory(self):
         while True:

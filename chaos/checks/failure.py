@@ -1,11 +1,13 @@
 """Checks of how generations end: for a cause, for good, and leaving nothing."""
 
+import itertools
 import math
 
 from chaos.checks.facts import errors, faults_of, pauses
 from chaos.plan import STOPS, SURVIVABLE_S, label
 
 LEASE_S, VERDICT_S = 5, 0.5
+STALL_S, REPORT_S = 7, 0.25
 BLAME = {
     "kill worker": "WorkerLost",
     "freeze worker": "WorkerFrozen",
@@ -17,6 +19,7 @@ BLAME = {
     "freeze controller": "ControllerLost",
     "restart controller": "SessionClosed",
     **{f"{kind} link": "LinkFailed" for kind in ("cut", "corrupt", "blackhole", "oneway")},
+    **{f"{kind} command-links": "LinkFailed" for kind in ("blackhole", "oneway")},
 }
 
 
@@ -45,8 +48,9 @@ def first_cause(history, generation):
     others = [text for cause, text in named.items() if cause[0] != "StoreLost"]
     if len(others) > 1 and not _store_in_doubt(history, generation):
         yield f"different first causes: {' | '.join(others)}"
-    if len(faults) == 1 and faults[0]["expect"] == "ends" and not faults[0]["point"].startswith("torn"):
-        yield from _blame(faults[0], generation, named)
+    causes = [fault for fault in faults if (fault["point"], fault["expect"]) != ("late", "survives")]
+    if len(causes) == 1 and causes[0]["expect"] == "ends" and not causes[0]["point"].startswith("torn"):
+        yield from _blame(causes[0], generation, named)
 
 
 def _store_in_doubt(history, generation):
@@ -54,7 +58,7 @@ def _store_in_doubt(history, generation):
         causes = [call["error"] for call in errors(generation.controller)]
         return any(c["type"] == "StoreLost" or c["host"] in generation.hosts[:1] for c in causes)
     return any(
-        fault["target"] == "store"
+        fault["target"] in ("store", "store-links")
         or (fault["target"] in ("relay", "agent", "host", "host-links") and fault["host"] == 0)
         for fault in history.faults
         # A store outlives a short pause, and goes on answering when the relay or agent beside it is stopped.
@@ -76,6 +80,19 @@ def _blame(fault, generation, named):
             yield f"{label(fault)} (rank {fault['rank']}, host {fault['host']}) was named {kind} by {text}"
 
 
+def _progress_hidden(generation, faults):
+    """Whether a slow worker's time ran out while it or its relay was paused, or a host was cut off."""
+    for slow, other in itertools.permutations(faults, 2):
+        if slow["kind"] == "dawdle" and other["t"] < slow["t"] + STALL_S < other["healed"] + REPORT_S:
+            beside = other["target"] == "relay" and other["host"] == _host_of(generation, slow["rank"])
+            return beside or slow["pids"][0] in other["pids"] or other["target"] == "host-links"
+    return False
+
+
+def _host_of(generation, rank):
+    return list(dict.fromkeys(generation.hosts)).index(generation.hosts[rank])
+
+
 def no_false_alarm(history, generation):
     """A stall is survivable only as it really went, and two that overlap only as their whole span."""
     faults = faults_of(history, generation)
@@ -85,6 +102,8 @@ def no_false_alarm(history, generation):
         return
     stalls = [fault for fault in faults if fault["kind"] in ("pause", "stall")]
     if stalls and max(f["healed"] for f in stalls) - min(f["t"] for f in stalls) > SURVIVABLE_S:
+        return
+    if _progress_hidden(generation, faults):
         return
     if generation.epoch and not generation.start["ok"]:
         if generation is history.generations[-1]:
@@ -97,10 +116,7 @@ def no_false_alarm(history, generation):
 
 def _lapse(history, generation, rank):
     """The time from which this worker can have no lease. Its relay renews that, by asking the store."""
-    faults, host = (
-        faults_of(history, generation),
-        list(dict.fromkeys(generation.hosts)).index(generation.hosts[rank]),
-    )
+    faults, host = faults_of(history, generation), _host_of(generation, rank)
     renewers = [f for f in faults if f["target"] == "store" or (f["target"], f["host"]) == ("relay", host)]
     lost = renewers + [fault for fault in faults if fault["target"] == "controller"]
     lapses = [fault["t"] + LEASE_S for fault in lost if fault["kind"] in ("kill", "freeze")]

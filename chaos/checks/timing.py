@@ -2,13 +2,14 @@
 
 On one machine, times run from the recorded fault. Across machines the faults are unknown and clocks differ,
 so each process is timed on its own clock from its last finished reduction, which needed every member and so
-came before the fault. Time for which a process was itself stopped never counts against it.
+came before the fault. Time for which a process was itself stopped counts against it only if it
+still lacks the error a second after it woke.
 """
 
 import math
 
 from chaos.checks.facts import errors, faults_of, pauses, pid_of
-from chaos.plan import STOPS
+from chaos.plan import LINK_KINDS, STOPS
 
 BOUND_S = 10
 TOLD_S, AT_ONCE_S, KILLED_AFTER_S = 8, 1, 1
@@ -33,9 +34,12 @@ def _last_sign(history, generation, log):
     return max(event["t"] for event in log.events("tick", "begin", "end", "ran", "hello"))
 
 
-def _fatal_at(history):
-    """When the clock starts: at the first fault that must end the generation, or else at the last."""
+def _fatal_at(history, generation):
+    """When the clock starts: at the first fault that must end the generation, or did, or else at the last."""
     fatal = [fault["t"] for fault in history.faults if fault["expect"] == "ends"]
+    doubtful = [fault for fault in history.faults if fault["expect"] == "either"]
+    if len(doubtful) == 1 and not fatal and doubtful == _shown_by_waiting(history, generation):
+        return doubtful[0]["t"]
     return min(fatal) if fatal else max(fault["t"] for fault in history.faults)
 
 
@@ -57,7 +61,7 @@ def _ranks_on(generation, *hosts):
 
 def _awaited_at(history, generation, fault):
     """When somebody began to wait for a stuck worker or a silent link. Until then neither is a failure."""
-    if fault["target"] == "link":
+    if fault["kind"] in LINK_KINDS:
         moments = [
             max(e["t"], _entered(generation, _ranks_on(generation, e["to"])))
             if fault["link"] == "peer"
@@ -67,6 +71,7 @@ def _awaited_at(history, generation, fault):
         return min(moments, default=math.inf)
     others = generation.workers.keys() - {fault["rank"]}
     moments = [_entered(generation, others)]
+    moments += [call["begin"] for call in generation.controller.calls("flood") if not call["ok"]]
     if fault["place"] == "after-sum":  # Others wait as soon as they have finished the same command.
         own = generation.workers[fault["rank"]].calls("reduce")
         number = max(call["number"] for call in own if call["end"] <= fault["t"])
@@ -86,23 +91,14 @@ def _onset(history, generation):
     """When the failure that ended the generation began to be one."""
     moments = (_awaited_at(history, generation, fault) for fault in _shown_by_waiting(history, generation))
     awaited = min(moments, default=math.inf)
-    return max(_fatal_at(history), awaited) if awaited < math.inf else _fatal_at(history)
+    fatal_at = _fatal_at(history, generation)
+    return max(fatal_at, awaited) if awaited < math.inf else fatal_at
 
 
 def _held_up(history, generation):
-    """What does not count of a passing fault: the part before the onset, which it may have put off.
-
-    A link cannot be told from a silent one while a process at its end is held, so that counts for nothing.
-    """
-    if not (passing := [fault for fault in faults_of(history, generation) if fault["length_s"]]):
-        return []
-    onset, ends = _onset(history, generation), set()
-    for fault in _shown_by_waiting(history, generation):
-        for silence in _silences(history, fault):
-            hosts = silence["sender"], silence["to"]
-            logs = [generation.workers[rank] for rank in _ranks_on(generation, *hosts)]
-            ends.update(pid_of(generation, log) for log in logs + [generation.controller] * (None in hosts))
-    return [(f["t"], f["healed"] if ends & set(f["pids"]) else min(f["healed"], onset)) for f in passing]
+    """What does not count of a passing fault: the part before the onset, which it may have put off."""
+    passing = [fault for fault in faults_of(history, generation) if fault["length_s"]]
+    return [(fault["t"], min(fault["healed"], _onset(history, generation))) for fault in passing]
 
 
 def delays(history, generation, excused=()):
@@ -136,8 +132,10 @@ def delays(history, generation, excused=()):
         end = told.get(names.get(pid), math.inf)
         if pid != own:
             end = min(end, history.exits.get(pid, math.inf))
-        stopped = [(f["t"], f["healed"]) for f in faults if f["kind"] in STOPS and pid in f["pids"]]
-        delay_s = _running_s(_fatal_at(history), end, stopped + excused)
+        waking_s = AT_ONCE_S + (0 if end == told.get(names.get(pid)) else KILLED_AFTER_S)
+        stops = [(f["t"], f["healed"]) for f in faults if f["kind"] in STOPS and pid in f["pids"]]
+        stopped = [(since, to) for since, to in stops if end <= to + waking_s]
+        delay_s = _running_s(_fatal_at(history, generation), end, stopped + excused)
         found[names.get(pid, f"process {pid}")] = max(delay_s, 0)
     return found
 
@@ -146,8 +144,9 @@ def bounded(history, generation):
     for who, delay_s in delays(history, generation).items():
         if delay_s > BOUND_S:
             yield f"{who} had the error {'never' if delay_s == math.inf else f'after {delay_s:.1f} s'}"
-    slowed = [(f["t"], f["healed"]) for f in faults_of(history, generation) if f["expect"] == "survives"]
-    slowed += _held_up(history, generation)
+    faults, slowed = faults_of(history, generation), _held_up(history, generation)
+    if not any(fault["expect"] == "ends" for fault in faults):
+        slowed += [(fault["t"], fault["healed"]) for fault in faults if fault["expect"] == "survives"]
     stuck = {pid for fault in history.faults if fault["kind"] == "stuck" for pid in fault["pids"]}
     for log in generation.logs:
         if history.one_clock and pid_of(generation, log) in stuck:
