@@ -1,7 +1,7 @@
 """A second fault that comes seconds after the first, when the verdict on that is nearly due.
 
 After a lasting fault it must not delay the error. After a worker that is only slow, it must not cause one.
-Consecutive seeds go through every pair. The rest of a seed chooses the moment, the layout and the victims.
+Consecutive seeds go through every case. The rest of a seed chooses the moment, the layout and the victims.
 """
 
 import itertools
@@ -37,11 +37,10 @@ LASTING = [
     *(fault(kind, "command-links") for kind in ("blackhole", "oneway")),
 ]
 PASSING = [passing(target) for target in PROCESSES + LINKS]
-SECOND = [
-    *PASSING,
-    *(fault("freeze", target, "late", index=1) for target in PROCESSES),
-    *(fault("blackhole", target, "late", index=1) for target in LINKS),
-]
+FREEZES = [fault("freeze", target, "late", index=1) for target in PROCESSES]
+SECOND = [*PASSING, *FREEZES, *(fault("blackhole", target, "late", index=1) for target in LINKS)]
+# Beside a stuck worker and a stopped store: a watcher that stops with it, or another suspect that then moves.
+THIRD = [*PASSING[1:3], *FREEZES[1:3], dawdle("before-sum")]
 
 
 def _cases(firsts, seconds):
@@ -57,7 +56,10 @@ def _cases(firsts, seconds):
     return cases
 
 
-CASES = _cases(LASTING, SECOND)
+CASES = _cases(LASTING, SECOND) + [
+    (layouts, fault("stuck", "worker", "user", place="before-sum"), second, third | {"index": 2})
+    for layouts, second, third in itertools.product([LAYOUTS, LOCAL_LAYOUTS], [PASSING[0], FREEZES[0]], THIRD)
+]
 SLOW_CASES = _cases([dawdle(place) for place in USER_PLACES], [*PASSING, passing("peer-links")])
 
 
@@ -75,8 +77,16 @@ def _aimed(seed, cases, rng):
 def draw(seed):
     rng = random.Random(f"late/{seed}")
     drawn = _aimed(seed, CASES, rng)
-    first, second = drawn["faults"]
+    first, second, *others = drawn["faults"]
     second["after_s"] = rng.uniform(2, 5.8 if first["kind"] == "freeze" else 7.2)  # A freeze shows sooner.
+    for third in others:
+        second["after_s"] = rng.uniform(4.5, 6.3)
+        if third["kind"] == "dawdle":
+            slow_s = second["after_s"] + 0.2
+            first["rank"], third["rank"] = rng.sample(range(drawn["workers"]), 2)
+            third.update(slow_s=slow_s, length_s=slow_s)
+        else:
+            third["after_s"] = second["after_s"]
     return drawn
 
 

@@ -17,6 +17,7 @@ LASTING = [
     fault("freeze", "worker", "phase", rank=2, place="small"),
     fault("blackhole", "link", "bytes", link="peer"),
     fault("blackhole", "link", "push-bytes", count=1 << 19, expect="either"),
+    fault("oneway", "link", "bytes", link="peer"),
 ]
 _TOGETHER = dict(point="together", index=1, rank=1, host=1)
 _PASSING = dict(_TOGETHER, length_s=3.9, expect="survives")

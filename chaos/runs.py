@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor, as_completed
 
 import numpy as np
 
-from chaos.plan import summary
+from chaos.plan import label, summary
 from chaos.rig import ROOT
 
 PATIENCE_S = 300
@@ -88,8 +88,8 @@ def run_all(plans, records, jobs, keep):
 
 
 def _row(plan, verdict):
-    if verdict["points"][1:] == ["late"]:
-        return f"{verdict['faults'][0]} + late"
+    if "late" in verdict["points"]:
+        return f"{label(plan['faults'][0])} + late"
     if len(verdict["faults"]) != 1:
         return "two faults" if verdict["faults"] else "no fault"
     row = verdict["faults"][0].replace("rank0", "worker")
