@@ -50,6 +50,9 @@ def first_cause(history, generation):
         yield f"different first causes: {' | '.join(others)}"
     causes = [fault for fault in faults if (fault["point"], fault["expect"]) != ("late", "survives")]
     if len(causes) == 1 and causes[0]["expect"] == "ends" and not causes[0]["point"].startswith("torn"):
+        if _progress_hidden(generation, faults):  # Then its silence is hidden too, and it is just as stuck.
+            stuck = "WorkerStuck", causes[0]["rank"]
+            named = {cause: text for cause, text in named.items() if cause[:2] != stuck}
         yield from _blame(causes[0], generation, named)
 
 
@@ -81,9 +84,10 @@ def _blame(fault, generation, named):
 
 
 def _progress_hidden(generation, faults):
-    """Whether a slow worker's time ran out while it or its relay was paused, or a host was cut off."""
+    """Whether a slow or frozen worker's time ran out while it or its relay was paused, or a host cut off."""
     for slow, other in itertools.permutations(faults, 2):
-        if slow["kind"] == "dawdle" and other["t"] < slow["t"] + STALL_S < other["healed"] + REPORT_S:
+        overlaps = other["t"] < slow["t"] + STALL_S < other["healed"] + REPORT_S
+        if label(slow) in ("dawdle worker", "freeze worker") and other["point"] == "late" and overlaps:
             beside = other["target"] == "relay" and other["host"] == _host_of(generation, slow["rank"])
             return beside or slow["pids"][0] in other["pids"] or other["target"] == "host-links"
     return False
