@@ -161,14 +161,21 @@ def patience_behind_a_pause(start, session, *args, **kwargs):
     start(session, *args, stall_timeout_s=10.1, **kwargs)
 
 
-@bug("bound", "had the error after", oarlock.SessionEnded, "__init__", STUCK, late.passing("store", 6.5))
-def verdict_waits_for_the_store(make, *args, **kwargs):
+@bug("bound", "had the error after", oarlock.Session, "__init__", STUCK, late.passing("store", 5))
+def error_put_off_by_a_paused_store(start, session, *args, **kwargs):
     """A pause at the same instant as the first fault would be over in time, and hide this."""
-    for process in processes.descendants(os.getpid()):
+    start(session, *args, **kwargs)
+    store = next(p.pid for p in processes.descendants(os.getpid()) if p.name == "oarlock-store")
+    make = oarlock.SessionEnded.__init__
+
+    def make_late(*args, **kwargs):
         with contextlib.suppress(*processes.GONE):
-            while "(oarlock-store) T" in Path(f"/proc/{process.pid}/stat").read_text():
-                time.sleep(0.02)
-    make(*args, **kwargs)
+            if ") T " in Path(f"/proc/{store}/stat").read_text():
+                _memory.setdefault("due", time.monotonic() + late.PAUSE_S)
+        time.sleep(max(_memory.get("due", 0) - time.monotonic(), 0))
+        make(*args, **kwargs)
+
+    oarlock.SessionEnded.__init__ = make_late
 
 
 @bug("alarms", "WorkerStuck", oarlock, "busy", late.dawdle("before-sum", 5, 4), late.passing("agent", 4))
