@@ -61,7 +61,6 @@ later would be a false alarm. And in seed 904 a call outlived a pause of 4.6 s a
 took 12.2 s, though the error came 7.2 s after the worker stuck. So the old check was wrong to count every second. But its
 replacement also excused a pause of the store, a relay or a third worker while others were waiting all along. Workers now
 record when they enter each collective, and the proxy when it first holds bytes, so only the time before that is left out.
-A pause at either end of a silent link is left out too: the waiting end cannot look, and the other cannot be told from the link.
 
 Seeds seldom draw such pairs, and then the order of the two is a race: of 34 picked from the first 5,000 seeds, 4 failed the old
 check, and none failed a replay under the new one. So `--pairs` strikes 64 at the same instant. Under the exact rule, 7 of
@@ -74,6 +73,32 @@ Two rules were corrected at the same time:
 - `fencing` took a worker's lease to lapse 5 s after it stopped. But its relay renews the lease. In seed 11 the relay
   paused 2.8 s after the worker, which woke at 5.85 s to a lease that was good until 7.8 s, and to no verdict. The check now
   follows the relay and the store, and in return also counts a frozen relay as a lapse.
+
+## Late second faults
+
+A pause that starts with the first fault is over before the verdict is due, so `--pairs` could not test the claim that the times hold
+whatever else stops meanwhile. Seeds strike at most 0.3 s apart, and widening that would have changed what each of them means. So `--late` and `--slow`
+have seeds of their own. A full queue needed traffic of its own too: in the usual mix, a collective waits for the worker first.
+
+Four excuses went, since the promises do not grant them:
+
+| The checks left out | Now |
+|---|---|
+| All of a pause at either end of a silent link | It counts. Pairs 48 and 60 then took 11.1 s. |
+| All of a process's own pause, however long before the error | Only if the error follows its waking within 1 s. |
+| All of any survivable fault, from the length of a call | With a fatal fault, only the part before anybody waited. |
+| The time before a second fault, if the first was a silent link that might have been retried | The clock starts at the link, if that ended the generation. A later fault never restarts it. |
+
+The first runs, at d1d6bb4 and 66382c5, ten at once on ten shared cores:
+
+| Cases | Broke the promises | Why |
+|---|---|---|
+| 316 late pairs | 20, of which 13 passed 10 s; the worst 11.5 s | Only the controller timed its own links, and only a worker its own dial, so the store could forecast neither. No case with a stuck worker or a first freeze failed. |
+| 20 with three faults | 10; the worst 12.1 s | A forecast named one suspect, and when that one moved nothing was left of it. Workers whose relay stopped with the store waited for their lease. |
+| 45 slow workers | 4 false alarms | A store with stalled links judged from old reports, and a controller with stalled links carried out an old forecast. |
+
+The new rule that a late pause must not change the cause was too strict in two runs. A frozen worker behind a paused relay is called
+stuck, which is true, and which the promises allow.
 
 ## Wrong guesses
 

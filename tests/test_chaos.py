@@ -9,6 +9,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -17,8 +18,8 @@ import oarlock
 ROOT = Path(__file__).resolve().parent.parent
 sys.path.insert(0, str(ROOT))
 
-from chaos import bugs, outside, pairs, plan, runs, soak, traffic  # noqa: E402
-from chaos.checks import store  # noqa: E402
+from chaos import bugs, late, outside, pairs, plan, runs, soak, traffic  # noqa: E402
+from chaos.checks import failure, store  # noqa: E402
 from chaos.promises import PROMISES, verdict  # noqa: E402
 from chaos.record import History, Recorder  # noqa: E402
 from chaos.rig import make_certificates  # noqa: E402
@@ -51,6 +52,11 @@ def paired():
     return [pairs.draw(number) for number in (3, 49, 56, 39)]
 
 
+def staggered():
+    """The store stops just before its verdict on a full queue, a one-way link, a stuck or a slow worker."""
+    return [*map(late.draw, (261, 736, 723)), late.draw_slow(125)]
+
+
 def with_tls():
     plans = (drawn | {"tls": True} for drawn in sample() if drawn["hosts"])
     return [
@@ -62,7 +68,7 @@ def with_tls():
 
 @pytest.mark.long
 @pytest.mark.heavy
-@pytest.mark.parametrize("choose", [sample, with_tls, paired])
+@pytest.mark.parametrize("choose", [sample, with_tls, paired, staggered])
 def test_every_promise_holds_under_every_kind_of_fault(choose, tmp_path):
     """Other tests crowd the machine meanwhile, so the tighter times have a test of their own."""
     plans = choose()
@@ -129,6 +135,22 @@ def test_doctored_records_are_found_out(tmp_path):
         for name, change in changes.items():
             rewrite(doctored / f"{name}.jsonl", change)
         assert evidence in " ".join(verdict(History(doctored))["violations"][promise])
+
+
+@pytest.mark.parametrize(
+    ("target", "host", "since_s", "excused"),
+    [
+        ("relay", 1, 4, True),
+        ("relay", 1, 2, False),  # It woke in time to report.
+        ("relay", 0, 4, False),
+        ("store", 1, 4, False),
+        ("host-links", 0, 4, True),
+    ],
+)
+def test_a_slow_worker_may_be_called_stuck_only_where_the_docs_say(target, host, since_s, excused):
+    slow = late.dawdle("before-sum", 5) | dict(rank=1, pids=[11], t=0, healed=5)
+    pause = late.passing(target) | dict(host=host, pids=[], t=since_s, healed=since_s + late.PAUSE_S)
+    assert failure.progress_hidden(SimpleNamespace(hosts=["a", "b"]), [slow, pause]) == excused
 
 
 def test_an_exception_between_calls_fails_the_run_and_is_not_taken_for_an_ending(tmp_path):

@@ -50,7 +50,7 @@ def first_cause(history, generation):
         yield f"different first causes: {' | '.join(others)}"
     causes = [fault for fault in faults if (fault["point"], fault["expect"]) != ("late", "survives")]
     if len(causes) == 1 and causes[0]["expect"] == "ends" and not causes[0]["point"].startswith("torn"):
-        if _progress_hidden(generation, faults):  # Then its silence is hidden too, and it is just as stuck.
+        if progress_hidden(generation, faults):  # Then its silence is hidden too, and it is just as stuck.
             stuck = "WorkerStuck", causes[0]["rank"]
             named = {cause: text for cause, text in named.items() if cause[:2] != stuck}
         yield from _blame(causes[0], generation, named)
@@ -83,7 +83,7 @@ def _blame(fault, generation, named):
             yield f"{label(fault)} (rank {fault['rank']}, host {fault['host']}) was named {kind} by {text}"
 
 
-def _progress_hidden(generation, faults):
+def progress_hidden(generation, faults):
     """Whether a slow or frozen worker's time ran out while it or its relay was paused, or a host cut off."""
     for slow, other in itertools.permutations(faults, 2):
         overlaps = other["t"] < slow["t"] + STALL_S < other["healed"] + REPORT_S
@@ -107,7 +107,7 @@ def no_false_alarm(history, generation):
     stalls = [fault for fault in faults if fault["kind"] in ("pause", "stall")]
     if stalls and max(f["healed"] for f in stalls) - min(f["t"] for f in stalls) > SURVIVABLE_S:
         return
-    if _progress_hidden(generation, faults):
+    if progress_hidden(generation, faults):
         return
     if generation.epoch and not generation.start["ok"]:
         if generation is history.generations[-1]:

@@ -88,11 +88,11 @@ def _shown_by_waiting(history, generation):
 
 
 def _onset(history, generation):
-    """When the failure that ended the generation began to be one."""
-    moments = (_awaited_at(history, generation, fault) for fault in _shown_by_waiting(history, generation))
-    awaited = min(moments, default=math.inf)
-    fatal_at = _fatal_at(history, generation)
-    return max(fatal_at, awaited) if awaited < math.inf else fatal_at
+    """When the failure that ended the generation began to be one, unless another had come before it."""
+    shown, fatal_at = _shown_by_waiting(history, generation), _fatal_at(history, generation)
+    awaited = min((_awaited_at(history, generation, fault) for fault in shown), default=math.inf)
+    others = [fault["t"] for fault in history.faults if fault["expect"] == "ends" and fault not in shown]
+    return max(fatal_at, min([awaited, *others])) if awaited < math.inf else fatal_at
 
 
 def _held_up(history, generation):
