@@ -89,13 +89,15 @@ Four excuses went, since the promises do not grant them:
 | All of any survivable fault, from the length of a call | With a fatal fault, only the part before anybody waited. |
 | The time before a second fault, if the first was a silent link that might have been retried | The clock starts at the link, if that ended the generation. A later fault never restarts it. |
 
-The first runs, at d1d6bb4 and 66382c5, ten at once on ten shared cores:
+The first runs, from d1d6bb4 to a38e8a4, about ten at once on ten shared cores:
 
 | Cases | Broke the promises | Why |
 |---|---|---|
 | 316 late pairs | 20, of which 13 passed 10 s; the worst 11.5 s | Only the controller timed its own links, and only a worker its own dial, so the store could forecast neither. No case with a stuck worker or a first freeze failed. |
 | 20 with three faults | 10; the worst 12.1 s | A forecast named one suspect, and when that one moved nothing was left of it. Workers whose relay stopped with the store waited for their lease. |
-| 45 slow workers | 4 false alarms | A store with stalled links judged from old reports, and a controller with stalled links carried out an old forecast. |
+| 180 slow workers | 15 false alarms | A store with stalled links judged from old reports, and a controller with stalled links carried out an old forecast. |
+
+The three late seeds in the tests take 10.6 to 12.1 s at cb8f194, before there were deputies.
 
 The new rule that a late pause must not change the cause was too strict in two runs. A frozen worker behind a paused relay is called
 stuck, which is true, and which the promises allow.
