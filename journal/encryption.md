@@ -33,6 +33,30 @@ to 0.75) and `serve` 20 steps a second (18 to 23), short of the 25 that it offer
 0.2 did not help `serve`, and used two more cores. So an agent's connections and a push's stripes now take turns
 among up to four tunnels, which gave 2.5 GB/s and 53 steps a second, on the busy machine.
 
+## Starting tunnels
+
+At first every tunnel was a new interpreter, about 48 ms each, and a start waited for about six in turn. On two cores, inside the
+whole test suite, starts took 10 to 13 s, and a host could miss its first heartbeat.
+
+Agents, relays and stores have one thread and no user code, so they now fork their tunnels, with the certificates loaded. A worker
+forks one before it starts its threads, and keeps it. Only a controller, or a worker whose tunnel has died, starts an interpreter.
+Sharing a host's tunnels among its workers was not built: all of its collectives would be encrypted on those few cores.
+
+On 2 simulated hosts, in ms from `Session(...)`. Each is the median of two or three starts, and the runs alternated.
+
+| | Interpreters | **Forks** (`3e587a1`) | Without TLS |
+|---|---|---|---|
+| 4 workers on 2 cores: first answer | 500, 505, 657 | 296, 307, 300 | 79 |
+| And a first sum | 578, 592, 790 | 322, 331, 329 | 89 |
+| 16 workers on 20 cores: first answer | 615, 678, 599 | 423, 388, 378 | |
+
+What is left is the controller's interpreter, and 5 ms of CPU for each connection's handshake.
+
+That was only part of the cause. In the suite, TLS starts then took 1.2 to 4.4 s in one run, but up to 10.3 s in the next, when
+plain ones took up to 8 s. This kernel shares processors equally among POSIX sessions, and each local agent has its own. So one
+spinning worker of another test got as much as all of pytest and its fault runs together. Beside three such workers and two busy
+loops, starts took 4.8 to 11.4 s, with false `HostLost` errors. With a session for each fault run, they took 1.2 to 4.1 s.
+
 ## Details that mattered
 
 - In the plain protocol the listener speaks first, and in TLS the dialler does. A plain dialler and a TLS listener

@@ -56,21 +56,62 @@ The price is one more fork for a single worker. A restart of 8 workers went from
 
 We had suspected the slots first. They were a quarter of all CPU time, spent on one lock, but under a tenth of the wait.
 
-Spare workers, forked before anybody asks, were not built. By the profile they would leave about 50 ms. But an idle agent
-would hold a process for each slot, a start from nothing would gain nothing, and the spares for the next restart would
-be forked while the last one's workers begin to serve.
+## Setting up while the nursery forks
+
+With nurseries, 64 workers took 0.157 s from a running agent. The figures from here on are from 20 cores, with the other 12
+busy. In the profile, the first worker began at 81 ms and the last at 128. All had joined at 149, and then took until 166 to
+read the list of members and build their collectives.
+
+Medians of alternating starts, in ms. Each column is one series. Only what was kept was committed.
+
+| 64 workers | 13 starts | 19 | 29 | 35 |
+|---|---|---|---|---|
+| Before | 145 | 153 | 146 | 137 |
+| Set up before joining, and list no descriptors between forks | 141 | 145 | 137 | |
+| And do not await, or do not read, the list of members | 133 | 143 | | |
+| **And begin before the nursery exits** (`8484be3`), reading the list or not | 139 | 126 | 129 | 131 |
+| And prepare every worker before the first fork | 138 | 131 | | |
+| And put the agent's heap in huge pages | 133 | | 127 | |
+| And fill the allocator's part-used pools before forking | 138 | | | |
+
+Single starts ranged from 100 to 200 ms, so only the gain of about a tenth from the first and third changes is clear. A binary
+tree of nurseries (139 against 127 ms) and forking the store before the board is made (143 against 143) gained nothing.
+
+Beginning early had lost before, and now gains because little follows the join. Each nursery's last worker still waits to be
+adopted. So a nursery that freezes silences that worker, and the join proves that all are the relay's children.
+
+One cost did not show on Python 3.11.7. On 3.13 the first `importlib.invalidate_caches()` imports `importlib.metadata`, which
+took 120 ms here, and every worker calls it. The agent now calls it first.
+
+## Two interpreters at once
+
+From nothing, 485 of 659 ms were the controller and then the agent importing NumPy and Oarlock. The agent must be a new
+interpreter: NumPy fixes its thread count as it loads, and a controller may have threads and state that no worker should inherit.
+
+The package now imports its names on first use, and `Session` starts the agent before it imports anything that needs NumPy
+(`4613d1e`). That agent skips the controller's modules. In a profile it was ready at 293 ms. Medians and ranges of nine alternating runs, in ms:
+
+| | Before | After | MPICH |
+|---|---|---|---|
+| A program that imports only its runtime | 556 (380 to 687) | 496 (357 to 594) | 693 (620 to 1,019) |
+| One that imports NumPy first | 624 (507 to 657) | 534 (457 to 713) | |
+
+Two earlier series gave 735 against 562, and 647 against 493. MPICH starts 65 interpreters, so it suffers more from having 20 cores
+than we do: on 32 it took 478 ms. The price is imports inside `Session`'s methods, and a test that nothing brings NumPy in early.
 
 ## The limits
 
-From a running agent, what is left is a chain of about 14 forks of a process that has NumPy loaded, at 3 to 6 ms each.
+From nothing, it is one interpreter's start, a second one's import of NumPy, and then the same as from an agent.
 
-From nothing, in six alternating runs:
+From an agent, it is processor time, about 1.3 s of it, which is 65 ms on 20 cores, after 30 ms of steps in series.
 
-| Before | Nurseries | And no faulting in of slots | MPICH |
-|---|---|---|---|
-| 657 ms | 568 | 519 | 506 |
+| For each worker | CPU, ms | Of which |
+|---|---|---|
+| Its nursery forks it | 6 | 60% in `fork`, copying page tables and 263 mappings |
+| It sets up and joins | 11 to 13 | 43% in about 1,190 page faults, mostly copies of pages whose reference counts it changed |
 
-Three quarters of that is two interpreters importing NumPy and Oarlock, one after the other. The agent must be a new
-interpreter: NumPy fixes its thread count as it loads, and a controller may have threads and state that no worker should
-inherit. Starting it before the controller's own imports would overlap them, but a real program has imported NumPy
-before it asks for a session, so mostly the benchmark would gain. It was not built.
+No step has much more than a fifth of those faults. The same fork took from 1.2 to 4.4 ms from one second to the next.
+
+Only spare workers, forked before anybody asks, would avoid that work, and they were not built. A worker must be its relay's child,
+so an idle agent would hold a relay and a process for each slot. A start from nothing would gain nothing, and the spares for the next
+restart would take a second of CPU while the last one's workers begin to serve.
