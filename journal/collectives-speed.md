@@ -1,41 +1,79 @@
 # Collectives beside MPI: what was tried, and what still loses
 
-The aim was to be no slower than the best peer. At first 4 of 15 figures on one host met it. The changes in
-[islands.md](islands.md) brought that to 9, and docs/benchmarks.md has them. The six that lose are the barrier, a small broadcast, a large
-all-gather and all-to-all, and `send` and `recv` at both sizes, for the reasons below.
+The aim is to be no slower than the best peer. At first 4 of 15 figures on one host met it, and the changes in
+[islands.md](islands.md) brought that to 9. This file is about the other six. docs/benchmarks.md has the current figures.
 
-Figures are medians of three runs with 8 workers, on a quiet 32-core EPYC virtual machine, from the trial behind
-`make bench BENCH='--rows 19'`. A size is that of the largest array on any worker. The best peer is the best of
-Open MPI and MPICH, each pinned and unpinned. Neither checksums anything. Runs differ by up to a third.
+A size is that of the largest array on any worker. The best peer is the better of Open MPI and MPICH, neither of which
+checksums anything. The trial is the one behind `make bench BENCH='--rows 19'`, on a 32-core EPYC virtual machine. Other
+work kept its remaining cores and its memory busy, so only the ratios mean much. Runs alternated, and differed by up to a half.
 
-| At 9d8d182 | 16 KiB, µs | Best peer | 64 MiB, ms | Best peer |
+| 8 workers; medians of six small runs or three large | 446aff8 | a1abc15 | Best peer | |
 |---|---|---|---|---|
-| `barrier` (no data) | 3.5 | **1.9** | | |
-| `broadcast` | 11.5 | **5.0** | 26.9 | **15.0** |
-| `scatter` | 11.0 | **10.4** | 10.2 | **7.2** |
-| `gather` | **8.5** | 10.8 | **9.9** | 17.5 |
-| `allgather` | **11.1** | 23.5 | 26.2 | **21.3** |
-| `alltoall` | 18.3 | **13.3** | 38.7 | **17.2** |
-| `reduce_scatter` | **17.4** | 25.3 | 34.7 | **32.7** |
-| `send` and `recv`, there and back | 85 | **19** | 55.8 | **22.3** |
+| `barrier`, µs | 2.6 | 2.5 | 2.4 | Just short |
+| `broadcast` of 16 KiB, µs | 7.4 | 7.0 | 4.2 | Missed |
+| `send` and `recv`, there and back, of 16 KiB, µs | 36.8 | 21.6 | 20.9 | Just short |
+| The same of 64 MiB, ms | 39.4 | 27.1 | 21.4 | Missed |
+| `allgather` of 64 MiB, ms | 21.5 | 13.7 | 22.6 | Met |
+| `alltoall` of 64 MiB, ms | 40.0 | 33.0 | 17.6 | Missed |
+| `broadcast` of 64 MiB, ms | 21.9 | 14.5 | 16.3 | Met, as before |
+| `scatter` of 64 MiB, ms | 9.2 | 5.8 | 8.7 | Met, as before |
 
-## Where the time goes
+Sizes and counts that nothing was tuned to, as ours against the best peer's:
 
-The parts were timed alone, not with a sampling profiler.
-
-| Part | Time |
+| | Result |
 |---|---|
-| `barrier`, and `broadcast` in place, with one worker: Python and the tag | 1.5 µs, 2.1 µs |
-| `send`, and `recv`, of 8 bytes with no waiting (on a busy machine) | 6.5 µs, 11 µs |
-| Plain copy of 64 MiB, one core | 7.7 ms |
-| 64 MiB into a slot with its checksum, and out again, on one core | 6.1 ms, 5.8 ms |
+| 16 workers, 16 KiB, µs, four runs | `barrier` 3.1 against 3.0; `broadcast` 8.6 against 5.1; round trip 25.5 against 26.8. In two earlier runs, in which Open MPI's barrier took over 400, ours took 10 and 34, and MPICH's 4. |
+| 12 workers, 32 MiB, ms, two runs | `broadcast` 8.7 against 12.6; `allgather` 14.4 against 15.6; `alltoall` 21.0 against 14.0; round trip 17.7 against 16.3 |
+| 8 workers, 256 KiB, two runs | The five collectives that only move bytes, and the round trip, are 1.4 to 4 times as fast as the peer. |
+| 8 workers, 64 bytes, µs, two runs | All lose. Rooted calls take 3.6 to 5.3 against 1.5, and a round trip 15 against 3. |
 
-- **Small.** Without its Python the barrier would match the peer. A rooted call also waits for every member, which
-  MPI's does not: see [collectives-one-planner.md](collectives-one-planner.md). Python is about 35 µs of the round
-  trip, which is already more than the peer's whole time. Closing that gap needs `send` and `recv` in C.
-- **Large.** The checksum is not the cost: a checked copy through a slot is as fast as a plain copy. The two copies
-  overlap, so a broadcast should take about 6 ms, and it takes four times that once the slot is shared. The likely
-  cause is the slot's cache lines moving between cores; that was not confirmed with counters.
+## What helped
+
+Variants took turns inside one session. Times are for 64 MiB on 8 workers, in ms.
+
+| Change | Before | After |
+|---|---|---|
+| Non-temporal stores for a result of 8 MiB or more (bd103e2): `allgather` | 18.5 | 12.5 |
+| The checksum prefetches 4 KiB ahead (ec67007): `scatter`; `alltoall` | 15.0; 35.6 | 10.7; 30.9 |
+| A chute checksums a chunk before it copies it (e5196ba): round trip | 36.8 | 34.3 |
+
+We had written that the checksum was not a cost. On cold memory it was, since it is the first to touch each line.
+
+## Why the rest lose
+
+Shares of all 8 workers' samples, from `perf record` on a loop of one call:
+
+| % | Waiting | Python and NumPy | Checksums, with any copy in the same pass | Other copies |
+|---|---|---|---|---|
+| `barrier` | 60 | 30 | | |
+| `broadcast`, 16 KiB | 52 | 23 | 16 | |
+| Round trip, 64 bytes | 34 | 51 | 2 | 3 |
+| Round trip, 16 KiB | 24 | 48 | 13 | 4 |
+| Round trip, 64 MiB | 15 | 1 | 42 | 31 |
+| `alltoall`, 64 MiB | 21 | 6 | 24 | 38, and 8 more in the kernel |
+
+**Small calls.** Every member waits for the slowest one's Python, which is 1 to 2 µs a call. MPI's root does not wait at
+all, so its broadcasts overlap: see [collectives-one-planner.md](collectives-one-planner.md). A broadcast of 64 bytes
+already takes as long as MPICH's of 16 KiB, so no faster copy can close that gap. It would take the argument checks and the
+entry to a collective in C. Two smaller ideas gave 3 to 6% each, and were not kept: spinning before giving up the GIL, and
+prefetching the root's slot while waiting for the others.
+
+**Large calls** are bound by memory. Alone, on 8 workers at once, the slowest took this long over 64 MiB:
+
+| Checksum | Read, with prefetch | Non-temporal write | Plain copy | `process_vm_readv` | The same, and a checksum of each piece |
+|---|---|---|---|---|---|
+| 9.9 ms | 7.7 | 5.1 | 18.9 | 18.3 | 20.5 |
+
+Open MPI's all-to-all takes as long as one `process_vm_readv` of each byte. A checksum from end to end needs the sender to read
+each byte too, so ours cannot take less than 7.7 + 20.5 ms that way. Through slots a byte is written twice instead, and the same
+holds for a chute. These all came to 30 ms or more, against 31 for what we kept, and were never committed:
+
+- Reading into a buffer that stays in cache, and writing the result from there with non-temporal stores.
+- Loans of 128 KiB, 2 MiB or 8 MiB.
+- Slots written with non-temporal stores, with a member's own row copied directly. In a second run this won by 9%.
+
+Non-temporal stores into a chute won 8% at 64 MiB in one run, lost 19% in another, and lost by half at 1 MiB.
+Direct reads were not tried for `send`: the receiver alone would do all that MPI's does, and then checksum.
 
 ## One copy instead of two
 
@@ -55,14 +93,22 @@ wrong. It lost where several members read the same pages. An all-to-all still re
 checksum. `reduce_scatter` is the close call: slots took 34.7 ms in the table above, so the gain may be noise, and it
 needed a second way to fold.
 
+With prefetching, slots win again while the arrays stay in cache. An all-to-all of 8 MiB took 4.1 ms through slots and 7.2 directly,
+and one of 64 MiB on 12 workers took 54 and 38. So since 185b806 only an all-to-all of over 16 MiB, or a scatter of
+over 4 MiB, reads directly. At 64 MiB slots still won on 4 workers, by a fifth, and on 8, by a twelfth.
+
 ## Send and recv between neighbours
 
-They first used a Unix socket (commit 6c754d5): 110 µs and 65 ms there and back. A ring in shared memory, with a small
-value in one frame, took 90 µs and 49 ms in the same runs, and holds 1 MiB of unread values. It still copies three
-times, since a ring hands over new bytes. Cutting the first frame's share from 32 KiB to 2 KiB, to save two copies of a
-small value, lost: 57 µs against 46, on the busy machine. Direct reads were not tried here.
+| Design | There and back: 16 KiB, µs | 64 MiB, ms |
+|---|---|---|
+| A Unix socket (6c754d5) | 110 | 65 |
+| A ring in shared memory, in the same runs. It copied three times or more. | 90 | 49 |
+| The same, with a small letter's frame in one native call (6f62aae); later runs | 37 | 39 |
+| Frames laid in the ring straight from the array, and taken straight into `out` (1a30eb8); the same runs | 22 | 27 |
 
-Building and taking a small letter's frame in one native call each (`6f62aae`) cut 8 bytes there and back from 34 and 33 µs to 22 and 18.
+In a chute the heading is a frame of its own, so the receiver decodes it while the sender is still copying. We did the same on
+sockets, where the extra read made a small round trip a fifth slower, so there a small letter is one frame again (a1abc15).
+On pipes, 64 KiB is still about 15% slower than before.
 
 ## Over TCP
 

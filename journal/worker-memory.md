@@ -38,11 +38,10 @@ Members see different groups, so they cannot all forget one at the same time. Th
 | A table of regions in the store | What there was, with no way to free one. Counting holders there costs round trips to another host. |
 | **A table in the host's shared memory, with a count of holders** | Built in c8e7fad. |
 
-All of an island's state is in its region, so a worker can leave and come back without telling anybody. The last to
-leave frees it, and the first to come back zeroes its counters, since the kernel will not free locked pages. One that
-leaves earlier frees its own slots, unless a neighbour shows that it is still reading them.
-Other memory is mapped in at the same address, so plans stay valid. Groups with the same members on a host share an
-island, which is safe because they must already take their collectives in one order.
+At first a region held an island's slots as well as its counters, and a worker freed its slots when it let go. A worker can
+leave and come back without telling anybody, since the first to come back zeroes the counters. Other memory is mapped in
+at the same address, so plans stay valid. Groups with the same members on a host share an island, which is safe because
+they must already take their collectives in one order.
 
 On 8 workers of a busy 32-core EPYC virtual machine, two runs each:
 
@@ -54,7 +53,8 @@ On 8 workers of a busy 32-core EPYC virtual machine, two runs each:
 | 1 MiB in that cycle, µs | 339, 336 | 1,383, 1,367 | 1,898, against 378 |
 
 A fixed count made small arrays pay for fresh pages though they used almost none, so the bound became bytes. A cycle
-through more than 16 groups with large arrays stays 4 to 5 times slower. That is the price of the bound.
+through more than 16 groups with large arrays was still 4 to 5 times slower. We called that the price of the bound, and
+were wrong: see [collectives-berths.md](collectives-berths.md).
 
 One thing is not bounded. A contribution carries its index within the command, and a member that has forgotten a group
 must still know that. So a command keeps one number for each group that it has used, until it returns.
