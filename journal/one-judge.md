@@ -63,6 +63,17 @@ No design can be right in every case. A host that hears nobody from 6.5 s on can
 generation or be late, and the promise says which. So we made the withdrawal take a second path, from the suspect's relay through the controller,
 and a false alarm now needs a slow worker and the loss of both paths.
 
+Our first version passed our own tests, and then failed 20 of the fault check's 316 late pairs, 13 of them past 10 s:
+
+| Flaw | Fix |
+|---|---|
+| Only the store's own findings were forecast, but the controller times its links and a worker its dials. | The controller sends its doubts to the store, which is its deputy in turn. A dial shows its limit on the board. |
+| Only the nearest verdict was forecast, so a slow worker that moved took a stuck one's forecast with it. | All are sent, and each is withdrawn by itself. |
+| The store called a worker stuck from stale reports, though the controller knew better. | The controller tells it. |
+
+If the store and a relay both stop at the last moment, that relay's workers still wait for their lease to lapse. To cap the lease would cure that
+third fault at the price of a false alarm on a second.
+
 Workers also watch their own connection from the monitor at all times, where they used to look only once their lease had lapsed. The
 controller says for how long a queue has been full, so a paused store no longer starts that clock late.
 

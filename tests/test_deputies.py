@@ -12,8 +12,8 @@ from rig_processes import Process, part_of
 import oarlock
 
 pytestmark = pytest.mark.long
-BOUND_S = 8.5
-"""The documented 8 s, with room for a crowded machine. Without deputies each of these takes over 10 s."""
+BOUND_S = 8
+"""As documented. Without deputies each of these takes over 10 s."""
 LAYOUTS = pytest.mark.parametrize("layout", ["auto", (2, 1, 1)], ids=str)
 
 
@@ -61,6 +61,20 @@ def test_a_frozen_part_is_named_in_time_though_the_store_stops_at_the_last_momen
             with rig.raises_within(BOUND_S, kind, began) as caught:
                 session.call(work.sum_forever, 1000).get()
             assert caught.value.host == session.members[3].host
+
+
+@LAYOUTS
+def test_a_slow_worker_that_moves_does_not_hide_a_stuck_one_while_the_store_is_frozen(layout):
+    def slow_and_stuck():
+        time.sleep({1: 6.3, 2: 60}.get(oarlock.rank(), 0))
+        work.sum_once(1000)
+
+    with rig.open_session(4, layout) as session:
+        rig.works(session)
+        store, began, ref = part_of(session, "store"), time.monotonic(), session.call(slow_and_stuck)
+        with stopped([store], began + 6), rig.raises_within(BOUND_S, oarlock.WorkerStuck, began) as caught:
+            ref.get()
+        assert caught.value.rank == 2
 
 
 def test_a_stuck_worker_is_named_in_time_though_the_stores_whole_host_stops(tmp_path):

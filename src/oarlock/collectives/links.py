@@ -38,7 +38,7 @@ class Links:
         standing, spec = self._standing, self._standing.spec
         hello = Hello(route, spec.generation, peer, body)
         # A command that dials is waiting on the runtime, or its peers would blame it for a silent link.
-        shown = partial(standing.stall, Wait(standing.command, "a connection"))
+        shown = partial(standing.stall, Wait(standing.command, "a connection", limit_s=LINK_SILENCE_S))
         watch = deadline(LINK_SILENCE_S, "connecting", shown if route == "link" else standing.check)
         try:
             if spec.transport != "tcp" and (mailbox := self._neighbours.get(peer)):

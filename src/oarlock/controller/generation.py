@@ -20,20 +20,19 @@ from oarlock import _native
 from oarlock.controller.direct import DirectPort
 from oarlock.controller.doors import Door, MailDoor
 from oarlock.controller.lease import Lease
+from oarlock.controller.liaison import Liaison
 from oarlock.controller.output import Output
 from oarlock.controller.placement import Placement
 from oarlock.controller.ports import Ports
 from oarlock.controller.results import Results
 from oarlock.errors import Cause, ChannelError, HostLost, Refused, SessionClosed, SessionEnded
 from oarlock.membership.commands import Launch
-from oarlock.membership.deputy import Deputy
 from oarlock.membership.join import wait_for_members
 from oarlock.membership.messages import (
     FROM_MONITOR,
     STATUS,
     Ended,
     Fault,
-    Forecast,
     Member,
     MemberStatus,
     Part,
@@ -81,10 +80,8 @@ class Generation:
         self._bell_lock = interruptible(threading.RLock())
         self._is_reading, self._is_ringing = holding(self.results.lock), holding(self._bell_lock)
         self._monitor: Connection | None = None
-        self._deputy = Deputy()
+        self.liaison = Liaison(self.tell_monitor)
         self._outputs: list[Stream] = []
-        self._asides: list[Channel] = []
-        """The output links again, for forecasts, which go the other way."""
         self._cleanup = contextlib.ExitStack()
         self.loop.on_readable(self._bell, self._do_chores)
         self._thread = threading.Thread(target=self._run, name="oarlock-io", daemon=True)
@@ -105,7 +102,7 @@ class Generation:
             except BaseException as error:
                 self.leave(f"the controller gave up starting the session: {error!r}")
                 raise
-        self._asides = [Channel(Stream([os.dup(each.write_fd)])) for each in self._outputs]
+        self.liaison.attach(self._outputs)
         self._output, self._outputs = Output(self._outputs), []
         self._cleanup.callback(self._output.close, PING_S)
         self.soon(lambda: self.loop.every(PING_S, self._tick_ports))
@@ -161,7 +158,7 @@ class Generation:
         def attach() -> None:
             lost = self.spec.store_lost("has died or been disconnected")
             self._monitor = Connection(self.loop, channel, self._hear_monitor, lambda _: self.end(lost))
-            self._deputy.serve(self.loop, self.end)
+            self.liaison.deputy.serve(self.loop, self.end)
             self.loop.every(PING_S, self._tick_store)
             attached.set()
 
@@ -193,35 +190,23 @@ class Generation:
     def _hear_monitor(self, frames: list[Frame]) -> None:
         for frame in frames:
             if isinstance(message := unpack(frame[3], FROM_MONITOR), Ended):
-                self._deputy.hear_monitor(Forecast())
+                self.liaison.close()
                 self.end(message.cause)
             else:
-                self.stalled_ranks, before = message.stalled_ranks, self._deputy.cause
-                self._deputy.hear_monitor(message.forecast)
-                if before and before != self._deputy.cause:
-                    self._tell_relays(message.forecast)
+                self.stalled_ranks = message.stalled_ranks
+                self.liaison.hear_monitor(message.forecasts)
 
     def hear_signs(self, signs: Signs) -> None:
-        def weigh() -> None:
-            if not self.cause and self._deputy.is_refuted_by(signs):
-                self._deputy.adopt(Forecast())
-                self._tell_relays(Forecast())
-
-        if self._deputy.cause:
-            self.soon(weigh)
-
-    def _tell_relays(self, forecast: Forecast) -> None:
-        """For those that cannot hear the monitor."""
-        for aside in self._asides:
-            with contextlib.suppress(ChannelError):
-                aside.post(pack(forecast))
+        if self.liaison.deputy.forecasts:
+            self.soon(lambda: self.liaison.hear_signs(signs))
 
     def _tick_store(self) -> None:
-        if self._deputy.silent_s >= STORE_SILENCE_S:
+        if self.liaison.deputy.silent_s >= STORE_SILENCE_S:
             self.end(self.spec.store_lost("is frozen or cut off"))
 
     def _tick_ports(self) -> None:
         self.ports.tick(PING_S)
+        self.liaison.tick()
 
     def tell_monitor(self, message: object) -> None:
         self.soon(lambda: self._monitor.post(pack(message)) if self._monitor else None)
@@ -258,8 +243,7 @@ class Generation:
                 action()
             self.results.end(cause)
         self.tell_monitor(Fault(cause))
-        if self._deputy.is_alone:
-            self.soon(lambda: self._tell_relays(Forecast(cause)))
+        self.soon(lambda: self.liaison.announce(cause))
 
     def check(self) -> None:
         if self.cause:
@@ -318,6 +302,7 @@ class Generation:
     def clean_up(self) -> None:
         for lease in self._leases:
             lease.door.on_knock = None
-        for stream in (*self._outputs, *(aside.stream for aside in self._asides)):
+        self.liaison.close()
+        for stream in self._outputs:
             stream.close()
         self._cleanup.close()

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 from oarlock.controller.ear import Ear
+from oarlock.controller.liaison import SILENT, Liaison, lost_link
 from oarlock.controller.ranks import Ranks
 from oarlock.controller.results import Results
 from oarlock.errors import Cause, ChannelError, LinkFailed, Refused, SessionEnded
@@ -23,13 +24,12 @@ from oarlock.wire.values import allocate
 
 _BATCH_S = 0.001
 """How long a command that nobody waits for may be held back to share a packet with later ones."""
-_VERDICT_S = 1.0
-"""How long a link that has had its time waits for the monitor, which may itself have stopped."""
 
 
 class Owner(Protocol):
     """The generation, as its ports see it."""
 
+    liaison: Liaison
     loop: Loop
     results: Results
     spec: Spec
@@ -44,11 +44,6 @@ def store_port_in(launched: bytes | memoryview) -> int:
     if (message := unpack(launched, FROM_RELAY)).refusal:
         raise Refused(message.refusal)
     return int(message.store_port)
-
-
-def _lost_link(part: Part, problem: str) -> Cause:
-    text = f"the controller lost its link with {part.host}: {problem}"
-    return Cause.of(LinkFailed, text, rank=part.first, host=part.host)
 
 
 class _Host:
@@ -193,12 +188,12 @@ class Ports:
             if host.acknowledged_bytes < host.posted_bytes and not host.replied:
                 host.deaf_s += elapsed_s
             host.replied = False
-            if (silent_s := max(host.unheard_s, host.deaf_s)) >= LINK_SILENCE_S:
-                cause = _lost_link(host.part, f"no bytes got through for {LINK_SILENCE_S:g} s")
-                (self._owner.end if silent_s >= LINK_SILENCE_S + _VERDICT_S else self._owner.fault)(cause)
+            self._owner.liaison.doubt(host.part, silent_s := max(host.unheard_s, host.deaf_s))
+            if silent_s >= LINK_SILENCE_S:
+                self._blame(host, SILENT)
 
     def _blame(self, host: _Host, problem: str) -> None:
-        self._owner.fault(_lost_link(host.part, problem))
+        self._owner.fault(lost_link(host.part, problem))
 
     def close(self) -> None:
         self.ear.close()

@@ -152,6 +152,7 @@ class Exchange:
         now = now_s()
         if self._generation.stalled_ranks.isdisjoint(self._ranks):
             self._silent_s += min(now - self._looked_at, 5 * SLICE_S)
+            self._generation.liaison.doubt(self._generation.spec.part_of(self._ranks[0]), self._silent_s)
         self._looked_at = now
         if self._silent_s >= LINK_SILENCE_S or now - self._moved_at > self._generation.spec.command_timeout_s:
             raise ChannelTimeout(f"no bytes got through for {now - self._moved_at:.1f} s")

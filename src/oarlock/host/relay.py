@@ -18,7 +18,7 @@ from oarlock.membership.board import Board
 from oarlock.membership.commands import WINDOW_BYTES, Ack, Launched
 from oarlock.membership.deputy import Deputy
 from oarlock.membership.messages import (
-    FORECAST,
+    FORECASTS,
     FROM_MONITOR,
     TO_RELAY,
     Ended,
@@ -201,8 +201,9 @@ class Relay:
             self._hear_workers()
             self._monitor.post(pack(Report(sent_ns, workers, self._failures, now_s() - self._agent_heard_at)))
             self._failures = []
+            self._deputy.hear_signs(signs := Signs.of(workers))
             if len(self._controller.channel.unsent) <= WINDOW_BYTES:
-                self._controller.post(pack(Signs.of(workers)))
+                self._controller.post(pack(signs))
 
     def _report_while_alert(self) -> None:
         self._report()
@@ -227,7 +228,7 @@ class Relay:
         for frame in frames:
             if isinstance(message := unpack(frame[3], FROM_MONITOR), Ended):
                 return self._end(message.cause)
-            self._deputy.hear_monitor(message.forecast)
+            self._deputy.hear_monitor(message.forecasts)
             self._answered_at = max(self._answered_at, message.sent_ns / 1e9)
             self._board.renew(message.sent_ns + int((SILENCE_S - message.controller_silent_s) * 1e9))
         if not self._started:
@@ -235,7 +236,9 @@ class Relay:
             self._start_workers()
 
     def _hear_forecasts(self, frames: list[Frame]) -> None:
-        self._deputy.adopt(unpack(frames[-1][3], FORECAST))
+        self._deputy.forecasts = unpack(frames[-1][3], FORECASTS)
+        for certain in (each for each in self._deputy.forecasts if not each.unless):
+            self._tell_monitor(Fault(certain.cause))
 
     def _hear_agent(self) -> None:
         try:

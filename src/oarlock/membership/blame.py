@@ -14,8 +14,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from oarlock.errors import Cause, CollectiveMismatch, LinkFailed, SessionEnded, WorkerStuck
-from oarlock.membership.messages import Failure, MemberStatus, Spec, Wait, WorkerReport, spans
-from oarlock.membership.timing import FORECAST_AFTER_S, STORE_SILENCE_S
+from oarlock.membership.messages import Excuse, Failure, MemberStatus, Spec, Wait, WorkerReport, spans
+from oarlock.membership.timing import FORECAST_AFTER_S, LINK_DOUBT_S, MISSED_S, STORE_SILENCE_S
 from oarlock.membership.track import Track
 
 _KEPT_FAILURES = 64
@@ -28,6 +28,7 @@ class Finding(NamedTuple):
 
     due: float
     cause: Cause
+    unless: Excuse = "moves"
 
 
 def _named(ranks: list[int]) -> str:
@@ -49,12 +50,15 @@ class Blame:
         self._mismatch_since: float | None = None
         self.blocking: list[int] = []
         self._blocked_since = math.inf
+        self.stirred: set[int] = set()
+        """Those whose last report is known to be out of date."""
 
     @property
     def stalled_ranks(self) -> frozenset[int]:
         return frozenset(worker.report.rank for worker in self._workers if worker.report.python_stalled)
 
     def observe(self, report: WorkerReport, sent_s: float, now: float) -> None:
+        self.stirred.discard(report.rank)
         self._workers[report.rank].observe(report, sent_s, now)
 
     def block(self, ranks: list[int], since: float) -> None:
@@ -85,13 +89,14 @@ class Blame:
             wait.peers if wait else [],
         )
 
-    def finding(self, now: float) -> Finding | None:
-        """The first verdict that is due or, failing that, the next one, if it is near."""
+    def findings(self, now: float) -> list[Finding]:
+        """The verdicts that are due or near, those that explain most first."""
         if cause := self._disagreement(now):
-            return Finding(now, cause)
+            return [Finding(now, cause)]
         horizon = now + min(max(self._spec.stall_timeout_s - FORECAST_AFTER_S, 0), STORE_SILENCE_S)
-        findings = self._straggler(now, horizon), self._dead_end(now, horizon), self._lost_bytes(now, horizon)
-        return min(filter(None, findings), key=lambda each: max(each.due, now), default=None)
+        found = [*self._stragglers(now, horizon), *self._dead_end(now, horizon), *self._lost_bytes(horizon)]
+        excused = {rank for rank in self.stirred if now - self._workers[rank].heard_at >= MISSED_S}
+        return [each for each in (*found, *self._slow_dials(now)) if each.cause.rank not in excused]
 
     def _cause(self, kind: type[SessionEnded], rank: int, command: int, text: str) -> Cause:
         host = self._spec.part_of(rank).host
@@ -177,34 +182,33 @@ class Blame:
                 awaited[rank] = since, "its full queue blocked the controller"
         return awaited
 
-    def _straggler(self, now: float, horizon: float) -> Finding | None:
+    def _stragglers(self, now: float, horizon: float) -> Iterator[Finding]:
         awaited, spec = self._awaited(now), self._spec
-        limits: list[tuple[float, int, str]] = []
         for rank, worker in enumerate(self._workers):
             since, how = awaited.get(rank, (math.inf, ""))
             worker.awaited_since = since = min(since, worker.awaited_since) if how else math.inf
             if worker.report.busy:
                 continue
             if (due := max(since, worker.moved_at, worker.released_at) + spec.stall_timeout_s) <= horizon:
-                limits.append((due, rank, f"{self._limit}, while {how}"))
+                yield Finding(due, self._stuck(worker.report, f"{self._limit}, while {how}"))
             if (due := worker.moved_at + spec.command_timeout_s) <= horizon and self._works_alone(worker):
-                limits.append((due, rank, f"command_timeout_s={spec.command_timeout_s:g}"))
-        if not limits:
-            return None
-        due, rank, limit = min(limits, key=lambda each: max(each[0], now))
-        command = self._workers[rank].report.done + 1
+                yield Finding(
+                    due, self._stuck(worker.report, f"command_timeout_s={spec.command_timeout_s:g}")
+                )
+
+    def _stuck(self, report: WorkerReport, limit: str) -> Cause:
         text = (
-            f"made no progress in command {command} for {limit}. If the work is meant to be that long, "
-            "put it inside `with oarlock.busy(timeout_s):` or raise the setting"
+            f"made no progress in command {report.done + 1} for {limit}. If the work is meant to be that "
+            "long, put it inside `with oarlock.busy(timeout_s):` or raise the setting"
         )
-        return Finding(due, self._cause(WorkerStuck, rank, command, text))
+        return self._cause(WorkerStuck, report.rank, report.done + 1, text)
 
     @staticmethod
     def _works_alone(worker: Track) -> bool:
         wait = worker.report.wait
         return not wait.peers if wait else not worker.report.idle
 
-    def _dead_end(self, now: float, horizon: float) -> Finding | None:
+    def _dead_end(self, now: float, horizon: float) -> Iterator[Finding]:
         """Finds waits that lead to no one who could end them: a cycle, or a link that has gone silent."""
         edges = [
             (rank, peer.report.rank)
@@ -215,24 +219,29 @@ class Blame:
         for worker, hope in zip(self._workers, hopes, strict=True):
             worker.hopeful_at = hope
         if min(hopes) + self._spec.stall_timeout_s > horizon:
-            return None
+            return
         # Whoever was free at its last report may still be. That is no hope to keep: its next report tells.
         hopes = _spread([each.hopeful_at if each.waits_for_peers else now for each in self._workers], edges)
         dues = [hope + self._spec.stall_timeout_s for hope in hopes]
         rank = min(range(len(dues)), key=lambda rank: max(dues[rank], now))
-        return Finding(dues[rank], self._trace(rank)) if dues[rank] <= horizon else None
+        if dues[rank] <= horizon:
+            yield Finding(dues[rank], self._trace(rank))
 
-    def _lost_bytes(self, now: float, horizon: float) -> Finding | None:
-        """Finds a link that holds bytes back, whatever else its two ends wait for or still get."""
-        lost = [
-            (due, rank, peer.report.rank, wait)
-            for rank, wait, peer in self._edges()
-            if (due := self._workers[rank].owed_since(peer) + self._spec.stall_timeout_s) <= horizon
-        ]
-        if not lost:
-            return None
-        due, rank, other, wait = min(lost, key=lambda each: max(each[0], now))
-        return Finding(due, self._silent_link(rank, replace(wait, peers=[other])))
+    def _lost_bytes(self, horizon: float) -> Iterator[Finding]:
+        """Finds links that hold bytes back, whatever else their ends wait for or still get."""
+        for rank, wait, peer in self._edges():
+            if (due := self._workers[rank].owed_since(peer) + self._spec.stall_timeout_s) <= horizon:
+                yield Finding(due, self._silent_link(rank, replace(wait, peers=[peer.report.rank])))
+
+    def _slow_dials(self, now: float) -> Iterator[Finding]:
+        """The dialler will say so itself, a little sooner, if it can."""
+        for rank, worker in enumerate(self._workers):
+            wait = worker.report.wait
+            if wait and wait.limit_s and now - worker.waiting_since >= FORECAST_AFTER_S:
+                cause = self._cause(
+                    LinkFailed, rank, wait.command, f"waited {wait.limit_s:g} s for {wait.what}"
+                )
+                yield Finding(worker.waiting_since + wait.limit_s + LINK_DOUBT_S, cause)
 
     def _trace(self, rank: int) -> Cause:
         """Follows hopeless waits from `rank` to the link or the cycle at their root."""

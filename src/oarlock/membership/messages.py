@@ -12,6 +12,7 @@ from oarlock.errors import Cause, StoreLost
 from oarlock.wire.frames import decoder_for
 
 Transport: TypeAlias = Literal["auto", "pipe", "tcp"]
+Excuse: TypeAlias = Literal["", "moves", "beats", "arrives"]
 
 
 def spans(ranks: Iterable[int], separator: str) -> str:
@@ -96,6 +97,8 @@ class Wait(Struct, frozen=True, array_like=True):
     """In a receive, which of the peer's messages is due, counted from 1."""
     read_ns: dict[int, int] = {}
     """In an exchange on streams, when bytes last came from those that it reads, on this worker's clock."""
+    limit_s: float = 0
+    """If it is not zero, the worker then gives up and blames its link."""
 
 
 class WorkerReport(Struct, array_like=True):
@@ -183,10 +186,23 @@ class Fault(Struct, tag=True):
 
 
 class Forecast(Struct, frozen=True):
-    """The verdict that will be due `in_s` from now if nothing changes, if there is one."""
+    """A verdict that will be due `in_s` from now, unless its rank moves or beats, or a byte arrives."""
 
-    cause: Cause | None = None
+    cause: Cause
     in_s: float = 0
+    unless: Excuse = ""
+
+
+class Doubts(Struct, tag=True):
+    """The controller's forecasts about its own links. They replace the last."""
+
+    forecasts: list[Forecast]
+
+
+class Stirred(Struct, tag=True):
+    """The controller has later news of these suspects than their hosts' last reports."""
+
+    ranks: list[int]
 
 
 class Signs(Struct, tag=True):
@@ -202,20 +218,26 @@ class Signs(Struct, tag=True):
             {each.rank: each.silent_s for each in workers}, {each.rank: each.still_s for each in workers}
         )
 
+    def clear(self, forecast: Forecast, recent_s: float) -> int | None:
+        """The forecast's rank, if that has lately done what excuses it."""
+        ages_s = {"moves": self.still_s, "beats": self.silent_s}.get(forecast.unless, {})
+        rank = forecast.cause.rank
+        return rank if rank in ages_s and ages_s[rank] < recent_s else None
+
 
 class Pong(Struct, tag=True):
     """Renews a lease from `sent_ns`, less the time since the controller was last heard."""
 
     sent_ns: int
     controller_silent_s: float
-    forecast: Forecast
+    forecasts: list[Forecast]
 
 
 class Tick(Struct, tag=True):
     """Tells the controller that the store lives, and which workers cannot run Python just now."""
 
     stalled_ranks: frozenset[int]
-    forecast: Forecast
+    forecasts: list[Forecast]
 
 
 class Ended(Struct, tag=True):
@@ -236,8 +258,8 @@ class MemberStatus(Struct, frozen=True):
     waiting_for: list[int] = []
 
 
-TO_MONITOR = decoder_for(Report | Blocked | Knock | Fault)
+TO_MONITOR = decoder_for(Report | Blocked | Doubts | Stirred | Knock | Fault)
 FROM_MONITOR = decoder_for(Pong | Tick | Ended)
 TO_RELAY = decoder_for(Failure | Knock | Fault)
-FORECAST = decoder_for(Forecast)
+FORECASTS = decoder_for(list[Forecast])
 STATUS = decoder_for(list[MemberStatus])

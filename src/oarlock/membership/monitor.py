@@ -10,10 +10,16 @@ from collections.abc import Iterator
 from oarlock.errors import Cause, ControllerLost, HostLost, LinkFailed, WorkerFrozen
 from oarlock.membership.blame import Blame, Finding
 from oarlock.membership.messages import Forecast, Part, Pong, Report, Spec, WorkerReport
-from oarlock.membership.timing import FORECAST_AFTER_S, LINK_SILENCE_S, PING_S, SILENCE_S
+from oarlock.membership.timing import (
+    FORECAST_AFTER_S,
+    LINK_DOUBT_S,
+    LINK_SILENCE_S,
+    MISSED_S,
+    PING_S,
+    SILENCE_S,
+)
 
-LINK_DOUBT_S = 0.5
-"""A dying process breaks its links first, so a broken link waits this long for a better explanation."""
+_MAX_FORECASTS = 64
 _SILENT = f"is frozen or cut off: no heartbeat for {SILENCE_S:g} s"
 
 
@@ -30,13 +36,20 @@ class Monitor:
         self._agent_silent_s = dict.fromkeys(spec.parts, 0.0)
         self._broken_link: tuple[Cause, float] | None = None
         self._quietest: dict[Part, WorkerReport] = {}
-        self._coming: Finding | None = None
-        self._judged_at = now
+        self._coming: list[Finding] = []
+        self._doubts: list[Finding] = []
+        self._judged_at = self._doubted_at = now
         self.blame = Blame(spec, now)
         self.cause: Cause | None = None
 
     def hear_controller(self, now: float) -> None:
         self._controller_heard = now
+        if now - self._doubted_at > 2 * MISSED_S:
+            self._doubts = []  # Its GIL is held, so it could not withdraw them.
+
+    def hear_doubts(self, doubts: list[Forecast], now: float) -> None:
+        self._doubts = [Finding(now + each.in_s, each.cause, each.unless) for each in doubts]
+        self._doubted_at = now
 
     def hear_host(self, part: Part, report: Report, now: float) -> Pong | None:
         """Returns the answer that renews the host's lease, unless the generation is over."""
@@ -49,7 +62,7 @@ class Monitor:
                 self.fault(self._frozen(part, worker), now)
         if report.workers:
             self._quietest[part] = max(report.workers, key=lambda worker: worker.silent_s)
-        return None if self.cause else Pong(report.sent_ns, now - self._controller_heard, self.forecast(now))
+        return None if self.cause else Pong(report.sent_ns, now - self._controller_heard, self.forecasts(now))
 
     def _frozen(self, part: Part, worker: WorkerReport) -> Cause:
         text = f"{self._spec.name(worker.rank)} is frozen: no heartbeat for {SILENCE_S:g} s"
@@ -86,23 +99,23 @@ class Monitor:
         if self._broken_link and now - self._broken_link[1] >= LINK_DOUBT_S:
             self.cause = self.cause or self._broken_link[0]
         if not self.cause:
-            finding = self.blame.finding(now)
-            if finding and finding.due <= now:
-                self.cause = finding.cause
-            coming = filter(None, [finding, *self._silences(now)])
-            self._coming, self._judged_at = min(coming, key=lambda each: each.due, default=None), now
+            findings = self.blame.findings(now)
+            # The monitor is the controller's deputy in turn.
+            mine = findings + self._doubts if now - self._controller_heard >= MISSED_S else findings
+            self.cause = next((each.cause for each in mine if each.due <= now), None)
+            coming = sorted([*self._silences(now), *findings, *self._doubts], key=lambda each: each.due)
+            self._coming, self._judged_at = coming[:_MAX_FORECASTS], now
         return self.cause
 
     def _silences(self, now: float) -> Iterator[Finding]:
         """Deputies allow more than `SILENCE_S`, since word of a heartbeat has further to go to them."""
         for part, heard in self._heard.items():
             if now - heard >= FORECAST_AFTER_S:
-                yield Finding(heard + LINK_SILENCE_S, _lost(part, _SILENT))
+                yield Finding(heard + LINK_SILENCE_S, _lost(part, _SILENT), "beats")
             elif (worker := self._quietest.get(part)) and worker.silent_s >= FORECAST_AFTER_S:
-                yield Finding(heard - worker.silent_s + LINK_SILENCE_S, self._frozen(part, worker))
+                yield Finding(heard - worker.silent_s + LINK_SILENCE_S, self._frozen(part, worker), "beats")
 
-    def forecast(self, now: float) -> Forecast:
-        """What deputies are to do if they hear no more. One from before a pause may be wrong by now."""
-        if not self._coming or now - self._judged_at > PING_S:
-            return Forecast()
-        return Forecast(self._coming.cause, self._coming.due - now)
+    def forecasts(self, now: float) -> list[Forecast]:
+        """What deputies are to do if they hear no more. Those from before a pause may be wrong by now."""
+        coming = self._coming if now - self._judged_at <= PING_S else []
+        return [Forecast(cause, due - now, unless) for due, cause, unless in coming]

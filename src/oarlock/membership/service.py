@@ -6,7 +6,18 @@ import socket
 from collections.abc import Callable
 
 from oarlock.errors import CorruptFrame
-from oarlock.membership.messages import TO_MONITOR, Blocked, Ended, Fault, Knock, Part, Spec, Tick
+from oarlock.membership.messages import (
+    TO_MONITOR,
+    Blocked,
+    Doubts,
+    Ended,
+    Fault,
+    Knock,
+    Part,
+    Spec,
+    Stirred,
+    Tick,
+)
 from oarlock.membership.monitor import Monitor
 from oarlock.membership.timing import KILL_AFTER_S, PING_S, now_s
 from oarlock.store.server import StoreServer
@@ -76,7 +87,7 @@ class Service:
         def tick() -> None:
             if len(connection.channel.unsent) < _MAX_UNSENT_BYTES:
                 connection.post(
-                    pack(Tick(self._monitor.blame.stalled_ranks, self._monitor.forecast(now_s())))
+                    pack(Tick(self._monitor.blame.stalled_ranks, self._monitor.forecasts(now_s())))
                 )
 
         connection = Connection(self._loop, Channel(stream), hear, lose)
@@ -91,6 +102,10 @@ class Service:
             self._monitor.fault(message.cause, now_s())
         elif isinstance(message, Blocked):
             self._monitor.blame.block(message.ranks, now_s() - message.for_s)
+        elif isinstance(message, Doubts):
+            self._monitor.hear_doubts(message.forecasts, now_s())
+        elif isinstance(message, Stirred):
+            self._monitor.blame.stirred |= set(message.ranks) & set(range(self._spec.size))
         elif isinstance(message, Knock):
             self._monitor.hear_knock(message.rank, now_s())
         elif not part or not message.fits(part, self._spec.size):

@@ -10,6 +10,10 @@ STORE_SILENCE_S = SILENCE_S + 3 * PING_S
 """Later than the store's own verdict, so that everyone who can still hear it names the same cause."""
 LINK_SILENCE_S = STORE_SILENCE_S + 3 * PING_S
 """Later again: a link is blamed only when the processes at both of its ends are known to live."""
+LINK_DOUBT_S = 0.5
+"""A dying process breaks its links first, so a broken link waits this long for a better explanation."""
+MISSED_S = 2 * PING_S
+"""After this much silence, others give the verdicts that the silent one had forecast."""
 VERDICT_WAIT_S = 1.5
 """How long a worker whose lease has run out waits to hear why."""
 KILL_AFTER_S = 1.0

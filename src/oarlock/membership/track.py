@@ -21,7 +21,7 @@ class Track:
     def __init__(self, rank: int, now: float) -> None:
         self.report = WorkerReport(rank)
         self.failures: dict[int, Failure] = {}
-        self.moved_at = self._heard_at = now
+        self.moved_at = self.heard_at = now
         self.released_at = now
         """When a wait last ended with no progress, as one for store keys does when it times out."""
         self.hopeful_at = now
@@ -47,7 +47,7 @@ class Track:
         self.moved_at = now - min(max(report.quiet_s, sent_s - latest_s), sent_s - earliest_s)
         if report.entered != old.entered:
             self._entered_s = sent_s - (now - self.moved_at)
-        self._sent_s, self._heard_at = sent_s, now
+        self._sent_s, self.heard_at = sent_s, now
 
     @property
     def running(self) -> bool:
@@ -64,7 +64,7 @@ class Track:
         wait = self.report.wait
         # A report is read field by field, so its wait may be of a later collective than its count.
         entered_ago_s = self._sent_s - self._entered_s if wait and wait.entered == self.report.entered else 0
-        return self._heard_at - (entered_ago_s if wait and wait.entered else self.report.waited_s)
+        return self.heard_at - (entered_ago_s if wait and wait.entered else self.report.waited_s)
 
     def owed_since(self, peer: Track) -> float:
         """Since when it has tried in vain to read bytes that `peer` has written. Infinite if it has not."""
@@ -78,10 +78,10 @@ class Track:
         known_at, written_at = self._owed.get(theirs.rank, (-1, math.inf))
         written_at = min(peer.moved_at, written_at if known_at == read_bytes else math.inf)
         self._owed[theirs.rank] = read_bytes, written_at
-        return max(written_at, self._heard_at - (self._sent_s - mine.wait.read_ns[theirs.rank] / 1e9))
+        return max(written_at, self.heard_at - (self._sent_s - mine.wait.read_ns[theirs.rank] / 1e9))
 
     def hope(self) -> float:
         """`hopeful_at`, with what its own last report adds."""
         if not self.waits_for_peers:
-            return self._heard_at
-        return max(self.hopeful_at, self.moved_at, self._heard_at - self.report.waited_s)
+            return self.heard_at
+        return max(self.hopeful_at, self.moved_at, self.heard_at - self.report.waited_s)
