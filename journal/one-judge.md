@@ -69,7 +69,7 @@ Our first version passed our own tests, and then failed 20 of the fault check's 
 |---|---|
 | Only the store's own findings were forecast, but the controller times its links and a worker its dials. | The controller sends its doubts to the store, which is its deputy in turn. A dial shows its limit on the board. |
 | Only the nearest verdict was forecast, so a slow worker that moved took a stuck one's forecast with it. | All are sent, and each is withdrawn by itself. |
-| The store called a worker stuck from stale reports, though the controller knew better. | The controller tells it. |
+| The store called a worker stuck from stale reports, though the controller knew better. | The controller tells it, and a store that hears nobody leaves verdicts to its deputies. |
 
 If the store and a relay both stop at the last moment, that relay's workers still wait for their lease to lapse. To cap the lease would cure that
 third fault at the price of a false alarm on a second.

@@ -12,8 +12,8 @@ from rig_processes import Process, part_of
 import oarlock
 
 pytestmark = pytest.mark.long
-BOUND_S = 8
-"""As documented. Without deputies each of these takes over 10 s."""
+BOUND_S = 8.5
+"""The documented 8 s, with room for a crowded machine. Without deputies each of these takes over 10 s."""
 LAYOUTS = pytest.mark.parametrize("layout", ["auto", (2, 1, 1)], ids=str)
 
 

@@ -39,7 +39,7 @@ from oarlock.membership.messages import (
     Signs,
     Spec,
 )
-from oarlock.membership.timing import KILL_AFTER_S, LINK_SILENCE_S, PING_S, STORE_SILENCE_S
+from oarlock.membership.timing import KILL_AFTER_S, LINK_SILENCE_S, PING_S, STORE_SILENCE_S, now_s
 from oarlock.store.client import Store
 from oarlock.wire.channel import Channel
 from oarlock.wire.frames import Frame, pack, unpack
@@ -81,6 +81,7 @@ class Generation:
         self._is_reading, self._is_ringing = holding(self.results.lock), holding(self._bell_lock)
         self._monitor: Connection | None = None
         self.liaison = Liaison(self.tell_monitor)
+        self._ticked_at = now_s()
         self._outputs: list[Stream] = []
         self._cleanup = contextlib.ExitStack()
         self.loop.on_readable(self._bell, self._do_chores)
@@ -205,7 +206,9 @@ class Generation:
             self.end(self.spec.store_lost("is frozen or cut off"))
 
     def _tick_ports(self) -> None:
-        self.ports.tick(PING_S)
+        # Time in which this thread could not run, as when the GIL is held, counts against nobody.
+        last_s, self._ticked_at = self._ticked_at, now_s()
+        self.ports.tick(min(self._ticked_at - last_s, 2 * PING_S))
         self.liaison.tick()
 
     def tell_monitor(self, message: object) -> None:

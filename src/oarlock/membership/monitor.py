@@ -5,6 +5,7 @@ Everyone reports to it and takes its verdict, so all name the same first cause. 
 
 from __future__ import annotations
 
+import math
 from collections.abc import Iterator
 
 from oarlock.errors import Cause, ControllerLost, HostLost, LinkFailed, WorkerFrozen
@@ -39,6 +40,7 @@ class Monitor:
         self._coming: list[Finding] = []
         self._doubts: list[Finding] = []
         self._judged_at = self._doubted_at = now
+        self._deaf_at = -math.inf
         self.blame = Blame(spec, now)
         self.cause: Cause | None = None
 
@@ -101,8 +103,13 @@ class Monitor:
         if not self.cause:
             findings = self.blame.findings(now)
             # The monitor is the controller's deputy in turn.
-            mine = findings + self._doubts if now - self._controller_heard >= MISSED_S else findings
-            self.cause = next((each.cause for each in mine if each.due <= now), None)
+            confirmed_at = now if now - self._controller_heard >= MISSED_S else self._doubted_at
+            mine = findings + [each for each in self._doubts if each.due <= confirmed_at]
+            # If it hears nobody, its deputies are at work, and they know more.
+            if now - max(self._controller_heard, *self._heard.values()) >= MISSED_S:
+                self._deaf_at = now
+            if now - self._deaf_at >= PING_S:
+                self.cause = next((each.cause for each in mine if each.due <= now), None)
             coming = sorted([*self._silences(now), *findings, *self._doubts], key=lambda each: each.due)
             self._coming, self._judged_at = coming[:_MAX_FORECASTS], now
         return self.cause
