@@ -186,7 +186,7 @@ def test_a_frame_is_put_in_a_ring_whole_or_not_at_all():
 
 def test_a_ring_unmarshals_only_brief_calls_and_only_after_their_checksum():
     writer, reader, memory = ring_ends()
-    brief, long = marshal_call(7, (1, "marker"), 1000), marshal_call(7, (bytes(256),), 1000)
+    brief, long = marshal.dumps((7, (1, "marker"))), marshal.dumps((7, (bytes(256),)))
     for kind, detail, payload in [(1, 0, brief), (1, 0, long), (1, 1, brief), (2, 0, brief), (65, 0, brief)]:
         writer.put(kind, detail, 0, payload)
     payloads = [frame[3] for frame in reader.commands(1 << 20, 1 << 1)]
@@ -197,15 +197,32 @@ def test_a_ring_unmarshals_only_brief_calls_and_only_after_their_checksum():
         reader.commands(1 << 20, 1 << 1)
 
 
+def payload_of(*args):
+    return marshal_call({abs: ("ref", 7, ())}, abs, args, {}, 1 << 20)[1]
+
+
 def test_only_values_that_marshal_carries_faithfully_are_plain():
     for value in [0, 1 << 100, -0.0, True, None, "\udc80", "x" * 65_536, b""]:
         assert is_plain(value)
         assert repr(marshal.loads(marshal_value(value, 1 << 20))) == repr(value)
-        assert repr(marshal.loads(marshal_call(1 << 40, (1, value), 1 << 20))) == repr((1 << 40, (1, value)))
+        assert repr(marshal.loads(payload_of(1, value))) == repr((7, (1, value)))
     for value in [np.float64(1), np.str_("x"), signal.SIGINT, bytearray(1), (1,), [], 1j, bytes(65_537)]:
         assert not is_plain(value)
-        assert marshal_value(value, 1 << 20) is marshal_call(1, (1, value), 1 << 20) is None
-    assert marshal_value(1 << 100, 10) is marshal_call(1, (1 << 100,), 20) is None
+        assert marshal_value(value, 1 << 20) is payload_of(1, value) is None
+    assert marshal_value(1 << 100, 10) is payload_of(*[bytes(60_000)] * 20) is None
+
+
+def test_a_function_is_recalled_only_while_every_guard_holds():
+    state = {"a": 1, "b": 2}
+    functions = {abs: ("ref", 7, tuple((state.__getitem__, (key,), value) for key, value in state.items()))}
+    assert marshal_call(functions, abs, (), {}, 100) == ("ref", marshal.dumps((7, ()), 2))
+    assert marshal_call(functions, abs, (), {"x": 1}, 100) == ("ref", None)
+    state["b"] = 2.0
+    for function in [abs, len, []]:
+        assert marshal_call(functions, function, (), {}, 100) == (None, None)
+    state.clear()
+    with pytest.raises(KeyError):
+        marshal_call(functions, abs, (), {}, 100)
 
 
 def test_a_child_forked_by_a_call_offers_no_result(local):

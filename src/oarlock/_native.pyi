@@ -1,13 +1,15 @@
 """The native module. A buffer is anything contiguous, including an array of any dtype."""
 
 from collections.abc import Callable, Mapping
-from typing import Any, NoReturn, TypeAlias
+from typing import Any, NoReturn, TypeAlias, TypeVar
 
 import numpy as np
 from typing_extensions import Buffer
 
 _Bytes: TypeAlias = Buffer | np.ndarray
 _Payload: TypeAlias = _Bytes | list[Any]
+_Guard: TypeAlias = tuple[Callable[..., Any], tuple[Any, ...], Any]
+_T = TypeVar("_T")
 _Frames: TypeAlias = list[tuple[int, int, int, bytes | bytearray]]
 
 PATIENCE_NS: int
@@ -45,8 +47,18 @@ def is_plain(value: object, /) -> bool:
 def marshal_value(value: object, limit_bytes: int, /) -> bytes | None:
     """None if `value` is not plain, or comes to more than the limit."""
 
-def marshal_call(function: int, args: tuple[object, ...], limit_bytes: int, /) -> bytes | None:
-    """The same, of the pair of `function` and `args`."""
+def marshal_call(
+    functions: dict[object, tuple[_T, int, tuple[_Guard, ...]]],
+    function: object,
+    args: tuple[object, ...],
+    kwargs: dict[str, object],
+    limit_bytes: int,
+    /,
+) -> tuple[_T | None, bytes | None]:
+    """Returns the first of the function's entry, if it has one and its guards hold, and then a payload.
+
+    That is the entry's number with `args`, marshalled, if they are plain and there are no `kwargs`.
+    """
 
 def fold(recipe: int, out: _Bytes, sources: list[memoryview], /) -> bool:
     """Folds contiguous sources in order. Returns whether an integer did not fit. `out` may be a source."""

@@ -10,7 +10,7 @@ from typing import Any
 
 from oarlock._native import MARSHAL_VERSION, is_plain, marshal_call
 from oarlock.controller.fetches import ErrorHandler, Fetches
-from oarlock.controller.functions import BY_VALUE, Guard, guards_for
+from oarlock.controller.functions import Guard, guards_for
 from oarlock.controller.generation import Generation
 from oarlock.controller.issuer import Issuer
 from oarlock.controller.push import Pusher
@@ -19,7 +19,7 @@ from oarlock.controller.refs import Ref
 from oarlock.controller.results import Need
 from oarlock.errors import SessionEnded
 from oarlock.membership import commands
-from oarlock.membership.commands import CALL, INLINE_BYTES, POSITIONAL, SEND, WITH_REFS
+from oarlock.membership.commands import CALL, INLINE_BYTES, SEND, WITH_REFS
 from oarlock.wire.flat import flatten, with_tail
 from oarlock.wire.values import Parcel
 
@@ -35,9 +35,9 @@ class Dispatcher:
         self.issuer = Issuer(generation, self.sets)
         self.fetches = Fetches(generation, self.issuer, self.sets, on_error)
         self.pusher = Pusher(generation, self.issuer)
-        self._functions: dict[object, tuple[Ref, list[Guard]]] = {}
+        self.functions: dict[object, tuple[Ref, int, tuple[Guard, ...]]] = {}
+        """Kept by the workers. Whoever names one holds its ref until the command is issued."""
         self._sightings: dict[int, bool] = {}
-        self._by_value = set(BY_VALUE)
 
     def ref(self, command: int, ranks: Ranks, sources: tuple[Need, ...] = ()) -> Ref:
         """The caller still holds the refs that `sources` came from, so none of those is forgotten yet."""
@@ -47,30 +47,25 @@ class Dispatcher:
                 self._generation.results.heirs.add(ref)
         return ref
 
-    def command(self, kind: int, ranks: Ranks, fn: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
-        """Issues a SEND, or a CALL and returns its ref."""
-        if self._by_value != BY_VALUE:
-            self._functions.clear()
-            self._by_value = set(BY_VALUE)
-        known: Ref | None
-        try:
-            # `known` stays referenced until the command is issued, so no other thread can free it first.
-            known, guards = self._functions[fn]
-            for getter, arguments, expected in guards:
-                if getter(*arguments) is not expected:
-                    raise KeyError
-        except (KeyError, TypeError, ValueError):
-            known = None
+    def recall(self, fn: Any) -> Ref | None:
+        return marshal_call(self.functions, fn, (), {}, 0)[0]
+
+    def command(
+        self,
+        kind: int,
+        ranks: Ranks,
+        known: Ref | None,
+        fn: Any,
+        args: tuple[Any, ...],
+        kwargs: dict[str, Any],
+    ) -> Any:
+        """Issues a SEND, or a CALL and returns its ref. `known` is the workers' copy of `fn`, if it holds."""
         if known is None and (known := self._define(fn)) is None:
-            if isinstance(
-                fn, Ref
-            ):  # If its value were an int, a worker would take it for a function's number.
+            if isinstance(fn, Ref):
+                # If its value were an int, a worker would take it for a function's number.
                 fn, args = operator.call, (fn, *args)
             return self._general(kind, ranks, (fn, args, kwargs))
-        if kwargs or (payload := marshal_call(known.command, args, INLINE_BYTES)) is None:
-            return self._with_refs(kind, ranks, known.command, args, kwargs)
-        number = self.issuer.issue(kind, POSITIONAL, payload, ranks)
-        return None if kind == SEND else Ref(self.fetches, self.issuer.freed, number, ranks, ())
+        return self._with_refs(kind, ranks, known.command, args, kwargs)
 
     def _with_refs(
         self, kind: int, ranks: Ranks, fn: int, args: tuple[Any, ...], kwargs: dict[str, Any]
@@ -139,10 +134,10 @@ class Dispatcher:
         if (guards := guards_for(fn)) is None:
             self._sightings[id(fn)] = False
             return None
-        if len(self._functions) >= _MAX_FUNCTIONS:
-            self._functions.clear()
+        if len(self.functions) >= _MAX_FUNCTIONS:
+            self.functions.clear()
         known: Ref = self._general(commands.DEFINE, self.sets.everyone, fn)
-        self._functions[fn] = known, guards
+        self.functions[fn] = known, known.command, tuple(guards)
         return known
 
     def sources(self, refs: Iterable[Ref], ranks: Ranks) -> tuple[Need, ...]:

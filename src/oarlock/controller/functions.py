@@ -7,6 +7,7 @@ of those are immutable and are still the same objects, so reuse never changes wh
 from __future__ import annotations
 
 import dis
+import operator
 import sys
 import types
 from collections.abc import Callable, Iterator
@@ -20,9 +21,8 @@ from oarlock.wire.values import PLAIN
 Guard = tuple[Callable[..., Any], tuple[Any, ...], Any]
 """A getter, its arguments, and the very object that it must still return."""
 
-BY_VALUE: set[str] = cloudpickle.cloudpickle._PICKLE_BY_VALUE_MODULES
-"""The registry itself, since copying it for each call would be slow. A change to it voids all guards."""
-
+_BY_VALUE: set[str] = cloudpickle.cloudpickle._PICKLE_BY_VALUE_MODULES
+"""The registry itself, since a guard that copied it would be slow."""
 _MISSING = object()
 _STORES_ATTRIBUTES: Guard = (id, (), None)
 _NAMED = (types.FunctionType, types.BuiltinFunctionType, type, type(np.sum))
@@ -31,7 +31,8 @@ _CONSTANT = (complex, range, np.dtype, np.number, np.bool_, np.ufunc, types.Meth
 
 def guards_for(function: object) -> list[Guard] | None:
     """What must stay the same for `function` to be reused, or None if it never can be."""
-    guards: list[Guard] = []
+    # Registering a module changes what travels by name.
+    guards: list[Guard] = [(operator.eq, (_BY_VALUE, frozenset(_BY_VALUE)), True)]
     if not _is_stable(function, guards, set()):
         return None
     checks = [guard for guard in guards if guard is not _STORES_ATTRIBUTES]

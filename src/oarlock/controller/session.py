@@ -19,10 +19,11 @@ from collections.abc import Callable, Iterable
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, NoReturn, Self, get_args
 
+from oarlock._native import marshal_call
 from oarlock.controller.hosts import Hosts
 from oarlock.controller.placement import FleetPlacement, LocalPlacement, Placement
 from oarlock.errors import HostLost, SessionEnded
-from oarlock.membership.commands import CALL, SEND
+from oarlock.membership.commands import CALL, INLINE_BYTES, POSITIONAL, SEND
 from oarlock.membership.messages import MemberStatus, Spec, Transport
 from oarlock.membership.timing import DEFAULT_STALL_S, KILL_AFTER_S
 from oarlock.wire.locks import interruptible
@@ -56,11 +57,20 @@ class Workers:
 
         Returns once the arguments are captured, or later if the queue is full. Raises `SessionEnded`.
         """
-        return self._dispatcher.command(CALL, self._ranks, fn, args, kwargs)  # type: ignore[no-any-return]
+        dispatcher = self._dispatcher
+        known, payload = marshal_call(dispatcher.functions, fn, args, kwargs, INLINE_BYTES)
+        if payload is None:
+            return dispatcher.command(CALL, self._ranks, known, fn, args, kwargs)  # type: ignore[no-any-return]
+        return dispatcher.ref(dispatcher.issuer.issue(CALL, POSITIONAL, payload, self._ranks), self._ranks)
 
     def send(self, fn: Callable[..., Any] | Ref, /, *args: Any, **kwargs: Any) -> None:
         """Like `call`, but keeps no result."""
-        self._dispatcher.command(SEND, self._ranks, fn, args, kwargs)
+        dispatcher = self._dispatcher
+        known, payload = marshal_call(dispatcher.functions, fn, args, kwargs, INLINE_BYTES)
+        if payload is None:
+            dispatcher.command(SEND, self._ranks, known, fn, args, kwargs)
+        else:
+            dispatcher.issuer.issue(SEND, POSITIONAL, payload, self._ranks)
 
     def put(self, value: Any, *, keep: bool = False) -> Ref:
         """Gives each worker a copy of `value`. The caller may reuse its buffers once this returns.

@@ -25,7 +25,8 @@ _NOTHING = object()
 def put(dispatcher: Dispatcher, ranks: Ranks, value: Any, keep: bool) -> Ref:
     if keep:
         return place(dispatcher, ranks, [(lambda: value, ranks.order)], keep)
-    ref: Ref = dispatcher.command(commands.CALL, ranks, commands.identity, (bundled(value),), {})
+    known = dispatcher.recall(commands.identity)
+    ref: Ref = dispatcher.command(commands.CALL, ranks, known, commands.identity, (bundled(value),), {})
     return ref
 
 

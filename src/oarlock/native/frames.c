@@ -143,22 +143,36 @@ static bool plain(PyObject *value) {
 FUNCTION(is_plain, "o") { return PyBool_FromLong(plain(object)); }
 
 static PyObject *marshal_within(PyObject *value, uint64_t limit) {
-    PyObject *bytes = value ? PyMarshal_WriteObjectToString(value, MARSHAL_VERSION) : NULL;
+    PyObject *bytes = PyMarshal_WriteObjectToString(value, MARSHAL_VERSION);
     if (bytes && (uint64_t)PyBytes_GET_SIZE(bytes) > limit) Py_SETREF(bytes, Py_NewRef(Py_None));
     return bytes;
 }
 
 FUNCTION(marshal_value, "on") { return plain(object) ? marshal_within(object, n[0]) : Py_NewRef(Py_None); }
 
-FUNCTION(marshal_call, "non") {
-    REQUIRE(PyTuple_CheckExact(object));
-    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(object); i++)
-        if (!plain(PyTuple_GET_ITEM(object, i))) Py_RETURN_NONE;
-    PyObject *function = PyLong_FromUnsignedLongLong(n[0]), *call = function ? PyTuple_Pack(2, function, object) : NULL;
-    PyObject *bytes = marshal_within(call, n[1]);
-    Py_XDECREF(function);
-    Py_XDECREF(call);
-    return bytes;
+/* Whether each getter still returns the object that it did. functions.py makes the guards. */
+static bool hold(PyObject *guards) {
+    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(guards); i++) {
+        PyObject **guard = &PyTuple_GET_ITEM(PyTuple_GET_ITEM(guards, i), 0), *now = PyObject_Call(guard[0], guard[1], NULL);
+        bool same = now == guard[2];
+        Py_XDECREF(now);
+        if (!same) return false;
+    }
+    return true;
+}
+
+static PyObject *py_marshal_call(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    REQUIRE(count == 5 && PyDict_CheckExact(args[0]) && PyTuple_CheckExact(args[2]) && PyDict_CheckExact(args[3]));
+    PyObject *entry = Py_XNewRef(PyDict_GetItemWithError(args[0], args[1]));
+    bool known = entry && hold(PyTuple_GET_ITEM(entry, 2)), simple = known && !PyDict_GET_SIZE(args[3]);
+    /* An unhashable function, or a cell that has been emptied. */
+    if (!known && (PyErr_ExceptionMatches(PyExc_TypeError) || PyErr_ExceptionMatches(PyExc_ValueError))) PyErr_Clear();
+    for (Py_ssize_t i = 0; simple && i < PyTuple_GET_SIZE(args[2]); i++) simple = plain(PyTuple_GET_ITEM(args[2], i));
+    PyObject *call = simple ? PyTuple_Pack(2, PyTuple_GET_ITEM(entry, 1), args[2]) : NULL;
+    PyObject *payload = call ? marshal_within(call, PyLong_AsSize_t(args[4])) : Py_NewRef(Py_None);
+    PyObject *pair = PyErr_Occurred() ? NULL : PyTuple_Pack(2, known ? PyTuple_GET_ITEM(entry, 0) : Py_None, payload);
+    Py_XDECREF(entry), Py_XDECREF(call), Py_XDECREF(payload);
+    return pair;
 }
 
 PyMethodDef frame_functions[] = {EXPORT(checksum), EXPORT(verify),   EXPORT(encode),        EXPORT(encode_header), EXPORT(decode_header),
