@@ -17,7 +17,7 @@ import rig_work as work
 from rig_processes import until
 
 import oarlock
-from oarlock._native import Numbering, Ring, is_plain, marshal_call, marshal_value
+from oarlock._native import Numbering, Ring, is_plain, marshal_call, marshal_value, pin, unpin
 from oarlock.errors import CorruptFrame
 from oarlock.wire.frames import encode
 
@@ -76,7 +76,7 @@ def expect_offers(session):
 
 
 def test_a_result_sent_unasked_is_what_a_fetch_would_return(local, tmp_path):
-    for value in [None, True, 1.5, 1 << 20_000, "\udc80", b"x" * 5000, [1], (2,)]:
+    for value in [None, True, 1.5, "x" * 100, 1 << 20_000, "\udc80", b"x" * 5000, [1], (2,)]:
         expect_offers(local)
         ref = local.put(value)
         assert [ref.get(), ref.get(), ref.get(3)] == [value] * 3
@@ -170,28 +170,45 @@ def test_small_commands_cannot_starve_a_large_one(session):
     rig.works(session)
 
 
-def test_a_frame_is_put_in_a_ring_whole_or_not_at_all():
-    (writer, reader, _), chance, sent, received = ring_ends(), random.Random(0), [], []
-    for number in range(2000):
-        parts = [chance.randbytes(chance.choice([0, 1, 300, 2500])) for _ in range(2)]
-        if writer.put(1, 2, number, parts):
-            sent.append((1, 2, number, b"".join(parts)))
-        else:
-            unread = sum(len(encode(*frame)) for frame in sent[len(received) :])
-            assert unread + len(encode(1, 2, number, parts)) > 10_007
-            received += reader.frames(chance.choice([1, 5000]))
-    assert received + reader.frames(1 << 20) == sent
-    assert not writer.put(1, 2, 3, bytes(10_007 - 31))
+def test_a_pinned_value_is_read_only_whole_and_under_its_own_number():
+    space = memoryview(bytearray(48))
+    assert unpin(space, 0) is None
+    for number, value in enumerate([None, -1, 1 << 74, 0.5, "x" * 11, b""], 1):
+        assert pin(space, 23, number, value)
+        assert not any(pin(space, 23, number, other) for other in ["x" * 12, 1 << 75, (), np.int8(1)])
+        assert (unpin(space, number), unpin(space, number - 1)) == ((23, 0, number, value), None)
+    assert pin(space, 23, 9, "x" * 11)
+    for at in range(48):
+        space[at] ^= 1
+        assert unpin(space, 9) is unpin(space, 8) is None
+        space[at] ^= 1
+
+
+def test_an_offer_waits_for_a_failure_that_another_thread_is_still_reading(local, monkeypatch):
+    results, taken = local._generation.results, threading.Event()
+
+    def hear_late(frame, hear=results.hear):
+        taken.set()
+        time.sleep(0.3)
+        hear(frame)
+
+    expect_offers(local)
+    monkeypatch.setattr(results, "hear", hear_late)
+    ref = local.call(lambda: 1 / (oarlock.rank() - 3))
+    assert taken.wait(20)
+    time.sleep(0.05)
+    with pytest.raises(oarlock.CommandError, match="ZeroDivisionError"):
+        ref.get()
 
 
 def test_a_ring_unmarshals_only_brief_calls_and_only_after_their_checksum():
     writer, reader, memory = ring_ends()
     brief, long = marshal.dumps((7, (1, "marker"))), marshal.dumps((7, (bytes(256),)))
     for kind, detail, payload in [(1, 0, brief), (1, 0, long), (1, 1, brief), (2, 0, brief), (65, 0, brief)]:
-        writer.put(kind, detail, 0, payload)
+        writer.write(encode(kind, detail, 0, payload))
     payloads = [frame[3] for frame in reader.commands(1 << 20, 1 << 1)]
     assert payloads == [(7, (1, "marker")), long, brief, brief, brief]
-    writer.put(1, 0, 0, brief)
+    writer.write(encode(1, 0, 0, brief))
     memory[bytes(memory).rindex(b"marker")] ^= 1
     with pytest.raises(CorruptFrame):
         reader.commands(1 << 20, 1 << 1)
@@ -226,15 +243,17 @@ def test_a_function_is_recalled_only_while_every_guard_holds():
 
 
 def test_a_child_forked_by_a_call_offers_no_result(local):
-    def fork():
-        if not (pid := os.fork()):
-            return "from the child, and longer"
-        os.waitpid(pid, 0)
-        return "parent"
+    def fork(answer):
+        if os.fork():
+            return "parent"
+        time.sleep(0.01)
+        return answer
 
-    for _ in range(5):
+    for answer in ["child", "from the child, and longer"] * 4:
         expect_offers(local)
-        assert local.call(fork).get() == "parent"
+        ref = local.call(fork, answer)
+        time.sleep(0.08)
+        assert ref.get() == "parent"
 
 
 def test_an_ending_after_the_last_result_was_taken_leaves_nothing_unfinished():

@@ -47,6 +47,12 @@ def is_plain(value: object, /) -> bool:
 def marshal_value(value: object, limit_bytes: int, /) -> bytes | None:
     """None if `value` is not plain, or comes to more than the limit."""
 
+def pin(space: memoryview, kind: int, number: int, value: object, /) -> bool:
+    """Overwrites `space` with a frame of the marshalled value, if that is plain and fits."""
+
+def unpin(space: memoryview, number: int, /) -> tuple[int, int, int, Any] | None:
+    """The frame that `pin` wrote, unmarshalled, unless it has another number or fails its checksum."""
+
 def marshal_call(
     functions: dict[object, tuple[_T, int, tuple[_Guard, ...]]],
     function: object,
@@ -144,9 +150,6 @@ class Ring:
     def write(self, data: _Bytes, /) -> int:
         """Takes what fits, and wakes readers who are asleep but not those who doze."""
 
-    def put(self, kind: int, detail: int, number: int, payload: _Payload, /) -> bool:
-        """Like writing what `encode` returns, with one copy fewer. Does nothing unless it all fits."""
-
     def wake(self) -> None: ...
     def expect(self, within_ns: int, /) -> None:
         """For that long, readers who wake by themselves yield rather than doze again."""
@@ -158,6 +161,9 @@ class Ring:
     def commands(self, enough_bytes: int, marshalled: int, /) -> list[tuple[int, int, int, Any]]:
         """Like `frames`. A payload of up to 256 bytes comes unmarshalled, if its kind has a bit set in
         `marshalled` and its detail is 0."""
+
+    def drained(self, rings: tuple[Ring, ...], /) -> bool:
+        """Whether `gather` would find nothing new."""
 
     def gather(self, rings: tuple[Ring, ...], /) -> _Frames:
         """All the whole frames of each of `rings`, which need not include this one."""

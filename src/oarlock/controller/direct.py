@@ -3,18 +3,20 @@
 from __future__ import annotations
 
 import contextlib
+import marshal
 import os
 import socket
 import threading
 
 from msgspec import Struct
 
-from oarlock._native import Counters, Ring
+from oarlock._native import Counters, Ring, unpin
 from oarlock.controller.ports import Owner, Ports, store_port_in
 from oarlock.controller.ranks import Ranks
 from oarlock.errors import Cause, ChannelError, LinkFailed, PeerClosed
 from oarlock.membership.board import WATCHED, Board
-from oarlock.wire.frames import Decoder
+from oarlock.membership.commands import OFFERED
+from oarlock.wire.frames import Decoder, Frame
 from oarlock.wire.streams import Stream, Watch
 
 _WATCH_NS = 1_000_000
@@ -30,6 +32,7 @@ class _Shared(Struct):
     done: Counters
     replies: tuple[Ring, ...]
     head: memoryview
+    offer: memoryview
 
 
 class DirectPort(Ports):
@@ -39,6 +42,8 @@ class DirectPort(Ports):
         self._doorbell = -1
         self._shared: _Shared | None = None
         self._watching = threading.Lock()
+        self._unheard = False
+        """Whether a thread may have taken replies from the rings that the results do not show yet."""
 
     def greet(self, stream: Stream, watch: Watch) -> int:
         stream.wait_readable(watch)
@@ -57,7 +62,7 @@ class DirectPort(Ports):
         ring = board.command_ring().ring
         replies = tuple(board.reply_ring(index).ring for index in range(spec.size))
         self.write, self.expect = ring.write, ring.expect
-        self._shared = _Shared(ring, board.done(), replies, board.head)
+        self._shared = _Shared(ring, board.done(), replies, board.head, board.rows[0].offer)
         self.ear.add(self._doorbell, self._answer_doorbell)
         return store_port
 
@@ -84,30 +89,36 @@ class DirectPort(Ports):
         # Covers every ring that workers left out meanwhile, whoever it was for.
         return self._collect()
 
-    def watch(self, command: int) -> bool:
+    def watch(self, command: int) -> Frame | None:
         if (shared := self._shared) is None or not shared.done.reached(command, _WATCH_NS):
-            return False
-        return self._collect(command)
+            return None
+        results = self._owner.results
+        if shared.commands.drained(shared.replies) and not self._unheard:
+            results.watched = command
+        elif not self._collect():
+            return None
+        if frame := unpin(shared.offer, command):
+            return frame
+        offered, payload = results.offer
+        return (OFFERED, 0, command, marshal.loads(payload)) if offered == command else None
 
     def _answer_doorbell(self) -> None:
         with contextlib.suppress(BlockingIOError):
             os.eventfd_read(self._doorbell)
         self._collect()
 
-    def _collect(self, watched: int = 0) -> bool:
-        """Returns whether replies could be read. A command `watched` to its end stands for the counters."""
+    def _collect(self) -> bool:
+        """Returns whether replies could be read."""
         results = self._owner.results
         with results.lock:
             if (shared := self._shared) is None:
                 return False
             try:
-                done = None if watched else shared.done.values()
+                self._unheard, done = True, shared.done.values()
                 for frame in shared.commands.gather(shared.replies):
                     results.hear(frame)
-                if done is None:
-                    results.watched = watched
-                else:
-                    results.acknowledge(0, done)
+                results.acknowledge(0, done)
+                self._unheard = False
             except BaseException as error:
                 # Even Ctrl-C: an error that was read and dropped here would let a failed command pass.
                 self._shared = None

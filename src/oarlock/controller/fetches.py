@@ -190,13 +190,10 @@ class Fetches:
             return NO_OFFER
         if len(issuer.trifles) >= _MAX_TRIFLES:
             issuer.free_trifles()
-        if not self._ports.watch(command):
-            return NO_OFFER
-        offered, payload = results.offer
-        if offered != command or command in results.failed or numbering.limit < 0:
+        if (offer := self._ports.watch(command)) is None or command in results.failed or numbering.limit < 0:
             return NO_OFFER
         issuer.next_call = OFFER
-        return marshal.loads(payload)
+        return offer[3]
 
     def get(self, needs: list[Need], rank: int | None, timeout_s: float | None) -> list[Any]:
         """The value of `rank`, or with None, of every rank that holds one."""

@@ -16,7 +16,7 @@ from oarlock.membership.commands import FROM_RELAY, REPLY_CHUNK_BYTES, Ack
 from oarlock.membership.messages import Ended, Part, Signs, Spec
 from oarlock.membership.timing import LINK_SILENCE_S
 from oarlock.wire.channel import Channel
-from oarlock.wire.frames import MESSAGE, unpack
+from oarlock.wire.frames import MESSAGE, Frame, unpack
 from oarlock.wire.locks import holding, interruptible
 from oarlock.wire.loop import Loop
 from oarlock.wire.streams import Inbound, Stream, Watch, read_frame
@@ -88,9 +88,9 @@ class Ports:
         self.flush()
         return False
 
-    def watch(self, command: int) -> bool:
-        """Reads replies on the calling thread, if all workers finish `command` within a moment."""
-        return False
+    def watch(self, command: int) -> Frame | None:
+        """Rank 0's offer, unmarshalled, if all finish `command` in a moment. Failures are heard first."""
+        return None
 
     def attach(self, part: Part, channel: Channel) -> None:
         host = _Host(part, channel)

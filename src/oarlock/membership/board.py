@@ -63,6 +63,8 @@ class Row:
     def __init__(self, rank: int, memory: memoryview, size: int) -> None:
         self.rank, self.memory = rank, memory
         self.words = memory.cast("q")
+        self.offer = memory[16:64]
+        """Room for a tiny result, on the cache line of the counter that says its command is done."""
         self.pairs_entered = self.words[_PAIRS : _PAIRS + size]
         self.pairs_entered_in = self.words[_PAIRS + size : _PAIRS + 2 * size]
         self.sent = self.words[_PAIRS + 2 * size : _PAIRS + 3 * size]

@@ -150,6 +150,27 @@ static PyObject *marshal_within(PyObject *value, uint64_t limit) {
 
 FUNCTION(marshal_value, "on") { return plain(object) ? marshal_within(object, n[0]) : Py_NewRef(Py_None); }
 
+/* A note is one frame, overwritten in place. Its writer stores a counter next, and its reader loads that first.
+   A read that a later note tears fails its checksum. */
+FUNCTION(pin, "wnno") {
+    REQUIRE((size_t)buffer->len >= sizeof(Header) && n[0] <= UINT8_MAX);
+    PyObject *bytes = marshal_value_body(NULL, NULL, &(uint64_t){buffer->len - sizeof(Header)}, object);
+    Payload payload;
+    bool fits = bytes && bytes != Py_None && borrow(&payload, bytes);
+    if (fits) lay(&(Cursor){buffer->buf, SIZE_MAX}, n[0], 0, n[1], &payload), release(&payload);
+    Py_XDECREF(bytes);
+    return PyErr_Occurred() ? NULL : PyBool_FromLong(fits);
+}
+
+FUNCTION(unpin, "rn") {
+    Header h;
+    REQUIRE((size_t)buffer->len >= sizeof h);
+    memcpy(&h, buffer->buf, sizeof h);
+    if (h.number != n[0] || !is_sound(&h) || h.length > buffer->len - sizeof h) Py_RETURN_NONE;
+    PyObject *frame = take_frame(&(Cursor){buffer->buf, SIZE_MAX, sizeof h}, &h, UINT64_MAX);
+    return !frame && PyErr_ExceptionMatches(CorruptFrame) ? PyErr_Clear(), Py_NewRef(Py_None) : frame;
+}
+
 /* Whether each getter still returns the object that it did. functions.py makes the guards. */
 static bool hold(PyObject *guards) {
     for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(guards); i++) {
@@ -176,4 +197,5 @@ static PyObject *py_marshal_call(PyObject *module, PyObject *const *args, Py_ssi
 }
 
 PyMethodDef frame_functions[] = {EXPORT(checksum), EXPORT(verify),   EXPORT(encode),        EXPORT(encode_header), EXPORT(decode_header),
-                                 EXPORT(split),    EXPORT(is_plain), EXPORT(marshal_value), EXPORT(marshal_call),  {NULL}};
+                                 EXPORT(split),    EXPORT(is_plain), EXPORT(marshal_value), EXPORT(marshal_call),
+                                 EXPORT(pin),      EXPORT(unpin),    {NULL}};

@@ -57,17 +57,6 @@ FUNCTION(write, "r") {
     return PyLong_FromSize_t(size);
 }
 
-FUNCTION(put, "nnno") {
-    Payload payload;
-    REQUIRE(n[0] <= UINT8_MAX && n[1] <= UINT32_MAX);
-    if (!borrow(&payload, object)) return NULL;
-    Cursor c = cursor(self);
-    bool fits = room(self, &c, sizeof(Header) + payload.size) >= sizeof(Header) + payload.size;
-    if (fits) lay(&c, n[0], n[1], n[2], &payload), wrote(self, &c);
-    release(&payload);
-    return PyBool_FromLong(fits);
-}
-
 FUNCTION(read, "n") {
     Cursor c = cursor(self);
     size_t waiting = counter(self, 0)->value - c.at, size = MIN(waiting, n[0]);
@@ -91,14 +80,27 @@ static PyObject *take(Shared *self, uint64_t enough, uint64_t marshalled) {
 FUNCTION(frames, "n") { return take(self, n[0], 0); }
 FUNCTION(commands, "nn") { return take(self, n[0], n[1]); }
 
+static bool are_rings(Shared *self, PyObject *rings) {
+    bool all = PyTuple_CheckExact(rings);
+    for (Py_ssize_t i = 0; all && i < PyTuple_GET_SIZE(rings); i++) all = Py_IS_TYPE(PyTuple_GET_ITEM(rings, i), Py_TYPE(self));
+    return all || PyErr_Format(PyExc_TypeError, "expected a tuple of rings");
+}
+
+static bool has_news(PyObject *ring) { return counter((Shared *)ring, 0)->value != ((Shared *)ring)->seen; }
+
+FUNCTION(drained, "o") {
+    if (!are_rings(self, object)) return NULL;
+    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(object); i++)
+        if (has_news(PyTuple_GET_ITEM(object, i))) Py_RETURN_FALSE;
+    Py_RETURN_TRUE;
+}
+
 FUNCTION(gather, "o") {
-    REQUIRE(PyTuple_CheckExact(object));
+    if (!are_rings(self, object)) return NULL;
     PyObject *all = PyList_New(0);
     for (Py_ssize_t i = 0; all && i < PyTuple_GET_SIZE(object); i++) {
         Shared *ring = (Shared *)PyTuple_GET_ITEM(object, i);
-        if (Py_TYPE(ring) != Py_TYPE(self)) return Py_DECREF(all), PyErr_Format(PyExc_TypeError, "expected rings");
-        if (!i) read_ahead(cursor(ring), 128);
-        if (counter(ring, 0)->value == ring->seen) continue;
+        if (!has_news((PyObject *)ring)) continue;
         PyObject *frames = take(ring, cursor(ring).capacity, 0);
         if (!frames || PyList_SetSlice(all, PY_SSIZE_T_MAX, PY_SSIZE_T_MAX, frames)) Py_CLEAR(all);
         Py_XDECREF(frames);
@@ -137,7 +139,7 @@ FUNCTION(expect, "n") {
     Py_RETURN_NONE;
 }
 
-PyMethodDef ring_methods[] = {EXPORT(write),  EXPORT(put),  EXPORT(read), EXPORT(frames), EXPORT(commands),
+PyMethodDef ring_methods[] = {EXPORT(write),  EXPORT(drained), EXPORT(read), EXPORT(frames), EXPORT(commands),
                               EXPORT(gather), EXPORT(wait), EXPORT(wake), EXPORT(expect), {NULL}};
 
 typedef struct {

@@ -8,13 +8,12 @@ from typing import Any
 
 import msgspec
 
-from oarlock._native import MARSHAL_VERSION, marshal_value
+from oarlock._native import MARSHAL_VERSION, marshal_value, pin
 from oarlock.membership import commands
 from oarlock.membership.messages import Failure, Wait
 from oarlock.membership.standing import Standing
 from oarlock.wire.flat import flatten, with_tail
 from oarlock.wire.frames import encode, encode_header
-from oarlock.wire.rings import RingStream
 from oarlock.wire.streams import Stream
 from oarlock.wire.values import Parcel
 
@@ -24,9 +23,9 @@ class Replier:
         self._standing, self._stream, self._doorbell = standing, stream, doorbell
         self._replied_bytes = standing.board.replied_bytes
         self._index = standing.rank - standing.board.part.first
-        self._shared = stream.ring if isinstance(stream, RingStream) else None
+        self._space: memoryview | None = standing.row.offer
         # That sends a child which user code forks to `_put`, to be stopped.
-        os.register_at_fork(after_in_child=lambda: setattr(self, "_shared", None))
+        os.register_at_fork(after_in_child=lambda: setattr(self, "_space", None))
 
     def ring(self) -> None:
         """Asks whoever gathers this host's replies to look now."""
@@ -42,12 +41,12 @@ class Replier:
 
     def offer(self, command: int, value: Any) -> None:
         """Rank 0 sends a tiny value. Any rank says that its own is not tiny, so that it is freed in time."""
-        if (payload := marshal_value(value, commands.OFFERED_BYTES)) is None:
-            return self._write(commands.OFFERED, command, b"")
-        if self._standing.rank:
+        # No check of the lease: a pinned value counts only once its command is finished, which has one.
+        if self._space is not None and pin(self._space, commands.OFFERED, command, value):
             return
-        # No check of the lease: the value counts only once its command is finished, which has one.
-        if self._shared is None or not self._shared.put(commands.OFFERED, 0, command, payload):
+        if not (payload := marshal_value(value, commands.OFFERED_BYTES)):
+            self._write(commands.OFFERED, command, b"")
+        elif not self._standing.rank:
             self._write(commands.OFFERED, command, payload)
 
     @staticmethod
