@@ -17,8 +17,12 @@ PATIENCE_S = 300
 CROWDED_S = 0.2
 
 
-def run(plan, folder):
-    """Blocks until the run is over and checked. Replaces `folder` with its records."""
+def run(plan, folder, apart=False):
+    """Blocks until the run is over and checked. Replaces `folder` with its records.
+
+    A run that is `apart` has a POSIX session of its own, as every local agent has, and Ctrl-C misses it.
+    Where Linux shares processors among sessions, it otherwise gets only a part of its caller's one share.
+    """
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir(parents=True)
     (folder / "plan.json").write_text(json.dumps(plan, indent=1))
@@ -26,7 +30,9 @@ def run(plan, folder):
     environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
     with (
         open(folder / "output.txt", "w") as output,
-        subprocess.Popen(command, cwd=ROOT, env=environment, stdout=output, stderr=output) as conductor,
+        subprocess.Popen(
+            command, cwd=ROOT, env=environment, stdout=output, stderr=output, start_new_session=apart
+        ) as conductor,
     ):
         try:
             conductor.wait(PATIENCE_S + 2 * plan["duration_s"])

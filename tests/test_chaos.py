@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -28,8 +29,9 @@ JOBS = min(2 * len(os.sched_getaffinity(0)), 8)  # A run mostly waits.
 
 
 def run_all(plans, folder):
+    folders = [folder / str(index) for index in range(len(plans))]
     with ThreadPoolExecutor(JOBS) as pool:
-        return list(pool.map(runs.run, plans, [folder / str(index) for index in range(len(plans))]))
+        return list(pool.map(partial(runs.run, apart=True), plans, folders))
 
 
 def sample():
