@@ -70,7 +70,7 @@ holds for a chute. These all came to 30 ms or more, against 31 for what we kept,
 
 - Reading into a buffer that stays in cache, and writing the result from there with non-temporal stores.
 - Loans of 128 KiB, 2 MiB or 8 MiB.
-- Slots written with non-temporal stores, with a member's own row copied directly. In a second run this won by 9%.
+- Slots written with non-temporal stores, with a member's own row copied directly. In another run this won by 9%.
 
 Non-temporal stores into a chute won 8% at 64 MiB in one run, lost 19% in another, and lost by half at 1 MiB.
 Direct reads were not tried for `send`: the receiver alone would do all that MPI's does, and then checksum.
