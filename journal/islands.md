@@ -72,6 +72,29 @@ These gave under 5%, or lost, and were never committed:
 - A bfloat16 kernel that takes elements in pairs. With 64-byte vector types it was a third faster under AVX-512 and half as
   fast under AVX2. With plain loops GCC made it scalar.
 
+## Handing the result back in place
+
+A post still spent two thirds of its time taking lines away from the cores that had read them. So the folder now asks for the right to
+write each line as it reads it (`prefetchw`), writes the result over the pieces that it came from, and their owners take the lines back the same way.
+Nothing is left to invalidate. The price is a copy of the result for each member, and that neighbours on one die no longer share a fetch.
+
+Variants alternated inside one session, on a busy machine. Each figure is one session's change in the median time.
+
+| Piece | Work | Change, % |
+|---|---|---|
+| 32 KiB | 256 KiB on 8 workers, `serve`'s chain | -17, -11, -6, 0, +2 |
+| 32 KiB | The same, written afresh each time | -8, -7, -5 |
+| 64 KiB | 16 MiB on 8 workers | -11, -10, +1 |
+| 16 KiB | 256 KiB on 16 workers | -9, -7, -4, +2, +6, +6 |
+| 4 KiB | 64 KiB on 16 workers, the chain | +11, +14, +15, +16 |
+
+It is used for pieces of 16 KiB and more. It gains most when the machine is slow, which is when p99 is set. Writing the copies strip by strip inside the fold was no
+better than one string move each.
+
+These gave nothing beyond the noise: huge pages under the slots; each member collecting in a different order; and prefetching early members' pieces while waiting for the last.
+
+Placing an island on one die would help most, but here it cannot be done. The pairs of virtual processors that share a die changed between samples 0.2 s apart.
+
 ## The limit
 
 A 256 KiB sum on 8 workers now spends, in µs: 4 in Python, 15 posting, 8 waiting, 20 folding, 4 posting again, 7 waiting and

@@ -117,6 +117,29 @@ We also let a running member fold the piece of one that was not running (`c37780
 cut switches from 5.7 to 4.1 a worker, but the time ranged from 14% less to 13% more, and it was 5 to 10% slower with enough
 processors. We removed it. Skipping the `pause` instructions after a yield that let someone else run gave 3 to 6%, and stayed.
 
+## A pool of pieces
+
+A trace of 40 workers on 20 processors showed that each half of a sum lasts exactly as long as the slowest processor works, which is 1.6 to 1.8 times the median. Half of all samples
+were in yields. The earlier attempt still had every member post a second round, so each had to be switched in for that. Now a crowded island has one round: whoever is running
+claims pieces from a counter and puts the results in a pool. These are µs for a sum, with the variants alternating in one session, from three sessions.
+
+| 40 workers on 20 processors | 8 KiB | 48 KiB | 256 KiB |
+|---|---|---|---|
+| Each folds its own piece | 68, 57, 59 | 130, 105, 106 | 340, 324, 322 |
+| A pool, with the two slots in turn | 52, 49, 48 | 115, 94, 101 | 338, 355, 375 |
+| A pool, and the same slot again | 58, 51, 53 | 112, 96, 99 | 301, 326, 334 |
+| The same, with a piece for each processor | 65, 56, 54 | 105, 95, 88 | 302, 325, 336 |
+
+The last two paid for an empty round, and the last for pieces of 2 KiB at the smallest size. What we kept has neither. With 64 workers on the same processors the last row gained 9, 32 and 21%.
+With a processor each, a pool was level or up to 8% slower, so it is used only in a crowd. Two more ideas gave nothing: claiming a piece early and loading it during the wait, and
+spinning in place of a yield unless a late member is on this processor.
+
+The last sum of a step also took 1 ms longer than the rest. The first worker to finish ran the small commands that had queued up, while its neighbour still had 20 µs to go. A crowded
+worker now waits up to 1 ms for the others before it leaves a fetch that follows a collective. From the last sum but one to the result, the median fell from 1.2 to 0.7 ms, and the 90th
+percentile from 2.2 to 0.9. A single yield gave 1.0 and 1.7.
+
+`serve` with both changes, alternating with the commit before on a busy machine: p99 87, 75, 43 ms against 103, 111, 61; steps a second 76, 87, 86 against 55, 81, 81.
+
 The limit: for 64 KiB a worker computes and copies for 28 µs, so two on a processor need 56, and the sum takes 90 to 130. The rest
 is switching, at about 4 µs a time, and waiting for the slowest processor twice.
 

@@ -43,6 +43,24 @@ def test_an_element_damaged_in_either_half_of_a_reduction_is_refused(half, at):
         step(*(owner if half == "input" else other))
 
 
+@pytest.mark.parametrize("at", [0, 4095, 4096, 9000])
+def test_a_large_piece_that_is_handed_back_damaged_is_refused(at):
+    stride, piece, items = 1 << 17, 4096, 9001
+    memory, x = mmap.mmap(-1, MEMBERS * stride), np.zeros((MEMBERS, items), "f4")
+    islands = [Island(memoryview(memory), stride, MEMBERS, place) for place in range(MEMBERS)]
+    owner, other, third = ((at // piece + step) % MEMBERS for step in range(MEMBERS))
+    x[other, at], x[owner, at] = 1.2345, 5.4321
+
+    def step(place):
+        return islands[place].reduce(x[place], x[place], TAG, RECIPE, 0, items, piece)
+
+    assert all(step(place) >= 0 for place in (other, third, owner, third))
+    memory[memory.find(x[owner, at].tobytes(), other * stride, (other + 1) * stride)] ^= 1
+    with pytest.raises(CorruptFrame, match="checksum"):
+        step(other)
+    assert step(third) == -1 and x[third, at] == x[owner, at]
+
+
 def pooled(places):
     """The memory, and for each member a function that works on a sum, in place, for as long as it can."""
     memory = mmap.mmap(-1, (places + 1) * STRIDE)

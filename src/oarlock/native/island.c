@@ -10,7 +10,8 @@
 #include <stdatomic.h>
 
 typedef struct { uint32_t sums[MAX_SOURCES]; char data[]; } Slot;
-enum { OK = -1, OVERFLOWED = -2, DAMAGED = -3, NOBODY = MAX_SOURCES, POOL = MAX_SOURCES };
+enum { OK = -1, OVERFLOWED = -2, DAMAGED = -3, NOBODY = MAX_SOURCES, POOL = MAX_SOURCES, HANDED_BACK = MAX_SOURCES };
+enum { LENT_BYTES = 16384 }; /* The least piece that gains from `hand_back`. */
 enum { FIRST_HALF = 1, SECOND_HALF };
 enum { POOL_COUNTS = 4 * MAX_SOURCES }; /* A round's claims: one for each piece, and one too many for each member. */
 
@@ -48,16 +49,27 @@ static long arrive(Shared *self) {
     return status;
 }
 
-/* One core draws twice as much from several others at once as from each in turn. So pieces are read side by side. */
-static const char *approach(Slot *from, size_t index, size_t width, size_t size) {
-    __builtin_prefetch(&from->sums[index]);
-    prefetch(from->data + index * span(width), 0, size);
-    return from->data + index * span(width);
+/* Asks for a strip. To `take` it is to get the right to overwrite it as well, in the same trip between cores. */
+static void ask(const char *data, size_t at, size_t size, bool take) {
+#if defined(__x86_64__) /* The builtin needs a compiler flag for this. Processors that lack it ignore it. */
+    for (size_t end = MIN(size, at + STRIP); take && at < end; at += 64) __asm__("prefetchw %0" : : "m"(data[at]));
+    if (take) return;
+#endif
+    prefetch(data, at, size);
 }
 
-static void read_strip(uint32_t *sum, const char *data, size_t at, size_t size, char *to, size_t ahead) {
-    prefetch(data, at + ahead, size);
-    if (at < size) *sum = crc(*sum, data + at, MIN(STRIP, size - at), to ? to + at : NULL);
+/* One core draws twice as much from several others at once as from each in turn. So pieces are read side by side. */
+typedef struct { const char *data; size_t size; const uint32_t *expected; uint32_t sum; bool take; } Piece;
+
+static Piece approach(Shared *self, const char *data, size_t size, const uint32_t *expected, bool take) {
+    __builtin_prefetch(expected);
+    ask(data, 0, size, take);
+    return (Piece){data, size, expected, seed(self->position, own_tag(self)), take};
+}
+
+static void read_strip(Piece *p, size_t at, char *to, size_t ahead) {
+    ask(p->data, at + ahead, p->size, p->take);
+    if (at < p->size) p->sum = crc(p->sum, p->data + at, MIN(STRIP, p->size - at), to ? to + at : NULL);
 }
 
 static long damaged(size_t member) {
@@ -97,52 +109,48 @@ static void post_runs(Shared *self, Runs runs, size_t kept, uint64_t tag, bool f
 
 /* Folds one piece of every member's round into `out`, with `own`, if given, for this one's. The sums are compared last. */
 static long fold_pieces(Shared *self, uint64_t recipe, size_t index, size_t width, size_t size, const char *own, char *out) {
-    uint64_t tag = own_tag(self);
     long status = arrive(self);
     if (status >= 0 || !size) return MAX(status, OK);
-    const char *data[MAX_SOURCES], *strips[MAX_SOURCES];
-    uint32_t sums[MAX_SOURCES];
+    Piece pieces[MAX_SOURCES];
+    const char *strips[MAX_SOURCES];
     size_t in_bytes = item_bytes(recipe, false), out_bytes = item_bytes(recipe, true), kept = own ? self->index : NOBODY, lost = 0;
     for (size_t m = 0; m < self->count; m++) {
-        data[m] = m == kept ? own : approach(slot(self, m, self->position), index, width, size);
-        sums[m] = seed(self->position, tag);
+        Slot *from = slot(self, m, self->position);
+        pieces[m] = m == kept ? (Piece){own} : approach(self, from->data + index * span(width), size, &from->sums[index], own && self->lent_width);
     }
     for (size_t at = 0; at < size; at += STRIP) {
-        for (size_t m = 0; m < self->count; m++) {
-            if (m != kept) read_strip(&sums[m], data[m], at, size, NULL, STRIP);
-            strips[m] = data[m] + at;
-        }
+        for (size_t m = 0; m < self->count; m++) read_strip(&pieces[m], at, NULL, STRIP), strips[m] = pieces[m].data + at;
         lost |= fold_sources(recipe, out + at / in_bytes * out_bytes, strips, self->count, MIN(STRIP, size - at) / in_bytes);
     }
     for (size_t m = 0; m < self->count; m++)
-        if (m != kept && sums[m] != slot(self, m, self->position)->sums[index]) return damaged(m);
+        if (m != kept && pieces[m].sum != *pieces[m].expected) return damaged(m);
     return lost ? OVERFLOWED : OK;
 }
 
-/* Copies piece `index` of the members from `first` on, or else the pool's pieces, into `runs`, but for run `kept`. */
+/* Fills `runs`, but for run `kept`: with piece `index` of the members from `first` on, or from the POOL, or with
+   what each member has HANDED_BACK. */
 static long collect_runs(Shared *self, Runs runs, size_t index, size_t first, size_t kept, bool huge) {
-    uint64_t tag = own_tag(self);
     long status = first == POOL ? OK : arrive(self);
     if (status >= 0) return status;
-    const char *data[MAX_SOURCES];
-    uint32_t sums[MAX_SOURCES], *expected[MAX_SOURCES];
+    Piece pieces[MAX_SOURCES];
     size_t count = count_of(runs), ahead = count == 1 ? STRIPS_AHEAD * STRIP : STRIP;
+    bool back = index == HANDED_BACK;
     for (size_t i = 0; i < count; i++) {
         Slot *from = first == POOL ? pool(self) : slot(self, first + i, self->position);
-        if (first == POOL) index = i;
-        data[i] = approach(from, index, runs.width, size_of(runs, i)), expected[i] = &from->sums[index];
-        for (size_t at = STRIP; at < ahead; at += STRIP) prefetch(data[i], at, size_of(runs, i));
-        sums[i] = seed(self->position, tag);
+        size_t which = first == POOL || back ? i : index;
+        char *data = (back ? slot(self, self->index, self->position - 1) : from)->data + which * span(runs.width);
+        pieces[i] = approach(self, data, i == kept ? 0 : size_of(runs, i), &from->sums[which], back);
+        for (size_t at = STRIP; at < ahead; at += STRIP) ask(data, at, pieces[i].size, back);
     }
     for (size_t at = 0; at < size_of(runs, 0); at += STRIP)
         for (size_t i = 0; i < count; i++) {
-            size_t size = i == kept ? 0 : size_of(runs, i);
-            read_strip(&sums[i], data[i], at, size, huge ? NULL : runs.data + i * runs.step, ahead);
-            if (huge && at < size) copy_past_cache(runs.data + i * runs.step + at, data[i] + at, MIN(STRIP, size - at));
+            char *to = runs.data + i * runs.step;
+            read_strip(&pieces[i], at, huge ? NULL : to, ahead);
+            if (huge && at < pieces[i].size) copy_past_cache(to + at, pieces[i].data + at, MIN(STRIP, pieces[i].size - at));
         }
     if (huge) atomic_thread_fence(memory_order_seq_cst);
     for (size_t i = 0; i < count; i++)
-        if (i != kept && sums[i] != *expected[i]) return damaged(first + i);
+        if (i != kept && pieces[i].sum != *pieces[i].expected) return damaged(first + i);
     return status;
 }
 
@@ -184,18 +192,30 @@ FUNCTION(resume, "") {
    A member's own piece stays out of shared memory, and what it posts is not read back. */
 static long fold_mine(Shared *self, uint64_t tag, uint64_t recipe, Runs in, char *out) {
     if (!self->posted) post_runs(self, in, self->index, tag, false);
+    self->lent_round = self->position, self->lent_width = in.width >= LENT_BYTES ? in.width : 0;
     long status = fold_pieces(self, recipe, self->index, in.width, size_of(in, self->index), in.data + self->index * in.step, out);
     self->posted = status >= 0 ? FIRST_HALF : 0;
     return status;
 }
 
+/* Writes a result over each piece that it was folded from. Nobody else touches those until this round is posted. Each
+   line then travels there and back with the right to write it, and no post has to take lines from other cores. */
+static void hand_back(Shared *self, const char *mine, size_t size, uint64_t tag, bool flag) {
+    for (size_t m = 0; m < self->count; m++)
+        if (m != self->index) overwrite(slot(self, m, self->position)->data + self->index * self->lent_width, mine, size);
+    slot(self, self->index, self->position + 1)->sums[self->index] = crc(seed(self->position + 1, tag & ~1ULL), mine, size, NULL);
+    commit(self, tag, flag);
+}
+
 static long share_mine(Shared *self, uint64_t tag, bool flag, char *mine, Runs out) {
     size_t size = size_of(out, self->index);
+    bool back = self->lent_width == (int64_t)out.width && self->lent_round == self->position - !!self->posted;
     if (!self->posted) {
-        post_runs(self, (Runs){mine, size, out.width, out.step}, NOBODY, tag, flag);
+        if (back) hand_back(self, mine, size, tag, flag);
+        else post_runs(self, (Runs){mine, size, out.width, out.step}, NOBODY, tag, flag);
         if (size && mine != out.data + self->index * out.step) memcpy(out.data + self->index * out.step, mine, size);
     }
-    long status = collect_runs(self, out, 0, 0, self->index, false);
+    long status = collect_runs(self, out, back ? HANDED_BACK : 0, 0, self->index, false);
     self->posted = status >= 0 ? SECOND_HALF : 0;
     return status;
 }

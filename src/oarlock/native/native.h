@@ -45,7 +45,7 @@ typedef struct {
     Py_buffer memory;
     union { Py_buffer lease, berths; };
     size_t stride, count, index, berth_bytes;
-    int64_t position, seen, wanted, forks, overdue, posted;
+    int64_t position, seen, wanted, forks, overdue, posted, lent_round, lent_width;
 } Shared;
 
 static inline Counter *counter(Shared *self, size_t i) { return (Counter *)((char *)self->memory.buf + i * self->stride); }
