@@ -73,6 +73,14 @@ def sum_once(count, step=0):
     return total
 
 
+def sum_after(seconds, rank, busy_s=0):
+    if oarlock.rank() == rank:
+        time.sleep(seconds)
+        with oarlock.busy(60):
+            time.sleep(busy_s)
+    return sum_once(1000).size
+
+
 def sum_forever(count, gate=None, holdouts=()):
     if gate:
         gate.wait(holdouts)

@@ -29,21 +29,13 @@ def stopped(processes, at):
             process.resume()
 
 
-def sum_after(seconds, rank, busy_s=0):
-    if oarlock.rank() == rank:
-        time.sleep(seconds)
-        with oarlock.busy(60):
-            time.sleep(busy_s)
-    return work.sum_once(1000).size
-
-
 @LAYOUTS
 @pytest.mark.parametrize("part", ["store", "relay"])
 def test_a_stuck_worker_is_named_in_time_though_a_watcher_stops_at_the_last_moment(layout, part, tmp_path):
     with rig.open_session(4, layout) as session:
         rig.works(session)
         watcher, began = part_of(session, part), time.monotonic()
-        ref = session.call(work.witness, tmp_path, sum_after, 60, 3)
+        ref = session.call(work.witness, tmp_path, work.sum_after, 60, 3)
         with stopped([watcher], began + 6.5):
             with rig.raises_within(BOUND_S, oarlock.WorkerStuck, began) as caught:
                 ref.get()
@@ -82,7 +74,7 @@ def test_a_stuck_worker_is_named_in_time_though_the_stores_whole_host_stops(tmp_
         rig.works(session)
         host = [part_of(session, part) for part in ("store", "relay", "agent")]
         host += [Process(member.pid) for member in session.members[:2]]
-        began, ref = time.monotonic(), session.call(work.witness, tmp_path, sum_after, 60, 3)
+        began, ref = time.monotonic(), session.call(work.witness, tmp_path, work.sum_after, 60, 3)
         with stopped(host, began + 6.5):
             with rig.raises_within(BOUND_S, oarlock.WorkerStuck, began) as caught:
                 ref.get()
@@ -110,7 +102,7 @@ def test_a_slow_worker_that_stirs_while_the_store_is_paused_is_not_stuck(layout,
     with rig.open_session(4, layout) as session:
         rig.works(session)
         store, began = part_of(session, "store"), time.monotonic()
-        ref = session.call(sum_after, 5.5, 3, busy_s)
+        ref = session.call(work.sum_after, 5.5, 3, busy_s)
         with stopped([store], began + 5):
             time.sleep(3.9)
         assert ref.gather() == [1000] * 4
@@ -123,7 +115,7 @@ def test_overlapping_pauses_of_a_worker_and_the_store_are_survived(layout):
         rig.works(session)
         store, worker, began = part_of(session, "store"), part_of(session, "worker", 3), time.monotonic()
         worker.pause()
-        ref = session.call(sum_after, 0, 3)
+        ref = session.call(work.sum_after, 0, 3)
         with stopped([store], began + 3.6):
             time.sleep(0.3)
             worker.resume()
