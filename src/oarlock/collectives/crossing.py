@@ -64,7 +64,7 @@ class Crossing:
         self.others = [rank for rank in ranks if rank != self._me]
         self._in_bytes, self._out_bytes = width(recipe, False), width(recipe, True)
         extra = lanes * len(self.others) * (self._in_bytes - (self._in_bytes + self._out_bytes) / len(ranks))
-        self._one_hop_items = 0.0 if len(ranks) > _ONE_HOP_PEERS else _HOP_BYTES / max(extra, 1e-9)
+        self._one_hop_items = -1.0 if len(ranks) > _ONE_HOP_PEERS else _HOP_BYTES / max(extra, 1e-9)
 
     def plan(self, data: memoryview, out: memoryview) -> Trip:
         """`out` may be `data`."""
@@ -81,7 +81,7 @@ class Crossing:
     def legs(self, data: memoryview, out: memoryview) -> list[Leg]:
         """Every member of the lane gets the same number, one or two."""
         size, out_size, me = self._in_bytes, self._out_bytes, self._me
-        if (items := len(data) // size) < self._one_hop_items:
+        if (items := len(data) // size) <= self._one_hop_items:
             return [self.folding_leg(dict.fromkeys(self.others, data), data, out)]
         owners = self._ranks[: max(1, len(data) // _PIECE_BYTES)]
         step = -(-items // len(owners))
