@@ -12,6 +12,7 @@ from typing import NoReturn
 
 import msgspec
 
+from oarlock._native import slice_ns
 from oarlock.errors import Cause, ChannelError, LinkFailed, SessionEnded
 from oarlock.membership.board import BUSY_UNTIL_NS, LEASE_NS, PROGRESS, WAITING, Board
 from oarlock.membership.messages import FROM_MONITOR, Failure, Fault, Knock, Spec, Wait
@@ -21,7 +22,6 @@ from oarlock.wire.handshake import Hello
 from oarlock.wire.mail import Mailbox
 from oarlock.wire.streams import SLICE_S
 
-_LOOKS_PER_S = 2000
 _NOTICE_BYTES = 1 << 16
 
 
@@ -70,8 +70,7 @@ class Standing:
                 self._cause = self.spec.store_lost("is frozen or cut off")
                 # A relay that wakes now must not revive a worker that has already raised this.
                 self.tell(Fault(self._cause))
-            # Overload can make a lease lapse, so a host's workers together look only so often.
-            time.sleep(max(self.board.part.count, 4) / _LOOKS_PER_S)
+            time.sleep(slice_ns() / 1e9)
         raise cause.error(self.spec.generation)
 
     def heed_notice(self) -> None:
