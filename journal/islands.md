@@ -107,3 +107,7 @@ workers 108 became 102. So nine tenths is moving each byte between cores twice, 
 
 Up to 16 KiB in all, every member folds everything, which saves a round of waiting. For 8 workers 4 bytes take 5 µs
 and 2 KiB take 9 µs that way, and 16 KiB take 13 to 19 µs in two rounds.
+
+A sum of 16 KiB on 8 workers is about 1.7 µs of Python and two rounds of 4 to 5 µs. In each, a post takes its lines from the readers, the counter's line goes out and
+comes back, and the data follows: four trips between cores, of 250 ns each at best. Looking at all counters 60 times before letting go of the GIL gave 3%, and stayed. These gave
+nothing: `memcpy` for small posts, and asking for the next slot's lines ahead of time, which cost 7% at 48 KiB.

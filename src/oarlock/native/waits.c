@@ -50,11 +50,15 @@ void publish(Counter *c, int64_t value) {
     ring_bell(c, ASLEEP);
 }
 
+static void pause_briefly(void) {
+#if defined(__x86_64__)
+    __builtin_ia32_pause();
+#endif
+}
+
 bool await_one(Counter *c, int64_t target, int64_t yield_until_ns, uint32_t how, int64_t until_ns) {
     do {
-#if defined(__x86_64__)
-        for (int i = 0; i < (crowded ? 0 : 30) && c->value < target; i++) __builtin_ia32_pause(); /* As long as a yield. */
-#endif
+        for (int i = 0; i < (crowded ? 0 : 30) && c->value < target; i++) pause_briefly(); /* As long as a yield. */
     } while (c->value < target && linger(yield_until_ns));
     for (int64_t left; c->value < target;) {
         if ((left = until_ns - now_ns()) <= 0) return false;
@@ -66,8 +70,13 @@ bool await_one(Counter *c, int64_t target, int64_t yield_until_ns, uint32_t how,
 
 static long await_for(Shared *self, int64_t target, int64_t yield_ns, int64_t limit_ns) {
     size_t i = 0;
-    /* Loading every counter, rather than stopping at the first that lags, overlaps the cache misses. */
-    for (size_t j = 0; j < self->count; j++) i += (counter(self, j)->value >= target) & (i == j);
+    /* Loading every counter, rather than stopping at the first that lags, overlaps the cache misses. Many waits
+       are over in a microsecond, sooner than the GIL could be let go and taken again. */
+    for (int looks = limit_ns && !crowded ? 60 : 1;; pause_briefly()) {
+        i = 0;
+        for (size_t j = 0; j < self->count; j++) i += (counter(self, j)->value >= target) & (i == j);
+        if (i == self->count || !--looks) break;
+    }
     if (i < self->count && limit_ns) {
         Py_BEGIN_ALLOW_THREADS
         int64_t start = now_ns();
