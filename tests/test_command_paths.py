@@ -274,3 +274,14 @@ def test_dropping_a_ref_runs_no_python_for_ctrl_c_to_land_in(local, monkeypatch)
     sys.setprofile(None)
     assert not events
     assert not local.call(lambda: command in oarlock.membership.commands.held).get()
+
+
+def test_the_callback_thread_stops_watching_when_its_core_is_wanted(local, monkeypatch):
+    fetches, ports, watches = local._dispatcher.fetches, local._generation.ports, []
+    monkeypatch.setattr(ports, "hurry", lambda *need, hurry=ports.hurry: watches.append(need) or hurry(*need))
+    monkeypatch.setattr("oarlock.controller.fetches._switches", lambda: 100 * len(watches))
+    monkeypatch.setattr("oarlock.controller.fetches._SHY_S", 600)
+    monkeypatch.setattr(fetches, "_eager_from_s", 0.0)
+    for _ in range(5):
+        assert local.call(time.sleep, 0.2).fetch().result(20) is None
+    assert len(watches) == 1

@@ -9,7 +9,9 @@ import contextlib
 import copy
 import logging
 import marshal
+import math
 import queue
+import resource
 import threading
 import time
 from collections.abc import Callable, Generator
@@ -32,7 +34,14 @@ ErrorHandler: TypeAlias = Callable[[CommandError], object]
 NO_OFFER = object()
 _MAX_TRIFLES = 256
 _PATIENCE_S = 0.015
+_MOST_SWITCHES, _SHY_S = 10, 1.0
+"""A watcher that gives way more often than this is slowing somebody, and does not watch for that long."""
 _log = logging.getLogger("oarlock")
+
+
+def _switches() -> int:
+    """How often this thread has given way to another, although it could run."""
+    return resource.getrusage(resource.RUSAGE_THREAD).ru_nivcsw
 
 
 class Fetch(Future[Any]):
@@ -75,7 +84,8 @@ class Fetches:
         self._on_error = on_error or (lambda error: _log.error("%s", error))
         self._errands: queue.SimpleQueue[Callable[[], object] | None] = queue.SimpleQueue()
         self._ripe: CommandError | None = None
-        self._eager = generation.spec.direct and usable_cores() > generation.spec.size + 1
+        has_core = generation.spec.direct and usable_cores() > generation.spec.size + 1
+        self._eager_from_s = 0.0 if has_core else math.inf
         self._courier = threading.Thread(target=self._run_errands, name="oarlock-callbacks", daemon=True)
         self._courier.start()
         generation.soon(lambda: generation.loop.every(PING_S / 2, self._report_ripe))
@@ -95,11 +105,14 @@ class Fetches:
 
     def _watch_for(self, fetch: Need) -> None:
         """Yields for the one request's answer, as a worker in a collective does, until the core is wanted."""
-        requests, start_s, start_cpu_s = self.results.requests, time.monotonic(), time.thread_time()
+        requests, until_s, switches = self.results.requests, time.monotonic() + _PATIENCE_S, _switches()
+        # A reader that raised has ended the generation, which the future will hear.
         with contextlib.suppress(Exception):
-            while len(requests) == 1 and self._errands.empty() and self._ports.hurry(*fetch) and requests:
-                waited_s = time.monotonic() - start_s
-                if waited_s > min(_PATIENCE_S, 2 * (time.thread_time() - start_cpu_s)):
+            while len(requests) == 1 and self._errands.empty() and time.monotonic() < until_s:
+                if _switches() - switches > _MOST_SWITCHES:
+                    self._eager_from_s = time.monotonic() + _SHY_S
+                    return
+                if not self._ports.hurry(*fetch):
                     return
 
     def _hand_over(self, errand: Callable[[], object] | None) -> None:
@@ -240,7 +253,7 @@ class Fetches:
             self._ports.flush()
             if len(self.results.requests) <= 1:
                 self._issuer.next_call = CALL
-                if self._eager and not fetch[1].mask:
+                if not fetch[1].mask and time.monotonic() >= self._eager_from_s:
                     self._hand_over(lambda: self._watch_for(fetch))
                 elif not self._ports.ear.is_lent and self._errands.empty():
                     self._hand_over(bool)  # Wakes the courier, to listen.
