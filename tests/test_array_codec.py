@@ -11,6 +11,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from hypothesis.extra import numpy as arrays
 
+from oarlock._native import MARSHAL_VERSION
 from oarlock.wire import flat
 from oarlock.wire.values import Parcel, allocate, load
 
@@ -140,7 +141,7 @@ def test_the_shortcut_for_small_arrays_is_exact_or_declines(dtype):
         if array.size and not array.dtype.hasobject:
             np.frombuffer(array, np.uint8)[:] = np.arange(array.nbytes) % 2
         if shortened := flat.flatten(array, tail := [], 0, 1 << 20):
-            payload = b"".join(flat.with_tail(marshal.dumps(shortened, flat.MARSHAL_VERSION), tail))
+            payload = b"".join(flat.with_tail(marshal.dumps(shortened, MARSHAL_VERSION), tail))
             copy = flat.unflatten(marshal.loads(payload), payload)
             assert (copy.dtype, copy.dtype.metadata, copy.shape) == (array.dtype, array.dtype.metadata, shape)
             assert copy.tobytes() == array.tobytes()
