@@ -41,6 +41,14 @@ CHANGES = {
     "a default": ("def f(x=1): return x", "f.__defaults__ = (2,)"),
     "a mutable default": ("def f(x=[1]): return x[0]", "f.__defaults__[0][0] = 2"),
     "a keyword default": ("def f(*, x=1): return x", "f.__kwdefaults__['x'] = 2"),
+    "a new keyword default": (
+        "def g(*, x): return x\ndef f():\n try: return g()\n except TypeError: return 1",
+        "g.__kwdefaults__ = {'x': 2}",
+    ),
+    "a submodule that is imported later": (
+        "import xmlrpc\ndef f():\n try: return bool(xmlrpc.server) + 1\n except AttributeError: return 1",
+        "import xmlrpc.server",
+    ),
     "its code": ("def f(): return 1", "f.__code__ = (lambda: 2).__code__"),
     "a new attribute": ("def f(): return getattr(f, 'x', 1)", "f.x = 2"),
     "a class attribute": ("class C: x = 1\ndef f(): return C.x", "C.x = 2"),
@@ -83,6 +91,10 @@ def test_workers_get_fresh_globals_each_time(session):
         "x = []\ndef f():\n x.append(0); return len(x)",
         "def f(x=[]):\n x.append(0); return len(x)",
         "def f():\n f.x = getattr(f, 'x', 0) + 1; return f.x",
+        "def f():\n setattr(f, 'x', getattr(f, 'x', 0) + 1); return f.x",
+        "def f():\n f.__dict__['x'] = getattr(f, 'x', 0) + 1; return f.x",
+        "def f():\n vars(f)['x'] = getattr(f, 'x', 0) + 1; return f.x",
+        "def f():\n globals()['x'] = x = globals().get('x', 0) + 1; return x",
         "def make(x):\n def f():\n  nonlocal x; x += 1; return x\n return f\nf = make(0)",
     ):
         notebook = {"__name__": "__main__"}

@@ -23,8 +23,11 @@ Guard = tuple[Callable[..., Any], tuple[Any, ...], Any]
 
 _BY_VALUE: set[str] = cloudpickle.cloudpickle._PICKLE_BY_VALUE_MODULES
 """The registry itself, since a guard that copied it would be slow."""
+_Place = tuple[Callable[..., Any], tuple[Any, ...]]
 _MISSING = object()
 _STORES_ATTRIBUTES: Guard = (id, (), None)
+_ATTRIBUTE_SETTERS = frozenset({"setattr", "__setattr__", "vars", "__dict__"})
+_GLOBAL_LOADS = "LOAD_GLOBAL", "LOAD_NAME"
 _NAMED = (types.FunctionType, types.BuiltinFunctionType, type, type(np.sum))
 _CONSTANT = (complex, range, np.dtype, np.number, np.bool_, np.ufunc, types.MethodDescriptorType)
 
@@ -62,6 +65,20 @@ def _instructions(code: types.CodeType) -> Iterator[dis.Instruction]:
             yield from _instructions(constant)
 
 
+def _absent_submodules(function: types.FunctionType) -> Iterator[_Place]:
+    """Workers import the submodules that the controller has, so a later import changes a function."""
+    loaded = None
+    for instruction in _instructions(function.__code__):
+        if instruction.opname in _GLOBAL_LOADS:
+            loaded = function.__globals__.get(instruction.argval)
+        elif instruction.opname in ("LOAD_ATTR", "LOAD_METHOD") and isinstance(loaded, types.ModuleType):
+            place = vars(loaded).get, (instruction.argval, _MISSING)
+            if (loaded := place[0](*place[1])) is _MISSING:
+                yield place
+        elif instruction.opname != "EXTENDED_ARG":
+            loaded = None
+
+
 def _is_stable(value: Any, guards: list[Guard], seen: set[int]) -> bool:
     if type(value) in PLAIN or value is _MISSING or isinstance(value, _CONSTANT):
         return True
@@ -77,17 +94,22 @@ def _is_stable(value: Any, guards: list[Guard], seen: set[int]) -> bool:
         return True
     seen.add(id(value))
     code = value.__code__
-    places: list[tuple[Callable[..., Any], tuple[Any, ...]]] = [(getattr, (value, "__defaults__"))]
+    places: list[_Place] = [(getattr, (value, "__defaults__"))]
     places += [(getattr, (cell, "cell_contents", _MISSING)) for cell in value.__closure__ or ()]
-    places += [(_keyword_default, (value, name)) for name in value.__kwdefaults__ or ()]
+    keywords = code.co_varnames[code.co_argcount :][: code.co_kwonlyargcount]
+    places += [(_keyword_default, (value, name)) for name in keywords]
+    places += _absent_submodules(value)
     names = set()
     for instruction in _instructions(code):
         action, _, scope = instruction.opname.partition("_")
         if action in ("STORE", "DELETE") and (scope == "GLOBAL" or instruction.argval in code.co_freevars):
             return False
-        if instruction.opname == "STORE_ATTR":
+        named = instruction.argval if instruction.opcode in dis.hasname else ""
+        if named in ("globals", "__globals__"):
+            return False
+        if instruction.opname == "STORE_ATTR" or named in _ATTRIBUTE_SETTERS:
             guards.append(_STORES_ATTRIBUTES)
-        if instruction.opname in ("LOAD_GLOBAL", "LOAD_NAME"):
+        if instruction.opname in _GLOBAL_LOADS:
             names.add(instruction.argval)
     places += [(value.__globals__.get, (name, _MISSING)) for name in names]
     guards.append((getattr, (value, "__code__"), code))
