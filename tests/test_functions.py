@@ -1,11 +1,13 @@
 """A function means what it meant at the call, however often it has been sent before."""
 
 import functools
+import os
 import sys
 
 import cloudpickle
 import pytest
 import rig_work as work
+from rig_processes import Process
 
 import oarlock
 
@@ -182,3 +184,15 @@ def test_plain_arguments_keep_their_exact_types_and_values(session):
     for value in [*values, bytearray(b"a"), 1j, ...] * 2:
         result = session.call(max, [], default=value).get(), session.put(value).get()
         assert [(type(each), repr(each)) for each in result] == [(type(value), repr(value))] * 2
+
+
+def test_functions_that_capture_large_values_do_not_pile_up(session):
+    def capturing(blob):
+        return lambda: len(blob)
+
+    processes = [Process(os.getpid()), Process(session.members[0].pid)]
+    before = [process.memory_bytes() for process in processes]
+    for n in range(100):
+        assert settled(session, capturing(bytes([n]) * (4 << 20))) == 4 << 20
+    grown = [process.memory_bytes() - start for process, start in zip(processes, before, strict=True)]
+    assert max(grown) < 100 << 20

@@ -23,7 +23,8 @@ from oarlock.membership.commands import CALL, INLINE_BYTES, SEND, WITH_REFS
 from oarlock.wire.flat import flatten, with_tail
 from oarlock.wire.values import Parcel
 
-_MAX_FUNCTIONS = 1024
+_MAX_FUNCTIONS, _MAX_FUNCTION_BYTES = 1024, 16 << 20
+"""Of all kept functions together, with what they capture."""
 _ENCODING_NS = 400_000
 """How long workers stay awake for a call that is being encoded, which is slow when caches are cold."""
 
@@ -37,6 +38,7 @@ class Dispatcher:
         self.pusher = Pusher(generation, self.issuer)
         self.functions: dict[object, tuple[Ref, int, tuple[Guard, ...]]] = {}
         """Kept by the workers. Whoever names one holds its ref until the command is issued."""
+        self._function_bytes = 0
         self._sightings: dict[int, bool] = {}
 
     def ref(self, command: int, ranks: Ranks, sources: tuple[Need, ...] = ()) -> Ref:
@@ -64,7 +66,7 @@ class Dispatcher:
             if isinstance(fn, Ref):
                 # If its value were an int, a worker would take it for a function's number.
                 fn, args = operator.call, (fn, *args)
-            return self._general(kind, ranks, (fn, args, kwargs))
+            return self._general(kind, ranks, Parcel((fn, args, kwargs)))
         return self._with_refs(kind, ranks, known.command, args, kwargs)
 
     def _with_refs(
@@ -95,10 +97,9 @@ class Dispatcher:
                         kind, WITH_REFS, with_tail(head, tail) if tail else head, ranks
                     )
                     return None if kind == SEND else self.ref(number, ranks, sources)
-        return self._general(kind, ranks, (fn, args, kwargs))
+        return self._general(kind, ranks, Parcel((fn, args, kwargs)))
 
-    def _general(self, kind: int, ranks: Ranks, contents: object) -> Any:
-        parcel = Parcel(contents)
+    def _general(self, kind: int, ranks: Ranks, parcel: Parcel) -> Any:
         sources = self.sources(parcel.handles, ranks)
         if parcel.size_bytes <= INLINE_BYTES:
             number = self.issuer.issue(kind, commands.PARCEL, parcel.whole(), ranks)
@@ -131,12 +132,14 @@ class Dispatcher:
             self._sightings[id(fn)] = True
         if not worth_trying:
             return None
-        if (guards := guards_for(fn)) is None:
+        if (guards := guards_for(fn)) is None or (parcel := Parcel(fn)).size_bytes > _MAX_FUNCTION_BYTES:
             self._sightings[id(fn)] = False
             return None
-        if len(self.functions) >= _MAX_FUNCTIONS:
+        self._function_bytes += parcel.size_bytes
+        if len(self.functions) >= _MAX_FUNCTIONS or self._function_bytes > _MAX_FUNCTION_BYTES:
             self.functions.clear()
-        known: Ref = self._general(commands.DEFINE, self.sets.everyone, fn)
+            self._function_bytes = parcel.size_bytes
+        known: Ref = self._general(commands.DEFINE, self.sets.everyone, parcel)
         self.functions[fn] = known, known.command, tuple(guards)
         return known
 
