@@ -6,7 +6,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from chaos import bugs, late, outside, pairs, plan, runs, soak
+from chaos import bugs, islands, late, outside, pairs, plan, runs, soak
 from chaos.promises import PROMISES
 
 
@@ -21,6 +21,7 @@ def _options():
     one_of("--pairs", action="store_true", help="run the fixed pairs of faults, or those that --seeds names")
     one_of("--late", action="store_true", help="seeds whose second fault comes seconds after the first")
     one_of("--slow", action="store_true", help="seeds with a slow worker and a pause, which must be survived")
+    one_of("--islands", action="store_true", help="seeds that strike inside each route through shared memory")
     add("--only", default="", help="skip seeds whose description lacks this text, such as 'kill worker'")
     add("--jobs", type=int, default=cores, help="runs at once (default: one a core)")
     add("--records", type=Path, help="where records go (default: a new temporary folder)")
@@ -66,8 +67,8 @@ def main():
     if options.plant:
         return runs.run_all([bugs.planted(options.plant)], records, 1, options.keep)
     seeds = range(pairs.COUNT) if options.pairs else range(options.seed, options.seed + options.runs)
-    kinds = [(options.pairs, pairs.draw), (options.late, late.draw), (options.slow, late.draw_slow)]
-    draw = next((draw for asked, draw in kinds if asked), plan.draw)
+    kinds = dict(pairs=pairs.draw, late=late.draw, slow=late.draw_slow, islands=islands.draw)
+    draw = next((draw for option, draw in kinds.items() if getattr(options, option)), plan.draw)
     plans = map(draw, map(int, options.seeds.split(",")) if options.seeds else seeds)
     plans = (drawn | {"tls": True} if options.tls else drawn for drawn in plans)
     chosen = [drawn for drawn in plans if options.only in plan.summary(drawn)]

@@ -18,8 +18,8 @@ from typing import NamedTuple
 import numpy as np
 
 import oarlock
-from chaos import late, processes
-from chaos.plan import fault, plan
+from chaos import late, pairs, processes
+from chaos.plan import LINK_KINDS, fault, plan
 from chaos.work import VERBS
 
 BUGS = {}
@@ -47,8 +47,9 @@ def bug(promise, evidence, owner, name, *faults):
 
 
 def planted(name):
-    tls = BUGS[name].promise == "secrecy"
-    return plan(0, int(tls), 3, "pipe", BUGS[name].faults, bug=name, duration_s=1, tls=tls)
+    faults, tls = BUGS[name].faults, BUGS[name].promise == "secrecy"
+    layout = (3, 1) if any(each["kind"] in LINK_KINDS for each in faults) else (int(tls), 3)
+    return plan(0, *layout, "pipe", faults, bug=name, duration_s=1, tls=tls)
 
 
 _calls = itertools.count(1)
@@ -144,10 +145,24 @@ def late_error(get, ref, *args):
         raise
 
 
-@bug("times", "the docs say 1 s", oarlock.SessionEnded, "__init__", KILL_IN_A_SUM)
-def death_told_slowly(make, *args, **kwargs):
-    time.sleep(max(_memory.setdefault("due", time.monotonic() + 1.2) - time.monotonic(), 0))
-    make(*args, **kwargs)
+def told_late(name, delay_s, limit_s, *faults):
+    """Declares a bug that holds the error back for `delay_s`."""
+
+    def make_late(make, *args, **kwargs):
+        time.sleep(max(_memory.setdefault("due", time.monotonic() + delay_s) - time.monotonic(), 0))
+        make(*args, **kwargs)
+
+    make_late.__name__ = name
+    bug("times", f"the docs say {limit_s} s", oarlock.SessionEnded, "__init__", *faults)(make_late)
+
+
+told_late("death_told_slowly", 1.2, 1, KILL_IN_A_SUM)
+told_late("second_death_told_slowly", 1.2, 1, KILL_IN_A_SUM, fault("kill", "worker", "together", index=1))
+told_late("damage_told_slowly", 1.2, 1, fault("corrupt", "link", "push-bytes", count=1 << 19))
+told_late("late_after_a_paused_waiter", 1.6, 8, *pairs.PAIRS[60])
+told_late(
+    "late_after_three_faults", 3, 8, STUCK, late.passing("store", 1), late.passing("relay", 1) | {"index": 2}
+)
 
 
 @bug("times", "the docs say 8 s", oarlock.Session, "__init__", STUCK)
@@ -181,6 +196,22 @@ def error_put_off_by_a_paused_store(start, session, *args, **kwargs):
 @bug("alarms", "WorkerStuck", oarlock, "busy", late.dawdle("before-sum", 5, 4), late.passing("agent", 4))
 def busy_ignored(busy, timeout_s):
     return contextlib.nullcontext()
+
+
+@bug("alarms", "WorkerStuck", oarlock.Session, "__init__", PAUSE, late.passing("agent", 2))
+def impatience_in_two_pauses(start, session, *args, **kwargs):
+    """Together they span over 5 s, but they make no one silence."""
+    start(session, *args, stall_timeout_s=2.5, **kwargs)
+
+
+@bug("cause", "was named StoreLost", oarlock.Ref, "get", STUCK, late.passing("store", 1))
+def store_blamed_after_it_woke(get, ref, *args):
+    try:
+        return get(ref, *args)
+    except oarlock.SessionEnded as error:
+        wrong = copy.copy(error)
+        wrong.__class__ = oarlock.StoreLost
+        raise wrong from None
 
 
 @bug("cause", "different first causes", oarlock.Ref, "get", KILL_IN_A_SUM)

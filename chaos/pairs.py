@@ -5,6 +5,7 @@ A pause that is survived alone must not add its length to the time that another 
 
 import itertools
 
+from chaos.late import passing
 from chaos.plan import fault, plan
 from chaos.traps import BUSY_S
 
@@ -27,12 +28,17 @@ SECOND = [
     fault("busy", "worker", "user", index=1, rank=1, place="command", length_s=BUSY_S, expect="survives"),
     fault("freeze", "relay", **_TOGETHER),  # Its workers must learn the first cause from the store.
 ]
+_UNREPORTED = passing("report-links", 5.2) | {"host": 2}
+# Late faults that matter only on the first one's own victim, where seeds seldom aim them.
+AIMED = [
+    (LASTING[0], _UNREPORTED),
+    (LASTING[0], _UNREPORTED | dict(kind="blackhole", length_s=None, expect="ends")),
+    *((LASTING[7], passing("worker", 2) | {"rank": rank}) for rank in range(3)),  # One is the receiver.
+]
+PAIRS = [*itertools.product(LASTING, SECOND), *AIMED]
+COUNT = len(PAIRS)
 
 
 def draw(number):
     """Ranks 0, 1 and 2 have a host each."""
-    first, second = list(itertools.product(LASTING, SECOND))[number]
-    return plan(number, 3, 1, "auto", [first, second])
-
-
-COUNT = len(LASTING) * len(SECOND)
+    return plan(number, 3, 1, "auto", list(PAIRS[number]))

@@ -10,6 +10,8 @@ from chaos.traps import BUSY_S
 
 SURVIVABLE_S = 4.0
 FIRST_TLS_SEED = 2000  # Lower seeds keep the meaning that they had before runs could use TLS.
+FIRST_CONFINED_SEED = 5000  # The same, for runs on fewer cores than a host has workers.
+CONFINED_CORES = 2
 PROCESSES = ["worker", "worker", "rank0", "relay", "agent", "store", "controller", "host"]
 # (hosts, workers on each) and their odds. No hosts is a session that brings its own agent.
 LAYOUTS = {
@@ -39,7 +41,7 @@ def plan(seed, hosts, each, transport, faults, **fields):
     load = dict(rounds=4, commands_per_s=1000, large_bytes=(2 << 20) if workers <= 16 else (1 << 20))
     layout = dict(hosts=hosts, each=each, workers=workers, transport=transport)
     rest = dict(load=load, recovery="restart", spare=False, eager=False, duration_s=0.5, hogs=0)
-    rest.update(bug="", tls=False, flood=False)
+    rest.update(bug="", tls=False, flood=False, cores=0)
     return {"seed": seed, **layout, "faults": faults, **rest, **fields}
 
 
@@ -148,6 +150,8 @@ def draw(seed):
         second.update(point="together", place=None)
         second["expect"] = _expect(second["kind"], second["target"], "together", second["link"])
     drawn["tls"] = seed >= FIRST_TLS_SEED and bool(hosts) and rng.random() < 0.25
+    if seed >= FIRST_CONFINED_SEED and hosts <= 1 and CONFINED_CORES < each <= 8 and rng.random() < 0.5:
+        drawn["cores"] = CONFINED_CORES
     return drawn
 
 
@@ -165,4 +169,5 @@ def summary(plan):
     faults = " + ".join(f"{label(fault)} {_when(fault)}" for fault in plan["faults"])
     where = f"{plan['hosts']} hosts" if plan["hosts"] else "a local session"
     how = plan["transport"] + (" with TLS" if plan["tls"] else "") + (", flooded" if plan["flood"] else "")
+    how += f", {plan['cores']} cores" if plan["cores"] else ""
     return f"{plan['workers']} workers on {where}, {how}: {faults or 'no faults'}"

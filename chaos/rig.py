@@ -7,6 +7,7 @@ Signals go through pidfds, so a reused process id is never hit.
 import asyncio
 import contextlib
 import os
+import random
 import re
 import resource
 import secrets
@@ -57,6 +58,9 @@ class Rig:
             "CHAOS_LINE": self.line,
             "CHAOS_BUG": plan["bug"],
         }
+        if plan["cores"]:  # Every process of the run inherits this.
+            usable = sorted(os.sched_getaffinity(0))
+            os.sched_setaffinity(0, random.sample(usable, min(plan["cores"], len(usable))))
         processes.adopt_orphans()
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)

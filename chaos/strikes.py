@@ -57,6 +57,9 @@ class Strikes:
         if kind not in LINK_KINDS and (not pids or self.rig.exited.issuperset(pids)):
             return False
         fault.update(pids=pids, t=time.monotonic() + delay_s)
+        if fault["target"] == "link":
+            hosts = dict(enumerate(self.rig.hosts))  # The controller's is None.
+            fault.update(dialler=hosts.get(link.source), reader=hosts.get(link.sender(not fault["upstream"])))
         if kind in LINK_KINDS:
             self._damage(fault, link)
         elif fault["point"] not in OWN_POINTS and kind in ("kill", *STOPS):

@@ -18,6 +18,7 @@ import oarlock
 from chaos.line import tell
 
 BUSY_S = 8
+STRAGGLE_S = 0.4
 
 
 def stand(fault):
@@ -51,19 +52,38 @@ def _shared_memory():
             yield begin, np.frombuffer((ctypes.c_ubyte * (end - begin)).from_address(begin), np.uint8)
 
 
-def _scribble(fault):
+def _scribble(fault, wait_s=0.02, flips=4):
     """Flips bits in what others have just put in shared memory: the bytes that differ from last time."""
     if "before" not in fault:
         fault["before"] = {begin: memory.copy() for begin, memory in _shared_memory()}
         return
     fault["sprung"] = True
-    time.sleep(0.02)
+    time.sleep(wait_s)
     if tell("point", index=fault["index"]):
         rng = np.random.default_rng(fault["count"])
         for begin, memory in _shared_memory():
             changed = np.flatnonzero(memory != fault["before"].get(begin, memory))
             if len(changed) > 4096:  # Fewer are counters and flags, which are no message.
-                memory[rng.choice(changed, 4)] ^= np.uint8(1 << rng.integers(8))
+                memory[rng.choice(changed, flips)] ^= np.uint8(1 << rng.integers(8))
+
+
+def _scribble_halfway(fault, call):
+    """Once this worker has posted and waits for a straggler, lets the others fold, and flips a single bit.
+
+    That can be in a result on its way back. More flips would be found in an input first.
+    """
+    began = time.monotonic()
+
+    def profile(frame, event, argument):
+        if time.monotonic() - began > STRAGGLE_S / 10 and not fault.get("sprung"):
+            _scribble(fault)
+            _scribble(fault, 2 * STRAGGLE_S, 1)
+
+    sys.setprofile(profile)
+    try:
+        return call()
+    finally:
+        sys.setprofile(None)
 
 
 def _rot(fault):
@@ -88,6 +108,11 @@ def _rot(fault):
 def reduce_with(fault, x, op):
     if fault["point"].startswith("torn"):
         return _at_torn_page(fault, x, op)
+    if fault["kind"] == "dawdle":
+        stand(fault)
+        return oarlock.allreduce(x, op)
+    if fault["kind"] == "scribble":
+        return _scribble_halfway(fault, lambda: oarlock.allreduce(x, op))
     return during(fault, lambda: oarlock.allreduce(x, op))
 
 

@@ -19,7 +19,7 @@ import oarlock
 ROOT = Path(__file__).resolve().parent.parent
 sys.path.insert(0, str(ROOT))
 
-from chaos import bugs, late, outside, pairs, plan, runs, soak, traffic  # noqa: E402
+from chaos import bugs, islands, late, outside, pairs, plan, runs, soak, traffic  # noqa: E402
 from chaos.checks import failure, store  # noqa: E402
 from chaos.promises import PROMISES, verdict  # noqa: E402
 from chaos.record import History, Recorder  # noqa: E402
@@ -59,6 +59,11 @@ def staggered():
     return [*map(late.draw, (261, 736, 723)), late.draw_slow(125)]
 
 
+def in_islands():
+    """In the pooled sum and in a hand-back: a death halfway through a copy, a kernel timer, a flipped bit."""
+    return list(map(islands.draw, (0, 4, 18, 19, 39, 40)))
+
+
 def with_tls():
     plans = (drawn | {"tls": True} for drawn in sample() if drawn["hosts"])
     return [
@@ -70,7 +75,7 @@ def with_tls():
 
 @pytest.mark.long
 @pytest.mark.heavy
-@pytest.mark.parametrize("choose", [sample, with_tls, paired, staggered])
+@pytest.mark.parametrize("choose", [sample, with_tls, paired, staggered, in_islands])
 def test_every_promise_holds_under_every_kind_of_fault(choose, tmp_path):
     """Other tests crowd the machine meanwhile, so the tighter times have a test of their own."""
     plans = choose()
@@ -147,12 +152,19 @@ def test_doctored_records_are_found_out(tmp_path):
         ("relay", 0, 4, False),
         ("store", 1, 4, False),
         ("host-links", 0, 4, True),
+        ("controller-links", 0, 4, True),
+        ("controller", 0, 4, False),
+        ("report-links", 1, 4, False),  # The relay still reaches the controller.
+        ("relay", 1, 5.5, False),  # It had reported the move.
     ],
 )
 def test_a_slow_worker_may_be_called_stuck_only_where_the_docs_say(target, host, since_s, excused):
     slow = late.dawdle("before-sum", 5) | dict(rank=1, pids=[11], t=0, healed=5)
     pause = late.passing(target) | dict(host=host, pids=[], t=since_s, healed=since_s + late.PAUSE_S)
-    assert failure.progress_hidden(SimpleNamespace(hosts=["a", "b"]), [slow, pause]) == excused
+    generation = SimpleNamespace(hosts=["a", "b"], start={"ok": True})
+    assert failure.may_end(generation, [slow, pause], dict(type="WorkerStuck", rank=1)) == excused
+    assert not failure.may_end(generation, [slow, pause], dict(type="WorkerStuck", rank=0))
+    assert not failure.may_end(generation, [slow, pause], dict(type="HostLost", rank=1))
 
 
 def test_an_exception_between_calls_fails_the_run_and_is_not_taken_for_an_ending(tmp_path):

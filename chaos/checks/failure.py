@@ -3,16 +3,18 @@
 import itertools
 import math
 
-from chaos.checks.facts import errors, faults_of, pauses
+from chaos.checks.facts import errors, faults_of, pauses, pid_of
+from chaos.checks.timing import AT_ONCE_S
 from chaos.plan import STOPS, SURVIVABLE_S, label
 
 LEASE_S, VERDICT_S = 5, 0.5
-STALL_S, REPORT_S = 7, 0.25
+STALL_S, SILENCE_S, REPORT_S = 7, 5, 0.25
 BLAME = {
     "kill worker": "WorkerLost",
     "freeze worker": "WorkerFrozen",
     "stuck worker": "WorkerStuck",
     "raise worker": "CollectiveMismatch",
+    "freeze agent": "HostLost",
     "kill store": "StoreLost",
     "freeze store": "StoreLost",
     "kill controller": "ControllerLost",
@@ -25,7 +27,7 @@ BLAME = {
 
 def first_cause(history, generation):
     faults = faults_of(history, generation)
-    named = {}
+    named, common = {}, {}
     for log in generation.logs:
         for call in errors(log):
             error = call["error"]
@@ -36,61 +38,103 @@ def first_cause(history, generation):
                 for f in faults
                 if f["kind"] == "raise" or f["point"].startswith("torn")
             )
+            if error["type"] == "SessionClosed" and any(fault["point"] == "close" for fault in faults):
+                continue
             if error["ending"]:
-                named.setdefault(
-                    (error["type"], error["rank"], error["host"]), f"{log.name}: {error['text']}"
-                )
+                cause, text = (error["type"], error["rank"], error["host"]), f"{log.name}: {error['text']}"
+                cut_off = _cut_off(history, generation, log, call)
+                if not cut_off:
+                    common.setdefault(cause, text)
+                if not cut_off or error["type"] != "StoreLost":
+                    named.setdefault(cause, text)
             elif not planned and not (error["ours"] and call["call"] == "start"):
                 yield f"{log.name} got {error['type']} from {call['call']}, not SessionEnded: {error['text']}"
-    if any(fault["point"] == "close" for fault in faults):
-        named = {cause: text for cause, text in named.items() if cause[0] != "SessionClosed"}
-    # Whoever cannot reach the store names the store, and without a store nobody need agree.
-    others = [text for cause, text in named.items() if cause[0] != "StoreLost"]
-    if len(others) > 1 and not _store_in_doubt(history, generation):
-        yield f"different first causes: {' | '.join(others)}"
+    if len(common) > 1:
+        yield f"different first causes: {' | '.join(common.values())}"
     causes = [fault for fault in faults if (fault["point"], fault["expect"]) != ("late", "survives")]
     if len(causes) == 1 and causes[0]["expect"] == "ends" and not causes[0]["point"].startswith("torn"):
-        if progress_hidden(generation, faults):  # Then its silence is hidden too, and it is just as stuck.
-            stuck = "WorkerStuck", causes[0]["rank"]
-            named = {cause: text for cause, text in named.items() if cause[:2] != stuck}
-        yield from _blame(causes[0], generation, named)
+        stuck = "WorkerStuck", _hidden(generation, faults)  # Its silence is hidden too, and it is as stuck.
+        named = {cause: text for cause, text in named.items() if stuck[1] is None or cause[:2] != stuck}
+        yield from _blame(causes[0], named)
+    elif list(map(label, faults)) == ["freeze agent"] and generation.start["ok"]:
+        yield from _blame(faults[0], named)
 
 
-def _store_in_doubt(history, generation):
+def _cut_off(history, generation, log, call):
+    """Whether this process could not reach the store when `call` got its error."""
     if not history.one_clock:
         causes = [call["error"] for call in errors(generation.controller)]
-        return any(c["type"] == "StoreLost" or c["host"] in generation.hosts[:1] for c in causes)
-    return any(
-        fault["target"] in ("store", "store-links")
-        or (fault["target"] in ("relay", "agent", "host", "host-links") and fault["host"] == 0)
-        for fault in history.faults
-        # A store outlives a short pause, and goes on answering when the relay or agent beside it is stopped.
-        if fault["expect"] != "survives"
-        and not (fault["kind"] in STOPS and fault["target"] in ("relay", "agent"))
-    )
+        lost = any(c["type"] == "StoreLost" or c["host"] in generation.hosts[:1] for c in causes)
+        return lost or call["error"]["type"] == "StoreLost"
+    rank = next((rank for rank, each in generation.workers.items() if each is log), None)
+    host = None if rank is None else _host_of(generation, rank)
+    for fault in faults_of(history, generation):
+        target, on_host_0 = fault["target"], fault["host"] == 0
+        if fault["kind"] in ("kill", *STOPS):
+            # The store dies with the relay or agent beside it, and may be gone when a stopped process wakes.
+            beside = ["host", "relay", "agent"] if fault["kind"] == "kill" else ["host"]
+            parted = target == "store" or (target in beside and on_host_0)
+            parted |= fault["kind"] in STOPS and pid_of(generation, log) in fault["pids"]
+        else:
+            dialler = None if rank is None else generation.hosts[rank]
+            parted = fault["kind"] != "slow" and {
+                "store-links": True,
+                "controller-links": host is None,
+                "report-links": host == fault["host"],
+                "host-links": (host == fault["host"]) != on_host_0,
+                "link": fault["link"] == "store" and fault.get("dialler") == dialler,
+            }.get(target, False)
+        if parted and fault["t"] < call["end"] and errors(log)[0]["end"] < fault["healed"] + AT_ONCE_S:
+            return True
+    return False
 
 
-def _blame(fault, generation, named):
+def _blame(fault, named):
     wanted = BLAME.get(label(fault).replace("rank0", "worker"))
     if fault["target"] in ("relay", "agent", "host") and fault["host"]:
         wanted = "HostLost"
     if wanted is None or (fault["kind"], fault["point"]) == ("stuck", "phase"):
         return
     for (kind, rank, _), text in named.items():
-        cut_off = kind == "StoreLost" and fault["kind"] == "freeze" and fault["target"] != "worker"
         right_rank = fault["target"] not in ("worker", "rank0") or rank == fault["rank"]
-        if not cut_off and (kind != wanted or not right_rank):
+        if kind != wanted or not right_rank:
             yield f"{label(fault)} (rank {fault['rank']}, host {fault['host']}) was named {kind} by {text}"
 
 
-def progress_hidden(generation, faults):
-    """Whether a slow or frozen worker's time ran out while it or its relay was paused, or a host cut off."""
+def _hidden(generation, faults):
+    """The rank of a slow or frozen worker that may be called stuck, as nobody could see it move in time."""
     for slow, other in itertools.permutations(faults, 2):
-        overlaps = other["t"] < slow["t"] + STALL_S < other["healed"] + REPORT_S
-        if label(slow) in ("dawdle worker", "freeze worker") and other["point"] == "late" and overlaps:
-            beside = other["target"] == "relay" and other["host"] == _host_of(generation, slow["rank"])
-            return beside or slow["pids"][0] in other["pids"] or other["target"] == "host-links"
-    return False
+        if label(slow) in ("dawdle worker", "freeze worker") and other["point"] == "late":
+            moved, due = slow["t"] + slow.get("slow_s", math.inf), slow["t"] + STALL_S
+            its_relay = other["target"] == "relay" and other["host"] == _host_of(generation, slow["rank"])
+            deaf = other["target"] in ("host-links", "controller-links")
+            overlaps = other["t"] < min(moved + REPORT_S, due) and due < other["healed"] + REPORT_S
+            if overlaps and (its_relay or deaf or slow["pids"][0] in other["pids"]):
+                return slow["rank"]
+    return None
+
+
+def _too_long(generation, first, second):
+    """Whether two pauses or stalls, which may be the same, made one silence that need not be survived."""
+    span_s = second["healed"] - first["t"]
+    if not first["t"] <= second["t"] <= first["healed"] + REPORT_S:
+        return False
+    if first is second or set(first["pids"]) & set(second["pids"]):
+        return span_s > SURVIVABLE_S
+    of_a_worker = first["target"] in ("worker", "rank0") and generation.start["ok"]
+    its_relay = of_a_worker and (second["target"], second["host"]) == (
+        "relay",
+        _host_of(generation, first["rank"]),
+    )
+    return (its_relay or "stall" in (first["kind"], second["kind"])) and span_s > SILENCE_S - REPORT_S
+
+
+def may_end(generation, faults, error):
+    """Whether the docs let these faults, each of which would pass, end the generation with this error."""
+    stalls = [fault for fault in faults if fault["kind"] in ("pause", "stall")]
+    if any(_too_long(generation, *pair) for pair in itertools.product(stalls, stalls)):
+        return True
+    return error["type"] == "WorkerStuck" and error["rank"] == _hidden(generation, faults)
 
 
 def _host_of(generation, rank):
@@ -98,23 +142,18 @@ def _host_of(generation, rank):
 
 
 def no_false_alarm(history, generation):
-    """A stall is survivable only as it really went, and two that overlap only as their whole span."""
     faults = faults_of(history, generation)
     if generation is history.generations[-1] and (crash := history.conductor.first("crashed")):
         yield f"the controller crashed with status {crash['status']}"
     if not history.one_clock or any(fault["expect"] != "survives" for fault in faults):
-        return
-    stalls = [fault for fault in faults if fault["kind"] in ("pause", "stall")]
-    if stalls and max(f["healed"] for f in stalls) - min(f["t"] for f in stalls) > SURVIVABLE_S:
-        return
-    if progress_hidden(generation, faults):
         return
     if generation.epoch and not generation.start["ok"]:
         if generation is history.generations[-1]:
             yield f"no new generation could start: {generation.start['error']}"
         return
     failed = (call for call in generation.controller.calls() if call["error"] and call["call"] != "probe")
-    if call := min(failed, key=lambda call: call["end"], default=None):
+    call = min(failed, key=lambda call: call["end"], default=None)
+    if call and not may_end(generation, faults, call["error"]):
         yield f"{call['call']} raised {call['error']['type']}: {call['error']['text']}"
 
 

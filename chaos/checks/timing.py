@@ -6,6 +6,7 @@ came before the fault. Time for which a process was itself stopped counts agains
 still lacks the error a second after it woke.
 """
 
+import itertools
 import math
 
 from chaos.checks.facts import errors, faults_of, pauses, pid_of
@@ -13,10 +14,12 @@ from chaos.plan import LINK_KINDS, STOPS
 
 BOUND_S = 10
 TOLD_S, AT_ONCE_S, KILLED_AFTER_S = 8, 1, 1
+SILENCES = ("blackhole", "oneway")
+HINDRANCES = (*STOPS, *SILENCES, "stall")  # Something is paused, frozen or cut off.
 SHOWN_BY_WAITING = {
     "WorkerStuck": ["stuck"],
     "CollectiveMismatch": ["raise"],
-    "LinkFailed": ["blackhole", "oneway"],
+    "LinkFailed": SILENCES,
 }
 
 
@@ -59,16 +62,21 @@ def _ranks_on(generation, *hosts):
     return [rank for rank in generation.workers if generation.hosts[rank] in hosts]
 
 
+def _waits_on(history, generation, fault):
+    """For each direction of a silent link that held bytes: since when it was waited on, and by which pids."""
+    for event in _silences(history, fault):
+        if fault["link"] == "peer":
+            ranks = _ranks_on(generation, event["to"])
+            pids = {pid_of(generation, generation.workers[rank]) for rank in ranks}
+            yield max(event["t"], _entered(generation, ranks)), pids
+        else:
+            yield event["t"], {pid_of(generation, generation.controller)}
+
+
 def _awaited_at(history, generation, fault):
     """When somebody began to wait for a stuck worker or a silent link. Until then neither is a failure."""
     if fault["kind"] in LINK_KINDS:
-        moments = [
-            max(e["t"], _entered(generation, _ranks_on(generation, e["to"])))
-            if fault["link"] == "peer"
-            else e["t"]
-            for e in _silences(history, fault)
-        ]
-        return min(moments, default=math.inf)
+        return min((since for since, _ in _waits_on(history, generation, fault)), default=math.inf)
     others = generation.workers.keys() - {fault["rank"]}
     moments = [_entered(generation, others)]
     moments += [call["begin"] for call in generation.controller.calls("flood") if not call["ok"]]
@@ -95,10 +103,35 @@ def _onset(history, generation):
     return max(fatal_at, min([awaited, *others])) if awaited < math.inf else fatal_at
 
 
+def _untimed(history, generation):
+    """When a silent link was not timed, because whoever waited on it was stopped.
+
+    That ends once the other end has waited as long, or the freeze has lasted as long.
+    """
+    onset, faults = _onset(history, generation), faults_of(history, generation)
+    for link, stop in itertools.permutations(faults, 2):
+        on_a_link = link["target"] == "command-links" or (
+            link["target"] == "link" and link["link"] != "store"
+        )
+        if link["kind"] in SILENCES and on_a_link and stop["kind"] in STOPS:
+            waits = list(_waits_on(history, generation, link))
+            awake = [since for since, pids in waits if pids.isdisjoint(stop["pids"])]
+            if len(awake) < len(waits):
+                begin = max(stop["t"], onset)
+                next_clock = min([*awake, math.inf if stop["kind"] == "pause" else stop["t"]])
+                yield begin, min(stop["healed"], begin + next_clock - onset)
+
+
 def _held_up(history, generation):
-    """What does not count of a passing fault: the part before the onset, which it may have put off."""
-    passing = [fault for fault in faults_of(history, generation) if fault["length_s"]]
-    return [(fault["t"], min(fault["healed"], _onset(history, generation))) for fault in passing]
+    """The spans that the docs do not count, in order: the part of a passing fault before the onset, which
+    it may have put off; a link's time without a waiter; and all before the last of three faults."""
+    faults = faults_of(history, generation)
+    passing = [fault for fault in faults if fault["length_s"]]
+    spans = [(fault["t"], min(fault["healed"], _onset(history, generation))) for fault in passing]
+    troubles = [fault["t"] for fault in faults if fault["kind"] in (*HINDRANCES, "stuck")]
+    if len(troubles) > 2:
+        return [*spans, (-math.inf, max(troubles))]
+    return [*spans, *_untimed(history, generation)] if faults else []
 
 
 def delays(history, generation, excused=()):
@@ -163,17 +196,49 @@ def bounded(history, generation):
         yield "the controller did not finish"
 
 
+def _read_at(history, generation, fault):
+    """The earliest that a damaged or closed link can have been read, by what its readers were still doing.
+
+    A worker that got on to a command issued after the fault was not held up by earlier ones.
+    """
+    ranks = _ranks_on(generation, fault.get("reader")) if fault["link"] != "store" else []
+    issues = generation.controller.calls("issue")
+    later = min((call["number"] for call in issues if call["begin"] > fault["t"]), default=math.inf)
+    moments = []
+    for log in map(generation.workers.get, ranks):
+        steps = [(event["t"], event["number"]) for event in log.events("ran", "received")]
+        for call in log.calls("reduce", "chain", "exchange"):
+            steps.append((call["end"] if call["ok"] else call.get("entered", 0), call["number"]))
+        behind = all(number < later for _, number in steps)
+        moments.append(max((moment for moment, _ in steps if behind), default=0))
+    return max(fault["t"], min(moments, default=0))
+
+
+def _sudden_at(history, generation):
+    """When the first death or damage came that must be told at once, or None."""
+    faults = faults_of(history, generation)
+    # Before the start has succeeded, the controller may still be looking for hosts.
+    if not generation.start["ok"]:
+        return None
+    if len(faults) == 1:
+        sudden = faults[0]["kind"] in ("kill", "cut", "corrupt")
+        return _read_at(history, generation, faults[0]) if sudden else None
+    if any(fault["kind"] in (*HINDRANCES, "cut", "corrupt") for fault in faults):
+        return None
+    # A torn page kills only when it is reached, which the other fault can prevent.
+    deaths = [f["t"] for f in faults if f["kind"] == "kill" and not f["point"].startswith("torn")]
+    return min(deaths, default=None)
+
+
 def as_documented(history, generation):
     """The times that the docs give, which leave 2 s of slack inside the bound."""
-    faults = faults_of(history, generation)
-    if not faults:
+    if not faults_of(history, generation):
         return
-    late = delays(history, generation, [(-math.inf, _onset(history, generation))])
     told = {log.name for log in generation.logs if errors(log)}
-    # Before the start has succeeded, the controller may still be looking for hosts.
-    at_once = len(faults) == 1 and faults[0]["kind"] in ("kill", "cut", "corrupt") and generation.start["ok"]
-    for who, delay_s in late.items():
-        limit_s = (AT_ONCE_S if at_once else TOLD_S) + (0 if who in told else KILLED_AFTER_S)
-        if delay_s > limit_s:
-            what = "had the error" if who in told else "was gone"
-            yield f"{who} {what} after {delay_s:.2f} s, and the docs say {limit_s} s"
+    clocks = [(_onset(history, generation), TOLD_S), (_sudden_at(history, generation), AT_ONCE_S)]
+    for start, allowed_s in (clock for clock in clocks if clock[0] is not None):
+        for who, delay_s in delays(history, generation, [(-math.inf, start)]).items():
+            limit_s = allowed_s + (0 if who in told else KILLED_AFTER_S)
+            if delay_s > limit_s:
+                what = "had the error" if who in told else "was gone"
+                yield f"{who} {what} after {delay_s:.2f} s, and the docs say {limit_s} s"
