@@ -10,6 +10,7 @@ import rig_work as work
 from rig_processes import Process, part_of
 
 import oarlock
+from oarlock.controller import stripes
 
 pytestmark = pytest.mark.long
 BOUND_S = 8.5
@@ -79,6 +80,25 @@ def test_a_stuck_worker_is_named_in_time_though_the_stores_whole_host_stops(tmp_
             with rig.raises_within(BOUND_S, oarlock.WorkerStuck, began) as caught:
                 ref.get()
             rig.assert_all_saw(caught.value, tmp_path, [2], began, BOUND_S)
+
+
+def test_a_silent_lane_is_forecast_with_the_cause_that_it_will_have(monkeypatch):
+    """Or else a relay that cannot hear the store names another cause than everybody else."""
+    forecast = set()
+
+    def send_nothing(lane, span, beat):
+        while True:
+            time.sleep(0.02)
+            forecast.update(each.cause for each in session._generation.liaison.deputy.forecasts)
+            beat(False)
+
+    monkeypatch.setattr(stripes, "send_span", send_nothing)
+    with rig.open_session(4, (2, 2)) as session:
+        rig.works(session)
+        with rig.raises_within(BOUND_S, oarlock.LinkFailed, time.monotonic()) as caught:
+            session.on(3).put(bytes(2 << 20))
+        assert caught.value.rank == 3
+        assert {cause for cause in forecast if cause.kind == "LinkFailed"} == {session._generation.cause}
 
 
 @LAYOUTS

@@ -30,25 +30,25 @@ class Liaison:
     def __init__(self, tell_monitor: Callable[[object], None]) -> None:
         self.deputy, self._tell_monitor = Deputy(), tell_monitor
         self._relays: list[Channel] = []
-        self._doubts: dict[tuple[Part, int], tuple[float, float]] = {}
-        """By host and thread: when a silent link was last reported, and when its verdict is due."""
+        self._doubts: dict[tuple[Cause, int], tuple[float, float]] = {}
+        """By cause and thread: when a silent link was last reported, and when its verdict is due."""
         self._had_doubts = False
 
     def attach(self, outputs: list[Stream]) -> None:
         """Forecasts travel against the flow on the links that carry workers' output."""
         self._relays = [Channel(Stream([os.dup(each.write_fd)])) for each in outputs]
 
-    def doubt(self, part: Part, silent_s: float) -> None:
-        """Says that a link to `part` is silent. It lapses unless it is repeated every `PING_S`."""
+    def doubt(self, cause: Cause, silent_s: float) -> None:
+        """Says that a link is silent, and will fail with `cause`. It lapses unless repeated each `PING_S`."""
         if silent_s >= FORECAST_AFTER_S:
             now, left_s = now_s(), LINK_SILENCE_S + LINK_DOUBT_S - silent_s
-            self._doubts[part, threading.get_ident()] = now, now + left_s
+            self._doubts[cause, threading.get_ident()] = now, now + left_s
 
     def tick(self) -> None:
         now, doubts = now_s(), []
         for key, (said_at, due) in list(self._doubts.items()):
             if now - said_at < 1.5 * PING_S:
-                doubts.append(Forecast(lost_link(key[0], SILENT), due - now, "arrives"))
+                doubts.append(Forecast(key[0], due - now, "arrives"))
             else:
                 del self._doubts[key]
         if doubts or self._had_doubts:

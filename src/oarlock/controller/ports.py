@@ -188,7 +188,8 @@ class Ports:
             if host.acknowledged_bytes < host.posted_bytes and not host.replied:
                 host.deaf_s += elapsed_s
             host.replied = False
-            self._owner.liaison.doubt(host.part, silent_s := max(host.unheard_s, host.deaf_s))
+            silent_s = max(host.unheard_s, host.deaf_s)
+            self._owner.liaison.doubt(lost_link(host.part, SILENT), silent_s)
             if silent_s >= LINK_SILENCE_S:
                 self._blame(host, SILENT)
 

@@ -22,7 +22,7 @@ from oarlock.controller.generation import Generation
 from oarlock.controller.issuer import Issuer
 from oarlock.controller.lanes import LanePool
 from oarlock.controller.stripes import JOINED_SPAN_BYTES, Exchange, loan_of
-from oarlock.errors import Cause, ChannelError, ChannelTimeout, LinkFailed, Refused
+from oarlock.errors import ChannelError, ChannelTimeout, Refused
 from oarlock.machine import usable_cores
 from oarlock.membership.cargo import MISSING, WHOLE, Claim, Loan, Offer, Request, Seal, names_of, seated
 from oarlock.membership.timing import KILL_AFTER_S, SILENCE_S
@@ -131,8 +131,7 @@ class Pusher:
             self.lanes.keep(rank, finished)
         except (ChannelError, Refused) as error:
             exchange.check()  # A worker closes the lanes of a push that was given up.
-            text = f"a push to {generation.spec.name(rank)} failed: {error}"
-            cause = Cause.of(LinkFailed, text, rank=rank, host=generation.spec.part_of(rank).host)
+            cause = exchange.failure(str(error))
             # A hangup is news, so there is time to wait out a paused store, and name the same cause as it.
             generation.fail(cause, KILL_AFTER_S if isinstance(error, ChannelTimeout) else SILENCE_S)
         finally:

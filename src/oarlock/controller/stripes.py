@@ -17,7 +17,8 @@ import msgspec
 import numpy as np
 
 from oarlock.controller.generation import Generation
-from oarlock.errors import ChannelTimeout
+from oarlock.controller.liaison import SILENT
+from oarlock.errors import Cause, ChannelTimeout, LinkFailed
 from oarlock.membership.cargo import WHOLE, Loan, Offer, Request
 from oarlock.membership.timing import LINK_SILENCE_S, now_s
 from oarlock.wire.frames import MESSAGE, checksum
@@ -89,6 +90,11 @@ class Exchange:
         self._verdict = b""
         self._moved()
 
+    def failure(self, problem: str) -> Cause:
+        spec, rank = self._generation.spec, self._ranks[0]
+        text = f"a push to {spec.name(rank)} failed: {problem}"
+        return Cause.of(LinkFailed, text, rank=rank, host=spec.part_of(rank).host)
+
     def ask(self, lane: Stream, request: Request) -> None:
         self._answer, self._verdict = Inbound(lane, limit_bytes=len(WHOLE)), b""
         write_frame(lane, MESSAGE, 0, msgspec.msgpack.encode(request), self.watch)
@@ -152,7 +158,9 @@ class Exchange:
         now = now_s()
         if self._generation.stalled_ranks.isdisjoint(self._ranks):
             self._silent_s += min(now - self._looked_at, 5 * SLICE_S)
-            self._generation.liaison.doubt(self._generation.spec.part_of(self._ranks[0]), self._silent_s)
+            self._generation.liaison.doubt(self.failure(SILENT), self._silent_s)
         self._looked_at = now
-        if self._silent_s >= LINK_SILENCE_S or now - self._moved_at > self._generation.spec.command_timeout_s:
+        if self._silent_s >= LINK_SILENCE_S:
+            raise ChannelTimeout(SILENT)
+        if now - self._moved_at > self._generation.spec.command_timeout_s:
             raise ChannelTimeout(f"no bytes got through for {now - self._moved_at:.1f} s")
