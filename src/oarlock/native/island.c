@@ -254,7 +254,10 @@ static long fold_any(Shared *self, uint64_t tag, uint64_t recipe, Runs in, Runs 
         post_runs(self, in, NOBODY, tag, false);
     }
     long status = arrive(self);
-    if (status >= 0) return folded->value >= self->position * POOL_COUNTS + (int64_t)count_of(in) ? OK : status;
+    if (status >= 0) {
+        atomic_thread_fence(memory_order_acquire); /* Or ARM could pair a later round's tag with an earlier count. */
+        return folded->value >= self->position * POOL_COUNTS + (int64_t)count_of(in) ? OK : status;
+    }
     _Atomic int64_t *claimed = (void *)slot(self, self->count, 1);
     size_t mine = 0, pieces = count_of(in);
     for (size_t i; *claimed < self->position * POOL_COUNTS + (int64_t)pieces && (i = count_up(claimed, self->position, 1)) < pieces; mine++) {
