@@ -245,6 +245,42 @@ def test_values_arrive_whole_and_in_order_across_commands(session):
         assert session.on(to).call(receive, source, into).get(timeout_s=60) == (True, [None, "x"])
 
 
+def passed_on(x):
+    """`x` as rank 1 receives it from rank 0, and None elsewhere."""
+    if oarlock.rank() == 0:
+        oarlock.send(x, 1, tag=7)
+    return oarlock.recv(0, tag=7) if oarlock.rank() == 1 else None
+
+
+def test_a_dtype_of_any_size_can_be_sent(session):
+    def arrives(fields, rows):
+        x = noise(np.dtype([(f"column {index}", "u1") for index in range(fields)]), (rows,), fields)
+        got = passed_on(x)
+        return got is None or (got.dtype, got.shape, got.tobytes()) == (x.dtype, x.shape, x.tobytes())
+
+    for case in (2, 0), (2, 3), (2, MB), (60_000, 0), (60_000, 30):
+        assert all(session.on([0, 1]).call(arrives, *case).gather(60))
+
+
+def test_renaming_the_fields_of_what_arrived_changes_no_later_value(session):
+    def names():
+        if (got := passed_on(np.zeros(3, [("a", "i4"), ("b", "i4")]))) is not None:
+            arrived, got.dtype.names = got.dtype.names, ("b", "a")
+            return arrived
+
+    assert [session.on([0, 1]).call(names).gather(60)[1] for _ in range(2)] == [("a", "b")] * 2
+
+
+@pytest.mark.parametrize("move", [passed_on, oarlock.broadcast], ids=["send", "broadcast"])
+def test_a_result_has_the_metadata_of_its_own_dtype(local, move):
+    def metadata_after(labels):
+        got = move(np.zeros(3, np.dtype("i1", metadata=labels) if labels else "i1"))
+        return got is not None and dict(got.dtype.metadata or {})
+
+    for labels in {"red": 0}, {"blue": 0}, {}:
+        assert local.call(metadata_after, labels).gather(60)[1] == labels
+
+
 def test_a_small_send_needs_no_receiver_yet(session):
     def send_to_all():
         for peer in set(range(4)) - {oarlock.rank()}:

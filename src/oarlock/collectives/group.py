@@ -166,6 +166,8 @@ class Group:
         if shape is None:
             self._meeting.attend(what, fingerprint, run, source, NOTHING)
             return None
+        if pattern is not _REDUCE_SCATTER:
+            dtype = x.dtype  # The plan's is equal, but may have other metadata.
         result = np.empty(shape, dtype) if out is None else destination(out, dtype, shape, source)
         if self._meeting.attend(what, fingerprint, run, source, result):
             raise _overflow(what)

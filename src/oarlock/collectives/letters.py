@@ -3,6 +3,10 @@
 A letter is a heading, which says what follows, and then its bytes in chunks. The sender shows the letter's
 number on the board before it writes, so that the monitor can tell a letter that was never sent from one that
 a link has lost.
+
+A dtype with fields or metadata cannot be in a heading, which is cached and must fit a chute: it may be of any
+size, its fields can be renamed, and equality overlooks its metadata. Then the heading is only the size of a
+*preface*, which says the rest and goes ahead of the bytes.
 """
 
 from __future__ import annotations
@@ -11,7 +15,7 @@ import functools
 import operator
 import pickle
 from collections.abc import Callable
-from typing import Any, TypeVar
+from typing import Any, TypeAlias, TypeVar
 
 import numpy as np
 from xxhash import xxh3_64_hexdigest
@@ -32,6 +36,8 @@ from oarlock.wire.values import Parcel, allocate, load
 _MAX_DTYPE_CHARS = 200
 _A = TypeVar("_A")
 _T = TypeVar("_T")
+_Letter: TypeAlias = tuple[bytes, bytes, np.ndarray | Parcel]
+"""Its heading, any preface, and its body."""
 
 
 def describe(dtype: np.dtype, shape: tuple[int, ...]) -> str:
@@ -62,12 +68,15 @@ class Letters:
         tensor = type(value) is not np.ndarray and is_tensor(value)
         if tensor or (type(value) is np.ndarray and not value.dtype.hasobject):
             array = np.asarray(to_array(value) if tensor else value, order="C")
-            self._attend(self._write, "send to", peer, tag, (_pack(array.dtype, array.shape, tensor), array))
+            if (dtype := array.dtype).names is None and dtype.metadata is None:
+                letter: _Letter = _pack(dtype, array.shape, tensor), b"", array
+            else:
+                preface = pickle.dumps((dtype, array.shape, tensor))
+                letter = pickle.dumps(len(preface)), preface, array
         else:
             parcel = Parcel(value)
-            self._attend(
-                self._write, "send to", peer, tag, (_pack(None, (parcel.size_bytes,), False), parcel)
-            )
+            letter = _pack(None, (parcel.size_bytes,), False), b"", parcel
+        self._attend(self._write, "send to", peer, tag, letter)
 
     def receive(self, peer: int, tag: int, out: Any) -> Any:
         into = None if out is None else writable(out)
@@ -106,12 +115,15 @@ class Letters:
             verb, peer, number = self._wait
             standing.stall(Wait(standing.command, f"{verb} rank {peer}", [peer], message=number))
 
-    def _write(self, peer: int, tag: int, letter: tuple[bytes, np.ndarray | Parcel]) -> None:
-        standing, (heading, body), beat = self._standing, letter, self._beat
+    def _write(self, peer: int, tag: int, letter: _Letter) -> None:
+        standing, (heading, preface, body), beat = self._standing, letter, self._beat
         if (stream := self._outbound.get(peer)) is None:
             stream = self._outbound[peer] = self._links.outbound(peer)
         standing.row.sent[peer] = number = standing.row.sent[peer] + 1
         standing.words[HAS_SENT] = 1
+        if preface:
+            stream.send_letter(heading, tag, number, np.frombuffer(preface, np.uint8), beat)
+            heading = b""
         if isinstance(body, np.ndarray):
             stream.send_letter(heading, tag, number, body, beat)
             return
@@ -127,7 +139,10 @@ class Letters:
         if (stream := self._inbound.get(peer)) is None:
             stream = self._inbound[peer] = self._links.inbound(peer, self._beat)
         sent_tag, heading = stream.receive_heading(self._beat)
-        dtype, shape, tensor = _unpack(heading)
+        if type(contents := _unpack(heading)) is int:
+            stream.receive_chunks(number, preface := np.empty(contents, np.uint8), self._beat)
+            contents = pickle.loads(preface.data)
+        dtype, shape, tensor = contents
         if sent_tag != tag:
             self._refuse(peer, f"tag {tag}", f"tag {sent_tag}")
         if into is not None and (dtype is None or into.dtype != dtype or into.shape != shape):
