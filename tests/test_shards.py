@@ -2,6 +2,8 @@
 
 import ctypes
 import hashlib
+import itertools
+import sys
 import threading
 import time
 import tracemalloc
@@ -14,7 +16,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 import oarlock
-from oarlock.controller import push, stripes
+from oarlock.controller import lanes, push, stripes
 from oarlock.wire.frames import checksum
 from oarlock.wire.values import LazyArray, Parcel, load
 
@@ -279,3 +281,23 @@ def test_a_real_link_gets_several_stripes_even_for_a_middling_value(size_bytes, 
     shard = noise(size_bytes)
     with oarlock.local_fleet(2, 2) as fleet, oarlock.Session(4, hosts=fleet.hosts) as session:
         assert session.call(digest, session.put(shard)).gather() == [digest(shard)] * 4
+
+
+def test_ctrl_c_anywhere_in_giving_lanes_back_loses_none():
+    def interrupt(frame, event, _):
+        # Python runs signal handlers after a native call.
+        if event == "c_return" and frame.f_code.co_name == "share" and next(countdown) == 0:
+            raise KeyboardInterrupt
+
+    pool, before, interrupted = lanes.LanePool(None), dict(lanes._shares), 0
+    for calls in range(5):
+        countdown = itertools.count(calls, -1)
+        try:
+            with pool.share(4):
+                sys.setprofile(interrupt)
+        except KeyboardInterrupt:
+            interrupted += 1
+        finally:
+            sys.setprofile(None)
+        assert lanes._shares == before
+    assert 0 < interrupted < 5

@@ -64,21 +64,23 @@ class LanePool:
                 self._generation.check()
             yield _shares[key].lanes
         finally:
-            with _lock:
-                self._waiting.discard(key)
-                if _shares.pop(key, None) and self._waiting:
-                    self._bell.put(None)
+            # First, and with no lock, so that Ctrl-C cannot come before it.
+            held = _shares.pop(key, None)
+            self._waiting.discard(key)
+            if held and self._waiting:
+                self._bell.put(None)
 
     def _grant(self, key: object, wanted: int) -> bool:
         thread = threading.get_ident()
         with _lock:
-            pushing = [share.thread for share in _shares.values() if share.pool is self]
+            self._waiting.add(key)  # Before looking, so that a share that ends meanwhile rings the bell.
+            shares = _shares.copy().values()
+            pushing = [share.thread for share in shares if share.pool is self]
             # A push from a progress callback must not wait for the push that made the call.
             if len(pushing) >= _PUSHES and thread not in pushing:
-                self._waiting.add(key)
                 return False
             # Half of what is free, so that later pushes narrow by degrees.
-            free = _SHARED - sum(share.lanes for share in _shares.values())
+            free = _SHARED - sum(share.lanes for share in shares)
             _shares[key] = _Share(self, thread, max(1, min(wanted, free // 2)))
             self._waiting.discard(key)
             return True
