@@ -11,6 +11,7 @@ from chaos.plan import LINK_KINDS, USER_PLACES, fault, plan
 
 PAUSE_S = 3.9
 WATCHED_S = 8.5  # A slow worker's session runs until well after it would have been called stuck.
+FIRST_NEAR_SEED = 1008  # From here on, the second fault strikes the host that the first one did.
 LAYOUTS = [(3, 1), (3, 1), (2, 2), (3, 2)]
 LOCAL_LAYOUTS = [(0, 3), (0, 4)]
 PROCESSES = ["store", "relay", "controller", "worker", "host"]
@@ -79,6 +80,8 @@ def draw(seed):
     drawn = _aimed(seed, CASES, rng)
     first, second, *others = drawn["faults"]
     second["after_s"] = rng.uniform(2, 5.8 if first["kind"] == "freeze" else 7.2)  # A freeze shows sooner.
+    if seed >= FIRST_NEAR_SEED:
+        second["host"] = first["rank"] // drawn["each"] if first["target"] == "worker" else first["host"]
     for third in others:
         second["after_s"] = rng.uniform(4.5, 6.3)
         if third["kind"] == "dawdle":

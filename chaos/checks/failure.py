@@ -106,7 +106,9 @@ def _hidden(generation, faults):
     for slow, other in itertools.permutations(faults, 2):
         if label(slow) in ("dawdle worker", "freeze worker") and other["point"] == "late":
             moved, due = slow["t"] + slow.get("slow_s", math.inf), slow["t"] + STALL_S
-            its_relay = other["target"] == "relay" and other["host"] == _host_of(generation, slow["rank"])
+            # A move has a second way to the store, through the controller. Word of a freeze has none.
+            hiding = ["relay", "report-links"] if slow["kind"] == "freeze" else ["relay"]
+            its_relay = other["target"] in hiding and other["host"] == _host_of(generation, slow["rank"])
             deaf = other["target"] in ("host-links", "controller-links")
             overlaps = other["t"] < min(moved + REPORT_S, due) and due < other["healed"] + REPORT_S
             if overlaps and (its_relay or deaf or slow["pids"][0] in other["pids"]):

@@ -14,7 +14,7 @@ from chaos.plan import LINK_KINDS, STOPS
 
 BOUND_S = 10
 TOLD_S, AT_ONCE_S, KILLED_AFTER_S = 8, 1, 1
-SILENCES = ("blackhole", "oneway")
+SILENCES, DAMAGE = ("blackhole", "oneway"), ("cut", "corrupt")
 HINDRANCES = (*STOPS, *SILENCES, "stall")  # Something is paused, frozen or cut off.
 SHOWN_BY_WAITING = {
     "WorkerStuck": ["stuck"],
@@ -123,11 +123,13 @@ def _untimed(history, generation):
 
 
 def _held_up(history, generation):
-    """The spans that the docs do not count, in order: the part of a passing fault before the onset, which
-    it may have put off; a link's time without a waiter; and all before the last of three faults."""
+    """The spans that the docs do not count: the part of a passing fault before the onset, which
+    it may have put off; a link's time without a reader; and all before the last of three faults."""
     faults = faults_of(history, generation)
     passing = [fault for fault in faults if fault["length_s"]]
     spans = [(fault["t"], min(fault["healed"], _onset(history, generation))) for fault in passing]
+    if any(fault["kind"] in DAMAGE and fault["target"] == "link" for fault in faults):
+        spans += [(fault["t"], fault["healed"]) for fault in faults if fault["kind"] == "busy"]
     troubles = [fault["t"] for fault in faults if fault["kind"] in (*HINDRANCES, "stuck")]
     if len(troubles) > 2:
         return [*spans, (-math.inf, max(troubles))]
@@ -220,14 +222,13 @@ def _sudden_at(history, generation):
     # Before the start has succeeded, the controller may still be looking for hosts.
     if not generation.start["ok"]:
         return None
-    if len(faults) == 1:
-        sudden = faults[0]["kind"] in ("kill", "cut", "corrupt")
-        return _read_at(history, generation, faults[0]) if sudden else None
-    if any(fault["kind"] in (*HINDRANCES, "cut", "corrupt") for fault in faults):
+    if any(fault["kind"] in HINDRANCES for fault in faults):
         return None
-    # A torn page kills only when it is reached, which the other fault can prevent.
-    deaths = [f["t"] for f in faults if f["kind"] == "kill" and not f["point"].startswith("torn")]
-    return min(deaths, default=None)
+    if len(faults) == 1 and faults[0]["kind"] in DAMAGE:
+        return _read_at(history, generation, faults[0])
+    # Another fault can keep a link from being read, and a torn page from being reached.
+    sure = [fault for fault in faults if len(faults) == 1 or not fault["point"].startswith("torn")]
+    return min((fault["t"] for fault in sure if fault["kind"] == "kill"), default=None)
 
 
 def as_documented(history, generation):
