@@ -123,19 +123,54 @@ def test_going_from_group_to_group_touches_no_new_slots():
         assert session.call(lap).gather(60)[0] < 6 * 2.2 * MIB
 
 
-def hold_back_a_reader(folder):
-    """Rank 0 has one berth, and needs it for another group while rank 1 is slow to read from it."""
-    rank, persist = oarlock.rank(), meeting.Meeting.persist
+def test_a_worker_keeps_the_counters_of_only_64_sets_of_neighbours():
+    def mapped_after(groups):
+        for ranks in groups:
+            add_up(ranks, 1)
+        return Path("/proc/self/maps").read_text().count("oarlock-islands")
+
+    with rig.open_session(8, "auto") as session:
+        # Each worker is in 126 sets. Its other mappings are the table, its host's island and the berths.
+        assert max(session.call(mapped_after, subsets(8)).gather(60)) <= 64 + 3
+
+
+def read_late(folder):
+    """From now on this worker posts its round, and reads the others' only when told to go on."""
+    persist = meeting.Meeting.persist
 
     def persist_late(*args):
-        (folder / "posted").touch()
+        (folder / f"posted {oarlock.rank()}").touch()
         until((folder / "go on").exists)
         return persist(*args)
 
+    meeting.Meeting.persist = persist_late
+
+
+def test_slow_readers_hold_at_most_16_buffers_of_a_worker(tmp_path):
+    def work():
+        if rank := oarlock.rank():
+            read_late(tmp_path)
+            return oarlock.group([0, rank]).broadcast(np.zeros(50_000)).min()
+        for reader in range(1, 18):
+            until((tmp_path / f"posted {reader}").exists)
+            oarlock.group([0, reader]).broadcast(np.full(50_000, float(reader)))
+            (tmp_path / f"served {reader}").touch()
+        return 0
+
+    with rig.open_session(18, "auto") as session:
+        ref = session.call(work)
+        until(lambda: "has left" in session.status()[0].waiting_in)
+        assert len([*tmp_path.glob("served *")]) == 16
+        (tmp_path / "go on").touch()
+        assert ref.gather(60) == [*range(18)]
+
+
+def hold_back_a_reader(folder):
+    """Rank 0 has one berth, and needs it for another group while rank 1 is slow to read from it."""
     del api.context._arena._marks[1:]
-    if rank == 1:
-        meeting.Meeting.persist = persist_late
-    until(lambda: rank == 1 or (folder / "posted").exists())
+    if (rank := oarlock.rank()) == 1:
+        read_late(folder)
+    until(lambda: rank == 1 or (folder / "posted 1").exists())
     groups = [oarlock.group(ranks) for ranks in ([0, 1], [0, 2], [0, 2, 3]) if rank in ranks]
     return [each.broadcast(np.full(50_000, sum(each.ranks) * (not rank))).min() for each in groups]
 
