@@ -102,6 +102,48 @@ The three late seeds in the tests take 10.6 to 12.1 s at cb8f194, before there w
 The new rule that a late pause must not change the cause was too strict in two runs. A frozen worker behind a paused relay is called
 stuck, which is true, and which the promises allow.
 
+## Checks that follow the rewritten failure rules
+
+The promises came to say what they do not cover, and the checks were moved to that line from both sides.
+
+| Check | Before | Now |
+|---|---|---|
+| `bound`, `times` | Three faults counted from the first. | From the last. A stuck worker, and then a store and a relay that stop together, take up to 12.2 s from the first, so this is a real limit on the 10 s. |
+| `bound`, `times` | A pause of whoever waits on a silent link counted, as in pairs 48 and 60. | It does not, unless the other end waits too. |
+| `times` | Damage counted from the flip. | From the earliest that it can have been read. |
+| `times` | Any second fault gave a death 8 s. | Only one that pauses, freezes or cuts off something. |
+| `cause` | Anybody could name the store, and any doubt about the store excused all disagreement. | Only those who were cut off from it are excused, and a frozen agent must be `HostLost`. |
+| `alarms` | Any two pauses that spanned over 4 s excused any ending. | Only those that can make one silence. A slow worker may be called stuck when the controller hears nobody, as in seed 13 of `--slow`. |
+
+Each has a planted bug that it finds. We also tried holding a cut link to 1 s beside a second fault. Seed 5391 showed that to be wrong:
+its readers were waiting for a neighbour in `busy`, and nobody read the link for 5 s.
+
+Of 45 slow workers, 11 were called stuck, all in pairs that the promises list. Those seeds aim at that window, so this is no rate for real use.
+
+### What the sweeps found
+
+| Seed | Flaw |
+|---|---|
+| `--late` 45 | A heartbeat that withdrew a host's forecast also excused that host's first rank from being stuck. Aimed, as pair 73, it took 10.2 s. |
+| `--late` 40 | A push's lane was not timed while its receiver was stopped, though the controller was the waiter. Aimed, it took 10.6 s. |
+| `--late` 276 | A silent lane was forecast with one cause and reported with another, so two who could reach the store disagreed. |
+| `--late` 1010 | A worker that lacked its command was called stuck, just before the silent link's verdict. |
+| 5254 | A dial that began just after an agent froze gave up just before the agent could be blamed. |
+
+The first two showed once each in 336 seeds, and below 10 s, because a late fault chose its host at random. Seeds from 1008 choose the first fault's host.
+
+### New routes through shared memory
+
+On a machine with many cores no seed reached the pooled sum, and `scribble` flipped only inputs. So `--islands` confines runs to 2 cores, and flips a bit
+halfway. To show that this reaches the new code, one checksum was removed at a time:
+
+| Removed | `halfway` runs that failed `reductions` |
+|---|---|
+| That of the pool | 7 of 24 |
+| That of a result handed back | 14 of 48 |
+
+A torn page cannot strike inside the hand-back itself, which copies only bytes that the worker has just written. Only a timer can, by chance.
+
 ## Wrong guesses
 
 - The first version did not look at the controller's exit status, and so saw the crash above in 1 run of 200, not 17.
