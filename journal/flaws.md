@@ -93,3 +93,22 @@ the waiter entered the collective, as the promise says. Our first version dated 
 showed at once that a paused monitor then added its pause.
 
 A store that froze while a worker was stuck added its own 5.6 s. Seed 3768 showed that, and [one-judge.md](one-judge.md#deputies) has the cure.
+
+## What a stricter check of the deputies found
+
+| Flaw | How it showed | Fix |
+|---|---|---|
+| A heartbeat passed for movement. A forecast that a host is lost names its first rank. When that rank's heartbeat refuted it, the monitor also forgot that the rank was stuck. | Late seed 45. Aimed at, it took 10.2 s for a host's first rank and 7.2 s for its second. | Only a refuted forecast of being stuck tells the monitor anything. |
+| A silent push was not timed while its receiver could not run Python, and a pause looks like that too. | Late seed 40; 10.6 s when aimed at. | Only a GIL held while heartbeats go on stops the clock. So a stall and then a pause can now add up to a false alarm. |
+| A silent push was forecast with one cause and failed with another, so two hosts named different ranks. | Late seed 276. | It is forecast with the cause that it will raise. |
+| A dial gave up just before the report that would have explained it, so a frozen agent was called a failed link. | Seed 5254, 1 run in 6. | A knock counts for 0.75 s. |
+
+## Functions that were reused when they should not have been
+
+A function is sent once only if reuse cannot change its answer. A review found two ways in which it could, and a leak.
+
+| Flaw | Fix |
+|---|---|
+| A function that wrote through `setattr`, `vars`, `__dict__` or `globals()` kept that state, and returned 1, 1, 2, 3. | Those names make it travel every time. |
+| A submodule imported later, or a keyword default added later, did not reach the workers. | Both are guarded. |
+| Kept functions were bounded in number but not in size: 100 closures over 8 MiB took 400 MiB in each process. | 16 MiB in all. |

@@ -11,6 +11,9 @@ from rig_processes import Process, part_of
 
 import oarlock
 from oarlock.controller import stripes
+from oarlock.errors import Cause
+from oarlock.membership.deputy import Deputy
+from oarlock.membership.messages import Forecast, Signs
 
 pytestmark = pytest.mark.long
 BOUND_S = 8.5
@@ -99,6 +102,33 @@ def test_a_silent_lane_is_forecast_with_the_cause_that_it_will_have(monkeypatch)
             session.on(3).put(bytes(2 << 20))
         assert caught.value.rank == 3
         assert {cause for cause in forecast if cause.kind == "LinkFailed"} == {session._generation.cause}
+
+
+def test_a_silent_lane_is_timed_while_its_receiver_is_paused(monkeypatch):
+    def send_nothing(lane, span, beat):
+        while True:
+            time.sleep(0.02)
+            beat(False)
+
+    monkeypatch.setattr(stripes, "send_span", send_nothing)
+    with rig.open_session(4, (2, 2)) as session:
+        rig.works(session)
+        receiver, began = part_of(session, "worker", 3), time.monotonic()
+        timers = [threading.Timer(2, receiver.pause), threading.Timer(5.9, receiver.resume)]
+        for timer in timers:
+            timer.start()
+        with rig.raises_within(BOUND_S, oarlock.LinkFailed, began):
+            session.on(3).put(bytes(2 << 20))
+        timers[1].join()
+
+
+def test_a_heartbeat_does_not_pass_for_movement():
+    stuck, lost = (Cause.of(kind, "", rank=2) for kind in (oarlock.WorkerStuck, oarlock.HostLost))
+    deputy = Deputy()
+    deputy.hear_monitor([Forecast(stuck, 1, "moves"), Forecast(lost, 4, "beats")])
+    assert deputy.hear_signs(Signs(silent_s={2: 0.1}, still_s={2: 6})) == []
+    assert [each.cause for each in deputy.forecasts] == [stuck]
+    assert deputy.hear_signs(Signs(silent_s={2: 0.1}, still_s={2: 0.1})) == [2]
 
 
 @LAYOUTS

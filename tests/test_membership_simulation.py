@@ -250,3 +250,14 @@ def test_a_lease_runs_from_when_its_ping_was_sent_less_the_controllers_silence()
     world.monitor.hear_controller(1)
     pong = world.monitor.hear_host(world.hosts[0].part, Report(123, []), 4)
     assert (pong.sent_ns, pong.controller_silent_s) == (123, 3)
+
+
+@pytest.mark.parametrize(("knocked_at", "kind"), [(0.6, "HostLost"), (0.1, "LinkFailed")])
+def test_a_frozen_agent_explains_a_dial_that_failed_just_before_its_relay_reported(knocked_at, kind):
+    world = World(random.Random(0))
+    monitor, part = world.monitor, world.hosts[0].part
+    monitor.hear_host(part, Report(1, [], agent_silent_s=6.3), 0)
+    monitor.hear_knock(part.first, knocked_at)
+    monitor.fault(Cause.of(LinkFailed, "the dial timed out"), 0.8)
+    monitor.hear_host(part, Report(2, [], agent_silent_s=6.55), 1)
+    assert monitor.judge(1.4).kind == kind

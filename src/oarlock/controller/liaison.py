@@ -67,7 +67,7 @@ class Liaison:
         before = self.deputy.forecasts
         if ranks := self.deputy.hear_signs(signs):
             self._tell_monitor(Stirred(ranks))
-            self._pass_on(before)
+        self._pass_on(before)
 
     def announce(self, cause: Cause) -> None:
         """Not after every ending, since a write to a relay that is leaving can cost its last output."""

@@ -1,6 +1,6 @@
 """The sending end of a lane: one request at a time.
 
-Time in which either end could not run Python is not held against the link.
+Time in which this end did not run, or the other held its GIL, is not held against the link.
 """
 
 from __future__ import annotations

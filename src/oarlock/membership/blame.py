@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from oarlock.errors import Cause, CollectiveMismatch, LinkFailed, SessionEnded, WorkerStuck
 from oarlock.membership.messages import Excuse, Failure, MemberStatus, Spec, Wait, WorkerReport, spans
-from oarlock.membership.timing import FORECAST_AFTER_S, LINK_DOUBT_S, MISSED_S, STORE_SILENCE_S
+from oarlock.membership.timing import FORECAST_AFTER_S, LINK_DOUBT_S, MISSED_S, PING_S, STORE_SILENCE_S
 from oarlock.membership.track import Track
 
 _KEPT_FAILURES = 64
@@ -52,13 +52,13 @@ class Blame:
         self._blocked_since = math.inf
         self.stirred: set[int] = set()
         """Those whose last report is known to be out of date."""
-
-    @property
-    def stalled_ranks(self) -> frozenset[int]:
-        return frozenset(worker.report.rank for worker in self._workers if worker.report.python_stalled)
+        self.stalled_ranks = frozenset[int]()
+        """Those that held their GIL when their heartbeat was last heard. A pause alone does not count."""
 
     def observe(self, report: WorkerReport, sent_s: float, now: float) -> None:
         self.stirred.discard(report.rank)
+        if report.silent_s < 1.5 * PING_S and report.python_stalled != (report.rank in self.stalled_ranks):
+            self.stalled_ranks ^= {report.rank}
         self._workers[report.rank].observe(report, sent_s, now)
 
     def block(self, ranks: list[int], since: float) -> None:

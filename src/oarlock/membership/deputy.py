@@ -35,11 +35,11 @@ class Deputy:
         self.silent_s, self.forecasts = 0, forecasts
 
     def hear_signs(self, signs: Signs) -> list[int]:
-        """Drops what they refute, and returns those suspects. The monitor may just have missed a sign."""
+        """Drops what they refute, and returns the suspects that moved. The monitor may have missed that."""
         recent_s = self.silent_s + FORECAST_AFTER_S - MISSED_S
         refuted = {each: rank for each in self.forecasts if (rank := signs.clear(each, recent_s)) is not None}
         self.forecasts = [each for each in self.forecasts if each not in refuted]
-        return list(refuted.values())
+        return [rank for each, rank in refuted.items() if each.unless == "moves"]
 
     def verdict(self, elapsed_s: float) -> Cause | None:
         self.silent_s += elapsed_s

@@ -35,6 +35,7 @@ class Monitor:
         self._controller_heard = now
         self._heard = dict.fromkeys(spec.parts, now)
         self._agent_silent_s = dict.fromkeys(spec.parts, 0.0)
+        self._knocks: dict[Part, tuple[int, float]] = {}
         self._broken_link: tuple[Cause, float] | None = None
         self._quietest: dict[Part, WorkerReport] = {}
         self._coming: list[Finding] = []
@@ -56,6 +57,7 @@ class Monitor:
     def hear_host(self, part: Part, report: Report, now: float) -> Pong | None:
         """Returns the answer that renews the host's lease, unless the generation is over."""
         self._heard[part], self._agent_silent_s[part] = now, report.agent_silent_s
+        self._judge_agent(part, now)
         for failure in report.failures:
             self.blame.note(failure)
         for worker in report.workers:
@@ -71,14 +73,23 @@ class Monitor:
         return Cause.of(WorkerFrozen, text, rank=worker.rank, host=part.host, command=worker.command)
 
     def hear_knock(self, rank: int, now: float) -> None:
-        """A dial's patience runs from when the agent went silent, however much later the dial began."""
-        for part, silent_s in self._agent_silent_s.items():
-            if rank in part.ranks and silent_s >= LINK_SILENCE_S:
-                text = (
-                    f"the agent on {part.host} is frozen: no heartbeat for {silent_s:.1f} s, "
-                    f"and a new connection to rank {rank} needs it"
-                )
-                self.fault(Cause.of(HostLost, text, rank=part.first, host=part.host), now)
+        for part in self._spec.parts:
+            if rank in part.ranks:
+                self._knocks[part] = rank, now
+                self._judge_agent(part, now)
+
+    def _judge_agent(self, part: Part, now: float) -> None:
+        """A dial's patience runs from when the agent went silent, however much later the dial began.
+
+        A knock outlasts its dial, since the report that explains a dial's failure can come after it.
+        """
+        (rank, knocked_at), silent_s = self._knocks.get(part, (0, -math.inf)), self._agent_silent_s[part]
+        if silent_s >= LINK_SILENCE_S and now - knocked_at <= LINK_DOUBT_S + PING_S:
+            text = (
+                f"the agent on {part.host} is frozen: no heartbeat for {silent_s:.1f} s, "
+                f"and a new connection to rank {rank} needs it"
+            )
+            self.fault(Cause.of(HostLost, text, rank=part.first, host=part.host), now)
 
     def lose_controller(self, how: str, now: float) -> None:
         self.fault(Cause.of(ControllerLost, f"the controller {how}"), now)
