@@ -102,6 +102,7 @@ A store that froze while a worker was stuck added its own 5.6 s. Seed 3768 showe
 | A silent push was not timed while its receiver could not run Python, and a pause looks like that too. | Late seed 40; 10.6 s when aimed at. | Only a GIL held while heartbeats go on stops the clock. So a stall and then a pause can now add up to a false alarm. |
 | A silent push was forecast with one cause and failed with another, so two hosts named different ranks. | Late seed 276. | It is forecast with the cause that it will raise. |
 | A dial gave up just before the report that would have explained it, so a frozen agent was called a failed link. | Seed 5254, 1 run in 6. | A knock counts for 0.75 s. |
+| A sender that lacked its command was called stuck, a moment before its silent link was due to fail. | Late seed 1010. | A link to that host that is about to fail is named instead. |
 
 ## Functions that were reused when they should not have been
 

@@ -11,7 +11,7 @@ import rig
 from rig_model import Command, Meet, Work, World
 
 from oarlock.errors import Cause, LinkFailed, WorkerLost
-from oarlock.membership.messages import Report
+from oarlock.membership.messages import Forecast, Report
 
 FOREVER = Work(math.inf)
 
@@ -261,3 +261,14 @@ def test_a_frozen_agent_explains_a_dial_that_failed_just_before_its_relay_report
     monitor.fault(Cause.of(LinkFailed, "the dial timed out"), 0.8)
     monitor.hear_host(part, Report(2, [], agent_silent_s=6.55), 1)
     assert monitor.judge(1.4).kind == kind
+
+
+@pytest.mark.parametrize(("left_s", "kind"), [(0.6, "LinkFailed"), (2, "WorkerStuck")])
+def test_a_link_that_is_about_to_fail_explains_a_worker_behind_it_that_looks_stuck(left_s, kind):
+    world = World(random.Random(0))
+    world.commands.append(Command(with_odd_steps(world, 0, [Meet(everyone(world))], [FOREVER])))
+    link = Cause.of(LinkFailed, "no bytes got through", host=world.hosts[0].part.host)
+    while not (cause := world.tick()):
+        world.monitor.hear_doubts([Forecast(link, left_s, "arrives")], world.now)
+        assert world.now < 10
+    assert cause.kind == kind

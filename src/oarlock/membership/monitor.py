@@ -8,7 +8,7 @@ from __future__ import annotations
 import math
 from collections.abc import Iterator
 
-from oarlock.errors import Cause, ControllerLost, HostLost, LinkFailed, WorkerFrozen
+from oarlock.errors import Cause, ControllerLost, HostLost, LinkFailed, WorkerFrozen, WorkerStuck
 from oarlock.membership.blame import Blame, Finding
 from oarlock.membership.messages import Forecast, Part, Pong, Report, Spec, WorkerReport
 from oarlock.membership.timing import (
@@ -120,10 +120,18 @@ class Monitor:
             if now - max(self._controller_heard, *self._heard.values()) >= MISSED_S:
                 self._deaf_at = now
             if now - self._deaf_at >= PING_S:
-                self.cause = next((each.cause for each in mine if each.due <= now), None)
+                self.cause = next((self._root_of(each.cause, now) for each in mine if each.due <= now), None)
             coming = sorted([*self._silences(now), *findings, *self._doubts], key=lambda each: each.due)
             self._coming, self._judged_at = coming[:_MAX_FORECASTS], now
         return self.cause
+
+    def _root_of(self, cause: Cause, now: float) -> Cause:
+        """A worker that its commands do not reach looks stuck, at about the time when its link fails."""
+        if cause.kind != WorkerStuck.__name__:
+            return cause
+        links = [each.cause for each in self._doubts if each.due <= now + LINK_DOUBT_S + PING_S]
+        links += self._broken_link[:1] if self._broken_link else ()
+        return next((link for link in links if link.host == cause.host), cause)
 
     def _silences(self, now: float) -> Iterator[Finding]:
         """Deputies allow more than `SILENCE_S`, since word of a heartbeat has further to go to them."""
