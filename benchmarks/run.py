@@ -52,6 +52,7 @@ def on_real_hosts(case, hosts, seed):
     """Through the command line, since the workers on those hosts have only what is installed there."""
     size = str(case.sizes["array"])
     common = ["--hosts", hosts, "--workers", str(case.workers), "--seed", str(seed), "--link", "--json"]
+    common += ["--duration", "5"]  # On a fast link, the default would time only one transfer.
     push, allreduce = (
         contenders.execute([sys.executable, "-m", "oarlock", "bench", *command, *common], {}, case.timeout_s)
         for command in (["push", "--to", "one", "--size", size], ["allreduce", "--sizes", size])
