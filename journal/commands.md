@@ -119,8 +119,33 @@ the third command off the path.
 At best a send now takes 680 ns: 45 in `send`, 320 to find the function and check the arguments, 90 in `marshal`, 160 in
 `issue` and 65 natively. A worker takes about 1 µs, the benchmark's own function included, and is then the limit. Its profile
 is flat: 31% in the interpreter's loop, and nothing else over 5%. In a round trip the controller waits for about a quarter of the time, and the
-rest is spread as thinly. The next step would be to check and marshal arguments in C, which would put the rule for
-what is a plain argument in two languages.
+rest is spread as thinly.
+
+### Into C
+
+We had held back from checking arguments in C, lest the rule for a plain value stand in two languages. It moved there whole instead.
+
+| Design | Commit |
+|---|---|
+| Check and marshal a call in one native step, and let the ring unmarshal brief ones | `a712af2` |
+| Find the function and check its guards in that step too | `d5f5f2a` |
+| Pin a tiny result on the cache line of the counter that marks its command done, so that the caller reads one line and takes no lock. That was a seventh of a round trip. | `e7ec512` |
+
+Four alternating runs on a slower machine of 32 cores, from before these three (`446aff8`) and after (`968fd52`):
+
+| | Sends a second, in thousands | Round trip, µs | Chained calls a second, in thousands |
+|---|---|---|---|
+| 8 workers, before | 222, 634, 710, 451 | 10.9, 10.5, 8.0, 8.4 | 179, 215, 248, 240 |
+| 8 workers, after | 696, 755, 717, 663 | 7.6, 6.7, 7.6, 5.2 | 143, 198, 216, 243 |
+| 64 workers, before | 275, 320, 320, 312 | 4,508, 39, 38, 40 | 77, 103, 114, 104 |
+| 64 workers, after | 350, 365, 353, 363 | 93, 35, 30, 34 | 89, 113, 112, 114 |
+
+Chained calls on 8 workers lost about a tenth. We suspect the ref's finalizer, which became a native `partial` so that Ctrl-C
+cannot land in it (`850c7d4`), and which is dearer to make. The first run of each was disturbed by the machine's other tenants.
+
+In the same change the callback thread began to watch the workers' counters, in place of a doorbell. Our first rule for when to give that up was its share
+of the core. But the share stays at half when the other thread yields too, and with 16 workers on about 14 free cores, steps took twice as long.
+It now counts how often it has given way (`c031224`).
 
 ## Cliffs
 

@@ -39,12 +39,12 @@ its views and tables, and the changes in [islands.md](islands.md) took 6 µs off
 
 ## Overlap
 
-A large array crosses in batches of 4 MiB a lane. With the folds between batches, 512 MiB ran at 84% of what plain
+At first a large array crossed in batches of 4 MiB a lane. With the folds between batches, 512 MiB ran at 84% of what plain
 sockets carried one way between two real machines. Between two network namespaces, shaped by a token bucket, it ran at 91% of
 1 Gbit/s but only 54% of 10 Gbit/s: the faster the link, the more the folds count.
 
-Now the island shares the last batch and folds the next while one crosses (`8d3a1fc`). It needs no thread and no second buffer:
-the sockets are topped up between rounds. float32, 16 workers, 10 Gbit/s, alternating in one session, in ms:
+So we had the island share the last batch and fold the next while one crossed (`8d3a1fc`). That needed no thread and no second buffer:
+the sockets were topped up between rounds. float32, 16 workers, 10 Gbit/s, alternating in one session, in ms:
 
 | Batch a lane | 128 MiB: folds between | Beside | 16 MiB: between | Beside |
 |---|---|---|---|---|
@@ -53,12 +53,32 @@ the sockets are topped up between rounds. float32, 16 workers, 10 Gbit/s, altern
 | 256 KiB | 190 | 157 | 23.2 | 20.2 |
 
 The link alone needs 108 and 13.5 ms, so this is 61% of it. Two whole runs of `oarlock bench allreduce --link` at 512 MiB gave
-58% and 47%, no better than before; at 1 Gbit/s it gave 94%. We have not found the rest. Each batch still waits twice for its slowest stream. Smaller batches won
-here, but this link has no delay, and each batch costs a round trip on one that does, so 4 MiB stays.
+58% and 47%, no better than before; at 1 Gbit/s it gave 94%. Each batch still waited twice for its slowest stream. Smaller batches won
+here, but this link has no delay, and each batch costs a round trip on one that does, so we kept 4 MiB.
 
 Between two other real machines, the benchmark's 512 MiB reached only 50 to 63% of the link, where the first pair had given 84% before any overlap.
 That is not the overlap's doing. Alternating on the new pair, 128 MiB ran at 73, 71 and 55 MB/s with it and 65, 66 and 59 without on
 8 workers, and at about 50 either way on 16. Plain sockets carried 79 one way, and from 40 to 93 each way at once.
+
+## A conveyor
+
+The folds were the wrong suspect. Each batch stopped and waited for its answer, so the link drained between batches, however the folds were placed.
+Now batches of 2 MiB follow each other, and two more start before a leg's end is waited for (`0fed5c9`). Threads do the sending, and the
+overlap above is gone. That commit can also lend pages, but a second sender gained as much and leaves no page with the kernel (`b7847c7`).
+
+512 MiB on 8 workers, between two real machines whose link carried 550 to 600 MB/s one way. Five alternating runs of one sum each, as a share of that:
+
+| | Share of the link, % |
+|---|---|
+| Stop and wait, with the overlap (`446aff8`) | 41, 66, 55, 54, 54 |
+| **The conveyor** (`c031224`) | 70, 92, 50, 107, 92 |
+
+An allreduce sends both ways at once, and plain sockets then carried only 430 to 570 MB/s each way, so the benchmark now measures that too.
+With TCP only on one machine, four alternating runs of 512 MiB took 915, 851, 804 and 811 ms before, and 777, 669, 684 and 827 after.
+
+Pushes on the same link seemed to have become slower, at 54 to 102% against 82 to 101%, and we suspected a change from 8 lanes to 16. But 4, 8 and 16 lanes, alternating in one
+session, had medians of 437 to 511 MB/s in no order. Each of those runs had timed only about one push. With 5 s a run, six alternating runs gave 91 to 103% before and
+93 to 104% after, so `make bench` now takes 5 s there.
 
 ## Streams on one host
 
@@ -77,7 +97,7 @@ them the test's own) and the two copies. Checksums had 6%.
 
 | 256 MiB, 8 workers | ms |
 |---|---|
-| **Batches of 4 MiB** | 307, 293, 312 |
+| Batches of 4 MiB, before the conveyor | 307, 293, 312 |
 | 1 MiB, to stay in cache | 362 |
 | Checksumming each read while it is hot | 309 |
 | Lending pages to the socket with `vmsplice` (`aea9abe`) | 250, 250 |

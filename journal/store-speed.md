@@ -26,6 +26,23 @@ slower and noisier, adds went from 32 (24 to 34) to 36 (23 to 49) and gets staye
 noise. So gets are at the edge of their aim, and adds reach theirs in three runs of six, but not at the median.
 TCPStore was not run again beside these. What remains is the waking, which one thread pays for once a reply.
 
+## Not waking them at all
+
+Waking a client still took half of the store's time. A client that is already awake when its reply is written costs nothing, and yielding had
+failed only because it kept 64 processes runnable. So a client that asks again and again now sleeps on a timer, for about as long as its turn takes.
+
+| When to doze | Outcome |
+|---|---|
+| Judged by the client's own waits (`addc7b9`) | A lone client slept through its replies after one large one, and a barrier was slower. |
+| **The store says how many others it served meanwhile. Doze after 4 requests in a row behind 12 or more** (`b938980`) | Below |
+
+Four alternating runs on 32 cores, at `446aff8` and `968fd52`, in thousands a second:
+
+| | 64 clients: gets | Adds | 4 clients, which never doze: gets | Adds |
+|---|---|---|---|---|
+| Always woken | 41, 50, 53, 49 | 44, 40, 49, 47 | 34, 32, 36, 33 | 31, 31, 38, 31 |
+| **Dozing** | 61, 80, 57, 73 | 60, 76, 52, 57 | 40, 37, 27, 41 | 36, 40, 26, 39 |
+
 ## Who uses the Unix socket
 
 Workers on the store's host, with the `auto` transport. Choosing it whenever it could be reached was rejected,
