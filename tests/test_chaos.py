@@ -50,8 +50,9 @@ def broken(plans, verdicts, but=None):
 
 
 def paired():
-    """A paused store or relay beside a stuck worker or a silent link, a paused bystander, a frozen relay."""
-    return [pairs.draw(number) for number in (3, 49, 56, 39)]
+    """A paused store or relay beside a stuck worker or a silent link, a paused bystander, a frozen relay,
+    and a stuck worker whose host loses the store."""
+    return [pairs.draw(number) for number in (3, 49, 56, 39, 73)]
 
 
 def staggered():
@@ -164,7 +165,9 @@ def test_a_slow_worker_may_be_called_stuck_only_where_the_docs_say(target, host,
     generation = SimpleNamespace(hosts=["a", "b"], start={"ok": True})
     assert failure.may_end(generation, [slow, pause], dict(type="WorkerStuck", rank=1)) == excused
     assert not failure.may_end(generation, [slow, pause], dict(type="WorkerStuck", rank=0))
-    assert not failure.may_end(generation, [slow, pause], dict(type="HostLost", rank=1))
+    lost = dict(type="StoreLost", rank=None)
+    assert failure.may_end(generation, [slow, pause], lost, cut_off=True) == excused
+    assert not failure.may_end(generation, [slow, pause], lost)
 
 
 def test_an_exception_between_calls_fails_the_run_and_is_not_taken_for_an_ending(tmp_path):

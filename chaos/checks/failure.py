@@ -131,12 +131,16 @@ def _too_long(generation, first, second):
     return (its_relay or "stall" in (first["kind"], second["kind"])) and span_s > SILENCE_S - REPORT_S
 
 
-def may_end(generation, faults, error):
+def may_end(generation, faults, error, cut_off=False):
     """Whether the docs let these faults, each of which would pass, end the generation with this error."""
     stalls = [fault for fault in faults if fault["kind"] in ("pause", "stall")]
     if any(_too_long(generation, *pair) for pair in itertools.product(stalls, stalls)):
         return True
-    return error["type"] == "WorkerStuck" and error["rank"] == _hidden(generation, faults)
+    if (rank := _hidden(generation, faults)) is None:
+        return False
+    return (error["type"], error["rank"]) == ("WorkerStuck", rank) or (
+        cut_off and error["type"] == "StoreLost"
+    )
 
 
 def _host_of(generation, rank):
@@ -155,7 +159,8 @@ def no_false_alarm(history, generation):
         return
     failed = (call for call in generation.controller.calls() if call["error"] and call["call"] != "probe")
     call = min(failed, key=lambda call: call["end"], default=None)
-    if call and not may_end(generation, faults, call["error"]):
+    cut_off = call and _cut_off(history, generation, generation.controller, call)
+    if call and not may_end(generation, faults, call["error"], cut_off):
         yield f"{call['call']} raised {call['error']['type']}: {call['error']['text']}"
 
 
