@@ -103,6 +103,7 @@ A store that froze while a worker was stuck added its own 5.6 s. Seed 3768 showe
 | A silent push was forecast with one cause and failed with another, so two hosts named different ranks. | Late seed 276. | It is forecast with the cause that it will raise. |
 | A dial gave up just before the report that would have explained it, so a frozen agent was called a failed link. | Seed 5254, 1 run in 6. | A knock counts for 0.75 s. |
 | A sender that lacked its command was called stuck, a moment before its silent link was due to fail. | Late seed 1010. | A link to that host that is about to fail is named instead. |
+| A worker's wait stayed on show while another of its threads held the GIL, so a healthy link was blamed, even inside `busy`. | A review, with a thread that held it for 9 s. | Such a worker counts as working. |
 
 ## Functions that were reused when they should not have been
 

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import threading
 import time
 
 import numpy as np
@@ -33,6 +34,24 @@ def test_a_push_waits_for_workers_that_hold_the_gil_for_30_s(session):
     session.send(work.hold_the_gil, 30)
     time.sleep(0.2)
     assert session.call(np.sum, np.ones(4 * MB)).gather() == [4 * MB] * 4
+
+
+@pytest.mark.parametrize("layout", ["auto", "tcp"])
+@pytest.mark.parametrize("how", ["send", "allreduce"])
+def test_another_thread_of_a_busy_worker_may_hold_the_gil_in_the_middle_of_a_transfer(session, how):
+    def transfer():
+        array, rank = np.ones(4 * MB), oarlock.rank()
+        with oarlock.busy(60):
+            if rank == 0:
+                threading.Timer(0.5, work.hold_the_gil, [10]).start()
+            else:
+                time.sleep(1)
+            if how == "allreduce":
+                return oarlock.allreduce(array).min()
+            return oarlock.send(array, 1) if rank == 0 else oarlock.recv(0).sum() if rank == 1 else None
+
+    expected = [4] * 4 if how == "allreduce" else [None, 4 * MB, None, None]
+    assert session.call(transfer).gather() == expected
 
 
 def test_one_worker_may_be_busy_for_30_s_while_the_others_wait_in_a_sum(session):

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from oarlock.errors import Cause, CollectiveMismatch, LinkFailed, SessionEnded, WorkerStuck
 from oarlock.membership.messages import Excuse, Failure, MemberStatus, Spec, Wait, WorkerReport, spans
-from oarlock.membership.timing import FORECAST_AFTER_S, LINK_DOUBT_S, MISSED_S, PING_S, STORE_SILENCE_S
+from oarlock.membership.timing import FORECAST_AFTER_S, LINK_DOUBT_S, MISSED_S, STORE_SILENCE_S
 from oarlock.membership.track import Track
 
 _KEPT_FAILURES = 64
@@ -52,13 +52,13 @@ class Blame:
         self._blocked_since = math.inf
         self.stirred: set[int] = set()
         """Those whose last report is known to be out of date."""
-        self.stalled_ranks = frozenset[int]()
-        """Those that held their GIL when their heartbeat was last heard. A pause alone does not count."""
+
+    @property
+    def stalled_ranks(self) -> frozenset[int]:
+        return frozenset(worker.report.rank for worker in self._workers if worker.holds_gil)
 
     def observe(self, report: WorkerReport, sent_s: float, now: float) -> None:
         self.stirred.discard(report.rank)
-        if report.silent_s < 1.5 * PING_S and report.python_stalled != (report.rank in self.stalled_ranks):
-            self.stalled_ranks ^= {report.rank}
         self._workers[report.rank].observe(report, sent_s, now)
 
     def block(self, ranks: list[int], since: float) -> None:
@@ -152,10 +152,12 @@ class Blame:
         return self._cause(CollectiveMismatch, odd_one, wait.command, text)
 
     @staticmethod
-    def _has_passed(peer: WorkerReport, rank: int, wait: Wait) -> bool:
-        """Whether `peer` has sent all that `rank` needs, so that only the link between them is left."""
+    def _has_passed(worker: Track, rank: int, wait: Wait) -> bool:
+        """Whether `worker` has sent all that `rank` needs, so that only the link between them is left."""
+        peer = worker.report
         if not wait.entered:
-            return bool(peer.sent) and 0 < wait.message <= peer.sent[rank]
+            # A message counts from when it was begun, and the rest of it needs the GIL.
+            return bool(peer.sent) and not worker.holds_gil and 0 < wait.message <= peer.sent[rank]
         return peer.done >= wait.command or peer.entered.total(rank) > wait.entered.total(peer.rank)
 
     def _awaited(self, now: float) -> dict[int, tuple[float, str]]:
@@ -165,7 +167,7 @@ class Blame:
             # An idle member of a collective only lacks its command, but nothing need ever come for a
             # receive from an idle worker.
             at_fault = peer.running or (not wait.entered and not peer.report.wait)
-            if at_fault and not self._has_passed(peer.report, rank, wait):
+            if at_fault and not self._has_passed(peer, rank, wait):
                 since, known = self._workers[rank].waiting_since, awaited.get(peer.report.rank)
                 how = known[1] if known else f"rank {rank} waited for it in {wait.what}"
                 awaited[peer.report.rank] = min(since, known[0] if known else now), how
@@ -213,7 +215,7 @@ class Blame:
         edges = [
             (rank, peer.report.rank)
             for rank, wait, peer in self._edges()
-            if not self._has_passed(peer.report, rank, wait)
+            if not self._has_passed(peer, rank, wait)
         ]
         hopes = _spread([worker.hope() for worker in self._workers], edges)
         for worker, hope in zip(self._workers, hopes, strict=True):
@@ -250,7 +252,7 @@ class Blame:
             wait = self._workers[rank].report.wait
             assert wait
             path.append((rank, wait))
-            if self._has_passed(self._workers[wait.peers[0]].report, rank, wait):
+            if self._has_passed(self._workers[wait.peers[0]], rank, wait):
                 return self._silent_link(rank, wait)
             rank = wait.peers[0]
         cycle = path[seen.index(rank) :]

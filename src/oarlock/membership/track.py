@@ -9,7 +9,10 @@ from __future__ import annotations
 
 import math
 
+from msgspec.structs import replace
+
 from oarlock.membership.messages import Failure, WorkerReport
+from oarlock.membership.timing import PING_S
 
 
 def _position(report: WorkerReport) -> object:
@@ -27,6 +30,8 @@ class Track:
         self.hopeful_at = now
         """When it, or someone it waits for, last moved or had a good reason not to."""
         self.awaited_since = math.inf
+        self.holds_gil = False
+        """Whether Python stood still while its heartbeat went on. A pause leaves this as it was."""
         self._owed: dict[int, tuple[int, float]] = {}
         """By peer: a count of bytes read, and when the peer had written more than that."""
         self._sent_s = -math.inf
@@ -36,6 +41,10 @@ class Track:
         """The reports before and after its last progress, on its host's clock."""
 
     def observe(self, report: WorkerReport, sent_s: float, now: float) -> None:
+        if max(report.silent_s, self.report.silent_s) < 1.5 * PING_S:
+            self.holds_gil = report.python_stalled
+        if self.holds_gil and report.wait:
+            report = replace(report, wait=None)  # It may be over, since only Python can take it down.
         old, self.report = self.report, report
         if self._sent_s < 0 or (report.idle and report.python_stalled > old.python_stalled):
             self._moved_between = sent_s, sent_s
