@@ -80,6 +80,18 @@ Pushes on the same link seemed to have become slower, at 54 to 102% against 82 t
 session, had medians of 437 to 511 MB/s in no order. Each of those runs had timed only about one push. With 5 s a run, six alternating runs gave 91 to 103% before and
 93 to 104% after, so `make bench` now takes 5 s there.
 
+### The limit
+
+Minutes later, on the same machines, `make bench` did worse than both: five rounds gave 72 to 86% for a push and 53 to 80% for a sum.
+
+| MB/s, over those rounds | Plain sockets | Ours |
+|---|---|---|
+| Push | 691 to 733 | 495 to 607 |
+| Sum | 521 to 571 one way; 352 to 429 each way at once | 300 to 418 each way |
+
+So the sum is at 98% of what the link carries in both directions, at the median, and cannot reach 90% of its one-way rate. The push moved as much as it had before, while plain sockets had
+become a fifth faster. The tunnels run on the machines' own 4 cores, so our checksums and fresh pages probably compete with the link itself. We did not confirm that with a profile.
+
 ## Streams on one host
 
 With `"tcp"` on one host, 16 KiB took seven sends a worker, where MPI's tree takes three but folds in another order. Gathering
