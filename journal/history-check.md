@@ -130,6 +130,9 @@ Of 45 slow workers, 11 were called stuck, all in pairs that the promises list. T
 | `--late` 1010 | A worker that lacked its command was called stuck, just before the silent link's verdict. |
 | 5254 | A dial that began just after an agent froze gave up just before the agent could be blamed. |
 
+All five are fixed. Since a push is timed through its receiver's stop, a frozen receiver behind a paused relay can be named by `LinkFailed`,
+as in `--late` 128 and 239. The rank and the time are right and the promises name no type for that pair, so `cause` accepts it.
+
 The first two showed once each in 336 seeds, and below 10 s, because a late fault chose its host at random. Seeds from 1008 choose the first fault's host.
 
 ### New routes through shared memory

@@ -53,8 +53,10 @@ def first_cause(history, generation):
         yield f"different first causes: {' | '.join(common.values())}"
     causes = [fault for fault in faults if (fault["point"], fault["expect"]) != ("late", "survives")]
     if len(causes) == 1 and causes[0]["expect"] == "ends" and not causes[0]["point"].startswith("torn"):
-        stuck = "WorkerStuck", _hidden(generation, faults)  # Its silence is hidden too, and it is as stuck.
-        named = {cause: text for cause, text in named.items() if stuck[1] is None or cause[:2] != stuck}
+        if (rank := _hidden(generation, faults)) is not None:
+            # Nobody could see that it froze, but it is as stuck, and a push to it as silent.
+            as_true = ("WorkerStuck", rank), ("LinkFailed", rank)
+            named = {cause: text for cause, text in named.items() if cause[:2] not in as_true}
         yield from _blame(causes[0], named)
     elif list(map(label, faults)) == ["freeze agent"] and generation.start["ok"]:
         yield from _blame(faults[0], named)
