@@ -128,9 +128,10 @@ Of 45 slow workers, 11 were called stuck, all in pairs that the promises list. T
 | `--late` 40 | A push's lane was not timed while its receiver was stopped, though the controller was the waiter. Aimed, it took 10.6 s. |
 | `--late` 276 | A silent lane was forecast with one cause and reported with another, so two who could reach the store disagreed. |
 | `--late` 1010 | A worker that lacked its command was called stuck, just before the silent link's verdict. |
+| `--late` 1205 | The controller took a cut-off relay's forecast, though it could hear the store, which named the link's other end. |
 | 5254 | A dial that began just after an agent froze gave up just before the agent could be blamed. |
 
-All five are fixed. Since a push is timed through its receiver's stop, a frozen receiver behind a paused relay can be named by `LinkFailed`,
+Since a push is timed through its receiver's stop, a frozen receiver behind a paused relay can be named by `LinkFailed`,
 as in `--late` 128 and 239. The rank and the time are right and the promises name no type for that pair, so `cause` accepts it.
 
 The first two showed once each in 336 seeds, and below 10 s, because a late fault chose its host at random. Seeds from 1008 choose the first fault's host.
