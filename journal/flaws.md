@@ -101,6 +101,7 @@ A store that froze while a worker was stuck added its own 5.6 s. Seed 3768 showe
 | A heartbeat passed for movement. A forecast that a host is lost names its first rank. When that rank's heartbeat refuted it, the monitor also forgot that the rank was stuck. | Late seed 45. Aimed at, it took 10.2 s for a host's first rank and 7.2 s for its second. | Only a refuted forecast of being stuck tells the monitor anything. |
 | A silent push was not timed while its receiver could not run Python, and a pause looks like that too. | Late seed 40; 10.6 s when aimed at. | Only a GIL held while heartbeats go on stops the clock. So a stall and then a pause can now add up to a false alarm. |
 | A silent push was forecast with one cause and failed with another, so two hosts named different ranks. | Late seed 276. | It is forecast with the cause that it will raise. |
+| The controller took a cut-off relay's forecast although it could hear the store, which named the link's other end. | Late seed 1205. | It offers that cause to the store, and waits up to 0.75 s for the verdict. |
 | A dial gave up just before the report that would have explained it, so a frozen agent was called a failed link. | Seed 5254, 1 run in 6. | A knock counts for 0.75 s. |
 | A sender that lacked its command was called stuck, a moment before its silent link was due to fail. | Late seed 1010. | A link to that host that is about to fail is named instead. |
 | A worker's wait stayed on show while another of its threads held the GIL, so a healthy link was blamed, even inside `busy`. | A review, with a thread that held it for 9 s. | Such a worker counts as working. |

@@ -122,6 +122,21 @@ def test_a_silent_lane_is_timed_while_its_receiver_is_paused(monkeypatch):
         timers[1].join()
 
 
+@pytest.mark.parametrize("store_answers", [True, False])
+def test_the_stores_verdict_goes_before_a_relays_forecast_if_it_comes(store_answers):
+    with rig.open_session(4, (2, 2)) as session:
+        rig.works(session)
+        store, victim = part_of(session, "store"), part_of(session, "worker", 3)
+        ref, generation = session.call(work.sum_after, 60, 3), session._generation
+        while not generation.liaison.deputy.forecasts:
+            time.sleep(0.05)
+        with stopped([] if store_answers else [store], began := time.monotonic()):
+            generation.hear_ending(Cause.of(oarlock.LinkFailed, "a relay's forecast"))
+            victim.kill()
+            with rig.raises_within(2, oarlock.WorkerLost if store_answers else oarlock.SessionEnded, began):
+                ref.get()
+
+
 def test_a_heartbeat_does_not_pass_for_movement():
     stuck, lost = (Cause.of(kind, "", rank=2) for kind in (oarlock.WorkerStuck, oarlock.HostLost))
     deputy = Deputy()

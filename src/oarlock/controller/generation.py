@@ -39,7 +39,14 @@ from oarlock.membership.messages import (
     Signs,
     Spec,
 )
-from oarlock.membership.timing import KILL_AFTER_S, LINK_SILENCE_S, PING_S, STORE_SILENCE_S, now_s
+from oarlock.membership.timing import (
+    KILL_AFTER_S,
+    LINK_DOUBT_S,
+    LINK_SILENCE_S,
+    PING_S,
+    STORE_SILENCE_S,
+    now_s,
+)
 from oarlock.store.client import Store
 from oarlock.wire.channel import Channel
 from oarlock.wire.frames import Frame, pack, unpack
@@ -73,7 +80,7 @@ class Generation:
         self.cause: Cause | None = None
         self.end_seen, self.pid = False, os.getpid()
         self.stalled_ranks = frozenset[int]()
-        """Workers that are paused, or whose GIL is held."""
+        """Workers whose GIL is held."""
         self.on_end: list[Callable[[], object]] = []
         self._chores: deque[Callable[[], object]] = deque()
         self._bell = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
@@ -200,6 +207,14 @@ class Generation:
     def hear_signs(self, signs: Signs) -> None:
         if self.liaison.deputy.forecasts:
             self.soon(lambda: self.liaison.hear_signs(signs))
+
+    def hear_ending(self, cause: Cause) -> None:
+        """From a relay. That may be only a forecast, and the monitor's own verdict then has precedence."""
+        if self.liaison.deputy.is_alone or not self.liaison.deputy.forecasts:
+            self.end(cause)
+        else:
+            self.fault(cause)
+            self.soon(lambda: self.loop.after(LINK_DOUBT_S + PING_S, lambda: self.end(cause)))
 
     def _tick_store(self) -> None:
         if self.liaison.deputy.silent_s >= STORE_SILENCE_S:

@@ -38,6 +38,7 @@ class Owner(Protocol):
     def fault(self, cause: Cause) -> None: ...
     def end(self, cause: Cause) -> None: ...
     def hear_signs(self, signs: Signs) -> None: ...
+    def hear_ending(self, cause: Cause) -> None: ...
 
 
 def store_port_in(launched: bytes | memoryview) -> int:
@@ -174,7 +175,7 @@ class Ports:
             elif isinstance(message, Signs):
                 self._owner.hear_signs(message)
             elif isinstance(message, Ended):
-                self._owner.end(message.cause)
+                self._owner.hear_ending(message.cause)
         if host.channel.received_bytes > before:
             host.unheard_s = 0
             # Acknowledgements that queue behind replies are old, and say nothing of the way down.
