@@ -4,16 +4,39 @@ docs/benchmarks.md has the figures. This says what we know of each miss, and whe
 
 | Rows | What limits it | Designs measured | Next |
 |---|---|---|---|
-| 2, p99 | The slowest steps are 64 sums of about 256 KiB, of which nine tenths is moving bytes between cores. About 1 ms more is waking and replying. | [islands.md](islands.md), [commands.md](commands.md) | Give slow processors smaller pieces to fold. We expect a tenth, which is not enough. |
-| 3 | The same, with two workers on each processor and a switch or more in every round. | [waiting.md](waiting.md) | Pinning was up to 18% better than spreading, but fixed seats were ruinous beside a busy process. |
-| 4, 5 at 8 workers | The interpreter, spread thinly over both ends. | [commands.md](commands.md) | Check and marshal arguments in C. |
-| 6 at 8 workers | Two rounds of cache misses, and 2 to 3 µs of Python. | [islands.md](islands.md) | Enter the collective in C. |
-| 7 at 16 MiB | Core-to-core bandwidth, on input that has left the cache. It ranged from 5.6 to 8.4 ms in one day. | [islands.md](islands.md) | |
-| 8 at 512 MiB | The kernel's copies and page clearing. | [crossing.md](crossing.md) | Lend pages, with a last round to get them back. |
-| 9, 10 | Memory bandwidth. Bare TCP with no checksum is short of row 10's target too. | [push-in-cache.md](push-in-cache.md) | |
-| 11 | Not known. The same pair of machines gave from 55% to 92% of the link for an allreduce, and 68% to 131% for a push. | [crossing.md](crossing.md) | Measure on a steadier link, in both directions at once. |
-| 12 | Two interpreters importing NumPy in turn, and a chain of forks. | [start.md](start.md) | Spare workers. |
-| 13, gets | Our store is one Python thread. It was met in an earlier run, and its code has not changed. | [store-speed.md](store-speed.md), [store-throughput.md](store-throughput.md) | |
-| 14, CPU | An idle worker looks around every 20 ms. That has measured from 0.93% to 1.06% of a core. | One | Look less often while idle, where nobody needs the error within 100 ms. |
+| 1 and 2, p99 | The slowest steps are 64 sums of about 256 KiB, of which nine tenths is moving bytes between cores and waiting for the slowest. See below. | [islands.md](islands.md), [crossing.md](crossing.md), [commands.md](commands.md) | None that we expect to give the missing 15 to 27%. |
+| 3, steps | The same, with two workers on each processor and a switch or more in every round. It is within the noise of its target. | [islands.md](islands.md), [waiting.md](waiting.md) | |
+| 7 at 16 MiB | Core-to-core bandwidth, on input that has left the cache. We take the same time for each byte at 16 and 512 MiB. MPI takes half as long for each at 16, so it is its figure that differs. | [islands.md](islands.md) | |
+| 8 at 512 MiB | The kernel's copies and page clearing. | [crossing.md](crossing.md) | |
+| 9 and 10, to 8 workers | Memory bandwidth. Bare TCP with no checksum is short of row 10's target too. | [push-in-cache.md](push-in-cache.md) | |
+| 11 | The tunnels between the machines use their cores. A sum is at 98% of what they carry both ways at once. Pushes ranged from 54% to 104% within an hour. | [crossing.md](crossing.md) | Measure on a real link. |
+| 19 | A small broadcast's root waits for the others, and MPI's does not. Large ones read each byte once more, for the checksum. | [collectives-speed.md](collectives-speed.md) | |
+
+## Row 1 was met, and then was not
+
+At `d534a68` it was 16.3 ms against 45.8, or 3.08 times better. At `d215e27`, on a machine about twice as fast, it was 8.7 against 18.2, or 2.12.
+The code does not seem to be the cause: four alternating runs on a third machine had a p99 of 30, 36, 38 and 41 ms at `446aff8`, and 27, 33, 30 and 27 at `968fd52`. On the fast machine Open MPI over plain TCP
+became the best peer, ahead of MPICH's 24 ms. The same change of machine helped rows 3 to 6, so not all of what they gained is ours.
+
+Where a step of 29 to 32 rows spends its time on that machine, as medians, in ms:
+
+| | Due, until the last worker starts | 64 sums | The way back | The same sums, back to back |
+|---|---|---|---|---|
+| 8 workers | 0.34 | 3.8 | 0.41 | 3.0 |
+| 16 workers | 0.36 | 6.0 | 0.35 | 5.0 |
+| 16 on 2 hosts, two runs | 0.70, 0.60 | 8.0, 8.8 | 0.63, 0.73 | 7.2, 7.7 |
+
+In a profile of those sums on 2 hosts, about 40% of the samples were waiting for the slowest member, 26% were the checksumming loop, which takes the
+misses on other cores' lines, 4% were the arithmetic, and 4% were Python. The kernel's two copies for TCP were 3%. Three more options, alternating in one session, as median ms a step:
+
+| | 16 on 2 hosts | 8 workers | 16 workers |
+|---|---|---|---|
+| As it is | 9.5, 9.2 | 4.2 | 7.2 |
+| Pinned to neighbouring processors | 9.9, 9.3 | 4.4 | 7.5 |
+| Pinned to every other one | 9.6, 9.4 | 4.0 | 7.2 |
+| Two hops, which send a quarter less | 10.1, 9.6 | | |
+
+Without handing results back, in three sessions each, steps took from 3% less to 3% more on 2 hosts, up to 6% more on 8 workers, and 5 to 6% less on 16. So the least piece that is
+handed back may be too small, but that is far from closing the gap.
 
 [scale.md](scale.md) covers the runs on 64 to 900 hosts.
