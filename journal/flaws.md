@@ -115,3 +115,11 @@ A function is sent once only if reuse cannot change its answer. A review found t
 | A function that wrote through `setattr`, `vars`, `__dict__` or `globals()` kept that state, and returned 1, 1, 2, 3. | Those names make it travel every time. |
 | A submodule imported later, or a keyword default added later, did not reach the workers. | Both are guarded. |
 | Kept functions were bounded in number but not in size: 100 closures over 8 MiB took 400 MiB in each process. | 16 MiB in all. |
+
+## A hang that passed for progress
+
+The last thousand seeds found the worst flaw of the speed work. In seed 3967 a worker hung in one of the [conveyor's](crossing.md#a-conveyor) sender threads, and nobody had an
+error after 67 s. Its main thread asked the sender whom it was waiting for, and took "nobody" to mean that bytes had moved, as it does for an exchange of its own. So the hung worker showed progress
+for ever. Now only the sender counts its progress. A review of that code, 482 sessions with faults at random moments and about 1,500 seeds had all missed it, since it needs a hang in that one thread.
+
+In seed 3413 a bit flipped in a store client's handshake came back as `Refused`, and was not retried. A refused dial to the store is now made once more.

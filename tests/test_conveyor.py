@@ -1,5 +1,8 @@
 """A reduction of many batches is exact whatever its streams hold, and leaves no sender behind."""
 
+import ctypes
+import mmap
+import signal
 import threading
 import time
 
@@ -66,3 +69,22 @@ def test_no_sender_still_reads_the_array_once_the_error_is_raised(transport, tmp
     with pytest.raises(oarlock.CollectiveMismatch), oarlock.Session(3, transport=transport) as session:
         session.call(step).get()
     assert sorted(path.name for path in tmp_path.iterdir()) == ["0 0", "1 0"]
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("transport", ["pipe", "tcp"])
+def test_a_worker_whose_sender_hangs_is_named(transport):
+    def hang_at_a_page_for_rank_0():
+        x = np.frombuffer(mmap.mmap(-1, 8 * BATCH_BYTES), np.float32)
+        oarlock.allreduce(x)
+        if oarlock.rank() == 1:
+            libc = ctypes.CDLL(None)
+            libc.signal(signal.SIGSEGV, libc.pause)
+            libc.mprotect(ctypes.c_void_p(x.ctypes.data), ctypes.c_size_t(mmap.PAGESIZE), 0)
+        oarlock.allreduce(x)
+
+    with oarlock.Session(4, transport=transport) as session:
+        rig.works(session)
+        with rig.raises_within(rig.PROMISE_S, oarlock.WorkerStuck, time.monotonic()) as caught:
+            session.call(hang_at_a_page_for_rank_0).get(timeout_s=15)
+        assert caught.value.rank == 1

@@ -17,7 +17,7 @@ from oarlock._native import PATIENCE_NS, SENDERS, resume_swap, set_patience, sli
 from oarlock.collectives.crossing import Leg
 from oarlock.collectives.links import is_far
 from oarlock.collectives.meeting import Meeting, Outcome, Views
-from oarlock.membership.board import PROGRESS
+from oarlock.membership.board import PROGRESS, WAITING
 
 LAG = 2
 """Batches that start between a leg's start and its end. A batch's memory is free `LAG + 1` batches later."""
@@ -51,13 +51,20 @@ class _Sender:
         self._thread.join()
 
     def _look(self) -> Outcome:
-        try:
-            outcome = self._done.get(timeout=slice_ns() / 1e9)
-        except queue.Empty:
-            return self._awaited
-        if isinstance(outcome, BaseException):
-            raise outcome
-        return outcome
+        """Never an empty list, which would count as progress: the thread may hang, and counts its own."""
+        standing = self._meeting.standing
+        while True:
+            try:
+                outcome = self._done.get(timeout=slice_ns() / 1e9)
+            except queue.Empty:
+                if awaited := self._awaited:
+                    return awaited
+                standing.words[WAITING] = 0
+                standing.check()
+                continue
+            if isinstance(outcome, BaseException):
+                raise outcome
+            return outcome
 
     def _show(self, outcome: Outcome) -> Outcome:
         """The monitor dates written bytes by progress, so writing counts even while the collective waits."""

@@ -74,7 +74,11 @@ class Lane:
         hello = Hello(ROUTE, self.generation, body=msgspec.msgpack.encode(self._id))
         how = self._secret, hello, self._check
         nearby = dial_nearby(nearby_name(self.generation), *how) if self._same_host else None
-        stream, answer = nearby or dial(self._address, *how)
+        try:
+            stream, answer = nearby or dial(self._address, *how)
+        except Refused:
+            # A damaged handshake looks like a refusal, but only a real one comes twice.
+            stream, answer = dial(self._address, *how)
         self._channel = channel = Channel(stream)
         self._doze = Doze() if nearby else None
         self.generation = answer.generation
