@@ -68,6 +68,12 @@ def test_every_kind_of_write_counts_once_when_a_message_is_lost(server, proxy, h
         assert getattr(proxy, hook) is None
 
 
+@pytest.mark.parametrize("hook", ["on_request", "on_reply"])
+def test_a_damaged_handshake_is_not_taken_for_a_refusal(server, proxy, hook):
+    setattr(proxy, hook, flip_a_bit)
+    assert (server.client(proxy.address).add("n", 1), getattr(proxy, hook)) == (1, None)
+
+
 def test_an_add_whose_reply_silently_vanishes_counts_once(server, proxy):
     store = server.client(proxy.address)
     proxy.on_reply = swallow
