@@ -123,3 +123,4 @@ error after 67 s. Its main thread asked the sender whom it was waiting for, and 
 for ever. Now only the sender counts its progress. A review of that code, 482 sessions with faults at random moments and about 1,500 seeds had all missed it, since it needs a hang in that one thread.
 
 In seed 3413 a bit flipped in a store client's handshake came back as `Refused`, and was not retried. A refused dial to the store is now made once more.
+In the next run of that seed the bit landed on a relay's link to the store, and the controller took that relay's word that the store was lost. It now waits for the store there too.

@@ -137,6 +137,17 @@ def test_the_stores_verdict_goes_before_a_relays_forecast_if_it_comes(store_answ
                 ref.get()
 
 
+def test_a_controller_that_hears_the_store_does_not_take_a_relays_word_that_it_is_lost():
+    with rig.open_session(4, (2, 2)) as session:
+        rig.works(session)
+        relay, generation = part_of(session, "relay", 3), session._generation
+        ref = session.call(work.sum_after, 60, 3)
+        generation.hear_ending(generation.spec.store_lost("has died or been disconnected"))
+        relay.kill()
+        with rig.raises_within(2, oarlock.HostLost, time.monotonic()):
+            ref.get()
+
+
 def test_a_heartbeat_does_not_pass_for_movement():
     stuck, lost = (Cause.of(kind, "", rank=2) for kind in (oarlock.WorkerStuck, oarlock.HostLost))
     deputy = Deputy()

@@ -25,7 +25,7 @@ from oarlock.controller.output import Output
 from oarlock.controller.placement import Placement
 from oarlock.controller.ports import Ports
 from oarlock.controller.results import Results
-from oarlock.errors import Cause, ChannelError, HostLost, Refused, SessionClosed, SessionEnded
+from oarlock.errors import Cause, ChannelError, HostLost, Refused, SessionClosed, SessionEnded, StoreLost
 from oarlock.membership.commands import Launch
 from oarlock.membership.join import wait_for_members
 from oarlock.membership.messages import (
@@ -209,12 +209,14 @@ class Generation:
             self.soon(lambda: self.liaison.hear_signs(signs))
 
     def hear_ending(self, cause: Cause) -> None:
-        """From a relay. That may be only a forecast, and the monitor's own verdict then has precedence."""
-        if self.liaison.deputy.is_alone or not self.liaison.deputy.forecasts:
+        """From a relay, which may only have lost the store or kept a forecast. The monitor has precedence."""
+        deputy, is_cut_off = self.liaison.deputy, cause.kind == StoreLost.__name__
+        if deputy.is_alone or not (is_cut_off or deputy.forecasts):
             self.end(cause)
-        else:
+            return
+        if not is_cut_off:
             self.fault(cause)
-            self.soon(lambda: self.loop.after(LINK_DOUBT_S + PING_S, lambda: self.end(cause)))
+        self.soon(lambda: self.loop.after(LINK_DOUBT_S + PING_S, lambda: self.end(cause)))
 
     def _tick_store(self) -> None:
         if self.liaison.deputy.silent_s >= STORE_SILENCE_S:
