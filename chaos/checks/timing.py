@@ -122,21 +122,14 @@ def _untimed(history, generation):
                 yield begin, min(stop["healed"], begin + next_clock - onset)
 
 
-def _unheeded(history, generation, link, busy):
-    """Whether a worker that holds its GIL can keep damage from being read, or a push from being timed."""
-    ends = {event[end] for event in _silences(history, link) for end in ("sender", "to")}
-    return link["kind"] in DAMAGE or (link["link"] == "command" and generation.hosts[busy["rank"]] in ends)
-
-
 def _held_up(history, generation):
     """The spans that the docs do not count: the part of a passing fault before the onset, which
     it may have put off; a link's time without a reader; and all before the last of three faults."""
     faults = faults_of(history, generation)
     passing = [fault for fault in faults if fault["length_s"]]
     spans = [(fault["t"], min(fault["healed"], _onset(history, generation))) for fault in passing]
-    for link, busy in itertools.permutations(faults, 2):
-        if link["target"] == "link" and busy["kind"] == "busy" and _unheeded(history, generation, link, busy):
-            spans.append((busy["t"], busy["healed"]))
+    if any(fault["kind"] in DAMAGE and fault["target"] == "link" for fault in faults):
+        spans += [(fault["t"], fault["healed"]) for fault in faults if fault["kind"] == "busy"]
     troubles = [fault["t"] for fault in faults if fault["kind"] in (*HINDRANCES, "stuck")]
     if len(troubles) > 2:
         return [*spans, (-math.inf, max(troubles))]
