@@ -90,7 +90,10 @@ Minutes later, on the same machines, `make bench` did worse than both: five roun
 | Sum | 521 to 571 one way; 352 to 429 each way at once | 300 to 418 each way |
 
 So the sum is at 98% of what the link carries in both directions, at the median, and cannot reach 90% of its one-way rate. The push moved as much as it had before, while plain sockets had
-become a fifth faster. The tunnels run on the machines' own 4 cores, so our checksums and fresh pages probably compete with the link itself. We did not confirm that with a profile.
+become a fifth faster. We guessed that our checksums and fresh pages compete with the tunnels for the machines' 4 cores.
+
+A profile on other machines, whose link carried 129 MB/s, does not bear that out. A push ran at 90% of it. The sender was 91% idle, with 2% in Oarlock and 5% in the tunnel, and
+the receiver was 84% idle, with 5% in the worker and 6% in the tunnel. There the limit is the link, and what each push loses as its streams start and finish unevenly, we suppose. We have no profile on a fast link.
 
 ## Streams on one host
 

@@ -10,7 +10,7 @@ docs/benchmarks.md has the figures. This says what we know of each miss, and whe
 | 7 at 16 MiB | Core-to-core bandwidth, on input that has left the cache. We take about the same time for each byte at 16 and 512 MiB. MPI takes half as long for each at 16, so it is its figure that differs. Our profile is of 256 KiB, which is half of one of its rounds. | [islands.md](islands.md) | |
 | 8 at 512 MiB | The kernel's copies and page clearing. | [crossing.md](crossing.md) | |
 | 9 and 10, to 8 workers | Memory bandwidth. Bare TCP with no checksum is short of row 10's target too. | [push-in-cache.md](push-in-cache.md) | |
-| 11 | The tunnels between the machines use their cores. A sum is at 98% of what they carry both ways at once. Pushes ranged from 54% to 104% within an hour. | [crossing.md](crossing.md) | Measure on a real link. |
+| 11 | The link: both ends are mostly idle. A sum is at 98% of what they carry both ways at once. Pushes ranged from 54% to 104% within an hour. | [crossing.md](crossing.md) | Measure on a real link. |
 | 19 | A small broadcast's root waits for the others, and MPI's does not. Large ones read each byte once more, for the checksum. A 16 KiB round trip is half Python. | [collectives-speed.md](collectives-speed.md) | |
 
 ## Row 1 comes and goes
