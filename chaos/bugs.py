@@ -136,15 +136,6 @@ def rows_reversed(group, ranks):
     return SimpleNamespace(**{verb: reverse(getattr(real, verb, None)) for verb in VERBS})
 
 
-@bug("bound", "0-controller", oarlock.Ref, "get", KILL_IN_A_SUM)
-def late_error(get, ref, *args):
-    try:
-        return get(ref, *args)
-    except oarlock.SessionEnded:
-        time.sleep(10.2)
-        raise
-
-
 def told_late(name, delay_s, limit_s, *faults):
     """Declares a bug that holds the error back for `delay_s`."""
 
@@ -153,9 +144,11 @@ def told_late(name, delay_s, limit_s, *faults):
         make(*args, **kwargs)
 
     make_late.__name__ = name
-    bug("times", f"the docs say {limit_s} s", oarlock.SessionEnded, "__init__", *faults)(make_late)
+    caught = ("bound", "0-controller") if limit_s == 10 else ("times", f"the docs say {limit_s} s")
+    bug(*caught, oarlock.SessionEnded, "__init__", *faults)(make_late)
 
 
+told_late("late_error", 10.2, 10, KILL_IN_A_SUM)
 told_late("death_told_slowly", 1.2, 1, KILL_IN_A_SUM)
 told_late("second_death_told_slowly", 1.2, 1, KILL_IN_A_SUM, fault("kill", "worker", "together", index=1))
 told_late("damage_told_slowly", 1.2, 1, fault("corrupt", "link", "push-bytes", count=1 << 19))
