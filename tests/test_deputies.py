@@ -85,17 +85,24 @@ def test_a_stuck_worker_is_named_in_time_though_the_stores_whole_host_stops(tmp_
             rig.assert_all_saw(caught.value, tmp_path, [2], began, BOUND_S)
 
 
+def silence_lanes(monkeypatch, meanwhile=lambda: None):
+    def send_nothing(lane, span, beat):
+        while True:
+            time.sleep(0.02)
+            meanwhile()
+            beat(False)
+
+    monkeypatch.setattr(stripes, "send_span", send_nothing)
+
+
 def test_a_silent_lane_is_forecast_with_the_cause_that_it_will_have(monkeypatch):
     """Or else a relay that cannot hear the store names another cause than everybody else."""
     forecast = set()
 
-    def send_nothing(lane, span, beat):
-        while True:
-            time.sleep(0.02)
-            forecast.update(each.cause for each in session._generation.liaison.deputy.forecasts)
-            beat(False)
+    def note_forecasts():
+        forecast.update(each.cause for each in session._generation.liaison.deputy.forecasts)
 
-    monkeypatch.setattr(stripes, "send_span", send_nothing)
+    silence_lanes(monkeypatch, note_forecasts)
     with rig.open_session(4, (2, 2)) as session:
         rig.works(session)
         with rig.raises_within(BOUND_S, oarlock.LinkFailed, time.monotonic()) as caught:
@@ -105,12 +112,7 @@ def test_a_silent_lane_is_forecast_with_the_cause_that_it_will_have(monkeypatch)
 
 
 def test_a_silent_lane_is_timed_while_its_receiver_is_paused(monkeypatch):
-    def send_nothing(lane, span, beat):
-        while True:
-            time.sleep(0.02)
-            beat(False)
-
-    monkeypatch.setattr(stripes, "send_span", send_nothing)
+    silence_lanes(monkeypatch)
     with rig.open_session(4, (2, 2)) as session:
         rig.works(session)
         receiver, began = part_of(session, "worker", 3), time.monotonic()
