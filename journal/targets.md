@@ -31,7 +31,7 @@ Where a step of 29 to 32 rows spends its time on the fast machine, as medians, i
 | 16 on 2 hosts, two runs | 0.70, 0.60 | 8.0, 8.8 | 0.63, 0.73 | 7.2, 7.7 |
 
 In a profile of those sums on 2 hosts, about 40% of the samples were waiting for the slowest member, 26% were the checksumming loop, which takes the
-misses on other cores' lines, 4% were the arithmetic, and 4% were Python. The kernel's two copies for TCP were 3%. Three more options, alternating in one session, as median ms a step:
+misses on other cores' lines, 4% were the arithmetic, and 4% were Python. The kernel's two copies for TCP were 3%. Three more options were settings in a script, and have no commit. Alternating in one session, as median ms a step:
 
 | | 16 on 2 hosts | 8 workers | 16 workers |
 |---|---|---|---|
