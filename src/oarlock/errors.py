@@ -19,6 +19,10 @@ class FleetFull(Refused):
     """The hosts did not have enough free slots within the time allowed."""
 
 
+class ResourceExhausted(OarlockError):
+    """A process ran out of descriptors, threads, memory or file size. Nothing was half done."""
+
+
 class ChannelError(OarlockError):
     """A connection could not be made or has failed. A failed channel stays failed."""
 
@@ -129,6 +133,10 @@ class StoreLost(SessionEnded):
 
 class ControllerLost(SessionEnded):
     """The controller died, froze or was cut off."""
+
+
+class OutOfResources(SessionEnded):
+    """A process ran out of descriptors, threads, memory or file size where the generation could not go on."""
 
 
 class SessionClosed(SessionEnded):

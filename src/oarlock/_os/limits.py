@@ -1,0 +1,52 @@
+"""Tells an exhausted resource from any other failure, and names the limit that an operator would raise."""
+
+from __future__ import annotations
+
+import errno
+import resource
+
+from oarlock.errors import ResourceExhausted
+
+
+def _setting(limit: int, name: str, flag: str) -> str:
+    soft = resource.getrlimit(limit)[0]
+    return f"{name}, `ulimit -{flag}`, is {'unlimited' if soft == resource.RLIM_INFINITY else soft}"
+
+
+def _descriptors() -> str:
+    return f"file descriptors ({_setting(resource.RLIMIT_NOFILE, 'RLIMIT_NOFILE', 'n')})"
+
+
+def _memory() -> str:
+    return f"memory or address space ({_setting(resource.RLIMIT_AS, 'RLIMIT_AS', 'v')})"
+
+
+def tasks() -> str:
+    """The C library gives one error for too many tasks and for no room for a stack."""
+    limit = _setting(resource.RLIMIT_NPROC, "RLIMIT_NPROC", "u")
+    return f"threads or processes ({limit}; a cgroup's pids.max counts too), or of {_memory()}"
+
+
+def _file_size() -> str:
+    limit = _setting(resource.RLIMIT_FSIZE, "RLIMIT_FSIZE", "f")
+    return f"file size, which bounds shared memory too ({limit})"
+
+
+_BY_ERRNO = {
+    errno.EMFILE: _descriptors,
+    errno.ETOOMANYREFS: _descriptors,
+    errno.ENFILE: lambda: "file descriptors (the whole system's fs.file-max)",
+    errno.ENOMEM: _memory,
+    errno.EFBIG: _file_size,
+}
+
+
+def exhaustion(error: BaseException, who: str = "this process") -> ResourceExhausted | None:
+    """The error to raise instead, if `error` means that this process has run out of something."""
+    if isinstance(error, ResourceExhausted):
+        return error
+    if isinstance(error, MemoryError):
+        return ResourceExhausted(f"{who} is out of {_memory()}")
+    if isinstance(error, OSError) and (describe := _BY_ERRNO.get(error.errno or 0)):
+        return ResourceExhausted(f"{who} is out of {describe()}")
+    return None

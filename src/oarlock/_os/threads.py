@@ -1,0 +1,21 @@
+"""Starts the runtime's threads."""
+
+from __future__ import annotations
+
+import threading
+from collections.abc import Callable
+
+from oarlock._os.limits import tasks
+from oarlock.errors import ResourceExhausted
+
+
+def start_thread(
+    name: str, target: Callable[..., object], *args: object, daemon: bool = True
+) -> threading.Thread:
+    """Returns once the thread runs. Raises `ResourceExhausted` if it never will."""
+    thread = threading.Thread(target=target, args=args, name=name, daemon=daemon)
+    try:
+        thread.start()
+    except (RuntimeError, MemoryError) as error:
+        raise ResourceExhausted(f"cannot start the thread {name}: out of {tasks()}") from error
+    return thread
