@@ -174,6 +174,43 @@ def is_only_in(table: dict[Any, Any], key: Any) -> bool:
 # Threads, signals, exit and logging
 
 
+class _Started(threading.Event):
+    """What `Thread.start` waits for. The wait also ends once the new thread has dropped its `function`."""
+
+    function: Callable[[], object]
+
+    def wait(self, timeout: float | None = None) -> bool:
+        while not super().wait(0.01) and self.function():
+            pass
+        return self.is_set()
+
+
+class CheckedThread(threading.Thread):
+    """Its `start` raises `MemoryError` whenever the system has no room for it.
+
+    Python's own waits for ever for a thread that was created but cannot allocate its first frame. Such a
+    thread runs no Python, but as it exits it drops the function that it was given.
+    """
+
+    @property
+    def _bootstrap(self) -> Any:
+        function = super()._bootstrap  # type: ignore[misc]
+        self._started.function = weakref.ref(function)
+        return function
+
+    def start(self) -> None:
+        self._started = _Started()
+        try:
+            super().start()
+        except RuntimeError as error:
+            if str(error) not in ("can't start new thread", "can't allocate lock"):
+                raise
+            raise MemoryError(str(error)) from None
+        if not self._started.is_set():
+            threading._limbo.pop(self, None)  # type: ignore[attr-defined]
+            raise MemoryError("the thread exited before it could run Python")
+
+
 def holding(lock: Any) -> Callable[[], bool]:
     """Tells whether the calling thread holds an `RLock`, as it may in a signal handler or a finalizer."""
     is_held: Callable[[], bool] = lock._is_owned

@@ -5,6 +5,7 @@ from __future__ import annotations
 import threading
 from collections.abc import Callable
 
+from oarlock._compat import CheckedThread
 from oarlock._os.limits import tasks
 from oarlock.errors import ResourceExhausted
 
@@ -13,9 +14,9 @@ def start_thread(
     name: str, target: Callable[..., object], *args: object, daemon: bool = True
 ) -> threading.Thread:
     """Returns once the thread runs. Raises `ResourceExhausted` if it never will."""
-    thread = threading.Thread(target=target, args=args, name=name, daemon=daemon)
     try:
+        thread = CheckedThread(target=target, args=args, name=name, daemon=daemon)
         thread.start()
-    except (RuntimeError, MemoryError) as error:
+    except MemoryError as error:
         raise ResourceExhausted(f"cannot start the thread {name}: out of {tasks()}") from error
     return thread
