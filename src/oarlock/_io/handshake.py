@@ -14,6 +14,7 @@ steps above, a frame's layout, `Hello` and `Answer` must stay as they are, but f
 
 from __future__ import annotations
 
+import contextlib
 import errno
 import hmac
 import os
@@ -21,7 +22,7 @@ import select
 import socket
 import struct
 import sys
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Iterator
 from typing import TypeAlias, TypeVar
 
 import msgspec
@@ -30,8 +31,9 @@ from oarlock._io import tls
 from oarlock._io.byte_stream import ByteStream, Inbound, Watch, wait_ready
 from oarlock._io.channel import Channel
 from oarlock._io.frames import decoder_for, hangup, pack, unpack
+from oarlock._os.limits import exhaustion
 from oarlock._version import VERSION
-from oarlock.errors import Cause, ChannelError, CorruptFrame, Refused
+from oarlock.errors import Cause, ChannelError, CorruptFrame, Refused, ResourceExhausted
 
 MAX_HELLO_BYTES = 1 << 16
 ANY_VERSION_ROUTES = frozenset({"status", "drain", "undrain", "stack"})
@@ -84,6 +86,16 @@ def join_address(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
+@contextlib.contextmanager
+def naming_limits() -> Iterator[None]:
+    """Raises `ResourceExhausted` in place of any error that means so."""
+    try:
+        yield
+    except (OSError, MemoryError) as error:
+        raise exhaustion(error) or error from None
+
+
+@naming_limits()
 def listen(host: str, port: int) -> socket.socket:
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
     return socket.create_server((host, port), family=family, backlog=4096)
@@ -94,6 +106,7 @@ def announce(what: str, listener: socket.socket) -> None:
     print(f"{what} listening on {join_address(*listener.getsockname()[:2])}", flush=True)
 
 
+@naming_limits()
 def listen_nearby(name: str) -> socket.socket:
     """A listener for `dial_nearby`. It is no file, so nothing of it outlives this process."""
     return socket.create_server("\0" + name, family=socket.AF_UNIX, backlog=4096)
@@ -175,6 +188,9 @@ def _connect(address: str, watch: Watch) -> ByteStream:
     except ChannelError:
         raise
     except (OSError, UnicodeError) as error:
+        if exhaustion(error):
+            raise
+        socket.socket(socket.AF_UNIX).close()  # A resolver that cannot open its files says "not known".
         problem = str(error)
     raise ChannelError(problem)
 
@@ -216,11 +232,13 @@ def await_admission(stream: ByteStream, watch: Watch) -> None:
     _finish(_read_answer(stream), stream, watch)
 
 
+@naming_limits()
 def dial(
     address: str, secret: bytes, hello: Hello, watch: Watch, *, is_bulk: bool = False
 ) -> tuple[ByteStream, Answer]:
     """Connects once. Raises `ChannelError` or `Refused`, naming both ends, or `SessionEnded`.
 
+    If this process is at a limit, raises `ResourceExhausted`.
     For `is_bulk`, here and in `Acceptor`, see `tls.secure`.
     """
     try:
@@ -237,6 +255,7 @@ def dial(
         raise type(error)(f"{socket.gethostname()} could not connect to {address}: {error}") from None
 
 
+@naming_limits()
 def dial_nearby(name: str, secret: bytes, hello: Hello, watch: Watch) -> tuple[ByteStream, Answer] | None:
     """Like `dial`, over a Unix socket and so with no TLS. None if this user has no such listener here."""
     try:
@@ -247,7 +266,9 @@ def dial_nearby(name: str, secret: bytes, hello: Hello, watch: Watch) -> tuple[B
             if is_another_user(sock):
                 return None
             stream = ByteStream.of(sock)
-    except OSError:
+    except OSError as error:
+        if exhaustion(error):
+            raise
         return None
     try:
         return stream, _finish(_introduce(stream, secret, hello, watch), stream, watch)
@@ -259,7 +280,10 @@ def dial_nearby(name: str, secret: bytes, hello: Hello, watch: Watch) -> tuple[B
 def start_tls(stream: ByteStream, folder: str, *, is_bulk: bool) -> ByteStream:
     """For a listener. Raises `ChannelError`."""
     _write_small(stream, _TLS_MAGIC)
-    return tls.secure(stream, folder, listening=True, is_bulk=is_bulk)
+    try:
+        return tls.secure(stream, folder, listening=True, is_bulk=is_bulk)
+    except ResourceExhausted as error:
+        raise ChannelError(str(error)) from None
 
 
 def examine(stream: ByteStream, secret: bytes, admit: Callable[[Hello], Admission]) -> Examination:

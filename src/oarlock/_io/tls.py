@@ -22,6 +22,7 @@ from collections.abc import Callable, Iterable
 from typing import ClassVar, TypeAlias
 
 from oarlock._io.byte_stream import ByteStream, socket_pair
+from oarlock._os.limits import exhaustion
 from oarlock._os.locks import interruptible
 from oarlock.errors import ChannelError, Refused
 
@@ -101,7 +102,8 @@ def secure(network: ByteStream, folder: str, *, listening: bool, is_bulk: bool =
                 tunnel.hand_over(bytes([listening]) + os.fsencode(folder), [network.read_fd, far.read_fd])
                 stream = Tunnelled([near.fds.pop()])
     except OSError as error:
-        raise ChannelError(f"the TLS tunnel could not take the connection: {error.strerror}") from None
+        problem = ChannelError(f"the TLS tunnel could not take the connection: {error.strerror}")
+        raise exhaustion(error) or problem from None
     stream.ends = addresses
     return stream
 
