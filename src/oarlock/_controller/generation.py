@@ -75,8 +75,8 @@ class Generation:
         self.health = ControllerHealth(self.loop, spec, self.end)
         self.links = (LocalLink if spec.direct else CommandLinks)(self)
         self.cause: Cause | None = None
+        """Written once. `Numbering.post` reads it natively, so it must stay a plain attribute."""
         self.end_seen, self.pid = False, os.getpid()
-        self.on_end: list[Callable[[], object]] = []
         self._callbacks: deque[Callable[[], object]] = deque()
         self._wake_fd = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
         self._wake_lock = interruptible(threading.RLock())
@@ -203,8 +203,6 @@ class Generation:
             if self.cause:
                 return
             self.cause = cause
-            for action in self.on_end:
-                action()
             self.results.end(cause)
         self.soon(lambda: self.health.end(cause))
 

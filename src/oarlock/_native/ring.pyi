@@ -42,6 +42,8 @@ class Numbering:
     least_cost: int
     barred: int
     """The identity of a thread that is treated as if `limit` left no room."""
+    generation: object
+    """Once its `cause`, a plain attribute, is not None, no limit leaves any room."""
     def post(
         self,
         write: Callable[[bytes], object],

@@ -237,14 +237,16 @@ PyTypeObject RingType = {.tp_name = "oarlock._native.Ring",
 typedef struct {
     PyObject_HEAD
     long long number, spent, limit, least_cost, barred;
+    PyObject *generation;
 } Numbering;
 
-/* Holds the GIL throughout and runs no Python, so no thread, signal handler or finalizer can come between a
-   number being taken and its frame being written. A ring's `write` is not called: the frame is laid in place.
- */
+static PyObject *last_name, *cause_name;
+
+/* Holds the GIL throughout and runs no Python, so no thread, signal handler or finalizer can come between the
+   look at the generation's end, a number being taken and its frame being written. A ring's `write` is not
+   called: the frame is laid in place. */
 static PyObject *py_post(Numbering *self, ARGUMENTS) {
-    static PyObject *last;
-    REQUIRE(arg_count == 6 && (last || (last = PyUnicode_InternFromString("last"))));
+    REQUIRE(arg_count == 6);
     PyObject *write = args[0], *result = NULL;
     long kind = PyLong_AsLong(args[1]), detail = PyLong_AsLong(args[2]);
     long long limit = args[5] == Py_None ? self->limit : PyLong_AsLongLong(args[5]);
@@ -252,6 +254,10 @@ static PyObject *py_post(Numbering *self, ARGUMENTS) {
     if (PyErr_Occurred() || !borrow(&payload, args[3])) return NULL;
     long long cost = MAX(self->least_cost, (long long)(sizeof(Header) + payload.size));
     bool barred = args[5] == Py_None && (long long)PyThread_get_thread_ident() == self->barred;
+    PyObject *cause = self->generation ? PyObject_GetAttr(self->generation, cause_name) : Py_NewRef(Py_None);
+    if (!cause) return release(&payload), NULL;
+    barred |= cause != Py_None;
+    Py_DECREF(cause);
     if (barred || self->spent + cost > limit) return release(&payload), PyLong_FromLongLong(-cost);
     if (PyCFunction_Check(write) && PyCFunction_GET_FUNCTION(write) == (PyCFunction)py_write) {
         Ring *ring = (Ring *)PyCFunction_GET_SELF(write);
@@ -267,21 +273,40 @@ static PyObject *py_post(Numbering *self, ARGUMENTS) {
     }
     self->spent += cost;
     result = PyLong_FromLongLong(++self->number);
-    if (result && args[4] != Py_None && PyObject_SetAttr(args[4], last, result)) Py_CLEAR(result);
+    if (result && args[4] != Py_None && PyObject_SetAttr(args[4], last_name, result)) Py_CLEAR(result);
     release(&payload);
     return result;
 }
 
+static int visit_generation(Numbering *self, visitproc visit, void *arg) {
+    Py_VISIT(self->generation);
+    return 0;
+}
+
+static void destroy_numbering(Numbering *self) {
+    PyObject_GC_UnTrack(self);
+    Py_XDECREF(self->generation);
+    PyObject_GC_Del(self);
+}
+
 #define MEMBER(name) {#name, T_LONGLONG, offsetof(Numbering, name)}
-static PyMemberDef members[] = {MEMBER(number),     MEMBER(spent),  MEMBER(limit),
-                                MEMBER(least_cost), MEMBER(barred), {NULL}};
+static PyMemberDef members[] = {MEMBER(number), MEMBER(spent),
+                                MEMBER(limit),  MEMBER(least_cost),
+                                MEMBER(barred), {"generation", T_OBJECT, offsetof(Numbering, generation)},
+                                {NULL}};
 static PyMethodDef numbering_methods[] = {EXPORT(post), {NULL}};
 static PyTypeObject NumberingType = {.tp_name = "oarlock._native.Numbering",
                                      .tp_basicsize = sizeof(Numbering),
-                                     .tp_flags = Py_TPFLAGS_DEFAULT,
+                                     .tp_flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_HAVE_GC,
+                                     .tp_traverse = (traverseproc)visit_generation,
+                                     .tp_dealloc = (destructor)destroy_numbering,
                                      .tp_new = PyType_GenericNew,
                                      .tp_members = members,
                                      .tp_methods = numbering_methods,
                                      .ob_base = PyVarObject_HEAD_INIT(NULL, 0)};
 
-ON_IMPORT(module) { return PyModule_AddType(module, &RingType) || PyModule_AddType(module, &NumberingType); }
+ON_IMPORT(module) {
+    return !(last_name = PyUnicode_InternFromString("last")) ||
+           !(cause_name = PyUnicode_InternFromString("cause")) || PyModule_AddType(module, &RingType) ||
+           PyModule_AddType(module, &NumberingType);
+}

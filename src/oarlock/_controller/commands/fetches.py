@@ -118,14 +118,20 @@ class Fetches:
     def prefetched(self, key: int, sequencer: Sequencer, ranks: Ranks) -> bytes | None:
         """Watches a stream's last command briefly. Returns its value, if that came and `ranks` succeeded.
 
-        The limit is negative whenever a fetch would be held up or refused.
+        The limit is negative whenever a fetch would be held up.
         """
         numbering, results, command = sequencer.numbering, self._results, key - ranks.first_key
-        if numbering.number != command or numbering.limit < 0 or self._generation.is_interrupted():
+        generation = self._generation
+        if (
+            numbering.number != command
+            or numbering.limit < 0
+            or generation.cause
+            or generation.is_interrupted()
+        ):
             return None
         self._links.hurry(command, ranks)
         # `done` is read before the failures, which are written first.
-        if ranks.lowest(results.done) < command or key in results.failures.by_key or self._generation.cause:
+        if ranks.lowest(results.done) < command or key in results.failures.by_key or generation.cause:
             return None
         self.count += 1
         return latest[1] if (latest := results.prefetched)[0] == key else None

@@ -4,9 +4,9 @@ Commands cost their size, and a window bounds the cost of those not yet finished
 bounds every queue between here and the workers.
 
 Numbering a command and writing it are one native step, which needs no lock while the cost stays under
-`numbering.limit`. Whatever needs a closer look lowers that limit: a full window, an `exclusive` block or the
-generation's end. The lock is for making room. Its holder stops everybody meanwhile, so that small commands
-cannot starve a large one.
+`numbering.limit`. That step also reads `generation.cause`, so no command is numbered after the end. Whatever
+else needs a closer look lowers the limit: a full window, an `exclusive` block or a fork. The lock is for
+making room. Its holder stops everybody meanwhile, so that small commands cannot starve a large one.
 """
 
 from __future__ import annotations
@@ -72,6 +72,7 @@ class Sequencer:
         self.everyone = self.sets.everyone
         self.numbering = Numbering()
         self.numbering.least_cost, self.numbering.barred = MIN_COST_BYTES, generation.loop_ident or 0
+        self.numbering.generation = generation
         self.write = self._links.open_stream(stream)
         self._lock = interruptible(threading.RLock())
         self.freed: deque[int | tuple[int, int]] = deque()
@@ -90,7 +91,6 @@ class Sequencer:
         self._checkpoints: deque[tuple[int, int]] = deque()
         self._backlog: contextlib.ExitStack | None = None
         _sequencers.add(self)
-        generation.on_end.append(self.stop)
         generation.soon(lambda: generation.loop.every(PING_S, self._tick))
 
     def disown(self) -> None:
@@ -143,6 +143,7 @@ class Sequencer:
         if threading.get_ident() == self.numbering.barred:
             # The collector ran a finalizer on the one thread that can reopen a full window.
             raise RuntimeError("a finalizer cannot issue commands: hand the call to a thread, or drop a Ref")
+        generation.check()
         expiry_s, grace_s = (expiry_s, _LOCK_GRACE_S) if may_block.get() else (0, 0)
         if is_interrupted := generation.is_interrupted():
             expiry_s = 0  # Whatever it would wait for may need a lock that this thread holds.
@@ -164,8 +165,6 @@ class Sequencer:
                         continue
                     if not exclusive.block:
                         self.numbering.limit = limit
-                    if generation.cause:
-                        self.stop()
                     return number
             finally:
                 self._lock.release()
@@ -243,7 +242,8 @@ class Sequencer:
         if self.shared:
             keys = list(map(self._share_out, keys))
         try:
-            if self.numbering.post(self.write, FREE, 0, payload := marshal.dumps(keys), None, limit) < 0:
+            payload = marshal.dumps(keys)
+            if self.numbering.post(self.write, FREE, 0, payload, None, limit) < 0 and limit is None:
                 self._post_slowly(FREE, 0, payload, None, False, expiry_s)
         except (WouldBlock, RuntimeError):  # Nothing was issued.
             self.freed += keys
