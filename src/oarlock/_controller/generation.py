@@ -20,6 +20,7 @@ from oarlock._compat import holding
 from oarlock._controller.commands.links import CommandLinks
 from oarlock._controller.commands.local_link import LocalLink
 from oarlock._controller.commands.results import Results
+from oarlock._controller.exhaustion import ending_for, naming_limits
 from oarlock._controller.health import ControllerHealth
 from oarlock._controller.output import Output
 from oarlock._controller.placement.connectors import Connector, LocalConnector
@@ -33,6 +34,7 @@ from oarlock._io.handshake import Hello, dial, join_address, split_address
 from oarlock._io.loop import Loop
 from oarlock._os.locks import interruptible
 from oarlock._os.thread_pool import Pool
+from oarlock._os.threads import start_thread
 from oarlock._protocol.commands import Launch
 from oarlock._protocol.health import STATUS, MemberStatus
 from oarlock._protocol.spec import Member, Node, Spec
@@ -71,21 +73,25 @@ class Generation:
         self.spec, self.secret, self._reservations = spec, placement.secret, list(placement.reservations)
         self.hosts = list(placement.hosts)
         """Every address that the session was given, used or not. Empty for a local session."""
-        self.loop, self.results = Loop(), Results(spec)
-        self.health = ControllerHealth(self.loop, spec, self.end)
+        self.results = Results(spec)
         self.links = (LocalLink if spec.direct else CommandLinks)(self)
         self.cause: Cause | None = None
         """Written once. `Numbering.post` reads it natively, so it must stay a plain attribute."""
         self.end_seen, self.pid = False, os.getpid()
         self._callbacks: deque[Callable[[], object]] = deque()
-        self._wake_fd = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
         self._wake_lock = interruptible(threading.RLock())
         self._is_reading, self._is_waking = holding(self.results.lock), holding(self._wake_lock)
         self._outputs: list[ByteStream] = []
         self._cleanup = contextlib.ExitStack()
-        self.loop.on_readable(self._wake_fd, self._run_callbacks)
-        self._thread = threading.Thread(target=self._run, name="oarlock-io", daemon=True)
-        self._thread.start()
+        self.loop, self._wake_fd = Loop(), -1
+        try:
+            self.health: ControllerHealth = ControllerHealth(self.loop, spec, self.end)
+            self._wake_fd = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
+            self.loop.on_readable(self._wake_fd, self._run_callbacks)
+            self._thread = start_thread("oarlock-io", self._run)
+        except Exception:  # After Ctrl-C the thread may be using them.
+            self._close_loop()
+            raise
         self.loop_ident = self._thread.ident
 
     def start(self) -> tuple[Store, list[Member]]:
@@ -149,7 +155,7 @@ class Generation:
         try:
             self.loop.run()
         except BaseException as error:
-            self.end(Cause.of(SessionEnded, f"the controller could not go on: {error!r}"))
+            self.end(ending_for(error, "the controller could not go on", SessionEnded))
             raise
         finally:
             self.health.disconnect()
@@ -231,7 +237,7 @@ class Generation:
 
     def status(self) -> list[MemberStatus]:
         self.check()
-        with contextlib.closing(Channel(self._dial_store("status"))) as channel:
+        with naming_limits(), contextlib.closing(Channel(self._dial_store("status"))) as channel:
             try:
                 status: list[MemberStatus] = unpack(channel.next(self._bounded("a status"))[3], STATUS)
             except ChannelError as error:
@@ -243,10 +249,14 @@ class Generation:
         self.soon(self.loop.stop)
         self._thread.join()
         self.loop_ident = None  # Another thread may get it.
-        with self._wake_lock:
-            os.close(self._wake_fd)
-            self._wake_fd = -1
+        self._close_loop()
         self.links.close()
+
+    def _close_loop(self) -> None:
+        with self._wake_lock:
+            if self._wake_fd >= 0:
+                os.close(self._wake_fd)
+            self._wake_fd = -1
         self.loop.close()
 
     def clean_up(self) -> None:

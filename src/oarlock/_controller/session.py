@@ -23,10 +23,12 @@ from typing import TYPE_CHECKING, Self, get_args
 from oarlock._controller import environment, trace
 from oarlock._controller.commands.api import SessionCommands
 from oarlock._controller.commands.api import Workers as Workers
+from oarlock._controller.exhaustion import naming_limits
 from oarlock._controller.log_levels import LevelTracker
 from oarlock._controller.placement.host_list import Hosts
 from oarlock._controller.placement.placement import FleetPlacement, LocalPlacement, Placement
 from oarlock._os.locks import interruptible
+from oarlock._os.threads import start_thread
 from oarlock._protocol.environment import Environment
 from oarlock._protocol.health import MemberStatus
 from oarlock._protocol.spec import Spec, Transport
@@ -65,7 +67,8 @@ class Session(SessionCommands):
     """Starts `workers` processes, on this machine or on the agents in `hosts`. Thread-safe.
 
     `hosts` is a list of addresses, or the path of a hosts file. A full fleet is waited for during
-    `placement_timeout_s`. Blocks until all have joined. Raises `FleetFull`, `Refused` or `SessionEnded`.
+    `placement_timeout_s`. Blocks until all have joined. Raises `FleetFull`, `Refused`,
+    `ResourceExhausted` or `SessionEnded`, and then holds nothing.
 
     `name` is shown by `oarlock status` and in agents' logs. Workers run the interpreter `python`, with the
     variables in `env` added to their agent's. The modules in `preload` are imported once on each host, before
@@ -113,10 +116,11 @@ class Session(SessionCommands):
             name, transport, float(stall_timeout_s), float(command_timeout_s), wanted, on_error
         )
         placement: Placement
-        if hosts is None:
-            placement = LocalPlacement(workers, transport)
-        else:
-            placement = FleetPlacement(workers, hosts, placement_timeout_s)
+        with naming_limits():
+            if hosts is None:
+                placement = LocalPlacement(workers, transport)
+            else:
+                placement = FleetPlacement(workers, hosts, placement_timeout_s)
         self._begin(placement, settings, 1)
 
     def _begin(self, placement: Placement, settings: _Settings, count: int) -> None:
@@ -126,7 +130,7 @@ class Session(SessionCommands):
         self._log_levels = LevelTracker()
         self._killed_ranks: set[int] = set()
         """The first rank of each host whose agent has confirmed that this generation's workers have gone."""
-        with contextlib.ExitStack() as undo:
+        with naming_limits(), contextlib.ExitStack() as undo:
             undo.callback(placement.release)
             load_session_modules()
             from oarlock._controller.generation import Generation
@@ -153,9 +157,9 @@ class Session(SessionCommands):
             undo.callback(self._leave, "the controller gave up starting the session")
             with self._doubting_lost_hosts():
                 self.store, self.members = generation.start()
+            self.generation = spec.generation
+            self._start_commands(generation, settings.on_error)
             undo.pop_all()
-        self.generation = spec.generation
-        self._start_commands(generation, settings.on_error)
         atexit.register(self._close_at_exit)
 
     @contextlib.contextmanager
@@ -206,7 +210,8 @@ class Session(SessionCommands):
         if os.getpid() != self._generation.pid:
             return
         if self._generation.is_interrupted() or self._is_pushing():
-            return threading.Thread(target=self.close, args=[timeout_s], name="oarlock-close").start()
+            start_thread("oarlock-close", self.close, timeout_s, daemon=False)
+            return
         with self._closing:
             if self._closed:
                 return

@@ -15,6 +15,7 @@ from typing import Any
 import msgspec
 
 from oarlock._controller.commands.api import SessionCommands
+from oarlock._controller.exhaustion import naming_limits
 from oarlock._protocol.spec import Member
 from oarlock.errors import SessionEnded
 
@@ -31,12 +32,14 @@ def record(
         raise RuntimeError("this session is recording a trace already")
     with contextlib.ExitStack() as stack:
         stack.callback(lock.release)
-        file = stack.enter_context(open(path, "wb"))  # First, so that a bad path costs no run.
+        with naming_limits():
+            file = stack.enter_context(open(path, "wb"))  # First, so that a bad path costs no run.
 
         def write() -> None:
             with session.exclusive():
                 recorded = session.call(tracing.stop)
-            file.write(msgspec.json.encode({"traceEvents": list(_events(members, recorded.gather()))}))
+            with naming_limits(), file:
+                file.write(msgspec.json.encode({"traceEvents": list(_events(members, recorded.gather()))}))
 
         with session.exclusive():
             session.send(tracing.start)

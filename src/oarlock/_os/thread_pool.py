@@ -14,10 +14,12 @@ from functools import partial
 from typing import Any
 
 from oarlock._os.locks import interruptible
+from oarlock._os.threads import start_thread
+from oarlock.errors import ResourceExhausted
 
 
 class Pool(Executor):
-    """Starts a thread only when none is idle, up to `most`."""
+    """Starts a thread only when none is idle, up to `most`. It makes do with fewer, if it has one."""
 
     def __init__(self, most: int, name: str) -> None:
         self._most, self._name = most, name
@@ -32,10 +34,12 @@ class Pool(Executor):
             if self._closed:
                 raise RuntimeError("the pool has been shut down")
             if self._idle <= 0 and len(self._threads) < self._most:
-                thread = threading.Thread(target=self._work, name=self._name, daemon=True)
-                thread.start()
-                self._threads.append(thread)
-                self._idle += 1
+                try:
+                    self._threads.append(start_thread(self._name, self._work))
+                    self._idle += 1
+                except ResourceExhausted:
+                    if not self._threads:
+                        raise
             self._idle -= 1
             self._jobs.put((future, partial(fn, *args, **kwargs)))
         return future

@@ -15,6 +15,7 @@ from functools import partial
 from typing import TYPE_CHECKING, Any, NoReturn
 
 from oarlock._controller.commands.aio import AsyncSession, AsyncStream, AsyncWorkers
+from oarlock._controller.exhaustion import naming_limits
 from oarlock._controller.log_levels import LevelTracker, up_to_date
 from oarlock._protocol.commands import CALL, SEND, key_of
 
@@ -90,9 +91,10 @@ class Workers:
         floating-point tensors. Blocks, calling `progress(sent_bytes, total_bytes)`. A bad file or rule raises
         `ValueError`, and nothing takes effect.
         """
-        from oarlock._controller.transfer import checkpoints, put_and_scatter
+        with naming_limits():
+            from oarlock._controller.transfer import checkpoints, put_and_scatter
 
-        shares = checkpoints.shares_of(path, rule, self._order, dtype)
+            shares = checkpoints.shares_of(path, rule, self._order, dtype)
         return put_and_scatter.place(self._queue, self._ranks, shares, keep, progress)
 
     @property
@@ -175,9 +177,9 @@ class SessionCommands(Stream):
 
     @staticmethod
     def _import_commands() -> None:
-        """Loads what commands need, for a caller who has time to spare."""
+        """Loads what commands need, while the caller has time, and a descriptor, to spare."""
         import oarlock._collectives.api
-        import oarlock._controller.commands.queue  # noqa: F401
+        import oarlock._controller.transfer.put_and_scatter  # noqa: F401
 
     def _start_commands(self, generation: Generation, on_error: ErrorHandler | None) -> None:
         from oarlock._controller.commands.queue import Streams

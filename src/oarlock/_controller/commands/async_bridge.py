@@ -17,6 +17,7 @@ from typing import Any, TypeVar
 
 from oarlock._controller.commands.exclusive_and_busy import Exclusive
 from oarlock._controller.commands.sequencer import WouldBlock, may_block
+from oarlock._os.threads import start_thread
 
 _T = TypeVar("_T")
 
@@ -31,7 +32,7 @@ class _Backlog:
         future: Future[_T] = Future()
         with self._lock:
             if not self.calls:
-                threading.Thread(target=self._run, name="oarlock-aio", daemon=True).start()
+                start_thread("oarlock-aio", self._run)
             self.calls.append((future, call))
         return future
 

@@ -16,8 +16,9 @@ from oarlock._codec.values import load
 from oarlock._controller.commands.failures import Failure
 from oarlock._controller.commands.futures import CallbackThread, Fetch
 from oarlock._controller.commands.ranks import Ranks
-from oarlock._controller.commands.results import Request
+from oarlock._controller.commands.results import Error, Request
 from oarlock._controller.commands.sequencer import Sequencer, WouldBlock
+from oarlock._controller.exhaustion import named
 from oarlock._controller.generation import Generation
 from oarlock._protocol.commands import FETCH, FLAT_VALUE, PREFETCH, SYNC, split_key
 from oarlock._protocol.timing import PING_S
@@ -201,17 +202,19 @@ class Fetches:
             self._syncs[request] = None
         return request
 
-    def _exception(self, error: Failure | Cause) -> BaseException:
+    def _exception(self, error: Error) -> BaseException:
+        if isinstance(error, BaseException):
+            return error
         return error.error() if isinstance(error, Failure) else error.error(self._generation.spec.generation)
 
-    def _raise(self, error: Failure | Cause) -> NoReturn:
+    def _raise(self, error: Error) -> NoReturn:
         self._mark_seen(error)
         raise self._exception(error)
 
-    def _mark_seen(self, error: Failure | Cause) -> None:
+    def _mark_seen(self, error: Error) -> None:
         if isinstance(error, Cause):
             self._generation.end_seen = True
-        else:
+        elif isinstance(error, Failure):
             with self._results.lock:
                 self._failures.mark_seen(error)
 
@@ -281,5 +284,8 @@ def _values(request: Request) -> list[Any]:
     values = []
     for rank in sorted(request.values):
         kind, data = request.values[rank]
-        values.append(unflatten(marshal.loads(data), data) if kind == FLAT_VALUE else load(data))
+        try:
+            values.append(unflatten(marshal.loads(data), data) if kind == FLAT_VALUE else load(data))
+        except (MemoryError, OSError) as error:
+            raise named(error)  # noqa: B904
     return values

@@ -17,6 +17,8 @@ from concurrent.futures import Future
 from functools import partial
 from typing import Any, TypeAlias
 
+from oarlock._os.threads import start_thread
+
 Job: TypeAlias = Callable[[], object]
 _log = logging.getLogger("oarlock")
 
@@ -26,8 +28,7 @@ class CallbackThread:
         self._jobs: queue.SimpleQueue[Job] = queue.SimpleQueue()
         self._postponed: deque[Job] = deque()
         self._is_blocked = self._is_closing = self._has_stopped = False
-        self._thread = threading.Thread(target=self._run, name="oarlock-callbacks", daemon=True)
-        self._thread.start()
+        self._thread = start_thread("oarlock-callbacks", self._run)
 
     def submit(self, job: Job) -> None:
         self._jobs.put(job)

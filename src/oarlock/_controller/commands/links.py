@@ -15,6 +15,7 @@ from oarlock._codec.values import allocate
 from oarlock._compat import holding
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.results import Results
+from oarlock._controller.exhaustion import ending_for
 from oarlock._controller.health import ControllerHealth
 from oarlock._io.byte_stream import ByteStream, Inbound, Watch, read_frame
 from oarlock._io.channel import Channel
@@ -141,8 +142,9 @@ class CommandLinks:
                 # Such as Ctrl-C. Nobody knows how much was written, so nothing more may follow it.
                 for host in self._hosts:
                     host.open = False
-                self._owner.fault(Cause.of(LinkFailed, f"sending commands was interrupted by {error!r}"))
-                raise
+                self._owner.fault(ending_for(error, "sending commands was interrupted", LinkFailed))
+                if not isinstance(error, MemoryError):
+                    raise
 
     def _take_batches(self) -> tuple[list[bytes], int]:
         """All that is pending, in parts, and its size."""
@@ -183,13 +185,18 @@ class CommandLinks:
             try:
                 self._take_in(host)
             except ChannelError as error:
-                host.open = False
-                self._owner.loop.on_readable(host.channel.stream.read_fd, None)
+                self._stop_reading(host)
                 self._blame(host, str(error))
             except BaseException as error:
                 # Under the lock, so that no acknowledgement is read after an error that was dropped here.
-                self._owner.end(Cause.of(SessionEnded, f"the controller could not read replies: {error!r}"))
-                raise
+                self._owner.end(ending_for(error, "the controller could not read replies", SessionEnded))
+                if not isinstance(error, MemoryError):
+                    raise
+                self._stop_reading(host)
+
+    def _stop_reading(self, host: _Host) -> None:
+        host.open = False
+        self._owner.loop.on_readable(host.channel.stream.read_fd, None)
 
     def _take_in(self, host: _Host) -> None:
         results, before = self._owner.results, host.channel.received_bytes

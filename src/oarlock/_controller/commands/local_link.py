@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import errno
 import os
 import socket
 import threading
@@ -10,12 +11,14 @@ from collections.abc import Callable
 
 from oarlock._controller.commands.links import CommandLinks, Owner, store_port_in
 from oarlock._controller.commands.ranks import Ranks
+from oarlock._controller.exhaustion import ending_for
 from oarlock._health.status_table import StatusTable
 from oarlock._io.byte_stream import ByteStream, Watch
 from oarlock._io.frames import first_frame
+from oarlock._os.threads import start_thread
 from oarlock._queues.memory import QueueMemory
 from oarlock._queues.replies import RingReplies
-from oarlock.errors import Cause, ChannelError, LinkFailed, PeerClosed
+from oarlock.errors import ChannelError, LinkFailed, PeerClosed, ResourceExhausted
 
 _WATCH_NS = 1_000_000
 """How long a caller watches for its own answer before it leaves that to the loop's thread and sleeps."""
@@ -26,9 +29,10 @@ _GLANCE_NS = 15_000
 class _SharedStream:
     def __init__(self, index: int, table: StatusTable, queue_file: int) -> None:
         memory = QueueMemory(queue_file, table.node.count, index)
-        # This takes about 18 ms, which neither a start nor a first command need wait for.
-        self.warming = threading.Thread(target=memory.warm_command_ring, name="oarlock-warm", daemon=True)
-        self.warming.start()
+        self.warming: threading.Thread | None = None
+        # This takes about 18 ms, which neither a start nor a first command need wait for. It only saves time.
+        with contextlib.suppress(ResourceExhausted):
+            self.warming = start_thread("oarlock-warm", memory.warm_command_ring)
         self.index, self.commands, self.watched = index, memory.command_ring().ring, memory.watched
         self.done = table.done(0, index)
         self.replies = RingReplies(memory, self.done)
@@ -47,10 +51,14 @@ class LocalLink(CommandLinks):
     def greet(self, stream: ByteStream, watch: Watch) -> int:
         stream.wait_readable(watch)
         with socket.socket(fileno=os.dup(stream.read_fd)) as sock:
-            data, fds, _, _ = socket.recv_fds(sock, 1 << 16, 3)
+            data, fds, flags, _ = socket.recv_fds(sock, 1 << 16, 3)
+        if flags & socket.MSG_CTRUNC:
+            for fd in fds:
+                os.close(fd)
+            raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
         store_port = store_port_in(first_frame(data)[3]) if data else 0
         if len(fds) != 3:
-            raise PeerClosed("its relay exited, or this process has run out of file descriptors")
+            raise PeerClosed("its relay exited")
         (table_file, self._queue_file, self._doorbell), spec = fds, self._owner.spec
         for fd in fds:
             os.set_inheritable(fd, False)
@@ -62,12 +70,12 @@ class LocalLink(CommandLinks):
         return store_port
 
     def open_stream(self, index: int) -> Callable[[bytes], object]:
-        self._announce(index)
         with self._owner.results.lock:
             if self._table is None:
                 return len
             stream = _SharedStream(index, self._table, self._queue_file)
             self._streams = {**self._streams, index: stream}
+        self._announce(index)  # Last, so that a stream that cannot be mapped has not begun to open.
         return stream.commands.write
 
     def flush(self) -> None:
@@ -109,8 +117,8 @@ class LocalLink(CommandLinks):
             except BaseException as error:
                 # Even Ctrl-C: an error that was read and dropped here would let a failed command pass.
                 self._streams, self._table = {}, None
-                self._owner.fault(Cause.of(LinkFailed, f"the controller could not read replies: {error!r}"))
-                if not isinstance(error, ChannelError):
+                self._owner.fault(ending_for(error, "the controller could not read replies", LinkFailed))
+                if not isinstance(error, ChannelError | MemoryError):
                     raise
 
     def tick(self) -> None:
@@ -119,7 +127,8 @@ class LocalLink(CommandLinks):
     def close(self) -> None:
         super().close()
         for stream in self._streams.values():
-            stream.warming.join()
+            if stream.warming:
+                stream.warming.join()
         # A closed session may be kept for a long time, and must not keep the shared memory with it.
         with self._owner.results.lock:
             self._streams, self._table = {}, None

@@ -24,6 +24,7 @@ from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.refs import Ref
 from oarlock._controller.commands.results import Need, Request
 from oarlock._controller.commands.sequencer import Sequencer, WouldBlock, may_block
+from oarlock._controller.exhaustion import named, naming_limits
 from oarlock._controller.generation import Generation
 from oarlock._controller.log_levels import LevelTracker, up_to_date
 from oarlock._controller.transfer.push import Pusher
@@ -32,6 +33,7 @@ from oarlock._os.locks import interruptible
 from oarlock._protocol import commands
 from oarlock._protocol.commands import INLINE_BYTES, MAX_STREAMS, NEAR_INLINE_BYTES, SEND, STAGED_WINDOW_BYTES
 from oarlock._protocol.environment import set_log_levels
+from oarlock._protocol.timing import KILL_AFTER_S
 from oarlock.errors import Refused, SessionEnded
 
 
@@ -40,19 +42,22 @@ class Streams:
 
     def __init__(self, generation: Generation, on_error: ErrorHandler | None, levels: LevelTracker) -> None:
         self.generation, self.log_levels = generation, levels
-        self.fetches = Fetches(generation, on_error)
+        self.pusher, self.fetches = Pusher(generation), Fetches(generation, on_error)
         self.exclusive, self.busy = Exclusive(self.fetches.callbacks.settle_while_blocked), Busy()
         self.queues: list[CommandQueue] = []
         self.open_transfers: set[int] = set()
         self._opening = interruptible(threading.RLock())
         generation.health.issued = lambda: [queue.sequencer.number for queue in self.queues]
-        self.pusher = Pusher(generation)
-        self.open()
+        try:
+            self.open()
+        except BaseException:
+            self.fetches.close(KILL_AFTER_S)
+            raise
 
     def open(self) -> CommandQueue:
         self.generation.refuse_if_forked()
         self.generation.check()
-        with self._opening:
+        with self._opening, naming_limits():
             if len(self.queues) == MAX_STREAMS:
                 raise Refused(f"a session has at most {MAX_STREAMS} streams, itself included: reuse them")
             queue = CommandQueue(self, len(self.queues))
@@ -92,13 +97,18 @@ class CommandQueue:
         """Issues a SEND, or a CALL and returns its ref."""
         if self.log_levels not in up_to_date:
             self._send_log_levels()
-        # The code that the payload names stays defined for as long as `_pins` lives.
-        form, payload, refs, _pins = self.encoder.encode(fn, args, kwargs, not ranks.mask, self._room(ranks))
-        remote = self.admit(refs, ranks) if refs else None
-        if isinstance(payload, Serialized):
-            number = self._issue_serialized(kind, form, payload, ranks)
-        else:
-            number = self.sequencer.issue(kind, form, payload, ranks)
+        try:  # Not `naming_limits`, which would cost every command a microsecond.
+            # The code that the payload names stays defined for as long as `_pins` lives.
+            form, payload, refs, _pins = self.encoder.encode(
+                fn, args, kwargs, not ranks.mask, self._room(ranks)
+            )
+            remote = self.admit(refs, ranks) if refs else None
+            if isinstance(payload, Serialized):
+                number = self._issue_serialized(kind, form, payload, ranks)
+            else:
+                number = self.sequencer.issue(kind, form, payload, ranks)
+        except (MemoryError, OSError) as error:
+            raise named(error)  # noqa: B904
         if kind == SEND:
             return None
         return self.ref(number, ranks, remote) if remote else Ref(self, number, ranks)
@@ -145,7 +155,8 @@ class CommandQueue:
         transfer = next(self.streams.pusher.transfers)
         try:
             self.streams.open_transfers.add(transfer)
-            yield transfer
+            with naming_limits():
+                yield transfer
         except BaseException:
             with contextlib.suppress(SessionEnded):
                 self.sequencer.issue(commands.DISCARD, 0, marshal.dumps(transfer), self.sets.everyone)

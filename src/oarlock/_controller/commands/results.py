@@ -19,6 +19,7 @@ from typing import Any, TypeAlias
 from oarlock._codec.values import allocate
 from oarlock._controller.commands.failures import KEPT_ERRORS, Failure, Failures
 from oarlock._controller.commands.ranks import Ranks
+from oarlock._controller.exhaustion import named
 from oarlock._io.frames import Frame, Payload, unpack
 from oarlock._os.locks import interruptible
 from oarlock._os.pages import HUGE_BYTES, Pages
@@ -29,6 +30,8 @@ from oarlock.errors import Cause
 
 Need: TypeAlias = tuple[int, Ranks]
 """A command's number, and the ranks that must have finished it."""
+Error: TypeAlias = Failure | Cause | BaseException
+"""A command failed, the generation ended, or the controller had no room for a value."""
 
 
 def _room(size_bytes: int) -> memoryview:
@@ -66,7 +69,7 @@ class Request:
         self.id = self.met = 0
         self.dependents: list[Request] = []
         self.values: dict[int, tuple[int, Any]] = {}
-        self.error: Failure | Cause | None = None
+        self.error: Error | None = None
 
 
 class Results:
@@ -144,7 +147,7 @@ class Results:
                 return False
         return True
 
-    def _known_error(self, request: Request) -> Failure | Cause | None:
+    def _known_error(self, request: Request) -> Error | None:
         for earlier in request.inputs:
             if earlier.error:
                 return earlier.error
@@ -154,7 +157,7 @@ class Results:
                     return failure
         return None
 
-    def settle(self, request: Request, error: Failure | Cause | None) -> None:
+    def settle(self, request: Request, error: Error | None) -> None:
         if not self.requests.pop(request.id, None):
             return
         # A settled request lets go of its inputs, so that a chain of refs keeps no chain of requests.
@@ -192,7 +195,11 @@ class Results:
         elif kind == VALUE_CHUNK:
             self._add_chunk(request, rank, payload)
         elif kind == commands.VALUE_SIZE:
-            self._arriving[number, rank] = _room(int.from_bytes(payload, "little")), 0
+            try:
+                self._arriving[number, rank] = _room(int.from_bytes(payload, "little")), 0
+            except MemoryError as error:  # The chunks that follow find no request, and are dropped.
+                request.values.clear()
+                return self.settle(request, named(error))
         elif kind == commands.NO_VALUE:
             request.error = self._failure(payload)
         if request.met == len(request.needs):

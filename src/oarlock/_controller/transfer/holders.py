@@ -24,7 +24,7 @@ from oarlock._io.channel import Channel
 from oarlock._io.frames import unpack
 from oarlock._io.handshake import Hello
 from oarlock._protocol.shard_cache import HOLDINGS, ROUTE, Holdings, Lookup
-from oarlock.errors import ChannelError, ChannelTimeout, Refused
+from oarlock.errors import ChannelError, ChannelTimeout, Refused, ResourceExhausted
 
 ANSWER_TIMEOUT_S = 1.0
 _BUDGET_S = 3.0
@@ -94,7 +94,7 @@ class HolderSearch:
                     return None
                 holdings: Holdings = unpack(channel.next(watch)[3], HOLDINGS)
                 return holdings
-        except (ChannelError, Refused, OSError) as error:
+        except (ChannelError, Refused, ResourceExhausted, OSError) as error:
             if isinstance(error, ChannelTimeout):
                 self._silent_at_s[host] = time.monotonic()
             return None
