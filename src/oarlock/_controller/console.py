@@ -21,10 +21,14 @@ import time
 from collections import deque
 from typing import Any
 
+from oarlock._os.threads import start_thread
 from oarlock._protocol.output import MAX_WAITING_BYTES, STALL_S
+from oarlock.errors import ResourceExhausted
 
 _F_GETPIPE_SZ = 1032
 _POLL_S = 0.002
+_ATOMIC_CHARS = select.PIPE_BUF // 4 - 1
+"""A pipe takes this much whole or not at all, in any encoding and after a byte order mark."""
 
 
 def _unread_bytes(pipe: int) -> int:
@@ -36,6 +40,15 @@ def _is_plain_file(file: object) -> bool:
     if type(file) is not io.TextIOWrapper or file.encoding.lower().startswith(("utf-16", "utf-32", "utf-8-")):
         return False
     return type(getattr(file.buffer, "raw", file.buffer)) is io.FileIO
+
+
+def _loses_long_writes(file: Any) -> bool:
+    """A text file drops the rest of a short write if it has no buffer, as under `python -u`, or if its
+    descriptor does not block and the rest does not fit the buffer."""
+    try:
+        return isinstance(file.buffer, io.RawIOBase) or not os.get_blocking(file.fileno())
+    except (AttributeError, OSError, ValueError):
+        return False
 
 
 class Console:
@@ -83,8 +96,8 @@ class Console:
                 return
             self._is_writing, self._moved_at = True, time.monotonic()
         try:
-            threading.Thread(target=self._run, name="oarlock-console", daemon=True).start()
-        except RuntimeError:  # The interpreter is exiting, or has too many threads.
+            start_thread("oarlock-console", self._run)
+        except ResourceExhausted:  # The interpreter is exiting, or is out of threads. Relays see a pause.
             self._run()
 
     def _run(self) -> None:
@@ -108,15 +121,28 @@ class Console:
         encoding = getattr(file, "encoding", None) or "utf-8"
         data = text.encode(encoding, "backslashreplace")
         if _is_plain_file(file):
-            file.flush()  # What the controller printed earlier comes first.
+            self._flush(file)  # What the controller printed earlier comes first.
             return self._write_lines(file.fileno(), data)
+        # `file` may be a wrapper around the original.
+        is_fragile = _loses_long_writes(file) or _loses_long_writes(getattr(sys, f"__{self._name}__"))
         start, text = 0, data.decode(encoding)
         while start < len(text) and not self._is_abandoned:
-            stop = text.find("\n", start + select.PIPE_BUF) + 1 or len(text)
+            limit = start + _ATOMIC_CHARS
+            stop = text.rfind("\n", start, limit) + 1 or (
+                limit if is_fragile else text.index("\n", limit) + 1
+            )
             file.write(text[start:stop])
-            file.flush()
+            self._flush(file)
             self._note_progress()
             start = stop
+
+    def _flush(self, file: Any) -> None:
+        """Waits even if the descriptor does not block, as another program that shares it may have chosen."""
+        while not self._is_abandoned:
+            with contextlib.suppress(BlockingIOError):
+                file.flush()
+                return
+            time.sleep(_POLL_S)
 
     def _write_lines(self, fd: int, data: bytes) -> None:
         """In pieces that will not block for long, and that other writers cannot cut in mid-line."""

@@ -14,7 +14,9 @@ from oarlock._io.byte_stream import ByteStream
 from oarlock._io.channel import Channel
 from oarlock._io.frames import Frame, encode
 from oarlock._io.loop import Connection, Loop
+from oarlock._os.threads import start_thread
 from oarlock._protocol.output import DROPPED, FINISHED, MAX_WAITING_BYTES, READING, STALL_S, STOPPED
+from oarlock.errors import ResourceExhausted
 
 _MAX_LINE_BYTES = 1 << 16
 _CHECK_S = 0.02
@@ -36,8 +38,11 @@ class Output:
         self._holding_back, self._reassured_at = False, 0.0
         self._limit_bytes = MAX_WAITING_BYTES
         self.dropped_bytes = self._reported_bytes = 0
-        self._thread = threading.Thread(target=self._run, name="oarlock-output", daemon=True)
-        self._thread.start()
+        try:
+            self._thread = start_thread("oarlock-output", self._run)
+        except ResourceExhausted:
+            self._loop.close()
+            raise
 
     def _connect(self, stream: ByteStream) -> Connection:
         link: Connection = Connection(
