@@ -2,6 +2,7 @@
 
 import mmap
 import os
+import pwd
 import time
 
 import numpy as np
@@ -11,6 +12,7 @@ from safetensors.numpy import save_file
 from oarlock._controller.transfer import shard_names
 from oarlock._controller.transfer.checkpoints import shares_of
 from oarlock._os.memfd import is_in_memory, memory_file
+from tests.support.permissions import bound_by_permissions
 
 WEIGHTS = {"w": np.arange(3 << 20, dtype="int32")}
 SETTLED_S = 0.05
@@ -79,3 +81,27 @@ def test_a_damaged_record_is_ignored(file, damage):
 def test_a_cache_folder_that_cannot_be_made_costs_only_the_hashing(file, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", str(file))
     assert name(file) == name(file)
+
+
+@pytest.mark.parametrize("home", ["absent", "unknown", "relative"])
+def test_without_a_home_folder_nothing_is_written(file, monkeypatch, home):
+    def nobody(_):
+        raise KeyError("no such user")
+
+    monkeypatch.chdir(file.parent)
+    monkeypatch.setenv("XDG_CACHE_HOME", "cache" if home == "relative" else "")
+    monkeypatch.setenv("HOME", "." if home == "relative" else str(file.parent / "absent"))
+    if home == "unknown":
+        monkeypatch.delenv("HOME")
+        monkeypatch.setattr(pwd, "getpwuid", nobody)
+    assert name(file) == name(file)
+    assert list(file.parent.iterdir()) == [file]
+
+
+def test_a_read_only_home_folder_costs_only_the_hashing(file, monkeypatch):
+    (home := file.parent / "home").mkdir(0o500)
+    monkeypatch.delenv("XDG_CACHE_HOME")
+    monkeypatch.setenv("HOME", str(home))
+    with bound_by_permissions():
+        assert name(file) == name(file)
+    assert not list(home.iterdir())

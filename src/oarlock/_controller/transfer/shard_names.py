@@ -14,7 +14,6 @@ from __future__ import annotations
 import contextlib
 import math
 import os
-import tempfile
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
@@ -93,7 +92,7 @@ def _record_path(value: Serialized) -> Path | None:
         return None
     try:
         statuses = [_settled_status(path, version) for path, version in value.versions.items()]
-        folder = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "oarlock", "digests")
+        folder = _cache_home() / "oarlock" / "digests"
     except (OSError, RuntimeError):
         return None
     if None in statuses:
@@ -101,6 +100,15 @@ def _record_path(value: Serialized) -> Path | None:
     # The first chunk has the pickle, which depends on the versions of Python and NumPy.
     first = digest_of(value.pieces(*chunk_bounds(value.size_bytes, 0)))
     return folder / digest_of([msgspec.msgpack.encode((VERSION, first, value.slices, statuses))]).hex()
+
+
+def _cache_home() -> Path:
+    """Raises `RuntimeError` or `OSError` if there is none, as in many containers."""
+    if (chosen := Path(os.environ.get("XDG_CACHE_HOME", ""))).is_absolute():
+        return chosen
+    if not (home := Path.home()).is_absolute() or not home.is_dir():
+        raise FileNotFoundError(home)
+    return home / ".cache"
 
 
 def _settled_status(path: str, version: FileVersion) -> tuple[object, ...] | None:
@@ -119,7 +127,7 @@ def _recall(path: Path, value: Serialized) -> list[bytes] | None:
     """A record is the digests, and then a digest of those and of its own name."""
     try:
         record = path.read_bytes()
-        path.touch()
+        os.utime(path)  # This also passes over a read-only record, which `forget` could not remove.
     except OSError:
         return None
     body = record[: _DIGEST_BYTES * chunk_count(value.size_bytes)]
@@ -132,9 +140,7 @@ def _remember(path: Path, digests: list[bytes]) -> None:
     body = b"".join(digests)
     with contextlib.suppress(OSError):  # Without a place to write, the files are hashed each time.
         path.parent.mkdir(0o700, parents=True, exist_ok=True)
-        with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as file:
-            file.write(body + digest_of([body, path.name.encode()]))
-        os.replace(file.name, path)
+        path.write_bytes(body + digest_of([body, path.name.encode()]))  # `_recall` ignores half a record.
         if len(records := list(path.parent.iterdir())) > _MAX_REMEMBERED:
             for oldest in sorted(records, key=os.path.getmtime)[: _MAX_REMEMBERED // 4]:
                 oldest.unlink()
