@@ -176,6 +176,12 @@ def test_a_model_that_cannot_be_run_is_refused_with_the_reason(llama, tmp_path, 
         Checkpoint(str(path.parent))
 
 
+def test_files_that_transformers_ignores_are_not_checked(llama, tmp_path):
+    folder = shutil.copytree(llama[0].folder, tmp_path / "copy")
+    (folder / "consolidated.safetensors").write_text("version https://git-lfs.github.com/spec/v1\n")
+    assert Checkpoint(str(folder)).shape == llama[0].shape
+
+
 def test_a_hub_may_keep_the_tokenizer_in_another_folder_than_the_weights(smol, tmp_path, monkeypatch):
     for name in ("config.json", "model.safetensors"):
         (tmp_path / name).symlink_to(smol.folder / name)

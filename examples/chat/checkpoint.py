@@ -12,7 +12,6 @@ from pathlib import Path
 import torch
 from huggingface_hub import hf_hub_download
 from huggingface_hub.errors import EntryNotFoundError
-from safetensors import safe_open
 from transformers import AutoConfig, AutoModelForCausalLM, AutoTokenizer, GenerationConfig
 from transformers.models.llama.modeling_llama import LlamaRotaryEmbedding
 
@@ -31,9 +30,9 @@ class Checkpoint:
     def __init__(self, source: str = DEFAULT_MODEL) -> None:
         self.name = source
         self.folder = Path(source) if os.path.exists(source) else _download(source)
-        if not (self.folder / "config.json").is_file():
-            raise BadInput(f"{source} is not a folder with a config.json")
         try:
+            if not (self.folder / "config.json").is_file():
+                raise ValueError("it is not a folder with a config.json")
             config = self._config = AutoConfig.from_pretrained(self.folder, trust_remote_code=False)
             _check_arithmetic(config)
             self._check_weights()
@@ -87,15 +86,12 @@ class Checkpoint:
 
     def _check_weights(self) -> None:
         """Compares the files' tensors with those of the model that transformers would build."""
-        found = {}
-        for path in self.folder.glob("*.safetensors"):
-            with safe_open(path, "numpy") as file:
-                found |= {name: file.get_slice(name).get_shape() for name in file.keys()}  # noqa: SIM118
+        found = {name: list(each.shape) for name, each in oarlock.checkpoint_tensors(self.folder).items()}
         with torch.device("meta"):
             model = AutoModelForCausalLM.from_config(self._config)
         for name, parameter in model.named_parameters():
             if name not in found:
-                raise ValueError(f"no .safetensors file has the tensor {name}")
+                raise ValueError(f"none of its files has the tensor {name}")
             if found[name] != list(parameter.shape):
                 raise ValueError(f"{name} is {found[name]}, but config.json needs {list(parameter.shape)}")
 
@@ -118,14 +114,17 @@ def _download(name: str) -> Path:
     another process may change meanwhile.
     """
     try:
-        folder, files = Path(hf_hub_download(name, "config.json")).parent, {"model.safetensors"}
+        config = Path(hf_hub_download(name, "config.json"))
         with contextlib.suppress(EntryNotFoundError):
             hf_hub_download(name, "generation_config.json")
-        with contextlib.suppress(EntryNotFoundError):
-            index = Path(hf_hub_download(name, "model.safetensors.index.json"))
-            files = set(json.loads(index.read_bytes())["weight_map"].values())
-        for file in files:
-            hf_hub_download(name, file)
-        return folder
+        configured = json.loads(config.read_bytes()).get("transformers_weights")
+        try:  # In the order in which `load_checkpoint` looks for them.
+            weights = Path(hf_hub_download(name, configured or "model.safetensors"))
+        except EntryNotFoundError:
+            weights = Path(hf_hub_download(name, configured or "model.safetensors.index.json"))
+        if weights.suffix == ".json":
+            for file in set(json.loads(weights.read_bytes())["weight_map"].values()):
+                hf_hub_download(name, file)
+        return config.parent
     except Exception as error:  # Its errors share no base: some come from its HTTP client.
         raise BadInput(f"{name} is not a folder, and the model hub did not supply it: {error}") from error

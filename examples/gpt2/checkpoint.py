@@ -1,28 +1,30 @@
 """Finds a GPT-2 checkpoint, checks it, and cuts it into shards.
 
 - All that can be wrong with the files is found when the checkpoint is opened, before any worker starts.
-- Shards are read from the file one at a time, as contiguous float32 arrays that the caller owns.
-- Nothing here depends on the runtime that carries the shards.
+- Shards are read from the files one at a time, as contiguous float32 arrays that the caller owns.
+- Its files are those that `load_checkpoint` would choose, but any runtime can carry the shards.
 """
 
 import math
 import os
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Annotated, Any, Literal, NamedTuple
+from typing import Annotated, Literal, NamedTuple
 
 import huggingface_hub
-import ml_dtypes  # noqa: F401  (teaches NumPy, and so safetensors, to read bfloat16)
+import ml_dtypes  # noqa: F401  (teaches NumPy to read bfloat16)
 import msgspec
 import numpy as np
-from safetensors import SafetensorError, safe_open
 from tokenizers import Tokenizer
+
+import oarlock
 
 from ..hosting import BadInput
 from .model import Shape, share
 
 DEFAULT_MODEL = "openai-community/gpt2"
-FILES = ("config.json", "model.safetensors", "tokenizer.json")
+FILES = ("config.json", "tokenizer.json")
+"""Besides the weights."""
 
 Count = Annotated[int, msgspec.Meta(gt=0, le=2**24)]
 
@@ -74,10 +76,16 @@ class Checkpoint:
         folder = Path(source) if os.path.exists(source) else _download(source)
         if not folder.is_dir():
             raise BadInput(f"{source} is not a folder")
+        try:
+            stored = oarlock.checkpoint_tensors(folder)
+        except (OSError, ValueError) as error:
+            raise BadInput(str(error)) from error
+        # Some writers give the names a prefix.
+        self._stored = {name.removeprefix("transformer."): tensor for name, tensor in stored.items()}
         if missing := [name for name in FILES if not (folder / name).is_file()]:
             raise BadInput(f"{source} has no {', '.join(missing)}")
         self.folder = folder
-        config_path, self._weights_path, tokenizer_path = (folder / name for name in FILES)
+        config_path, tokenizer_path = (folder / name for name in FILES)
         try:
             config = msgspec.json.decode(config_path.read_bytes(), type=Config)
         except (OSError, msgspec.DecodeError) as error:
@@ -98,10 +106,7 @@ class Checkpoint:
         )
         self.end_token = config.eos_token_id
         self._inner = config.n_inner or 4 * config.n_embd
-        try:
-            self._stored_names = self._check_weights()
-        except (OSError, SafetensorError) as error:
-            raise BadInput(f"cannot read {self._weights_path}: {error}") from error
+        self._check_weights()
 
     def shards(self, workers: int, stages: int = 1) -> Iterator[dict[str, np.ndarray]]:
         """Every worker's shard, in rank order, each read when it is asked for. Stages are runs of ranks."""
@@ -113,10 +118,9 @@ class Checkpoint:
     def shard(self, rank: int, size: int, stage: int = 0, stages: int = 1) -> dict[str, np.ndarray]:
         """The weights of member `rank` in the group of `size` that runs `stage`."""
         weights = {}
-        with safe_open(self._weights_path, "numpy") as file:
-            for name, axes in self._tensors(stage, stages).items():
-                stored = file.get_slice(self._stored_names[name])
-                weights[name] = _cut(stored, axes, rank, size)
+        for name, axes in self._tensors(stage, stages).items():
+            path, offset, dtype, shape = self._stored[name]
+            weights[name] = _cut(np.asarray(np.memmap(path, dtype, "r", offset, shape)), axes, rank, size)
         return weights
 
     def _tensors(self, stage: int = 0, stages: int = 1) -> dict[str, tuple[int | Split, ...]]:
@@ -149,21 +153,17 @@ class Checkpoint:
             **{f"{name}.bias": axes[-1:] for name, axes in with_bias.items()},
         }
 
-    def _check_weights(self) -> dict[str, str]:
-        """Checks each tensor's shape. Returns the names in the file, which some writers give a prefix."""
-        with safe_open(self._weights_path, "numpy") as file:
-            names = {name.removeprefix("transformer."): name for name in file.keys()}  # noqa: SIM118
-            for name, axes in self._tensors().items():
-                if name not in names:
-                    raise BadInput(f"{self._weights_path} has no tensor {name}")
-                found = file.get_slice(names[name]).get_shape()
-                wanted = [math.prod(axis) if isinstance(axis, Split) else axis for axis in axes]
-                if found != wanted:
-                    raise BadInput(f"{self._weights_path}: {name} is {found}, but config.json needs {wanted}")
-        return names
+    def _check_weights(self) -> None:
+        for name, axes in self._tensors().items():
+            if name not in self._stored:
+                raise BadInput(f"{self.folder} has no tensor {name}")
+            path, found = self._stored[name].path, list(self._stored[name].shape)
+            wanted = [math.prod(axis) if isinstance(axis, Split) else axis for axis in axes]
+            if found != wanted:
+                raise BadInput(f"{path}: {name} is {found}, but config.json needs {wanted}")
 
 
-def _cut(stored: Any, axes: tuple[int | Split, ...], rank: int, size: int) -> np.ndarray:
+def _cut(stored: np.ndarray, axes: tuple[int | Split, ...], rank: int, size: int) -> np.ndarray:
     """Reads one member's part of a stored tensor, and no more of it."""
     for index, axis in enumerate(axes):
         if isinstance(axis, Split):
@@ -171,11 +171,11 @@ def _cut(stored: Any, axes: tuple[int | Split, ...], rank: int, size: int) -> np
                 return np.empty([0 if other is axis else other for other in axes], np.float32)
             pieces = [stored[(slice(None),) * index + (span,)] for span in spans]
             return np.concatenate(pieces, index, dtype=np.float32)
-    return stored[:].astype(np.float32)
+    return stored.astype(np.float32)
 
 
 def _download(name: str) -> Path:
     try:
-        return Path(huggingface_hub.snapshot_download(name, allow_patterns=list(FILES)))
+        return Path(huggingface_hub.snapshot_download(name, allow_patterns=[*FILES, "model.safetensors"]))
     except Exception as error:  # Its errors share no base: some come from its HTTP client.
         raise BadInput(f"{name} is not a folder, and the model hub did not supply it: {error}") from error

@@ -64,6 +64,7 @@ if TYPE_CHECKING:
     from oarlock._controller.session import Session
     from oarlock._controller.supervision.supervisor import Supervisor
     from oarlock._controller.transfer.checkpoint_rules import SKIP, Split
+    from oarlock._controller.transfer.checkpoints import checkpoint_tensors
     from oarlock._store.client import Store
 else:
     # The subpackage would take the function's name whenever it was first imported.
@@ -84,6 +85,7 @@ _HOMES = {
     "Stream": "oarlock._controller.commands.api",
     "SKIP": "oarlock._controller.transfer.checkpoint_rules",
     "Split": "oarlock._controller.transfer.checkpoint_rules",
+    "checkpoint_tensors": "oarlock._controller.transfer.checkpoints",
     "Group": "oarlock._collectives.group",
     "hosts_from_env": "oarlock._controller.placement.host_list",
     "Ref": "oarlock._controller.commands.refs",
@@ -132,6 +134,7 @@ __all__ = [
     "broadcast",
     "broadcast_object",
     "busy",
+    "checkpoint_tensors",
     "gather",
     "gather_object",
     "gatherv",

@@ -278,6 +278,16 @@ def test_a_damaged_or_missing_file_is_named(tmp_path, name):
         Checkpoint(folder)
 
 
+def test_the_weights_are_the_files_that_load_checkpoint_chooses(tmp_path):
+    folder = write_model(tmp_path)
+    save_file({name: array + 1 for name, array in WEIGHTS.items()}, tmp_path / "old.safetensors")
+    index = {"weight_map": dict.fromkeys(WEIGHTS, "old.safetensors")}
+    (tmp_path / "model.safetensors.index.json").write_text(json.dumps(index))
+    assert np.array_equal(Checkpoint(folder).shard(0, 1)["wte.weight"], WEIGHTS["wte.weight"])
+    (tmp_path / "model.safetensors").unlink()
+    assert np.array_equal(Checkpoint(folder).shard(0, 1)["wte.weight"], WEIGHTS["wte.weight"] + 1)
+
+
 def test_the_command_prints_text_and_speed(tmp_path):
     prompt = "[bold]é"
     result = run_demo(prompt, "--model", write_model(tmp_path), "--workers=2", f"--tokens={NEW_TOKENS}")

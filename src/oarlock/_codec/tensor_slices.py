@@ -17,6 +17,7 @@ from msgspec import Struct
 from oarlock._codec.tensors import dtype_named
 from oarlock._codec.values import LazyArray, bytes_of
 from oarlock._native import read_runs
+from oarlock._os.limits import exhaustion
 
 
 class FileVersion(Struct, frozen=True, array_like=True):
@@ -62,7 +63,15 @@ class SliceReader(LazyArray):
         super().__init__(dtype_named(part.dtype), tuple(shape))
 
     def read(self, start: int, stop: int) -> memoryview:
-        """Raises `OSError` or `ValueError`."""
+        """Raises `OSError`, `ValueError` or `ResourceExhausted`."""
+        try:
+            return self._read(start, stop)
+        except (OSError, MemoryError) as error:
+            if exhausted := exhaustion(error, f"the process that reads {self._part.path}"):
+                raise exhausted from error
+            raise
+
+    def _read(self, start: int, stop: int) -> memoryview:
         part, item_bytes = self._part, self.dtype.itemsize
         first = start // item_bytes
         items = np.empty(-(-stop // item_bytes) - first, self._stored)

@@ -6,23 +6,49 @@ import os
 from collections import defaultdict
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
 from oarlock._codec.tensor_slices import TensorSlice
+from oarlock._controller.transfer.checkpoint_files import find_tensors
 from oarlock._controller.transfer.checkpoint_rules import Rule as Rule
 from oarlock._controller.transfer.checkpoint_rules import Split, apply_rule, float_dtype_name, ranges_of
 from oarlock._controller.transfer.put_and_scatter import Share
-from oarlock._controller.transfer.safetensors_headers import read_headers
+from oarlock._controller.transfer.safetensors_headers import StoredTensor
 from oarlock._controller.transfer.shard_names import CheckpointShare
+from oarlock._os.limits import exhaustion
+
+
+class TensorInfo(NamedTuple):
+    """A tensor of a checkpoint, whose bytes start at `offset` in the file `path`."""
+
+    path: str
+    offset: int
+    dtype: str
+    shape: tuple[int, ...]
+
+
+def checkpoint_tensors(path: str | os.PathLike[str]) -> dict[str, TensorInfo]:
+    """The tensors that `load_checkpoint` finds at `path`. Reads only headers, and raises as that does."""
+    wholes = {name: tensor.whole for name, tensor in _tensors_of(path).items()}
+    return {name: TensorInfo(t.path, t.offset, t.dtype, t.stored_shape) for name, t in wholes.items()}
+
+
+def _tensors_of(path: str | os.PathLike[str]) -> dict[str, StoredTensor]:
+    try:
+        return dict(sorted(find_tensors(Path(path)).items()))
+    except (OSError, MemoryError) as error:
+        if exhausted := exhaustion(error, f"the process that reads {path}"):
+            raise exhausted from error
+        raise
 
 
 def shares_of(
     path: str | os.PathLike[str], rule: Rule | None, order: list[int], dtype: Any = None
 ) -> list[Share]:
-    """Reads only the headers. Raises `ValueError`, `TypeError` or `OSError`."""
-    dtype, tensors = float_dtype_name(dtype), dict(sorted(read_headers(Path(path)).items()))
+    """Reads only the headers. Raises `ValueError`, `TypeError`, `OSError` or `ResourceExhausted`."""
+    dtype, tensors = float_dtype_name(dtype), _tensors_of(path)
     slices: dict[int, dict[str, TensorSlice]] = {rank: {} for rank in order}
     for name, split in apply_rule({} if rule is None else rule, tensors).items():
         whole = tensors[name].whole
