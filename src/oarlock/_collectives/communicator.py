@@ -60,6 +60,7 @@ def break_off(health: StreamHealth, what: str, error: BaseException) -> NoReturn
     """Ends the generation: the others are part-way through, and this worker's links are out of step."""
     if isinstance(error, SessionEnded):
         raise error
+    health.worker.end_if_exhausted(error, f"finish {what}")
     if isinstance(error, ChannelError):
         how = "got damaged data" if isinstance(error, CorruptFrame) else "lost its link"
         health.fail(f"{how} in {what}: {error}")

@@ -90,6 +90,7 @@ class Links:
                 return neighbour.dial(hello, pipe_pair if spec.transport == "pipe" else make_pair, watch)
             return dial(spec.node_of(peer).address, self._secret, hello, watch)[0]
         except (ChannelError, Refused, OSError) as error:
+            health.worker.end_if_exhausted(error, f"connect to {spec.name(peer)}")
             health.fail(f"could not reach {spec.name(peer)}: {error}")
 
     def _await(self, peer: int, purpose: str, watch: Watch) -> ByteStream:

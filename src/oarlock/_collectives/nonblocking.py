@@ -19,6 +19,7 @@ from collections.abc import Callable
 
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.byte_stream import SLICE_S
+from oarlock._os.threads import start_thread
 from oarlock._os.timer import Timer
 from oarlock.errors import SessionEnded
 
@@ -54,8 +55,10 @@ class Request:
 class Driver:
     """Calls `step` while `has_work()`, on one thread at a time. It may block, and raise `SessionEnded`."""
 
-    def __init__(self, has_work: Callable[[], object], step: Callable[[], None]) -> None:
-        self._has_work, self._step = has_work, step
+    def __init__(
+        self, health: StreamHealth, has_work: Callable[[], object], step: Callable[[], None]
+    ) -> None:
+        self._health, self._has_work, self._step = health, has_work, step
         self._stepping = threading.Lock()
         self.owner: int | None = None
         """The thread that is in `step`."""
@@ -81,10 +84,17 @@ class Driver:
         if (timer := self._timer) is None:
             with self._starting:
                 if (timer := self._timer) is None:
-                    timer = Timer()
-                    threading.Thread(target=self._help, args=[timer], name=_HELPER_NAME, daemon=True).start()
-                    self._timer = timer
+                    timer = self._timer = self._start_helper()
         timer.set(delay_ns)
+
+    def _start_helper(self) -> Timer:
+        """The work is queued already, and peers may count on it, so a failure ends the generation."""
+        try:
+            start_thread(_HELPER_NAME, self._help, timer := Timer())
+        except Exception as error:
+            self._health.worker.end_if_exhausted(error, "start a nonblocking operation")
+            raise
+        return timer
 
     def note_wait(self, request: Request) -> None:
         """Learns from a caller that begins to wait, even for a request that is done."""
@@ -142,7 +152,7 @@ class CollectiveQueue:
         self._health = health
         self._tasks: deque[tuple[Callable[[], None], Request]] = deque()
         self._last: Request | None = None
-        self.driver = Driver(self._tasks.__len__, self._run_next)
+        self.driver = Driver(health, self._tasks.__len__, self._run_next)
 
     def submit(self, task: Callable[[], None]) -> Request:
         """`task` must not raise. One that another task submits runs at once, ahead of the queue."""

@@ -215,9 +215,10 @@ class PointToPoint:
             Writer(health, self._links, rank),
             Reader(health, self._links, rank),
         )
-        writing = Driver(sends.__len__, lambda: self._write(writer, sends.popleft()))
+        writing = Driver(health, sends.__len__, lambda: self._write(writer, sends.popleft()))
         posted = self._posted
         reading = Driver(
+            health,
             lambda: posted and any(rank in transfer.peers for transfer in posted[:]),
             lambda: self._dispatch(rank, *reader.read_header()),
         )

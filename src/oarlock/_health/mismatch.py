@@ -11,7 +11,7 @@ from oarlock._health.causes import blame, command_text, ranks_text
 from oarlock._health.stream_history import StreamHistory
 from oarlock._protocol.health import Failure, Wait
 from oarlock._protocol.spec import Spec
-from oarlock.errors import Cause, CollectiveMismatch
+from oarlock.errors import Cause, CollectiveMismatch, OutOfResources
 
 _KEPT_FAILURES = 64
 _COMPLETE_WITHIN_S = 0.5
@@ -65,7 +65,8 @@ class MismatchFinder:
         text = f"left {command_text(member, wait.command)} without entering its {wait.what}"
         if failure := member.failures.get(wait.command):
             text += f", because it raised:\n{failure.traceback}"
-        return blame(self._spec, CollectiveMismatch, member.rank, wait.command, text)
+        kind = OutOfResources if failure and failure.is_exhaustion else CollectiveMismatch
+        return blame(self._spec, kind, member.rank, wait.command, text)
 
     def _differed(self, member: StreamHistory, waits: dict[int, Wait], now: float) -> Cause | None:
         wait, passed = waits[member.rank], defaultdict(list)

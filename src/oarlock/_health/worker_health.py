@@ -10,7 +10,6 @@ import contextlib
 import os
 import select
 import socket
-import threading
 import time
 
 import msgspec
@@ -22,10 +21,12 @@ from oarlock._health.status_table import BEAT_NS, EXIT_AT_NS, PYTHON_BEAT_NS, ST
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.frames import FrameDecoder, unpack
 from oarlock._io.handshake import Hello
+from oarlock._os.limits import exhaustion
+from oarlock._os.threads import start_thread
 from oarlock._protocol.health import FROM_MONITOR, Failure, Fault
 from oarlock._protocol.spec import Spec
 from oarlock._protocol.timing import PING_S, now_ns, now_s
-from oarlock.errors import Cause, ChannelError
+from oarlock.errors import Cause, ChannelError, OutOfResources, ResourceExhausted
 
 _PYTHON_BEAT_S = 0.5
 _VERDICT_BYTES = 1 << 16
@@ -43,8 +44,21 @@ class WorkerHealth:
 
     def start_heartbeats(self) -> None:
         native = self._words[BEAT_NS:], self.table.head[EXIT_AT_NS:], int(PING_S * 1000)
-        threading.Thread(target=_native.beat, args=native, name="oarlock-heartbeat", daemon=True).start()
-        threading.Thread(target=self._beat_in_python, name="oarlock-health", daemon=True).start()
+        try:
+            start_thread("oarlock-heartbeat", _native.beat, *native)
+            start_thread("oarlock-health", self._beat_in_python)
+        except ResourceExhausted as error:
+            self.end_if_exhausted(error, "start")
+
+    def end_if_exhausted(self, error: BaseException, action: str) -> None:
+        """Returns unless `error` means that a resource has run out. Then it raises the monitor's verdict."""
+        if shortage := exhaustion(error, "it"):
+            text, host = f"{self.spec.name(self.rank)} could not {action}: {shortage}", self.table.node.host
+            fault, told = Fault(Cause.of(OutOfResources, text, rank=self.rank, host=host)), False
+            while True:
+                told = told or self.tell(fault)
+                self.await_lease()
+                time.sleep(_native.slice_ns() / 1e9)
 
     def _beat_in_python(self) -> None:
         poller = select.poll()
@@ -60,10 +74,8 @@ class WorkerHealth:
 
     def _peek_at_verdict(self) -> None:
         """A host's workers share the connection, so each only peeks. The bytes outlast the store."""
-        with (
-            contextlib.suppress(OSError, ChannelError),
-            socket.socket(fileno=os.dup(self._verdict_fd)) as sock,
-        ):
+        with contextlib.suppress(OSError, ChannelError, MemoryError), contextlib.ExitStack() as stack:
+            stack.callback((sock := socket.socket(fileno=self._verdict_fd)).detach)
             sock.setblocking(False)  # Or Python would wait for any default timeout that user code has set.
             for frame in FrameDecoder().feed(sock.recv(_VERDICT_BYTES, socket.MSG_PEEK)):
                 self._end(unpack(frame[3], FROM_MONITOR).cause)

@@ -47,6 +47,13 @@ def populate(memory: memoryview) -> None:
     _libc.madvise(address - address % mmap.PAGESIZE, memory.nbytes, _MADV_POPULATE_WRITE)
 
 
+def map_file(fd: int, size_bytes: int, offset: int = 0) -> memoryview:
+    """Shared, also with forked children. The file stays the caller's, and must be long enough."""
+    pages = Pages(size_bytes, huge=False)
+    _map(pages._address, size_bytes, mmap.MAP_SHARED | _MAP_FIXED, fd, offset)
+    return pages.view()
+
+
 class Pages:
     """Private memory, until a file is mapped over it."""
 

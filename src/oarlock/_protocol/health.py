@@ -149,6 +149,7 @@ class Failure(Struct, tag=True):
     root: int
     traceback: str
     stream: int = 0
+    is_exhaustion: bool = False
 
 
 class HostReport(Struct, tag=True):

@@ -80,6 +80,8 @@ class Arrived(Struct, array_like=True):
     """Hosts that could not be reached, fell silent or sent wrong bytes."""
     busy: list[str] = []
     """Hosts that had too many readers, and may be asked again."""
+    exhausted: str = ""
+    """If set, the worker has no room for the push and will hang up. It names the limit."""
 
 
 SHARD_REQUEST, ARRIVED = decoder_for(ShardRequest), decoder_for(Arrived)

@@ -7,12 +7,11 @@ nothing. Every word has one writer.
 from __future__ import annotations
 
 import enum
-import mmap
 import os
 
 from oarlock._io.ring import RingStream
 from oarlock._os.memfd import memory_file
-from oarlock._os.pages import populate
+from oarlock._os.pages import map_file, populate
 from oarlock._protocol.commands import MAX_STREAMS, WINDOW_BYTES
 
 _PAGE_BYTES = 1 << 16
@@ -47,7 +46,7 @@ class QueueMemory:
 
     def __init__(self, fd: int, workers: int, stream: int = 0) -> None:
         size_bytes = _stream_bytes(workers)
-        memory = memoryview(mmap.mmap(fd, size_bytes, offset=stream * size_bytes))
+        memory = map_file(fd, size_bytes, stream * size_bytes)
         self.watched = memory[:8].cast("q")
         """One word, set while the controller itself watches workers finish, so they need not notify."""
         self.load = memory[_LINE_BYTES:][:8].cast("q")

@@ -20,7 +20,7 @@ from oarlock._os.memfd import memory_file, seal
 from oarlock._os.pages import Pages
 from oarlock._protocol.shard_cache import CHUNK_INDEX, DROP, FILL, FIND, KEEP, chunk_bounds
 from oarlock._protocol.transfer import Shard
-from oarlock.errors import ChannelError
+from oarlock.errors import ChannelError, ResourceExhausted
 
 AGENT_TIMEOUT_S = 2.0
 _SUSPECTED_TIMEOUT_S, _SUSPECT_FOR_S = 0.1, 10.0
@@ -36,16 +36,17 @@ class CacheClient:
         return _SUSPECTED_TIMEOUT_S if time.monotonic() < self._suspected_until else AGENT_TIMEOUT_S
 
     def tell(self, route: str, name: str, *fds: int) -> None:
-        with contextlib.suppress(ChannelError):
+        with contextlib.suppress(ChannelError, ResourceExhausted):
             self._agent.send(Hello(route, body=name.encode()), fds, deadline(self._timeout_s, "the agent"))
 
     @contextlib.contextmanager
     def find(self, name: str, watch: Watch) -> Iterator[int | None]:
         """Gives the descriptor of the sealed file of that name, which nobody has checked yet, or None."""
-        near, far = FdSocket.pair()
         fds: list[int] = []
         answered = False
-        with contextlib.closing(near), contextlib.suppress(ChannelError):
+        with contextlib.suppress(ChannelError, ResourceExhausted, OSError), contextlib.ExitStack() as stack:
+            near, far = FdSocket.pair()
+            stack.callback(near.close)
             watch = deadline(self._timeout_s, "the agent", watch)
             with contextlib.closing(far):
                 self._agent.send(Hello(FIND, body=name.encode()), [far.fd], watch)

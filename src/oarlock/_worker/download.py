@@ -8,15 +8,17 @@ still stuck in a file system.
 
 from __future__ import annotations
 
+import contextlib
 import threading
 import time
 from collections.abc import Callable, Sequence
 
 from oarlock._io.byte_stream import SLICE_S, Watch
+from oarlock._os.threads import start_thread
 from oarlock._protocol.transfer import ShardRequest, digest_of
 from oarlock._worker.shard_sources import Reader, Source, SourceBusy
 from oarlock._worker.staging import Staged
-from oarlock.errors import ChannelError, ChannelTimeout, OarlockError
+from oarlock.errors import ChannelError, ChannelTimeout, OarlockError, ResourceExhausted
 
 SOURCE_TIMEOUT_S = 2.0
 """For a source that owes bytes and sends none."""
@@ -54,13 +56,12 @@ class Download:
     def run(self, sources: Sequence[Source], watch: Watch) -> None:
         """Returns when the shard is complete, or its sources have given what they will."""
         jobs = [(source, threading.Lock()) for _ in range(self._threads_a_source) for source in sources]
-        threads = [
-            threading.Thread(target=self._work, args=job, name="oarlock-fetch", daemon=True) for job in jobs
-        ]
+        threads = []
         silence, missing = _Silence(), len(self._staged.missing)
         try:
-            for thread in threads:
-                thread.start()
+            with contextlib.suppress(ResourceExhausted):  # With none at all, the controller sends the shard.
+                for job in jobs:
+                    threads.append(start_thread("oarlock-fetch", self._work, *job))
             while not self._staged.complete.wait(SLICE_S) and any(thread.is_alive() for thread in threads):
                 watch()
                 moved, self._moved = self._moved or missing > (missing := len(self._staged.missing)), False

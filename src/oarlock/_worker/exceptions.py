@@ -8,6 +8,7 @@ from typing import Any
 
 from oarlock._codec.decoder import remedy_for
 from oarlock._codec.values import Serialized
+from oarlock._os.limits import exhaustion
 from oarlock._protocol.commands import Raised
 from oarlock.errors import clip, rebuild_exception
 
@@ -40,4 +41,6 @@ def describe(error: BaseException, rank: int, key: int) -> Raised:
     while frames and frames.tb_frame.f_globals.get("__name__") in _RUNTIME_MODULES:
         frames = frames.tb_next
     text = "".join(traceback.format_exception(type(error), error, frames)) + remedy_for(error)
+    if (shortage := exhaustion(error, "The worker")) and shortage is not error:
+        text += f"{shortage}.\n"
     return Raised(rank, key, clip(text), clip(type(error).__name__), _serialize(error))

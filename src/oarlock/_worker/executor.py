@@ -16,6 +16,7 @@ from oarlock._health.status_table import CORES, ENTERED_IN
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.frames import Payload
 from oarlock._native import SPIN_NS
+from oarlock._os.limits import exhaustion
 from oarlock._protocol import commands
 from oarlock._protocol.commands import (
     CALL,
@@ -192,7 +193,10 @@ class Executor:
             except BaseException as error:
                 self._replier.failure(commands.NO_VALUE, fetch, self._describe(command, error))
             else:
-                self._replier.value(fetch, prepared)
+                try:
+                    self._replier.value(fetch, prepared)
+                except MemoryError as error:  # A frame is made before any of it is written.
+                    self._replier.failure(commands.NO_VALUE, fetch, self._describe(command, error))
         self._acknowledge(number)
 
     def _acknowledge(self, number: int) -> None:
@@ -242,7 +246,8 @@ class Executor:
 
     def _report(self, number: int, error: BaseException) -> Raised:
         health, raised = self._health, self._describe(number, error)
-        health.tell(Failure(health.rank, number, split_key(raised.root)[1], raised.traceback, health.stream))
+        root, is_exhaustion = split_key(raised.root)[1], bool(exhaustion(error))
+        health.tell(Failure(health.rank, number, root, raised.traceback, health.stream, is_exhaustion))
         self._replier.failure(commands.FAILURE, self._first_key + number, raised)
         if health.pending:
             health.pending()

@@ -6,10 +6,8 @@ import contextlib
 import faulthandler
 import logging
 import os
-import select
 import signal
 import socket
-import threading
 from dataclasses import dataclass
 from typing import NoReturn
 
@@ -17,16 +15,17 @@ from oarlock._collectives import api, context  # noqa: F401 (commands need `api`
 from oarlock._collectives.links import Links
 from oarlock._health.rendezvous import join
 from oarlock._health.status_table import JOINED, StatusTable
-from oarlock._health.stream_health import StreamHealth, start_health
+from oarlock._health.stream_health import start_health
 from oarlock._health.worker_store import WorkerStore
 from oarlock._io import tls
-from oarlock._io.byte_stream import ByteStream
 from oarlock._io.fd_passing import FdSocket
+from oarlock._os.threads import start_thread
 from oarlock._protocol.environment import LogLevels, set_log_levels
 from oarlock._protocol.spec import Member, Spec
 from oarlock._protocol.timing import KILL_AFTER_S
 from oarlock._torch import registration
 from oarlock._worker import preload, shutdown
+from oarlock._worker.inbox import Inbox
 from oarlock._worker.receiver import Receiver
 from oarlock._worker.streams import Streams
 from oarlock.errors import ChannelError, SessionEnded
@@ -64,15 +63,19 @@ class WorkerStart:
 def run_worker(start: WorkerStart) -> NoReturn:
     spec = start.spec
     tls.stop_forking(will_dial=len(spec.nodes) > 1 or spec.transport != "auto")
-    health = start_health(spec, start.rank, start.table, start.relay, start.verdict_fd)
-    _set_up_interpreter(start)
-    links = Links(health, start.secret, start.neighbours)
-    receiver = Receiver(health, start.secret, FdSocket(socket.socket(fileno=start.host_fds["shard cache"])))
-    streams = Streams(health, start.queue_fds, receiver)
-    acceptor = start.inbox, health, links, receiver, streams
-    threading.Thread(target=_accept_connections, args=acceptor, name="oarlock-accept", daemon=True).start()
+    try:
+        health = start_health(spec, start.rank, start.table, start.relay, start.verdict_fd)
+    except SessionEnded:
+        shutdown.exit_normally(KILL_AFTER_S)
+    streams = None
     with contextlib.suppress(SessionEnded):
         try:
+            _set_up_interpreter(start)
+            links = Links(health, start.secret, start.neighbours)
+            shard_cache = FdSocket(socket.socket(fileno=start.host_fds["shard cache"]))
+            receiver = Receiver(health, start.secret, shard_cache)
+            streams = Streams(health, start.queue_fds, receiver)
+            start_thread("oarlock-accept", Inbox(start.inbox, health, links, receiver, streams).run)
             store = WorkerStore(health, start.secret)
             context.install(health, store, links, start.node_memory)
             registration.install()
@@ -85,9 +88,13 @@ def run_worker(start: WorkerStart) -> NoReturn:
         except SessionEnded as error:
             health.check()
             health.fail(f"could not join: {error.cause}")
+        except Exception as error:
+            health.worker.end_if_exhausted(error, "go on" if health.words[JOINED] else "start")
+            raise
     cause = health.cause
     grace_s = max(KILL_AFTER_S, cause.exit_grace_s if cause else 0)
-    streams.join(grace_s / 4)
+    if streams:
+        streams.join(grace_s / 4)
     shutdown.exit_normally(grace_s)
 
 
@@ -104,26 +111,3 @@ def _set_up_interpreter(start: WorkerStart) -> None:
     if fallback := logging.lastResort:
         fallback.setLevel(logging.NOTSET)
         fallback.setFormatter(logging.Formatter(logging.BASIC_FORMAT))
-
-
-def _accept_connections(
-    inbox: FdSocket, health: StreamHealth, links: Links, receiver: Receiver, streams: Streams
-) -> None:
-    poller = select.poll()
-    poller.register(inbox.fd, select.POLLIN)
-    while True:
-        poller.poll()
-        if message := inbox.receive():
-            hello, stream = message[0], ByteStream(message[1])
-            try:
-                if hello.route == "stream":
-                    streams.open(hello, stream)
-                    continue
-                if not stream.fds:
-                    raise OSError("it has run out of file descriptors: raise its limit with ulimit -n")
-                links.accept(hello, stream) if hello.route == "link" else receiver.accept(stream)
-            except ValueError:
-                stream.close()
-            except Exception as error:
-                with contextlib.suppress(SessionEnded):
-                    health.fail(f"could not accept a connection: {error}")

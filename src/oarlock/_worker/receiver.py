@@ -17,10 +17,12 @@ import msgspec
 
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.byte_stream import ByteStream, Inbound, Watch, read_frame, write_frame
-from oarlock._io.chunks import narrow, receive_chunks
+from oarlock._io.chunks import narrow, receive_chunks, send_chunks
 from oarlock._io.fd_passing import FdSocket
-from oarlock._io.frames import MESSAGE, unpack
+from oarlock._io.frames import MESSAGE, pack, unpack
 from oarlock._os.affinity import confined_to
+from oarlock._os.limits import exhaustion
+from oarlock._os.threads import start_thread
 from oarlock._protocol.transfer import (
     CHECKSUM_BYTES,
     MAX_MESSAGE_BYTES,
@@ -37,9 +39,9 @@ from oarlock._worker.download import Download
 from oarlock._worker.shard_memory import Memory
 from oarlock._worker.shard_sources import FileSource, HostSource, Source
 from oarlock._worker.staging import Staged
-from oarlock.errors import ChannelError, CorruptFrame, SessionEnded
+from oarlock.errors import ChannelError, CorruptFrame, ResourceExhausted, SessionEnded
 
-_REPORT_S = 0.1
+_REPORT_S = _LINGER_S = 0.1
 
 
 class _Connection:
@@ -87,6 +89,8 @@ class Receiver:
         self._lock = threading.Lock()
         self._staged: dict[int, Staged] = {}
         self._discarded: set[int] = set()
+        self._sink = memoryview(bytearray(1 << 16))
+        """For the bytes of a refused push. It is made now, since there may be no memory then."""
 
     def take(self, transfer: int) -> memoryview:
         return self._staged.pop(transfer).block
@@ -97,20 +101,33 @@ class Receiver:
             self._staged.pop(transfer, None)
 
     def accept(self, stream: ByteStream) -> None:
-        threading.Thread(target=self._serve, args=(stream,), name="oarlock-transfer", daemon=True).start()
+        try:
+            start_thread("oarlock-transfer", self._serve, stream)
+        except ResourceExhausted as error:
+            self.refuse(stream, error)
+
+    def refuse(self, stream: ByteStream, error: Exception) -> None:
+        """Tells the controller what has run out, which fails only that push, and closes the connection."""
+        health = self._health
+        text = f"{health.spec.name(health.rank)} has no room for a push: {exhaustion(error, 'it') or error}"
+        with contextlib.closing(stream), contextlib.suppress(ChannelError):
+            send_chunks(stream, [pack(Arrived([], True, exhausted=text))], lambda _: health.check())
+            # Closing with bytes unread resets the connection, which could lose the answer.
+            while stream.rest(_LINGER_S) and stream.read_into([self._sink]) != 0:
+                health.check()
 
     def _serve(self, stream: ByteStream) -> None:
-        connection = _Connection(stream, self._health.check)
         with contextlib.suppress(SessionEnded), contextlib.closing(stream):
             try:
+                connection = _Connection(stream, self._health.check)
                 while True:
                     self._fetch(connection, connection.next_fetch())
             except CorruptFrame as error:
                 self._health.fail(f"could not receive a push: {error}")
             except ChannelError:
                 pass  # The controller has given the push up or will report the link: only it knows which.
-            except (MemoryError, OSError) as error:
-                self._health.fail(f"has no room for a push: {error}")
+            except (MemoryError, OSError, ResourceExhausted) as error:
+                self.refuse(stream, error)
 
     def _fetch(self, connection: _Connection, request: ShardRequest) -> None:
         shard, source = request.shard, request.source

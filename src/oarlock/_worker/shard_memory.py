@@ -21,6 +21,7 @@ from oarlock._codec.values import allocate
 from oarlock._collectives.ring_transport import trim_rings
 from oarlock._compat import Finalizer
 from oarlock._os.pages import Pages
+from oarlock._os.threads import start_thread
 
 SPARE_S = 1.0
 TIDY_S = 30.0
@@ -51,7 +52,7 @@ class Memory:
         self._spares: list[_Spare] = []
         self._looking = False
         tidy_at_s = time.monotonic() + (1 + phase) * TIDY_S
-        threading.Thread(target=self._sweep, args=(tidy_at_s,), name="oarlock-sweep", daemon=True).start()
+        start_thread("oarlock-sweep", self._sweep, tidy_at_s)
 
     def block(self, size_bytes: int) -> memoryview:
         """Its contents are unspecified."""

@@ -2,16 +2,19 @@
 
 from __future__ import annotations
 
+import contextlib
 import os
 import threading
 from collections.abc import Sequence
 
 from oarlock._io.byte_stream import SLICE_S, Watch
 from oarlock._os.pages import Pages
+from oarlock._os.threads import start_thread
 from oarlock._protocol.shard_cache import chunk_bounds, chunk_count
 from oarlock._protocol.transfer import Shard, digest_of
 from oarlock._worker.cached_shards import CacheClient, NewEntry
 from oarlock._worker.shard_memory import Memory
+from oarlock.errors import ResourceExhausted
 
 _CHUNKS_A_THREAD = 8
 
@@ -27,10 +30,11 @@ class Staged:
 
     @classmethod
     def empty(cls, shard: Shard, memory: Memory, cache: CacheClient) -> Staged:
-        if not shard.shared:
-            return cls(memory.block(shard.size_bytes))
-        entry = NewEntry(cache, shard)
-        return cls(memory.view(entry.pages), entry)
+        if shard.shared:
+            with contextlib.suppress(OSError):  # Out of descriptors or file size. Sharing only saves time.
+                entry = NewEntry(cache, shard)
+                return cls(memory.view(entry.pages), entry)
+        return cls(memory.block(shard.size_bytes))
 
     @classmethod
     def cached(cls, shard: Shard, fd: int, memory: Memory) -> Staged | None:
@@ -70,19 +74,19 @@ class Staged:
 
     def matching(self, chunks: list[int], digests: list[bytes], threads: int, watch: Watch) -> list[int]:
         """Those of `chunks` that match their digests. Calls `watch` as the work gets on."""
-        threads, good = max(1, min(threads, len(chunks) // _CHUNKS_A_THREAD)), list[int]()
+        unchecked, good = iter(list(zip(chunks, digests, strict=True))), list[int]()
 
-        def check(part: int) -> None:
-            for index, digest in zip(chunks[part::threads], digests[part::threads], strict=True):
+        def check(after_each: Watch) -> None:
+            for index, digest in unchecked:
                 if digest_of([self.block[slice(*chunk_bounds(len(self.block), index))]]) == digest:
                     good.append(index)
-                if not part:
-                    watch()
+                after_each()
 
-        helpers = [threading.Thread(target=check, args=[part], daemon=True) for part in range(1, threads)]
-        for helper in helpers:
-            helper.start()
-        check(0)
+        helpers = []
+        with contextlib.suppress(ResourceExhausted):  # Fewer threads only take longer.
+            for _ in range(1, min(threads, len(chunks) // _CHUNKS_A_THREAD)):
+                helpers.append(start_thread("oarlock-verify", check, lambda: None))
+        check(watch)
         for helper in helpers:
             while helper.is_alive():
                 helper.join(SLICE_S)

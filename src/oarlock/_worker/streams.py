@@ -6,6 +6,7 @@ A thread that user code starts belongs to the stream of the thread that started 
 from __future__ import annotations
 
 import contextlib
+import errno
 import functools
 import importlib
 import sys
@@ -18,6 +19,7 @@ from oarlock._health.stream_health import StreamHealth
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.handshake import Hello
 from oarlock._native import set_home
+from oarlock._os.threads import start_thread
 from oarlock._protocol.commands import MAX_STREAMS
 from oarlock._queues.memory import QueueMemory
 from oarlock._worker.command_source import ChannelSource, RingSource
@@ -49,7 +51,7 @@ class Streams:
         elif channel.fds:
             source = ChannelSource(health, channel)
         else:
-            raise OSError("it has run out of file descriptors: raise its limit with ulimit -n")
+            raise OSError(errno.EMFILE, "its channel did not arrive")
         return Executor(health, source, Replier(health, memory, channel, self._doorbell), self._receiver)
 
     def run(self) -> None:
@@ -65,11 +67,11 @@ class Streams:
         if not self._threads:
             _make_threads_inherit_streams()
             # NumPy imports it at the first use, and that can fail when two threads make it together.
-            importlib.import_module("numpy.random")
+            with contextlib.suppress(ImportError, OSError, MemoryError):  # A stream needs less than it does.
+                importlib.import_module("numpy.random")
         sys.setswitchinterval(min(sys.getswitchinterval(), _SWITCH_INTERVAL_S))
-        arguments, name = (health, self._connect(health, channel)), f"oarlock-stream{health.stream}"
-        self._threads.append(threading.Thread(target=_run_stream, args=arguments, name=name, daemon=True))
-        self._threads[-1].start()
+        executor = self._connect(health, channel)
+        self._threads.append(start_thread(f"oarlock-stream{health.stream}", _run_stream, health, executor))
 
     def join(self, timeout_s: float) -> bool:
         """Once the generation has ended, waits for the further streams. Returns whether all have stopped."""
@@ -123,4 +125,5 @@ def _run_stream(health: StreamHealth, executor: Executor) -> None:
         except ChannelError as error:
             health.fail(f"lost its link with the controller: {error}")
         except BaseException as error:  # The worker lives on, so nobody else would notice.
+            health.worker.end_if_exhausted(error, f"go on with stream {health.stream}")
             health.fail(f"could not go on with stream {health.stream}: {error!r}")

@@ -30,7 +30,7 @@ from oarlock._protocol.transfer import (
     FromController,
     ShardRequest,
 )
-from oarlock.errors import Cause, ChannelError, LinkFailed, Refused
+from oarlock.errors import Cause, ChannelError, LinkFailed, Refused, ResourceExhausted
 
 _WIDE_PIPE_BYTES, _IDLE_PIPE_BYTES = 1 << 20, 1 << 16
 
@@ -120,7 +120,13 @@ class Exchange:
     def _on_the_link(self) -> Iterator[None]:
         try:
             with self._owed:
-                yield
+                try:
+                    yield
+                except ChannelError:
+                    # A worker that refuses a push says why before it hangs up. A failed reader has no more.
+                    with contextlib.suppress(ChannelError, ValueError):
+                        self._read_answers()
+                    raise
         except BaseException as error:
             self.close()
             if not isinstance(error, ChannelError | Refused):
@@ -139,6 +145,8 @@ class Exchange:
         self._check()
         while self._answer and self._answer.advance():
             answer: Arrived = unpack(self._answer.payload, ARRIVED)
+            if answer.exhausted:
+                raise ResourceExhausted(answer.exhausted)
             self._answer = (
                 None if answer.final else Inbound(self._answer.stream, limit_bytes=MAX_MESSAGE_BYTES)
             )

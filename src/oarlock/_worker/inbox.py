@@ -1,0 +1,93 @@
+"""Takes the connections that the relay and neighbours pass to this worker, and hands each to its user.
+
+The kernel closes a passed descriptor for which there is no room, and its dialler would blame the link. So a
+message is taken only once its descriptors are known to fit, and a few are kept in reserve to make room.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import errno
+import os
+import select
+import socket
+
+from oarlock._collectives.links import Links
+from oarlock._health.stream_health import StreamHealth
+from oarlock._io.byte_stream import ByteStream
+from oarlock._io.fd_passing import FdSocket
+from oarlock._worker.receiver import Receiver
+from oarlock._worker.streams import Streams
+from oarlock.errors import ChannelError, SessionEnded
+
+_FDS_A_CONNECTION = 2
+
+
+def _no_descriptors() -> OSError:
+    return OSError(errno.EMFILE, os.strerror(errno.EMFILE))
+
+
+class Inbox:
+    def __init__(
+        self, inbox: FdSocket, health: StreamHealth, links: Links, receiver: Receiver, streams: Streams
+    ) -> None:
+        self._inbox, self._health = inbox, health
+        self._links, self._receiver, self._streams = links, receiver, streams
+        self._reserve: list[int] = []
+        self._refill()
+
+    def run(self) -> None:
+        poller = select.poll()
+        poller.register(self._inbox.fd, select.POLLIN)
+        with contextlib.suppress(SessionEnded):
+            try:
+                while poller.poll():
+                    self._accept()
+                    self._refill()
+            except SessionEnded:
+                raise
+            except ChannelError:
+                pass  # The relay has gone, which this worker's health reports.
+            except Exception as error:
+                self._health.worker.end_if_exhausted(error, "accept a connection")
+                self._health.fail(f"could not accept a connection: {error}")
+
+    def _accept(self) -> None:
+        if is_short := not self._next_fits():
+            while self._reserve:
+                os.close(self._reserve.pop())
+            if not self._next_fits():
+                raise _no_descriptors()
+        if not (message := self._inbox.receive()):
+            return
+        hello, stream = message[0], ByteStream(message[1])
+        try:
+            if hello.route == "stream":
+                self._streams.open(hello, stream)
+            elif not stream.fds:
+                raise _no_descriptors()
+            elif hello.route == "link":
+                self._links.accept(hello, stream)
+            elif is_short:
+                self._receiver.refuse(stream, _no_descriptors())
+            else:
+                self._receiver.accept(stream)
+        except ValueError:
+            stream.close()
+
+    def _next_fits(self) -> bool:
+        """Peeking gives copies of the next message's descriptors, and leaves the message in its queue."""
+        room_bytes, peek = socket.CMSG_SPACE(4 * _FDS_A_CONNECTION), socket.MSG_PEEK | socket.MSG_CMSG_CLOEXEC
+        try:
+            _, rights, flags, _ = self._inbox.sock.recvmsg(1, room_bytes, peek)
+        except (BlockingIOError, ConnectionResetError):
+            return True
+        for _, _, fds in rights:
+            for fd in memoryview(fds).cast("i"):
+                os.close(fd)
+        return not flags & socket.MSG_CTRUNC
+
+    def _refill(self) -> None:
+        with contextlib.suppress(OSError):
+            while len(self._reserve) < _FDS_A_CONNECTION:
+                self._reserve.append(os.eventfd(0))
