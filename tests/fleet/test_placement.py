@@ -62,7 +62,7 @@ def test_a_hosts_file_reads_the_same_however_it_was_saved(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "line", ["a slots=8", "a:0", "a:65536", "a:", ":80", "a,7420", "http://a:1", "[a]:1"]
+    "line", ["a slots=many", "a:0", "a:65536", "a:", ":80", "a,7420", "http://a:1", "[a]:1"]
 )
 def test_a_bad_line_in_a_hosts_file_is_named(tmp_path, line):
     (tmp_path / "hosts").write_text(f"good\n{line}\n")
@@ -227,10 +227,9 @@ def test_a_living_controller_keeps_its_slots_between_generations_and_through_a_f
         assert leased(pair.hosts) == [2, 2]
 
 
-@pytest.mark.parametrize("line", ["n1:8", "n1 slots=8", "n1 max_slots = 8"])
-def test_a_line_of_an_mpi_host_file_is_refused_with_the_remedy(tmp_path, line):
-    (tmp_path / "hosts").write_text(f"{line}\n")
-    with pytest.raises(ValueError, match=r"line 1: .*MPI.*Agents know their slots"):
+def test_a_line_of_an_mpich_host_file_is_refused_with_the_remedy(tmp_path):
+    (tmp_path / "hosts").write_text("n1:8\n")
+    with pytest.raises(ValueError, match=r"line 1: .*MPI.*Write n1 slots=8"):
         read_hosts(tmp_path / "hosts")
 
 
@@ -243,6 +242,6 @@ def test_a_hosts_file_is_followed_except_while_it_is_broken(tmp_path, monkeypatc
     (path := tmp_path / "hosts").write_text("a")
     monkeypatch.setenv("OARLOCK_HOSTS", str(path))
     lists = HostList(path), HostList(oarlock.hosts_from_env())
-    for text in ("a\nb", "", "a\nb c"):
+    for text in ("a\nb", "", "a\nb c:"):
         path.write_text(text)
         assert [each.read() for each in lists] == [["a:7420", "b:7420"]] * 2

@@ -4,6 +4,7 @@ import contextlib
 import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import ANY
 
 import pytest
 from hypothesis import given, settings
@@ -80,7 +81,7 @@ def credentials(greeting, role=b"dialler"):
 
 def test_a_hello_arrives_as_it_was_sent(connector):
     hello = Hello("route", "generation", 63, bytes(range(256)) * 200)
-    assert connector.dial(hello) == Answer("g")
+    assert connector.dial(hello) == Answer("g", listener=ANY)
     assert connector.admitted[-1] == hello
 
 
@@ -98,7 +99,7 @@ def test_junk_from_a_stranger_is_never_admitted(connector, data):
     with connector.connect() as sock:
         assert not any(finish(sock, data + pack(Hello("route")))[GREETING_BYTES:])
     assert not connector.admitted
-    assert connector.dial() == Answer("g")
+    assert connector.dial() == Answer("g", listener=ANY)
 
 
 @fuzz
@@ -108,7 +109,7 @@ def test_junk_in_place_of_a_hello_is_never_admitted(connector, data):
     with connector.connect() as sock:
         finish(sock, credentials(receive(sock, GREETING_BYTES)) + data)
     assert not connector.admitted
-    assert connector.dial() == Answer("g")
+    assert connector.dial() == Answer("g", listener=ANY)
 
 
 def test_a_handshake_cut_anywhere_replayed_or_in_the_wrong_role_is_not_admitted(connector):
@@ -130,7 +131,7 @@ def test_silent_strangers_are_dropped_when_too_many_or_too_old(connector, monkey
     monkeypatch.setattr(acceptor, "MAX_UNAUTHENTICATED", 4)
     with contextlib.ExitStack() as stack:
         strangers = [stack.enter_context(connector.connect()) for _ in range(10)]
-        assert connector.dial() == Answer("g")
+        assert connector.dial() == Answer("g", listener=ANY)
         assert len(receive(strangers[0], 1000)) == GREETING_BYTES
         monkeypatch.setattr(acceptor, "HANDSHAKE_TIMEOUT_S", 0.1)
         assert len(receive(strangers[-1], 1000)) == GREETING_BYTES

@@ -15,6 +15,7 @@ import time
 from collections.abc import Callable, Sequence
 from typing import Self, TypeAlias
 
+from oarlock._io.addresses import listen_on_loopback
 from oarlock._io.frames import encode_header, hangup
 from oarlock._native import SLICE_NS, FrameReader, slice_ns, write_buffers
 from oarlock.errors import ChannelError, ChannelTimeout
@@ -121,7 +122,12 @@ def broken(error: OSError) -> ChannelError:
 
 def pipe_pair() -> tuple[ByteStream, ByteStream]:
     """Two ends joined by a real pipe each way."""
-    (read_a, write_b), (read_b, write_a) = os.pipe(), os.pipe()
+    read_a, write_b = os.pipe()
+    try:
+        read_b, write_a = os.pipe()
+    except OSError:
+        ByteStream([read_a, write_b]).close()
+        raise
     return ByteStream([read_a, write_a]), ByteStream([read_b, write_b])
 
 
@@ -134,15 +140,16 @@ def socket_pair() -> tuple[ByteStream, ByteStream]:
 
 def tcp_pair() -> tuple[ByteStream, ByteStream]:
     """Two ends of one loopback TCP connection, both in this process."""
-    with socket.create_server(("127.0.0.1", 0)) as listener:
+    with listen_on_loopback() as listener, socket.socket(listener.family) as near:
         listener.settimeout(5)
-        near = socket.create_connection(listener.getsockname(), timeout=5)
+        near.settimeout(5)
+        near.connect(listener.getsockname())
         while (accepted := listener.accept())[1] != near.getsockname():
             accepted[0].close()
-    # Left to itself the kernel grows these to many megabytes, all of which a relay would then read at once.
-    for sock, option in itertools.product((near, accepted[0]), (socket.SO_SNDBUF, socket.SO_RCVBUF)):
-        sock.setsockopt(socket.SOL_SOCKET, option, 1 << 18)
-    return ByteStream.of(near), ByteStream.of(accepted[0])
+        # Left to itself the kernel grows these to many megabytes, all of which a relay would read at once.
+        for sock, option in itertools.product((near, accepted[0]), (socket.SO_SNDBUF, socket.SO_RCVBUF)):
+            sock.setsockopt(socket.SOL_SOCKET, option, 1 << 18)
+        return ByteStream.of(near), ByteStream.of(accepted[0])
 
 
 class Outbound:

@@ -8,11 +8,11 @@ from __future__ import annotations
 
 import contextlib
 import errno
-import ipaddress
 import socket
 from collections.abc import Sequence
 from typing import Any
 
+from oarlock._io.addresses import is_loopback
 from oarlock._io.byte_stream import ByteStream, OnProgress, broken
 from oarlock._native import move_buffers
 from oarlock.errors import ChannelError, TruncatedFrame
@@ -55,7 +55,7 @@ def narrow(stream: ByteStream, buffers: bool = True) -> None:
             if sock.family == socket.AF_UNIX:
                 if buffers:
                     sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _LOOPBACK_BYTES)
-            elif ipaddress.ip_address(sock.getsockname()[0]).is_loopback:
+            elif is_loopback(sock.getsockname()[0]):
                 for option in (socket.SO_SNDBUF, socket.SO_RCVBUF) if buffers else ():
                     sock.setsockopt(socket.SOL_SOCKET, option, _LOOPBACK_BYTES)
                 # Where the default is BBR, its pacing costs timers and idle time, and here prevents no loss.

@@ -14,21 +14,22 @@ steps above, a frame's layout, `Hello` and `Answer` must stay as they are, but f
 
 from __future__ import annotations
 
-import contextlib
-import errno
 import hmac
 import os
-import select
 import socket
 import struct
 import sys
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Generator
 from typing import TypeAlias, TypeVar
 
 import msgspec
 
 from oarlock._io import tls
-from oarlock._io.byte_stream import ByteStream, Inbound, Watch, wait_ready
+from oarlock._io.addresses import connect, naming_limits
+from oarlock._io.addresses import join_address as join_address
+from oarlock._io.addresses import listen as listen
+from oarlock._io.addresses import split_address as split_address
+from oarlock._io.byte_stream import ByteStream, Inbound, Watch
 from oarlock._io.channel import Channel
 from oarlock._io.frames import decoder_for, hangup, pack, unpack
 from oarlock._os.limits import exhaustion
@@ -41,6 +42,7 @@ ANY_VERSION_ROUTES = frozenset({"status", "drain", "undrain", "stack"})
 
 _MAGIC, _TLS_MAGIC = b"OARLOCK\n", b"OARLOCK+"
 _GREETING_BYTES, _PROOF_BYTES = 96, 32
+_INSTANCE = os.urandom(8).hex()
 _T = TypeVar("_T")
 SOFTWARE = f"Oarlock {VERSION} on Python {sys.version_info.major}.{sys.version_info.minor}"
 
@@ -60,6 +62,8 @@ class Answer(msgspec.Struct):
     generation: str = ""
     refusal: str = ""
     ended: Cause | None = None
+    listener: str = ""
+    """Identifies the process that answers, by whichever name it was dialled."""
 
 
 HELLO, _ANSWER = decoder_for(Hello), decoder_for(Answer)
@@ -73,32 +77,6 @@ def encode_hello(hello: Hello) -> bytes:
     if len(frame := pack(hello)) > MAX_HELLO_BYTES:
         raise Refused(f"a {hello.route} request of {len(frame)} bytes is over the limit of {MAX_HELLO_BYTES}")
     return frame
-
-
-def split_address(address: str) -> tuple[str, int]:
-    host, _, port = address.rpartition(":")
-    if not host or not (port.isascii() and port.isdigit()) or int(port) > 65535:
-        raise ValueError(f"{address!r} is not an address of the form host:port")
-    return host.strip("[]"), int(port)
-
-
-def join_address(host: str, port: int) -> str:
-    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
-
-
-@contextlib.contextmanager
-def naming_limits() -> Iterator[None]:
-    """Raises `ResourceExhausted` in place of any error that means so."""
-    try:
-        yield
-    except (OSError, MemoryError) as error:
-        raise exhaustion(error) or error from None
-
-
-@naming_limits()
-def listen(host: str, port: int) -> socket.socket:
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
-    return socket.create_server((host, port), family=family, backlog=4096)
 
 
 def announce(what: str, listener: socket.socket) -> None:
@@ -170,31 +148,6 @@ def _write_small(stream: ByteStream, data: bytes) -> None:
         raise ChannelError("a new connection had no room for its handshake")
 
 
-def _connect(address: str, watch: Watch) -> ByteStream:
-    problem = ""
-    try:
-        for family, kind, _, _, target in socket.getaddrinfo(
-            *split_address(address), type=socket.SOCK_STREAM
-        ):
-            with socket.socket(family, kind) as sock:
-                sock.setblocking(False)
-                status = sock.connect_ex(target)
-                if status == errno.EINPROGRESS:
-                    wait_ready(sock.fileno(), select.POLLOUT, watch)
-                    status = sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
-                if not status:
-                    return ByteStream.of(sock)
-                problem = os.strerror(status)
-    except ChannelError:
-        raise
-    except (OSError, UnicodeError) as error:
-        if exhaustion(error):
-            raise
-        socket.socket(socket.AF_UNIX).close()  # A resolver that cannot open its files says "not known".
-        problem = str(error)
-    raise ChannelError(problem)
-
-
 def _introduce(
     stream: ByteStream, secret: bytes, hello: Hello, watch: Watch
 ) -> Generator[None, None, Answer]:
@@ -242,7 +195,8 @@ def dial(
     For `is_bulk`, here and in `Acceptor`, see `tls.secure`.
     """
     try:
-        stream = _connect(address, watch)
+        with connect(address, watch) as sock:
+            stream = ByteStream.of(sock)
         try:
             if folder := tls.folder():
                 _finish(_read_exactly(stream, len(_TLS_MAGIC), _TLS_MAGIC), stream, watch)
@@ -302,5 +256,5 @@ def examine(stream: ByteStream, secret: bytes, admit: Callable[[Hello], Admissio
         answer, taker = admit(hello)
     else:
         answer, taker = Answer(refusal=f"it runs {SOFTWARE}, but this end runs {software}"), None
-    _write_small(stream, pack(answer))
+    _write_small(stream, pack(msgspec.structs.replace(answer, listener=f"{_INSTANCE}-{os.getpid()}")))
     return taker

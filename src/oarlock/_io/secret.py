@@ -7,11 +7,19 @@ import os
 import secrets
 from pathlib import Path
 
+from oarlock._os.limits import exhaustion
 from oarlock.errors import Refused
 
 
+class NoSecret(Refused):
+    """There is none, and nowhere to keep one."""
+
+
 def token_path() -> Path:
-    return Path(os.environ.get("XDG_CONFIG_HOME") or Path.home() / ".config") / "oarlock" / "token"
+    try:
+        return Path(os.environ.get("XDG_CONFIG_HOME") or Path.home() / ".config") / "oarlock" / "token"
+    except RuntimeError:
+        raise NoSecret("this user has no home folder to keep a secret in: set OARLOCK_TOKEN") from None
 
 
 def load_secret() -> bytes:
@@ -25,7 +33,9 @@ def load_secret() -> bytes:
             raise Refused(f"other users can reach the secret in {path}: run chmod 600 on it")
         token = path.read_text(encoding="utf-8-sig").strip()
     except (OSError, UnicodeError) as error:
-        raise Refused(f"cannot keep a secret in {path} ({error}): set OARLOCK_TOKEN instead") from None
+        kind = Refused if os.path.exists(path) else NoSecret
+        problem = kind(f"cannot keep a secret in {path} ({error}): set OARLOCK_TOKEN instead")
+        raise exhaustion(error) or problem from None
     if not token:
         raise Refused(f"the secret in {path} is empty: delete the file or set OARLOCK_TOKEN")
     return token.encode()

@@ -21,10 +21,11 @@ import threading
 from collections.abc import Callable, Iterable
 from typing import ClassVar, TypeAlias
 
+from oarlock._io.addresses import naming_limits, normal_host
 from oarlock._io.byte_stream import ByteStream, socket_pair
-from oarlock._os.limits import exhaustion
+from oarlock._os.limits import exhaustion, tasks
 from oarlock._os.locks import interruptible
-from oarlock.errors import ChannelError, Refused
+from oarlock.errors import ChannelError, Refused, ResourceExhausted
 
 _PROGRAM = os.path.join(os.path.dirname(os.path.abspath(__file__)), "tls_tunnel.py")
 _OWNERS_SIGNALS = signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT
@@ -50,6 +51,7 @@ def _absolute(path: str) -> str:
     return path and os.path.abspath(path)
 
 
+@naming_limits()
 def check_files() -> None:
     """Raises `Refused` if TLS is on and its files cannot be used."""
     if path := folder():
@@ -59,7 +61,7 @@ def check_files() -> None:
             for listening in (False, True):
                 load_context(path, listening)
         except ValueError as error:
-            raise Refused(str(error)) from None
+            raise exhaustion(error.__context__ or error) or Refused(str(error)) from None
 
 
 def fork_tunnels(fork: Fork) -> None:
@@ -68,24 +70,25 @@ def fork_tunnels(fork: Fork) -> None:
     They inherit the loaded certificates too. Files that are at fault are reported to each dialler.
     """
     _Tunnel.fork = fork
-    with contextlib.suppress(Refused):
+    with contextlib.suppress(Refused, ResourceExhausted):
         check_files()
 
 
 def stop_forking(*, will_dial: bool) -> None:
     """Call it before starting threads or user code. With `will_dial`, first forks a tunnel that stays."""
     if will_dial and folder():
-        with contextlib.suppress(OSError):  # The first dial tries again, and reports it.
+        with contextlib.suppress(OSError, ResourceExhausted):  # The first dial tries again, and reports it.
             _tunnels[0].start(stay=True)
     _Tunnel.fork = None
 
 
+@naming_limits()
 def ends(stream: ByteStream) -> tuple[str, str]:
     """This end's IP address and the far end's, with or without TLS."""
     if isinstance(stream, Tunnelled):
         return stream.ends
     with socket.socket(fileno=os.dup(stream.read_fd)) as sock:
-        return sock.getsockname()[0], sock.getpeername()[0]
+        return normal_host(sock.getsockname()[0]), normal_host(sock.getpeername()[0])
 
 
 def secure(network: ByteStream, folder: str, *, listening: bool, is_bulk: bool = False) -> Tunnelled:
@@ -139,7 +142,10 @@ class _Tunnel:
         ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         with ours, theirs:
             fork, fd = _Tunnel.fork, theirs.fileno()
-            self._children.append(_fork(fork, fd, stay) if fork else _spawn(fd))
+            try:
+                self._children.append(_fork(fork, fd, stay) if fork else _spawn(fd))
+            except BlockingIOError:
+                raise ResourceExhausted(f"cannot start a TLS tunnel: out of {tasks()}") from None
             self._control = ByteStream.of(ours)
         return self._control
 

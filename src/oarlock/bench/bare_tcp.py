@@ -11,6 +11,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import oarlock
+from oarlock._io.addresses import listen
 
 from .meters import rounds
 
@@ -22,8 +23,7 @@ _CHUNK_BYTES = 1 << 20
 
 
 def _listen(host: str) -> socket.socket:
-    family = socket.getaddrinfo(host, 0, type=socket.SOCK_STREAM)[0][0]
-    listener = socket.create_server((host, 0), family=family)
+    listener = listen(host, 0)
     listener.settimeout(_TIMEOUT_S)
     return listener
 

@@ -5,7 +5,6 @@ from __future__ import annotations
 import os
 import time
 from collections.abc import Iterable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from typing import Annotated, Any
 
 import msgspec
@@ -18,12 +17,14 @@ from rich.text import Text
 from oarlock._controller.placement.connectors import Connector
 from oarlock._controller.placement.host_list import hosts_from_env, hosts_in_setting, parse_host
 from oarlock._controller.placement.reservation import ANSWER_S
+from oarlock._io.addresses import listen_on_loopback
 from oarlock._io.frames import decoder_for
 from oarlock._io.handshake import Hello
 from oarlock._io.secret import load_secret
+from oarlock._os.thread_pool import Pool
 from oarlock._protocol.agent import HOST_STATUS, Ending, HostStatus
 from oarlock._protocol.health import STATUS, MemberStatus, spans
-from oarlock.errors import OarlockError
+from oarlock.errors import OarlockError, ResourceExhausted
 
 _MAX_AT_ONCE = 256
 _STACK_S = 10
@@ -63,18 +64,25 @@ class Fleet(msgspec.Struct):
 
 
 def query_fleet(hosts: Sequence[str], secret: bytes) -> Fleet:
-    def ask(host: str) -> HostStatus | OarlockError:
+    def ask(connector: Connector) -> HostStatus | OarlockError:
         try:
-            status: HostStatus = Connector(host, secret).query(Hello("status"), HOST_STATUS, ANSWER_S)
+            status: HostStatus = connector.query(Hello("status"), HOST_STATUS, ANSWER_S)
+        except ResourceExhausted:
+            raise
         except OarlockError as error:
             return error
         return status
 
+    connectors, agents = [Connector(host, secret) for host in hosts], set()
     rows: list[HostRow] = []
     sessions: dict[tuple[str, str], SessionRow] = {}
     endings: list[Ending] = []
-    with ThreadPoolExecutor(_MAX_AT_ONCE) as pool:
-        for host, status in zip(hosts, pool.map(ask, hosts), strict=True):
+    with Pool(_MAX_AT_ONCE, "oarlock-status") as pool:
+        for connector, status in zip(connectors, pool.map(ask, connectors), strict=True):
+            host = connector.host
+            if (agent := connector.agent or host) in agents:
+                continue
+            agents.add(agent)
             if isinstance(status, OarlockError):
                 rows.append(HostRow(host, "unreachable", str(status)))
                 continue
@@ -208,8 +216,11 @@ def status(
         raise typer.BadParameter("name the session whose worker you mean", param_hint="--stack")
     if hosts is not None:
         addresses = hosts_in_setting(hosts, "--hosts")
+    elif os.environ.get("OARLOCK_HOSTS"):
+        addresses = hosts_from_env()
     else:
-        addresses = hosts_from_env() if os.environ.get("OARLOCK_HOSTS") else [parse_host("127.0.0.1")]
+        with listen_on_loopback() as loopback:
+            addresses = [parse_host(loopback.getsockname()[0])]
     secret = load_secret()
     fleet = query_fleet(addresses, secret)
     answered = any(row.state != "unreachable" for row in fleet.hosts)

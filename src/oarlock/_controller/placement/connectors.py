@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import ipaddress
 import os
 import secrets
 import select
@@ -15,15 +16,17 @@ from typing import TypeVar
 import msgspec
 
 from oarlock._io import tls
+from oarlock._io.addresses import join_address, listen_on_loopback, naming_limits, split_address
 from oarlock._io.byte_stream import ByteStream, Watch, deadline, pipe_pair, socket_pair
 from oarlock._io.channel import Channel
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.frames import unpack
-from oarlock._io.handshake import Hello, await_admission, dial, join_address, listen
-from oarlock._io.secret import load_secret, token_path
+from oarlock._io.handshake import Hello, await_admission, dial
+from oarlock._io.secret import NoSecret, load_secret
 from oarlock._os.cpu_limits import usable_cores
+from oarlock._os.limits import tasks
 from oarlock._protocol.environment import hash_seed, thread_counts
-from oarlock.errors import ChannelError, Refused
+from oarlock.errors import ChannelError, ResourceExhausted
 
 _T = TypeVar("_T")
 _EXIT_S = 2.0
@@ -33,12 +36,21 @@ class Connector:
     """An agent, reached over TCP. `host` is its name for people."""
 
     def __init__(self, address: str, secret: bytes, host: str = "") -> None:
-        self.address, self.secret, self.host = address, secret, host or address
+        self.address, self.secret, self.host = str(address), secret, str(host or address)
+        self._target, self.agent = self.address, ""
+        """Once it has answered, the agent's identity, which is the same under all of its names."""
+
+    def pin(self, ip: str) -> None:
+        """Dials only this address from now on. The name's others may be silent, or lead to other agents."""
+        if not ipaddress.ip_address(ip).is_link_local:  # That would lose its zone.
+            self._target = join_address(ip, split_address(self.address)[1])
 
     def open(self, hello: Hello, watch: Watch) -> ByteStream:
         """Blocks until the agent has admitted the stream. Raises `ChannelError` or `Refused`."""
         is_bulk = hello.route == "transfer"  # Importing its `ROUTE` would load NumPy before the agent starts.
-        return dial(self.address, self.secret, hello, watch, is_bulk=is_bulk)[0]
+        stream, answer = dial(self._target, self.secret, hello, watch, is_bulk=is_bulk)
+        self.agent = answer.listener
+        return stream
 
     def ends(self, stream: ByteStream) -> tuple[str, str]:
         """This end's IP address and the agent's, on a stream that `open` gave."""
@@ -56,6 +68,7 @@ class LocalConnector(Connector):
         super().__init__(agent.address, secret, "localhost")
         self._control, self._make_pair = agent.control, pipe_pair if pipes else socket_pair
 
+    @naming_limits()
     def open(self, hello: Hello, watch: Watch) -> ByteStream:
         stream = self._control.dial(hello, self._make_pair, watch)
         try:
@@ -66,16 +79,15 @@ class LocalConnector(Connector):
         return stream
 
     def ends(self, stream: ByteStream) -> tuple[str, str]:
-        return "127.0.0.1", "127.0.0.1"
+        ip = split_address(self.address)[0]
+        return ip, ip
 
 
 def local_secret() -> bytes:
     """The usual secret. With no home to keep one in, a new one that this process's children inherit."""
     try:
         return load_secret()
-    except Refused:
-        if os.path.exists(token_path()):
-            raise
+    except NoSecret:
         os.environ["OARLOCK_TOKEN"] = secrets.token_hex(32)
         return load_secret()
 
@@ -103,6 +115,7 @@ def agent_command(
 class LocalAgent:
     """An agent on loopback that dies with this process. It can be dialled at once, while it loads."""
 
+    @naming_limits()
     def __init__(self, slots: int, sharers: int, *, own_session: bool = True) -> None:
         """Linux schedules each terminal session as a group, and a yield hands a core over only within one.
 
@@ -111,18 +124,24 @@ class LocalAgent:
         """
         tls.check_files()
         self.control, theirs = FdSocket.pair()
-        with listen("127.0.0.1", 0) as listener, contextlib.closing(theirs):
-            self.address = join_address(*listener.getsockname())
-            command, environment = agent_command(listener, slots, sharers, owner_fd=theirs.fd)
-            self.process = subprocess.Popen(
-                command,
-                env=environment,
-                stdin=subprocess.DEVNULL,
-                pass_fds=(listener.fileno(), theirs.fd),
-                # Either way, Ctrl-C is for the controller alone.
-                start_new_session=own_session,
-                process_group=None if own_session else 0,
-            )
+        with contextlib.closing(theirs), contextlib.ExitStack() as on_error:
+            on_error.callback(self.control.close)
+            with listen_on_loopback() as listener:
+                self.address = join_address(*listener.getsockname()[:2])
+                command, environment = agent_command(listener, slots, sharers, owner_fd=theirs.fd)
+                try:
+                    self.process = subprocess.Popen(
+                        command,
+                        env=environment,
+                        stdin=subprocess.DEVNULL,
+                        pass_fds=(listener.fileno(), theirs.fd),
+                        # Either way, Ctrl-C is for the controller alone.
+                        start_new_session=own_session,
+                        process_group=None if own_session else 0,
+                    )
+                except BlockingIOError:
+                    raise ResourceExhausted(f"cannot start a local agent: out of {tasks()}") from None
+            on_error.pop_all()
 
     def wait_until_ready(self, timeout_s: float) -> None:
         """Until a session with default settings can start at once. Raises `ChannelError`."""

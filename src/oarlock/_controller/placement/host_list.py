@@ -10,7 +10,8 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import TypeAlias
 
-from oarlock._io.handshake import join_address, split_address
+from oarlock._io.addresses import join_address, normal_host, split_address
+from oarlock._os.limits import exhaustion
 from oarlock._protocol.agent import DEFAULT_PORT
 
 Hosts: TypeAlias = Iterable[str] | str | os.PathLike[str]
@@ -18,33 +19,43 @@ Hosts: TypeAlias = Iterable[str] | str | os.PathLike[str]
 
 _FIRST_UNPRIVILEGED_PORT = 1024
 _ADDRESS = re.compile(r"(?:tcp://)?(?:\[(?P<ip>[^\]]+)\]|(?P<name>\w[\w.-]*))(?::(?P<port>[0-9]{1,5}))?")
+_ENTRY = re.compile(r"(?:[\w.-]+@)?([^\s,]+)((?:\s+[\w-]+\s*=\s*[^\s,]*)*)")
+"""Open MPI's `user@host name=value ...`. The user is for ssh."""
+_SLOTS = re.compile(r"\s+(?:max[-_])?slots\s*=\s*([0-9]+)(?!\S)")
+
+
+class CappedHost(str):
+    """The address of a host on which one session may have at most `slots` workers."""
+
+    slots: int
 
 
 def parse_host(text: str) -> str:
+    why = ""
     try:
         if not (match := _ADDRESS.fullmatch(text)):
-            return join_address(str(ipaddress.IPv6Address(text)), DEFAULT_PORT)
-        port = int(match["port"] or DEFAULT_PORT)
-        # The resolver would take a bare number, which is probably a stray port, for an IP address.
-        if 0 < port < 65536 and not (match["name"] or "").isdigit():
-            return join_address(match["name"] or str(ipaddress.IPv6Address(match["ip"])), port)
-    except ValueError:
-        pass
-    raise ValueError(f"{text[:100]!r} is not an address of the form host or host:port")
+            return join_address(normal_host(str(ipaddress.IPv6Address(text))), DEFAULT_PORT)
+        host = normal_host(match["name"] or str(ipaddress.IPv6Address(match["ip"])))
+        if 0 < (port := int(match["port"] or DEFAULT_PORT)) < 65536:
+            return join_address(host, port)
+    except ValueError as error:
+        why = f": {error}" if match else ""
+    raise ValueError(f"{text[:100]!r} is not an address of the form host or host:port{why}")
 
 
-def _parse_entry(text: str) -> str:
-    """An entry of a file or a setting, which may have been written for MPI."""
-    if re.search(r"\s(max[-_])?slots\s*=", text):
-        raise ValueError(
-            f"{text[:100]!r} counts slots, as MPI does. Agents know their slots: name only the host"
-        )
+def _parse_entry(text: str, options: str) -> str:
+    """An entry of a file or a setting, which may have been written for MPI or DeepSpeed."""
     name, port = split_address(host := parse_host(text))
     if port < _FIRST_UNPRIVILEGED_PORT and not text.startswith("tcp://"):
         raise ValueError(
-            f"{text!r} looks like MPI's host:slots. Agents know their slots: write {name}, "
+            f"{text!r} looks like MPI's host:slots. Write {name} slots={port}, "
             f"or tcp://{host} if the agent does listen on port {port}"
         )
+    if unknown := _SLOTS.sub("", options).strip():
+        raise ValueError(f"{unknown[:100]!r} is not of the form slots=N or max_slots=N")
+    if options:
+        host = CappedHost(host)
+        host.slots = min(map(int, _SLOTS.findall(options)))
     return host
 
 
@@ -52,9 +63,7 @@ def _parse_lines(text: str, source: str) -> list[str]:
     hosts = []
     for number, line in enumerate(text.splitlines(), 1):
         try:
-            hosts += [
-                _parse_entry(each.strip()) for each in line.partition("#")[0].split(",") if each.strip()
-            ]
+            hosts += [_parse_entry(*entry) for entry in _ENTRY.findall(line.partition("#")[0])]
         except ValueError as error:
             raise ValueError(f"{source}, line {number}: {error}") from None
     return _distinct(hosts, source)
@@ -63,7 +72,11 @@ def _parse_lines(text: str, source: str) -> list[str]:
 def _distinct(hosts: list[str], source: str) -> list[str]:
     if not hosts:
         raise ValueError(f"{source} names no host")
-    return list(dict.fromkeys(hosts))
+    first: dict[str, str] = {}
+    for host in hosts:
+        if getattr(first.setdefault(host, host), "slots", None) != getattr(host, "slots", None):
+            raise ValueError(f"{source} names {host} twice with different slots: keep one")
+    return list(first)
 
 
 def read_hosts(hosts: Hosts) -> list[str]:
@@ -71,7 +84,8 @@ def read_hosts(hosts: Hosts) -> list[str]:
     if not isinstance(hosts, Iterable | os.PathLike):
         raise TypeError(f"hosts must be addresses or a file, not {hosts!r}: local_fleet simulates hosts")
     if not isinstance(hosts, str | os.PathLike):
-        return _distinct([parse_host(host) for host in hosts], "the host list")
+        parsed = [host if isinstance(host, CappedHost) else parse_host(host) for host in hosts]
+        return _distinct(parsed, "the host list")
     source = f"the hosts file {os.fspath(hosts)!r}"
     try:
         text = Path(hosts).read_text(encoding="utf-8-sig")
@@ -79,7 +93,7 @@ def read_hosts(hosts: Hosts) -> list[str]:
         raise ValueError(f"{source} is not UTF-8: save it in that encoding") from None
     except OSError as error:
         hint = f" (for addresses, pass {hosts.split(',')})" if isinstance(hosts, str) else ""
-        raise ValueError(f"cannot read {source}: {error.strerror}{hint}") from None
+        raise exhaustion(error) or ValueError(f"cannot read {source}: {error.strerror}{hint}") from None
     return _parse_lines(text, source)
 
 
@@ -119,7 +133,7 @@ def hosts_in_setting(text: str, source: str) -> list[str]:
 
 
 def hosts_from_env() -> list[str]:
-    """The hosts in `OARLOCK_HOSTS`: addresses between commas or on lines, or the path of a hosts file.
+    """The hosts in `OARLOCK_HOSTS`: addresses between commas or spaces, or the path of a hosts file.
 
     Raises `ValueError` if it is not set. A `Session` never reads the variable by itself.
     """

@@ -14,14 +14,18 @@ import socket
 import sys
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
 
 from oarlock._controller.placement.connectors import Connector
+from oarlock._controller.placement.host_list import CappedHost
 from oarlock._controller.placement.reservation import ANSWER_S, Reservation, ask_all
 from oarlock._io.byte_stream import deadline
+from oarlock._os.limits import exhaustion
 from oarlock._os.locks import interruptible
+from oarlock._os.threads import start_thread
 from oarlock._protocol.agent import Take
-from oarlock.errors import ChannelError, FleetFull, OarlockError, Refused
+from oarlock.errors import ChannelError, FleetFull, OarlockError, Refused, ResourceExhausted
 
 FIRST_BATCH, _LARGEST_BATCH = 16, 64
 _MAX_PENDING = 256
@@ -46,6 +50,8 @@ class HostProbe:
         self.pending: set[str] = set()
         self.offers: dict[str, Reservation] = {}
         self.capacities: dict[str, int] = {}
+        self.agents: dict[str, str] = {}
+        """Who answered to each name."""
         self.problems: dict[str, Exception] = {}
 
     def ask(self, host: str) -> None:
@@ -54,8 +60,10 @@ class HostProbe:
         while len(self.pending) >= _MAX_PENDING and self.hear(ANSWER_S):
             pass
         self.pending.add(host)
-        # A thread each, since resolving a name blocks.
-        threading.Thread(target=self._query, args=(host,), name="oarlock-probe", daemon=True).start()
+        try:
+            start_thread("oarlock-probe", self._query, host)  # A thread each, since resolving a name blocks.
+        except ResourceExhausted as error:
+            self._answers.put((host, error))
 
     def adopt(self, reservation: Reservation) -> None:
         """Takes over a reservation that is open already, with any slots that it holds."""
@@ -65,6 +73,7 @@ class HostProbe:
             reservation.close()
         else:
             self.offers[host], self.capacities[host] = reservation, reservation.capacity
+            self.agents[host] = reservation.connector.agent
 
     def _check(self) -> None:
         if self._closed:
@@ -75,8 +84,9 @@ class HostProbe:
         answer: Reservation | Exception
         try:
             answer = Reservation(Connector(host, self._secret), watch)
-        except (OarlockError, OSError) as error:
-            answer = error
+            answer.connector.pin(answer.ends[1])
+        except (OarlockError, OSError, MemoryError) as error:
+            answer = exhaustion(error) or error
         with self._lock:
             if not self._closed:
                 self._answers.put((host, answer))
@@ -95,7 +105,7 @@ class HostProbe:
             self.capacities.pop(host, None)
             return True
         self.problems.pop(host, None)
-        self.capacities[host] = answer.capacity
+        self.capacities[host], self.agents[host] = answer.capacity, answer.connector.agent
         if answer.free:
             self.offers[host] = answer
         else:
@@ -135,14 +145,21 @@ class SlotSearch:
     """One search for `slots`. With `replacing` they must be on one host, and that host is the best.
 
     Hosts in `suspected` are not waited for, and are used only when the others will not do.
+    `beside` are the session's other reservations, which count against a host's cap.
     """
 
     def __init__(
-        self, hosts: list[str], secret: bytes, slots: int, suspected: Collection[str], replacing: str = ""
+        self,
+        hosts: list[str],
+        secret: bytes,
+        slots: int,
+        suspected: Collection[str],
+        replacing: str = "",
+        beside: Iterable[Reservation] = (),
     ) -> None:
         self._hosts, self._slots, self._suspected, self._replacing = hosts, slots, suspected, replacing
         self._probe = HostProbe(secret)
-        self._order = list(hosts)
+        self._order, self._beside = list(hosts), list(beside)
         if len(hosts) > FIRST_BATCH:
             # A program that is run again looks at the same hosts first, and so finds the shards they keep.
             random.Random(ascii((socket.gethostname(), sys.argv, slots, replacing))).shuffle(self._order)
@@ -151,8 +168,33 @@ class SlotSearch:
     @property
     def fleet_too_small(self) -> bool:
         """Whether the hosts that have answered would not do even if all their slots were free."""
-        capacities = [slots for host, slots in self._probe.capacities.items() if host in self._hosts]
+        capacities = self._capacities().values()
         return (max(capacities, default=0) if self._replacing else sum(capacities)) < self._slots
+
+    def _capacities(self) -> dict[str, int]:
+        """The most that the search may have of each agent that has answered, under one of its names."""
+        probe, names = self._probe, defaultdict(list)
+        for host in self._hosts:
+            if host in probe.capacities:
+                names[probe.agents[host]].append(host)
+
+        def precedence(host: str) -> tuple[bool, ...]:
+            offer = probe.offers.get(host)
+            return bool(offer and offer.slots), host in self._suspected, host == self._replacing, bool(offer)
+
+        capacities = {}
+        for agent, hosts in names.items():
+            used = sum(each.slots for each in self._beside if each.connector.agent == agent)
+            caps = [max(0, host.slots - used) for host in hosts if isinstance(host, CappedHost)]
+            host = max(hosts, key=precedence)
+            capacities[host] = min([probe.capacities[host], *caps])
+        return capacities
+
+    def _rooms(self) -> dict[str, int]:
+        offers = self._probe.offers
+        return {
+            host: min(most, offers[host].room) for host, most in self._capacities().items() if host in offers
+        }
 
     def run(self, overdue: float, held: Iterable[Reservation] = ()) -> list[Reservation]:
         """Returns reservations in the host list's order. Asks every host at least once before it gives up.
@@ -194,7 +236,8 @@ class SlotSearch:
         for reservation in offers.values():
             reservation.poll()
         held_first = sorted(preference, key=lambda host: not offers[host].slots)
-        rooms = {host: offers[host].room for host in held_first if offers[host].room}
+        rooms = self._rooms()
+        rooms = {host: rooms[host] for host in held_first if rooms.get(host)}
         if self._replacing:
             rooms = {host: room for host, room in rooms.items() if room >= self._slots}
         trusted = {host: room for host, room in rooms.items() if host not in self._suspected}
@@ -203,7 +246,7 @@ class SlotSearch:
         shares = fewest_hosts(trusted, self._slots)
         if seen >= len(self._hosts):
             return shares or fewest_hosts(rooms, self._slots)
-        ideal = math.ceil(self._slots / max(self._probe.capacities.values(), default=1))
+        ideal = math.ceil(self._slots / max([1, *self._capacities().values()]))
         return shares if len(shares) <= ideal or seen >= _ENOUGH_SEEN else {}
 
     def _take(self, seen: int) -> dict[str, int]:
@@ -222,6 +265,9 @@ class SlotSearch:
 
     def _give_up_if_due(self, overdue: float) -> None:
         probe = self._probe
+        for error in probe.problems.values():
+            if isinstance(error, ResourceExhausted):
+                raise error
         refusals = [error for error in probe.problems.values() if isinstance(error, Refused)]
         capacities = probe.capacities.values()
         too_small = self.fleet_too_small
@@ -233,14 +279,19 @@ class SlotSearch:
         problems += [
             f"{host} did not answer" for host in probe.pending - {*probe.problems, *probe.capacities}
         ]
+        usable = self._capacities()
+        named = {probe.agents[host]: host for host in usable}
+        for host in filter(probe.capacities.__contains__, self._hosts):
+            if host not in usable:
+                problems.append(f"{host} is the same agent as {named[probe.agents[host]]}")
+            elif isinstance(host, CappedHost) and usable[host] < probe.capacities[host]:
+                problems.append(f"{host} is listed with slots={host.slots}")
         details = "".join(f"\n  {problem}" for problem in problems[:_MAX_PROBLEMS_SHOWN])
         if len(problems) > _MAX_PROBLEMS_SHOWN:
             details += f"\n  and {len(problems) - _MAX_PROBLEMS_SHOWN} more"
         if refusals and too_small:
             raise Refused(f"{len(refusals)} of {len(self._hosts)} hosts refused this controller:{details}")
-        found = (
-            f"{sum(reservation.room for reservation in probe.offers.values())} of {sum(capacities)} are free"
-        )
+        found = f"{sum(self._rooms().values())} of {sum(usable.values())} are free"
         where = f" on one host, to replace {self._replacing}" if self._replacing else ""
         raise FleetFull(
             f"{self._slots} slots are needed{where}, but {found} on the {len(capacities)} of "

@@ -142,7 +142,9 @@ class FleetPlacement(Placement):
     def reserve_room_to_move(self) -> None:
         """Holds as many more slots as are on draining hosts, until `acquire`. Raises `FleetFull`."""
         slots = sum(each.slots for each in self.reservations if each.draining)
-        search = SlotSearch(self._host_list.read(), self.secret, slots, self.suspected)
+        search = SlotSearch(
+            self._host_list.read(), self.secret, slots, self.suspected, beside=self.reservations
+        )
         self.reservations += search.run(time.monotonic())
 
     def _fill(self) -> None:
@@ -192,7 +194,9 @@ class FleetPlacement(Placement):
         self._reclaim([node for node in self.nodes if node not in held and node.host in hosts], held)
         for node in sorted(self.nodes, key=lambda node: -node.count):
             if node not in held:
-                search = SlotSearch(hosts, self.secret, node.count, self.suspected, replacing=node.host)
+                search = SlotSearch(
+                    hosts, self.secret, node.count, self.suspected, replacing=node.host, beside=held.values()
+                )
                 held[node] = search.run(overdue)[0]
                 self.reservations.append(held[node])
         self._keep_only(held[node] for node in self.nodes)

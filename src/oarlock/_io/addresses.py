@@ -1,0 +1,161 @@
+"""TCP addresses: how they are written, and how to listen on or connect to a host that has several."""
+
+from __future__ import annotations
+
+import contextlib
+import errno
+import ipaddress
+import os
+import re
+import select
+import socket
+import time
+from collections.abc import Callable, Iterator
+from typing import Any, TypeAlias
+
+from oarlock._io.frames import hangup
+from oarlock._native import slice_ns
+from oarlock._os.limits import exhaustion
+from oarlock.errors import ChannelError
+
+Target: TypeAlias = tuple[socket.AddressFamily, tuple[Any, ...]]
+
+_NAME = re.compile(r"\w[\w.-]*")
+_NUMBERS = re.compile(r"(?:(?:0x[0-9a-f]*|[0-9]+)(?:\.|$))+", re.IGNORECASE)
+_NOT_HERE = errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT, errno.ENODEV
+_HEAD_START_S = 0.25
+"""Of a name's first address over its last."""
+
+
+@contextlib.contextmanager
+def naming_limits() -> Iterator[None]:
+    """Raises `ResourceExhausted` in place of any error that means so."""
+    try:
+        yield
+    except (OSError, MemoryError) as error:
+        raise exhaustion(error) or error from None
+
+
+def normal_host(host: str) -> str:
+    """A name in ASCII, or an IP address in its one usual form. Raises `ValueError` for anything else."""
+    name = host if host.isascii() else host.encode("idna").decode()
+    with contextlib.suppress(ValueError):
+        ip = ipaddress.ip_address(name)
+        return str(getattr(ip, "ipv4_mapped", None) or ip)
+    if _NUMBERS.fullmatch(name):  # The C library reads 010 as 8, 0x10 as 16, and 10.1 as 10.0.0.1.
+        raise ValueError("write an IPv4 address as four decimal numbers up to 255, with no leading zeros")
+    if not _NAME.fullmatch(name):
+        raise ValueError("its host is neither a name nor an IP address")
+    return name
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    try:
+        if not (port.isascii() and port.isdigit()) or int(port) > 65535:
+            raise ValueError("it must end in a port, up to 65535")
+        return normal_host(host.strip("[]")), int(port)
+    except ValueError as error:
+        raise ValueError(f"{address!r} is not an address of the form host:port: {error}") from None
+
+
+def join_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def is_loopback(ip: str) -> bool:
+    return ipaddress.ip_address(normal_host(ip)).is_loopback
+
+
+def _resolve(host: str, port: int) -> list[Target]:
+    try:
+        # Given a string, it would import the IDNA codec, which takes time and descriptors.
+        found: list[Any] = socket.getaddrinfo(host.encode(), port, type=socket.SOCK_STREAM)
+    except socket.gaierror as error:
+        if error.errno == socket.EAI_MEMORY:
+            raise MemoryError from None
+        socket.socket(socket.AF_UNIX).close()  # A resolver that cannot open its files says "not known".
+        raise
+    targets: list[Target] = []
+    for family, _, _, _, address in found:
+        if family == socket.AF_INET6 and not address[3] and ipaddress.ip_address(address[0]).is_link_local:
+            # A zone means something on one host only, so these travel between hosts without it.
+            targets += [(family, (*address[:3], zone)) for zone, _ in socket.if_nameindex()]
+        else:
+            targets.append((family, address))
+    return list(dict.fromkeys(targets))
+
+
+@naming_limits()
+def listen(host: str, port: int) -> socket.socket:
+    """On the first of the host's addresses that this machine has, IPv4 first. "::" serves IPv4 too."""
+    return _listen_on_first(sorted(_resolve(normal_host(host), port), key=lambda target: target[0]))
+
+
+@naming_limits()
+def listen_on_loopback() -> socket.socket:
+    return _listen_on_first([(socket.AF_INET, ("127.0.0.1", 0)), (socket.AF_INET6, ("::1", 0))])
+
+
+def _listen_on_first(targets: list[Target]) -> socket.socket:
+    (family, address), *others = targets
+    try:
+        with contextlib.ExitStack() as on_error:
+            sock = on_error.enter_context(socket.socket(family))
+            sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            if family == socket.AF_INET6:
+                sock.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
+            sock.bind(address)
+            sock.listen(4096)
+            on_error.pop_all()
+            return sock
+    except OSError as error:
+        if not others or error.errno not in _NOT_HERE:
+            raise
+    return _listen_on_first(others)
+
+
+def connect(address: str, watch: Callable[[], None]) -> socket.socket:
+    """Races the host's addresses, and returns the first connection on which the far end has spoken.
+
+    The next address starts when one fails or has had its head start. Raises `ChannelError` if all fail.
+    """
+    racing: dict[int, socket.socket] = {}
+    poller, problems, next_at = select.poll(), list[ChannelError](), 0.0
+
+    @contextlib.contextmanager
+    def noting_failure() -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            if exhaustion(error):
+                raise
+            problems.append(ChannelError(error.strerror or str(error)))
+
+    untried: list[Target] = []
+    with noting_failure():
+        untried = _resolve(*split_address(address))
+    gap_s = _HEAD_START_S / max(1, len(untried) - 1)
+    with contextlib.ExitStack() as losers:
+        while untried or racing:
+            if untried and time.monotonic() >= next_at:
+                family, target = untried.pop(0)
+                with noting_failure():
+                    sock = losers.enter_context(socket.socket(family))
+                    sock.setblocking(False)
+                    if (status := sock.connect_ex(target)) not in (0, errno.EINPROGRESS):
+                        raise OSError(status, os.strerror(status))
+                    racing[sock.fileno()], next_at = sock, time.monotonic() + gap_s
+                    poller.register(sock, select.POLLIN)
+                continue
+            wait_s = min(slice_ns() / 1e9, next_at - time.monotonic() if untried else 1)
+            if not (ready := poller.poll(max(0, wait_s) * 1000)):
+                watch()
+            for fd, _ in ready:
+                poller.unregister(fd)
+                sock, next_at = racing.pop(fd), 0
+                with noting_failure():
+                    if sock.recv(1, socket.MSG_PEEK):
+                        return socket.socket(sock.family, sock.type, sock.proto, sock.detach())
+                    problems.append(hangup(0))
+    raise type(problems[-1])("; ".join(dict.fromkeys(map(str, problems))))
