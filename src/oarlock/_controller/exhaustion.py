@@ -2,28 +2,13 @@
 
 from __future__ import annotations
 
-import contextlib
-from collections.abc import Iterator
+from functools import partial
 
-from oarlock._os.limits import exhaustion
+from oarlock._os import limits
 from oarlock.errors import Cause, OutOfResources, ResourceExhausted, SessionEnded
 
-
-def named(error: BaseException) -> BaseException:
-    """`ResourceExhausted` if that is what `error` means, and otherwise `error`."""
-    if (exhausted := exhaustion(error, "the controller")) is None or exhausted is error:
-        return error
-    exhausted.__cause__ = error
-    return exhausted
-
-
-@contextlib.contextmanager
-def naming_limits() -> Iterator[None]:
-    """For work that leaves nothing half done when it raises."""
-    try:
-        yield
-    except (MemoryError, OSError) as error:
-        raise named(error)  # noqa: B904 (it has its cause, or is the same error)
+named = partial(limits.named, who="the controller")
+naming_limits = partial(limits.naming_limits, "the controller")
 
 
 def ending_for(error: BaseException, what: str, otherwise: type[SessionEnded]) -> Cause:

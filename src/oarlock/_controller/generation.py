@@ -71,7 +71,7 @@ class Generation:
             placement.reservations[0].connector, LocalConnector
         )
         self.spec, self.secret, self._reservations = spec, placement.secret, list(placement.reservations)
-        self.hosts = list(placement.hosts)
+        self.hosts = list(map(str, placement.hosts))
         """Every address that the session was given, used or not. Empty for a local session."""
         self.results = Results(spec)
         self.links = (LocalLink if spec.direct else CommandLinks)(self)

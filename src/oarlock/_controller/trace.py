@@ -26,13 +26,13 @@ _tracing: weakref.WeakKeyDictionary[SessionCommands, threading.Lock] = weakref.W
 def record(
     session: SessionCommands, members: Sequence[Member], path: str | os.PathLike[str]
 ) -> Iterator[None]:
-    from oarlock._collectives import tracing  # It needs NumPy.
-
     if not (lock := _tracing.setdefault(session, threading.Lock())).acquire(False):
         raise RuntimeError("this session is recording a trace already")
     with contextlib.ExitStack() as stack:
         stack.callback(lock.release)
         with naming_limits():
+            from oarlock._collectives import tracing  # It needs NumPy.
+
             file = stack.enter_context(open(path, "wb"))  # First, so that a bad path costs no run.
 
         def write() -> None:

@@ -8,7 +8,6 @@ The memory has no name, and goes when its last process does. Rows that are never
 
 from __future__ import annotations
 
-import mmap
 import os
 from typing import Any
 
@@ -16,6 +15,7 @@ import msgspec
 
 from oarlock._io.frames import decoder_for, first_frame, pack, unpack
 from oarlock._native import Counters
+from oarlock._os.pages import map_file
 from oarlock._protocol.commands import MAX_STREAMS
 from oarlock._protocol.health import CollectiveCounts, Lease, StreamReport, Wait, WorkerReport, total_times_s
 from oarlock._protocol.spec import Node
@@ -166,7 +166,7 @@ class StatusTable:
         rows_at = _HEAD_BYTES + 2 * _CAUSE_BYTES
         total_bytes = rows_at + MAX_STREAMS * node.count * self._row_bytes
         os.ftruncate(fd, total_bytes)
-        memory = memoryview(mmap.mmap(fd, total_bytes))
+        memory = map_file(fd, total_bytes)
         self.node, self._size = node, size
         self.head = memory[:_HEAD_BYTES].cast("q")
         self._suspect, self._cause = (memory[_HEAD_BYTES + at :][:_CAUSE_BYTES] for at in (0, _CAUSE_BYTES))

@@ -15,7 +15,7 @@ from typing import Any, TypeAlias
 
 from oarlock._io.frames import hangup
 from oarlock._native import slice_ns
-from oarlock._os.limits import exhaustion
+from oarlock._os.limits import exhaustion, naming_limits
 from oarlock.errors import ChannelError
 
 Target: TypeAlias = tuple[socket.AddressFamily, tuple[Any, ...]]
@@ -25,15 +25,6 @@ _NUMBERS = re.compile(r"(?:(?:0x[0-9a-f]*|[0-9]+)(?:\.|$))+", re.IGNORECASE)
 _NOT_HERE = errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT, errno.ENODEV
 _HEAD_START_S = 0.25
 """Of a name's first address over its last."""
-
-
-@contextlib.contextmanager
-def naming_limits() -> Iterator[None]:
-    """Raises `ResourceExhausted` in place of any error that means so."""
-    try:
-        yield
-    except (OSError, MemoryError) as error:
-        raise exhaustion(error) or error from None
 
 
 def normal_host(host: str) -> str:

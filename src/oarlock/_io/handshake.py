@@ -25,14 +25,14 @@ from typing import TypeAlias, TypeVar
 import msgspec
 
 from oarlock._io import tls
-from oarlock._io.addresses import connect, naming_limits
+from oarlock._io.addresses import connect
 from oarlock._io.addresses import join_address as join_address
 from oarlock._io.addresses import listen as listen
 from oarlock._io.addresses import split_address as split_address
 from oarlock._io.byte_stream import ByteStream, Inbound, Watch
 from oarlock._io.channel import Channel
 from oarlock._io.frames import decoder_for, hangup, pack, unpack
-from oarlock._os.limits import exhaustion
+from oarlock._os.limits import exhaustion, naming_limits
 from oarlock._version import VERSION
 from oarlock.errors import Cause, ChannelError, CorruptFrame, Refused, ResourceExhausted
 

@@ -21,9 +21,9 @@ import threading
 from collections.abc import Callable, Iterable
 from typing import ClassVar, TypeAlias
 
-from oarlock._io.addresses import naming_limits, normal_host
+from oarlock._io.addresses import normal_host
 from oarlock._io.byte_stream import ByteStream, socket_pair
-from oarlock._os.limits import exhaustion, tasks
+from oarlock._os.limits import exhaustion, naming_limits, tasks
 from oarlock._os.locks import interruptible
 from oarlock.errors import ChannelError, Refused, ResourceExhausted
 

@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import contextlib
 import errno
 import resource
+from collections.abc import Iterator
 
 from oarlock.errors import ResourceExhausted
 
@@ -50,3 +52,20 @@ def exhaustion(error: BaseException, who: str = "this process") -> ResourceExhau
     if isinstance(error, OSError) and (describe := _BY_ERRNO.get(error.errno or 0)):
         return ResourceExhausted(f"{who} is out of {describe()}")
     return None
+
+
+def named(error: BaseException, who: str = "this process") -> BaseException:
+    """`ResourceExhausted` if that is what `error` means, and otherwise `error`."""
+    if (exhausted := exhaustion(error, who)) is None or exhausted is error:
+        return error
+    exhausted.__cause__ = error
+    return exhausted
+
+
+@contextlib.contextmanager
+def naming_limits(who: str = "this process") -> Iterator[None]:
+    """For work that leaves nothing half done when it raises."""
+    try:
+        yield
+    except (MemoryError, OSError) as error:
+        raise named(error, who)  # noqa: B904 (it has its cause, or is the same error)

@@ -201,6 +201,7 @@ class Results:
                 request.values.clear()
                 return self.settle(request, named(error))
         elif kind == commands.NO_VALUE:
+            self._arriving.pop((number, rank), None)
             request.error = self._failure(payload)
         if request.met == len(request.needs):
             self.advance(request)

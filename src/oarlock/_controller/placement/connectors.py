@@ -16,7 +16,7 @@ from typing import TypeVar
 import msgspec
 
 from oarlock._io import tls
-from oarlock._io.addresses import join_address, listen_on_loopback, naming_limits, split_address
+from oarlock._io.addresses import join_address, listen_on_loopback, split_address
 from oarlock._io.byte_stream import ByteStream, Watch, deadline, pipe_pair, socket_pair
 from oarlock._io.channel import Channel
 from oarlock._io.fd_passing import FdSocket
@@ -24,7 +24,7 @@ from oarlock._io.frames import unpack
 from oarlock._io.handshake import Hello, await_admission, dial
 from oarlock._io.secret import NoSecret, load_secret
 from oarlock._os.cpu_limits import usable_cores
-from oarlock._os.limits import tasks
+from oarlock._os.limits import naming_limits, tasks
 from oarlock._protocol.environment import hash_seed, thread_counts
 from oarlock.errors import ChannelError, ResourceExhausted
 

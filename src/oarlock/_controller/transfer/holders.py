@@ -41,6 +41,9 @@ class HolderSearch:
     def __init__(self, generation: Generation) -> None:
         self._generation = generation
         self._random = random.Random()  # The shared one belongs to user code.
+        connectors = [generation.connector_of(node.first) for node in generation.spec.nodes]
+        self._own_names = {each.agent: each.address for each in connectors}
+        """Of the session's agents, by identity. The list may have one under another name too."""
         self._silent_at_s: dict[str, float] = {}
         self._useful: set[str] = set()
         """Hosts that have held a shard. They probably hold its neighbours, so they are always asked."""
@@ -86,6 +89,8 @@ class HolderSearch:
         watch = deadline(ANSWER_TIMEOUT_S, "its answer", check)
         try:
             with contextlib.closing(Channel(connector.open(hello, watch))) as channel:
+                if self._own_names.get(connector.agent, host) != host:
+                    return None
                 # To workers on other machines, that address would mean some other host.
                 is_local = (
                     address == host and ipaddress.ip_address(connector.ends(channel.stream)[1]).is_loopback
