@@ -126,6 +126,7 @@ def connect(address: str, watch: Callable[[], None]) -> socket.socket:
     untried: list[Target] = []
     with noting_failure():
         untried = _resolve(*split_address(address))
+    watch()  # The lookup may have taken any time.
     gap_s = _HEAD_START_S / max(1, len(untried) - 1)
     with contextlib.ExitStack() as losers:
         while untried or racing:
