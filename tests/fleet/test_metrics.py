@@ -113,7 +113,7 @@ def test_metrics_count_a_failed_launch(host):
     # Room for a reservation and a launch's connection, but for no more.
     spare = [fd for fd in range(max(used) + 3) if fd not in used]
     resource.prlimit(host.pid, resource.RLIMIT_NOFILE, (spare[1] + 1, limits[1]))
-    with pytest.raises(oarlock.HostLost):
+    with pytest.raises(oarlock.OutOfResources, match="RLIMIT_NOFILE"):
         oarlock.Session(1, hosts=[host.host])
     until(lambda: metrics(host.http)["oarlock_healthy"] == 0)
     assert metrics(host.http)["oarlock_slots_free"] == 0

@@ -166,10 +166,12 @@ def test_an_agent_that_cannot_start_processes_says_so_is_passed_over_and_recover
         # Room for a reservation and a launch's connection, but not for the relay's socket.
         spare = [fd for fd in range(max(used) + 3) if fd not in used]
         resource.prlimit(ailing.pid, resource.RLIMIT_NOFILE, (spare[1] + 1, limits[1]))
-        with pytest.raises(oarlock.HostLost, match="could not start"):
+        with pytest.raises(oarlock.OutOfResources, match=r"could not start.*RLIMIT_NOFILE"):
             oarlock.Session(1, hosts=[ailing.host])
         time.sleep(1.5)
-        assert get(ailing.http, "/healthz") == (503, "cannot start processes: Too many open files\n")
+        limit = f"file descriptors (RLIMIT_NOFILE, `ulimit -n`, is {spare[1] + 1})"
+        problem = f"cannot start processes: the agent is out of {limit}\n"
+        assert get(ailing.http, "/healthz") == (503, problem)
         with oarlock.Session(1, hosts=[ailing.host, served.host]) as session:
             assert hosts_of(session) == [served.host]
         with contextlib.ExitStack() as flood:

@@ -28,7 +28,8 @@ os.fork = fork
 @pytest.mark.parametrize(
     ("mishap", "kind", "text"),
     [
-        ("raise OSError(errno.ENOMEM, '')", oarlock.HostLost, "could not start a worker: Cannot allocate"),
+        ("raise OSError(errno.ENOMEM, '')", oarlock.OutOfResources, "RLIMIT_AS"),
+        ("raise OSError(errno.EACCES, '')", oarlock.HostLost, "a worker: [Errno 13] Permission denied"),
         ("signal.raise_signal(signal.SIGKILL)", oarlock.HostLost, "its fork helper was killed by SIGKILL"),
         pytest.param(
             "signal.raise_signal(signal.SIGSTOP)", oarlock.WorkerFrozen, "is frozen", marks=pytest.mark.long

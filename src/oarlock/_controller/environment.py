@@ -17,11 +17,11 @@ from oarlock._controller.placement.reservation import Reservation
 from oarlock._io.byte_stream import deadline
 from oarlock._io.channel import Channel
 from oarlock._io.frames import MAX_PAYLOAD_BYTES, pack, unpack
-from oarlock._io.handshake import Hello
+from oarlock._io.handshake import Hello, PeerExhausted
 from oarlock._os.thread_pool import Pool
 from oarlock._protocol.environment import PREPARING, Environment, LogLevels, hash_seed
 from oarlock._protocol.spec import Node
-from oarlock.errors import Cause, ChannelError, HostLost, Refused
+from oarlock.errors import Cause, ChannelError, HostLost, OutOfResources, Refused, SessionEnded
 
 _SILENCE_S, _OWN_IMPORTS_S = 5.0, 60
 _POLL_S = 0.1
@@ -106,9 +106,9 @@ def prepare(
         raise Refused(f"env and sys.path take {len(request)} bytes, and the limit is {MAX_PAYLOAD_BYTES}")
     waiting: dict[Node, Channel] = {}
 
-    def lost(node: Node, problem: object) -> Exception:
+    def lost(node: Node, problem: object, kind: type[SessionEnded] = HostLost) -> Exception:
         text = f"{node.host} could not start its workers: {problem}"
-        return Cause.of(HostLost, text, rank=node.first, host=node.host).error(generation)
+        return Cause.of(kind, text, rank=node.first, host=node.host).error(generation)
 
     def ask(node: Node, reservation: Reservation) -> None:
         watch, hello = deadline(_SILENCE_S, "its answer"), Hello("prepare", body=reservation.name.encode())
@@ -117,6 +117,8 @@ def prepare(
             waiting[node].send(request, watch)
         except (ChannelError, Refused) as error:
             raise lost(node, error) from None
+        except PeerExhausted as error:
+            raise lost(node, error, OutOfResources) from None
 
     def hear(node: Node) -> None:
         try:
@@ -128,7 +130,11 @@ def prepare(
             raise lost(node, f"its agent was silent for {_SILENCE_S:g} s")
         for answer in answers:
             if answer.refusal:
-                raise Refused(f"{node.host} cannot start workers with {answer.refusal}")
+                refusal = Refused(f"{node.host} cannot start workers with {answer.refusal}")
+                vars(refusal)["host"] = node.host  # For a supervisor, which may try another.
+                raise refusal
+            if answer.exhausted:
+                raise lost(node, answer.exhausted, OutOfResources)
             if answer.failure:
                 raise lost(node, answer.failure)
             if answer.ready:

@@ -30,7 +30,7 @@ from oarlock._health.rendezvous import wait_for_members
 from oarlock._io.byte_stream import SLICE_S, ByteStream, Watch, deadline
 from oarlock._io.channel import Channel
 from oarlock._io.frames import unpack
-from oarlock._io.handshake import Hello, dial, join_address, split_address
+from oarlock._io.handshake import Hello, PeerExhausted, dial, join_address, split_address
 from oarlock._io.loop import Loop
 from oarlock._os.locks import interruptible
 from oarlock._os.thread_pool import Pool
@@ -46,7 +46,7 @@ from oarlock._protocol.timing import (
     PING_S,
 )
 from oarlock._store.client import Store
-from oarlock.errors import Cause, ChannelError, HostLost, Refused, SessionClosed, SessionEnded
+from oarlock.errors import Cause, ChannelError, HostLost, OutOfResources, Refused, SessionClosed, SessionEnded
 
 
 class _SessionStore(Store):
@@ -132,9 +132,10 @@ class Generation:
                 raise
             self.links.attach(node, Channel(stream))
             self._outputs.append(reservation.connector.open(Hello("output", generation, node.first), watch))
-        except (ChannelError, Refused) as error:
+        except (ChannelError, Refused, PeerExhausted) as error:
             text = f"{node.host} could not start its workers: {error}"
-            self.fail(Cause.of(HostLost, text, rank=node.first, host=node.host))
+            kind = OutOfResources if isinstance(error, PeerExhausted) else HostLost
+            self.fail(Cause.of(kind, text, rank=node.first, host=node.host))
         return store_port
 
     def _dial_store(self, route: str) -> ByteStream:

@@ -27,13 +27,14 @@ from oarlock._controller.exhaustion import naming_limits
 from oarlock._controller.log_levels import LevelTracker
 from oarlock._controller.placement.host_list import Hosts
 from oarlock._controller.placement.placement import FleetPlacement, LocalPlacement, Placement
+from oarlock._io.handshake import PeerExhausted
 from oarlock._os.locks import interruptible
 from oarlock._os.threads import start_thread
 from oarlock._protocol.environment import Environment
 from oarlock._protocol.health import MemberStatus
 from oarlock._protocol.spec import Spec, Transport
 from oarlock._protocol.timing import DEFAULT_STALL_S, KILL_AFTER_S, PING_S
-from oarlock.errors import HostLost, SessionEnded
+from oarlock.errors import SessionEnded
 
 if TYPE_CHECKING:
     from oarlock._controller.commands.fetches import ErrorHandler
@@ -166,8 +167,11 @@ class Session(SessionCommands):
     def _doubting_lost_hosts(self) -> Iterator[None]:
         try:
             yield
-        except HostLost as error:
+        except SessionEnded as error:
             self._placement.suspected.add(error.host or "")
+            raise
+        except PeerExhausted:  # The store's, since a launch names its own host.
+            self._placement.suspected.add(self._spec.nodes[0].host)
             raise
 
     def _leave(self, why: str, exit_grace_s: float = 0) -> None:

@@ -5,7 +5,7 @@ from __future__ import annotations
 import socket
 from functools import partial
 
-from oarlock._health.causes import controller_lost, relay_lost
+from oarlock._health.causes import controller_lost, of_host, relay_lost
 from oarlock._health.member_status import StatusKeeper
 from oarlock._health.monitor import Monitor
 from oarlock._io.byte_stream import ByteStream
@@ -13,19 +13,21 @@ from oarlock._io.channel import Channel
 from oarlock._io.frames import Frame, pack, unpack
 from oarlock._io.handshake import Admission, Answer, Hello
 from oarlock._io.loop import Connection, Loop
+from oarlock._os.reserves import run_through_shortages, spare_descriptors
 from oarlock._protocol.commands import MAX_STREAMS
 from oarlock._protocol.health import FROM_CONTROLLER, FROM_HOST, HEARTBEAT_ECHO, Ended, Fault, Stack
 from oarlock._protocol.spec import Node, Spec
 from oarlock._protocol.timing import KILL_AFTER_S, PING_S, now_s
 from oarlock._store.server import StoreServer
-from oarlock.errors import CorruptFrame
+from oarlock.errors import CorruptFrame, OutOfResources
 
 _TICKS_A_RENEWAL = 2
 
 
 class Service:
     def __init__(self, spec: Spec, listener: socket.socket, secret: bytes) -> None:
-        self._spec, self._loop = spec, Loop()
+        with spare_descriptors():  # So that a store that starts at its limit can say so.
+            self._spec, self._loop = spec, Loop()
         self._monitor = Monitor(spec, now_s())
         self._status = StatusKeeper(spec, self._monitor.graph)
         self._admitted: set[tuple[str, int]] = set()
@@ -38,11 +40,18 @@ class Service:
         self._announced = False
         routes = dict.fromkeys(("relay", "verdict", "controller", "heartbeat"), self._admit_member)
         routes["status"] = lambda hello: (Answer(spec.generation), self._tell_status)
-        self._store = StoreServer(self._loop, listener, secret, spec.generation, routes)
+        with spare_descriptors():
+            self._store = StoreServer(self._loop, listener, secret, spec.generation, routes)
 
     def run(self) -> None:
         self._loop.every(PING_S / _TICKS_A_RENEWAL, self._tick)
-        self._loop.run()
+        run_through_shortages(self._loop.run, "its store", self._run_out)
+
+    def _run_out(self, reason: str) -> None:
+        """A request may have been applied in part, so the generation ends."""
+        cause = of_host(self._spec.nodes[0], OutOfResources, f"could not go on: {reason}")
+        self._monitor.fault(cause, now_s())
+        self._announce()
 
     def _write_only(self, stream: ByteStream) -> Connection:
         return Connection(self._loop, Channel(stream), lambda _: None, lambda _: None)

@@ -10,7 +10,6 @@ from __future__ import annotations
 import contextlib
 import fcntl
 import os
-import resource
 import signal
 import socket
 import sys
@@ -34,6 +33,13 @@ from oarlock._io.handshake import SOFTWARE, Admission, Answer, Hello, announce
 from oarlock._io.loop import Connection, Loop
 from oarlock._io.secret import load_secret
 from oarlock._os.process_control import adopt_orphans
+from oarlock._os.reserves import (
+    is_spare,
+    out_of_descriptors,
+    raise_descriptor_limit,
+    run_through_shortages,
+    spare_descriptors,
+)
 from oarlock._protocol.agent import LAPSE_S, HostStatus
 from oarlock._protocol.timing import PING_S
 from oarlock.errors import ChannelError
@@ -58,7 +64,9 @@ class Agent:
             "shards": self._shard_cache.admit,
             **dict.fromkeys(("status", "drain", "undrain"), self._admit_operator),
         }
-        self._acceptor = Acceptor(self._loop, listener, secret, self._admit, is_bulk=True)
+        self._acceptor = Acceptor(
+            self._loop, listener, secret, self._admit, is_bulk=True, admit_at_limit=self._admit_at_limit
+        )
 
     def serve_http(self, listener: socket.socket) -> None:
         from oarlock._host.metrics import MetricsServer  # Too slow to import for every local session.
@@ -75,9 +83,9 @@ class Agent:
             adopt_orphans()
         except OSError as error:
             sys.exit(f"oarlock agent: {error.strerror}")
-        on_child_exit(self._loop, self._reaped)
         for number in (signal.SIGTERM, signal.SIGINT):
             signal.signal(number, lambda *_: setattr(self, "_quitting", True))
+        on_child_exit(self._loop, self._reaped)  # It unblocks a SIGTERM that came during the start.
         if self._owner:
             self._loop.on_readable(self._owner.fd, self._read_owner)
         self._launcher.templates.warm_up(self._secret, on_ready)
@@ -85,7 +93,7 @@ class Agent:
         # "shared" is for an operator who wants no affinity set. journal/sharing-cores.md has what it costs.
         if os.environ.get("OARLOCK_CORES") != "shared":
             CoreShares(self._loop, lambda: [each.relay.mark for each in self._reservations if each.relay])
-        self._loop.run()
+        run_through_shortages(self._loop.run, "the agent", self._launcher.suspend)
 
     def _status(self) -> HostStatus:
         reservations = self._reservations
@@ -103,7 +111,8 @@ class Agent:
     def _read_owner(self) -> None:
         assert self._owner
         try:
-            message = self._owner.receive()
+            with spare_descriptors():
+                message = self._owner.receive()
         except ChannelError:
             self._loop.on_readable(self._owner.fd, None)
             self._lose_owner()
@@ -112,7 +121,8 @@ class Agent:
             self._quitting = True
             self._tick()
         elif message and message[1]:
-            (answer, taker), stream = self._admit(message[0]), ByteStream(message[1])
+            admit = self._admit_at_limit if is_spare(max(message[1])) else self._admit
+            (answer, taker), stream = admit(message[0]), ByteStream(message[1])
             with contextlib.suppress(ChannelError):  # The taker finds that its dialler has gone.
                 stream.write([pack(answer)])
             (taker or ByteStream.close)(stream)
@@ -135,6 +145,17 @@ class Agent:
             if relay.spec.generation == hello.generation and hello.rank in relay.node.ranks:
                 return Answer(hello.generation), partial(relay.forwarder.forward, hello)
         return Answer(refusal=f"generation {hello.generation!r} has no rank {hello.rank} running here"), None
+
+    def _admit_at_limit(self, hello: Hello) -> Admission:
+        """What is passed on or answered at once needs its spare descriptor only for a moment."""
+        reason = out_of_descriptors(f"the agent on {socket.gethostname()}")
+        if hello.route in ("prepare", "launch"):
+            self._launcher.fail(reason)
+            return Answer(exhausted=reason), None
+        self._launcher.suspend(reason)
+        if hello.route == "shards":
+            return Answer(refusal=reason), None
+        return self._admit(hello)
 
     def _admit_reservation(self, hello: Hello) -> Admission:
         return Answer(), partial(self._reservations.open, hello.body[:300].decode(errors="replace"))
@@ -191,8 +212,7 @@ def main() -> None:
     """Arguments: a listening descriptor, the slots, the owner's socket and an HTTP listener. -1 is none."""
     listener_fd, slots, owner_fd, http_fd = map(int, sys.argv[1:])
     del sys.argv[1:]
-    hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
+    raise_descriptor_limit()
     listener = _take_socket(listener_fd)
     owner = FdSocket(_take_socket(owner_fd)) if owner_fd >= 0 else None
     metrics = _take_socket(http_fd) if http_fd >= 0 else None

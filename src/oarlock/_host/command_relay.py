@@ -22,6 +22,8 @@ from oarlock._io.chunks import narrow
 from oarlock._io.frames import HEADER_BYTES, first_frame, pack
 from oarlock._io.handshake import Hello
 from oarlock._io.loop import Connection, Loop
+from oarlock._os.limits import exhaustion
+from oarlock._os.reserves import has_address_space
 from oarlock._protocol.commands import BATCH, MAX_STREAMS, Ack, Launched
 from oarlock._protocol.spec import Spec
 from oarlock._protocol.timing import now_ns
@@ -98,6 +100,8 @@ class CommandRelay:
         self._buffer, self._header = memoryview(b""), b""
         self._batch_stream, self._batch_left_bytes = self._streams[0], 0
         self._received_bytes = 0
+        self._peak_bytes = 2 * (_MAX_UNSENT_BYTES + table.node.count * _READ_BYTES)
+        """What queueing one more round of replies may take, as the buffer moves."""
         self._stopped = False
         self._cpu = cpu_load.CpuLoad()
 
@@ -133,7 +137,11 @@ class CommandRelay:
 
     @property
     def is_backed_up(self) -> bool:
-        return len(self._controller.channel.unsent) > _MAX_UNSENT_BYTES
+        """Short of memory, replies wait on the workers as soon as the link is full."""
+        unsent_bytes = len(self._controller.channel.unsent)
+        return unsent_bytes > _MAX_UNSENT_BYTES or (
+            unsent_bytes > 0 and not has_address_space(self._peak_bytes)
+        )
 
     def tell_controller(self, message: object) -> None:
         self._controller.post(pack(message))
@@ -150,6 +158,8 @@ class CommandRelay:
             self._lose_controller(error)
         except OSError as error:
             self.stop()
+            if exhaustion(error):
+                raise
             self._on_fault(f"could not open a stream: {error}")
 
     def _fan_out(self, data: memoryview) -> None:

@@ -16,6 +16,7 @@ import secrets
 import signal
 
 from oarlock._os.marks import RLIMIT_LOCKS, all_pids, mark_of
+from oarlock._os.reserves import spare_descriptors
 
 
 def new_mark() -> int:
@@ -43,6 +44,7 @@ def signal_group(group: int, number: int) -> bool:
     return True
 
 
+@spare_descriptors()
 def kill_marked(mark: int) -> set[int]:
     """Kills every other process that has the mark, and returns their ids. Raises `OSError`.
 

@@ -6,7 +6,6 @@ After a failure to start a process, the host offers no slots until a trial fork 
 from __future__ import annotations
 
 import contextlib
-import os
 from collections import Counter
 from functools import partial
 
@@ -14,22 +13,23 @@ from oarlock._host.containment import new_mark
 from oarlock._host.event_log import EventLog
 from oarlock._host.processes import fork
 from oarlock._host.relay_handle import RelayHandle
-from oarlock._host.relay_start import RelayOrder
+from oarlock._host.relay_start import START_ERRORS, RelayOrder, refuse_launch
 from oarlock._host.reservations import Reservation, Reservations
-from oarlock._host.template_pool import TemplatePool
+from oarlock._host.template_pool import Claim, TemplatePool
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.channel import Channel
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.frames import Frame, pack, unpack
 from oarlock._io.handshake import Admission, Answer, Hello
 from oarlock._io.loop import Connection, Loop
+from oarlock._os.reserves import SPARE_DESCRIPTORS, check_descriptors
 from oarlock._protocol.commands import LAUNCH
 from oarlock._protocol.environment import ENVIRONMENT, Preparing
 from oarlock._protocol.spec import Node, Spec
 from oarlock._protocol.timing import PING_S
 from oarlock.errors import ChannelError
 
-_RETRY_S, _SPARE_DESCRIPTORS = 1.0, 16
+_RETRY_S = 1.0
 _NOT_RESERVED: Admission = Answer(refusal="the controller has reserved no slots here for those workers"), None
 
 
@@ -45,7 +45,7 @@ class Launcher:
     ) -> None:
         self._loop, self._secret, self._interface = loop, secret, interface
         self._host_fds, self._history = host_fds, history
-        self.templates = TemplatePool(loop, self._fail)
+        self.templates = TemplatePool(loop, self.fail)
         self.reservations = Reservations(
             loop,
             slots,
@@ -103,36 +103,45 @@ class Launcher:
         claim, mark, shared = reservation.claim, new_mark(), self._host_fds
         order = RelayOrder(spec, node, claim.environment, self._secret, self._interface, mark, list(shared))
         try:
-            with contextlib.closing(link), contextlib.ExitStack() as undo:
+            with contextlib.ExitStack() as undo:
                 ours, theirs = FdSocket.pair()
                 undo.callback(ours.close)
                 with contextlib.closing(theirs):
                     self.templates.launch(claim, order, [theirs.fd, *shared.values(), *link.fds])
                 undo.pop_all()
-        except (ChannelError, OSError) as error:
-            self._fail(getattr(error, "strerror", None) or str(error))
+        except (ChannelError, *START_ERRORS) as error:
+            self.fail(refuse_launch(link, error, "the agent"))
             return self.reservations.end(reservation)
+        finally:
+            link.close()
         self.counts["launches"] += 1
         self._history.started(spec, node, reservation.controller)
         reservation.relay = RelayHandle(
-            self._loop, spec, node, ours, mark, self.reservations.settle, self._fail
+            self._loop, spec, node, ours, mark, self.reservations.settle, partial(self._lose_template, claim)
         )
 
-    def _fail(self, reason: str) -> None:
+    def _lose_template(self, claim: Claim, reason: str) -> None:
+        self.templates.distrust(claim)
+        self.fail(reason)
+
+    def fail(self, reason: str) -> None:
         self.counts["launch_failures"] += 1
-        self._history.log(f"cannot start processes: {reason}")
+        self.suspend(reason)
+
+    def suspend(self, reason: str) -> None:
+        """Offers no slots until a trial has worked."""
         if not self.reservations.problem:
+            self._history.log(f"cannot start processes: {reason}")
             self.reservations.problem = f"cannot start processes: {reason}"
             self._loop.after(_RETRY_S, self._try_forking)
 
     def _try_forking(self) -> None:
         try:
-            with contextlib.ExitStack() as headroom:
-                for _ in range(_SPARE_DESCRIPTORS):
-                    headroom.callback(os.close, os.dup(0))
-                fork("oarlock-trial", [], lambda: None)
+            check_descriptors(SPARE_DESCRIPTORS)
+            self.templates.check_file_size()
+            fork("oarlock-trial", [], lambda: None)
             self.reservations.problem = ""
-        except OSError:
+        except START_ERRORS:
             self._loop.after(_RETRY_S, self._try_forking)
 
     def reaped(self, pid: int, code: int) -> None:

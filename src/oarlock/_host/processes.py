@@ -44,6 +44,7 @@ def _close_all_but(keep: Iterable[int]) -> None:
         if start < fd:
             os.closerange(start, fd)
         start = max(start, fd + 1)
+    os.closerange(start, start + 1)  # The listing needs a descriptor.
     # A generous bound will not do: on conda's Pythons, and before Linux 5.9, `closerange` tries each number.
     os.closerange(start, max(map(int, os.listdir("/proc/self/fd"))) + 1)
 

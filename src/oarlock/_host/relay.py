@@ -17,19 +17,19 @@ from oarlock._health.status_table import StatusTable
 from oarlock._health.store_process import Service
 from oarlock._host.command_relay import CommandRelay
 from oarlock._host.processes import describe_exit, fork, on_child_exit
-from oarlock._host.relay_start import RelayStart
+from oarlock._host.relay_start import START_ERRORS, RelayStart, refuse_launch
 from oarlock._host.worker_pool import WorkerPool
 from oarlock._io.byte_stream import ByteStream
-from oarlock._io.frames import pack
 from oarlock._io.handshake import Hello, join_address, listen, split_address
 from oarlock._io.loop import Loop
 from oarlock._os.memfd import memory_file
+from oarlock._os.reserves import out_of_descriptors, run_through_shortages, shortage, spare_descriptors
 from oarlock._protocol.agent import RankTimes
-from oarlock._protocol.commands import Launched
 from oarlock._protocol.health import Ended
 from oarlock._protocol.timing import KILL_AFTER_S, PING_S
-from oarlock.errors import Cause, ChannelError, HostLost, LinkFailed
+from oarlock.errors import Cause, ChannelError, HostLost, LinkFailed, OutOfResources
 
+_WHO = "its relay"
 _TIMES_S = 1.0
 _HELPER_POLL_S = 0.002
 
@@ -37,8 +37,10 @@ _HELPER_POLL_S = 0.002
 def run_relay(start: RelayStart) -> None:
     try:
         relay = Relay(start)
-    except OSError as error:
-        start.link.write([pack(Launched(refusal=str(error)))])
+    except START_ERRORS as error:
+        reason = refuse_launch(start.link, error, _WHO)
+        kind = OutOfResources if shortage(error, _WHO) else HostLost
+        start.report_ending(of_host(start.node, kind, f"could not start its workers: {reason}"))
     else:
         relay.run()
 
@@ -60,8 +62,6 @@ class Relay:
         self._pool = WorkerPool(loop, start, self._table, self._commands.connect_worker)
         if not spec.store:
             self._start_store(interface)
-        self._commands.greet(split_address(spec.store)[1], memory)
-        os.close(memory)
         self._health = HostHealth(
             loop,
             spec,
@@ -72,6 +72,8 @@ class Relay:
             on_end=self._end,
             read_stacks=self._pool.stacks.read,
         )
+        self._commands.greet(split_address(spec.store)[1], memory)
+        os.close(memory)
 
     def _start_store(self, interface: str) -> None:
         with listen(interface, 0) as listener:
@@ -84,12 +86,25 @@ class Relay:
 
     def run(self) -> None:
         self._loop.on_readable(self._agent.fd, self._hear_agent)
-        self._health.connect()
+        try:
+            self._health.connect()
+        except START_ERRORS as error:
+            self._health.end(self._failure_to_start(error))
         self._pool.verdict_fd = self._health.verdict_fd
         self._beat_for_agent()
         self._loop.every(PING_S, self._tick)
         self._loop.every(_TIMES_S, self._report_times)
-        self._loop.run()
+        run_through_shortages(self._loop.run, _WHO, self._run_out)
+
+    def _run_out(self, reason: str) -> None:
+        """Commands or replies may have been passed on in part, so the generation ends."""
+        self._commands.stop()
+        self._health.hear_death(of_host(self._node, OutOfResources, f"could not go on: {reason}"))
+
+    def _failure_to_start(self, error: BaseException) -> Cause:
+        reason = shortage(error, _WHO)
+        kind = OutOfResources if reason else HostLost
+        return of_host(self._node, kind, f"could not start a worker: {reason or error}")
 
     def _start_workers(self) -> None:
         """Forks one helper a turn, so that reports keep going out on a crowded host."""
@@ -100,8 +115,8 @@ class Relay:
                 return self._loop.after(_HELPER_POLL_S, self._start_workers)
             try:
                 self._pool.start_some()
-            except OSError as error:
-                return self._health.fault(HostLost, f"could not start a worker: {error}")
+            except START_ERRORS as error:
+                return self._health.hear_death(self._failure_to_start(error))
             return self._loop.after(0, self._start_workers)
         self._commands.start(self._pool.forwarders)
 
@@ -111,7 +126,8 @@ class Relay:
 
     def _hear_agent(self) -> None:
         try:
-            message = self._agent.receive()
+            with spare_descriptors():
+                message = self._agent.receive()
         except ChannelError:
             self._loop.on_readable(self._agent.fd, None)
             return self._health.hear_death(of_host(self._node, HostLost, "lost its agent, which has died"))
@@ -121,13 +137,15 @@ class Relay:
             self._health.hear_death(msgspec.msgpack.decode(message[0].body, type=Cause))
         elif message and message[1]:
             self._pool.accept(message[0], ByteStream(message[1]))
+        elif message and message[0].route != "stack":  # The kernel has closed the connection.
+            self._run_out(out_of_descriptors(_WHO))
 
     def _reaped(self, pid: int, code: int) -> None:
         rank = None
         try:
             rank = self._pool.reaped(pid, code)
         except OSError as error:
-            self._health.fault(HostLost, f"could not start a worker: {error}")
+            self._health.hear_death(self._failure_to_start(error))
         if rank is not None:
             self._health.lose_worker(rank, describe_exit(code), code)
 

@@ -11,11 +11,17 @@ import msgspec
 
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.fd_passing import FdSocket
+from oarlock._io.frames import pack
 from oarlock._io.handshake import Hello
 from oarlock._os.memfd import memory_file
+from oarlock._os.reserves import shortage
+from oarlock._protocol.commands import Launched
 from oarlock._protocol.environment import Environment
 from oarlock._protocol.spec import Node, Spec
-from oarlock.errors import Cause, ChannelError
+from oarlock.errors import Cause, ChannelError, ResourceExhausted
+
+START_ERRORS = OSError, MemoryError, ResourceExhausted
+"""What the system raises when it will not give a process what it needs."""
 
 
 @dataclass
@@ -48,6 +54,14 @@ class RelayOrder(msgspec.Struct):
     interface: str
     mark: int
     host_fd_names: list[str]
+
+
+def refuse_launch(link: ByteStream, error: BaseException, who: str) -> str:
+    """Tells the controller why it gets no relay, and returns that."""
+    exhausted = shortage(error, who)
+    with contextlib.suppress(ChannelError):
+        link.write([pack(Launched(exhausted=exhausted) if exhausted else Launched(refusal=str(error)))])
+    return exhausted or str(error)
 
 
 @contextlib.contextmanager

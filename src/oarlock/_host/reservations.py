@@ -19,7 +19,7 @@ from oarlock._io.frames import Frame, pack, unpack
 from oarlock._io.loop import Connection, Loop
 from oarlock._protocol.agent import LAPSE_S, TO_AGENT, Held, ReservationStatus, Stop, Take
 from oarlock._protocol.timing import RunningClock, now_s
-from oarlock.errors import ChannelError
+from oarlock.errors import ChannelError, OutOfResources
 
 MAX_MESSAGE_BYTES = 1 << 16
 
@@ -114,7 +114,9 @@ class Reservations:
         if not (reservation.relay and reservation.relay.killed):
             reservation.carried_out = reservation.asked
             reservation.slots *= reservation.keeps_slots
-        held = Held(reservation.name, reservation.slots, self._free, self.capacity, self.draining)
+        held = Held(
+            reservation.name, reservation.slots, self._free, self.capacity, self.draining, self.problem
+        )
         reservation.connection.post(pack(held, reservation.carried_out))
 
     def end(self, reservation: Reservation) -> None:
@@ -133,6 +135,8 @@ class Reservations:
         for reservation in self:
             if (relay := reservation.relay) and relay.has_gone():
                 reservation.relay = None
+                if reservation.claim and relay.cause.kind == OutOfResources.__name__:
+                    self._templates.distrust(reservation.claim)
                 self.release_template(reservation)
                 self._on_ended(reservation, relay)
                 if reservation.asked != reservation.carried_out:

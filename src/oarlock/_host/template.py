@@ -2,7 +2,8 @@
 
 It has one thread and runs no commands. On descriptor 3 it tells the agent "ready", and then hears:
 
-- "check": is this template still what a new interpreter would be? It answers "fresh" or "stale".
+- "check": is this template still what a new interpreter would be? It answers "fresh" or "stale",
+  and with "stale" any limit that it has reached.
 - "launch": fork a relay. The relay is forked twice over, so that it becomes the agent's child.
 - "quit": none of its generations is left.
 
@@ -29,14 +30,16 @@ import msgspec
 from oarlock._host import containment, processes
 from oarlock._host.import_snapshot import ImportSnapshot, noting_files_read
 from oarlock._host.relay import run_relay
-from oarlock._host.relay_start import RelayOrder, RelayStart, read_memory_file
+from oarlock._host.relay_start import START_ERRORS, RelayOrder, RelayStart, read_memory_file, refuse_launch
 from oarlock._host.template_boot import SETTINGS_FD, refuse, search_path
 from oarlock._io import tls
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.fd_passing import FdSocket
+from oarlock._io.frames import pack
 from oarlock._io.handshake import Hello
 from oarlock._io.loop import Loop
 from oarlock._os import process_control
+from oarlock._os.reserves import check_descriptors, run_through_shortages, shortage, spare_descriptors
 from oarlock._protocol.environment import ENVIRONMENT, Environment
 from oarlock._protocol.timing import DEAD_RELAY_S, ORPHAN_S
 from oarlock._worker import preload
@@ -44,6 +47,7 @@ from oarlock.errors import ChannelError, Refused
 
 _OwnPath = tuple[list[str], list[str]]
 _AGENT_FD = 3
+_LAUNCH_DESCRIPTORS = 8
 _LAST_WORDS_S = 0.3
 """After its relay has gone, a store may still have to tell the other hosts."""
 _ALWAYS_NEEDED = ("ml_dtypes", "encodings.idna")
@@ -58,18 +62,22 @@ class Template:
         self._marks: set[int] = set()
         self._has_agent = True
 
-    def run(self) -> None:
+    def run(self) -> NoReturn:
         self._loop.on_readable(self._agent.fd, self._hear_agent)
         self._tell_agent("ready")
-        self._loop.run()
+        run_through_shortages(self._loop.run, "a template", lambda _: None)
+        preload.clean_up()
+        os.killpg(0, signal.SIGKILL)  # With any process that a preloaded module started.
+        os._exit(0)
 
-    def _tell_agent(self, word: str) -> None:
+    def _tell_agent(self, word: str, text: str = "") -> None:
         with contextlib.suppress(ChannelError):
-            self._agent.send(Hello(word), (), lambda: None)
+            self._agent.send(Hello(word, body=text.encode()), (), lambda: None)
 
     def _hear_agent(self) -> None:
         try:
-            message = self._agent.receive()
+            with spare_descriptors():
+                message = self._agent.receive()
         except ChannelError:
             self._has_agent = False
             self._loop.on_readable(self._agent.fd, None)
@@ -81,32 +89,39 @@ class Template:
         if request == "quit":
             self._loop.stop()
         elif request == "check":
-            path = self._path_for(ENVIRONMENT.decode(read_memory_file(fds[0])))
-            self._tell_agent("fresh" if self._snapshot and self._snapshot.holds_for(path) else "stale")
-        else:
-            self._launch(msgspec.msgpack.decode(read_memory_file(fds[0]), type=RelayOrder), fds[1:])
+            self._check(fds)
+        elif fds:
+            with _reporting_failure(fds[1], fds[-1]):
+                self._launch(msgspec.msgpack.decode(read_memory_file(fds[0]), type=RelayOrder), fds[1:])
         for fd in fds:
             os.close(fd)
+
+    def _check(self, fds: list[int]) -> None:
+        try:
+            check_descriptors(_LAUNCH_DESCRIPTORS)
+            path = self._path_for(ENVIRONMENT.decode(read_memory_file(fds[0])))
+            self._tell_agent("fresh" if self._snapshot and self._snapshot.holds_for(path) else "stale")
+        except (*START_ERRORS, IndexError) as error:
+            self._tell_agent("stale", shortage(error, "a template"))
 
     def _path_for(self, environment: Environment) -> list[str]:
         return search_path(environment.path_before, environment.path_after, self._own_path)
 
     def _launch(self, order: RelayOrder, fds: list[int]) -> None:
         def fork_relay() -> None:
-            with _reporting_failure(fds[0]):
+            with _reporting_failure(fds[0], fds[-1]):
                 processes.fork("oarlock-relay", kept, lambda: self._become_relay(order, fds))
 
-        with _reporting_failure(fds[0]):
-            # Only the relay keeps the writing end, so the reading end hangs up when the relay has gone.
-            watched, held = os.pipe()
-            self._marks.add(order.mark)
-            self._loop.on_readable(watched, lambda: self._lose_relay(watched, order.mark))
-            kept = [*fds, held]
-            try:
-                helper = processes.fork("oarlock-forker", kept, fork_relay)
-            finally:
-                os.close(held)
-            os.waitpid(helper, 0)
+        # Only the relay keeps the writing end, so the reading end hangs up when the relay has gone.
+        watched, held = os.pipe()
+        self._marks.add(order.mark)
+        self._loop.on_readable(watched, lambda: self._lose_relay(watched, order.mark))
+        kept = [*fds, held]
+        try:
+            helper = processes.fork("oarlock-forker", kept, fork_relay)
+        finally:
+            os.close(held)
+        os.waitpid(helper, 0)
 
     def _become_relay(self, order: RelayOrder, fds: list[int]) -> None:
         agent, shared = FdSocket(socket.socket(fileno=fds[0])), len(order.host_fd_names)
@@ -149,12 +164,13 @@ class Template:
 
 
 @contextlib.contextmanager
-def _reporting_failure(agent_fd: int) -> Iterator[None]:
+def _reporting_failure(agent_fd: int, link_fd: int) -> Iterator[None]:
     try:
         yield
-    except OSError as error:
-        with contextlib.suppress(ChannelError), socket.socket(fileno=os.dup(agent_fd)) as sock:
-            FdSocket(sock).try_send(Hello("failed", body=str(error.strerror).encode()))
+    except START_ERRORS as error:
+        reason = refuse_launch(ByteStream([link_fd]), error, "a template")
+        with contextlib.suppress(ChannelError):
+            ByteStream([agent_fd]).write([pack(Hello("failed", body=reason.encode()))])
 
 
 def _enter(directory: bytes) -> None:
@@ -171,7 +187,8 @@ def _or_refuse(action: Callable[[], object]) -> None:
         refuse(f"preloading failed:\n{traceback.format_exc()}")
 
 
-def main(settings: dict[str, Any], own_path: _OwnPath, started_at: float) -> NoReturn:
+def load(settings: dict[str, Any], own_path: _OwnPath, started_at: float) -> Callable[[], NoReturn]:
+    """Does the imports, and returns what then serves the agent."""
     process_control.set_name("oarlock-templ")
     for fd in (_AGENT_FD, SETTINGS_FD):
         os.set_inheritable(fd, False)
@@ -196,11 +213,9 @@ def main(settings: dict[str, Any], own_path: _OwnPath, started_at: float) -> NoR
     # A second attempt trusts the files, since a file server's clock may be ahead of this host's.
     is_torn = settings["is_first_attempt"] and snapshot.changed_since(started_at)
     _enter(settings["agent_directory"])
-    os.close(SETTINGS_FD)
     gc.freeze()
     process_control.move_heap_to_huge_pages()
     process_control.signal_on_parent_exit(0)
-    Template(agent, own_path, None if is_torn else snapshot).run()
-    preload.clean_up()
-    os.killpg(0, signal.SIGKILL)  # With any process that a preloaded module started.
-    os._exit(0)
+    template = Template(agent, own_path, None if is_torn else snapshot)
+    os.close(SETTINGS_FD)
+    return template.run

@@ -69,12 +69,13 @@ def boot() -> None:
                 f"it has Oarlock {package.__version__} at {package.__file__}, but the agent runs "
                 f"{settings['oarlock_version']}. After an upgrade, restart the agent"
             )
-        main = __import__("oarlock._host.template", fromlist=["main"]).main
-    except Exception as error:
+        load = __import__("oarlock._host.template", fromlist=["load"]).load
+        gc.freeze()
+        gc.enable()
+        serve = load(settings, own, started_at)
+    except BaseException as error:
         refuse(f"it cannot import Oarlock: {error!r}")
-    gc.freeze()
-    gc.enable()
-    main(settings, own, started_at)
+    serve()
 
 
 if __name__ == "__main__":

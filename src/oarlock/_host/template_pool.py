@@ -12,6 +12,8 @@ import errno
 import fcntl
 import marshal
 import os
+import re
+import resource
 import signal
 import sys
 from collections import deque
@@ -24,10 +26,11 @@ import msgspec
 from oarlock._host import template_boot
 from oarlock._host.containment import signal_group
 from oarlock._host.processes import describe_exit, fork, is_stopped
-from oarlock._host.relay_start import RelayOrder, in_memory_file, read_memory_file
+from oarlock._host.relay_start import START_ERRORS, RelayOrder, in_memory_file, read_memory_file
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.handshake import Hello
 from oarlock._io.loop import Loop
+from oarlock._os.reserves import shortage
 from oarlock._protocol.environment import Environment, Preparing, hash_seed, thread_counts
 from oarlock._version import VERSION
 from oarlock.errors import ChannelError, clip
@@ -39,6 +42,13 @@ _QUIT_S = 1.0
 _CHECK_S = 1.0
 """A template that somebody waits for, and that two checks in a row find stopped, is replaced."""
 _NO_SUCH_PROGRAM = (errno.ENOENT, errno.EACCES, errno.ENOEXEC, errno.ENOTDIR, errno.E2BIG, errno.ENAMETOOLONG)
+_SIGNS_OF_LIMITS: dict[str, Exception] = {
+    "MemoryError|Cannot allocate memory|failed to map segment|cannot map zero-fill": MemoryError(),
+    "Too many open files": OSError(errno.EMFILE, ""),
+    "File too large": OSError(errno.EFBIG, ""),
+    "can't start new thread|Resource temporarily unavailable": BlockingIOError(),
+}
+"""In the text of a failed import, since the dynamic loader and libraries' own wrappers keep no errno."""
 # Read now, because an upgrade may replace the file while this agent runs.
 _BOOT_SOURCE = Path(template_boot.__file__).read_text(encoding="utf-8")
 _BOOT_COMMAND = (
@@ -55,6 +65,8 @@ class Claim:
     template: _Template | None = None
     is_ready: bool = False
     attempts: int = 0
+    exhausted: str = ""
+    """The limit at which its last template was."""
 
 
 @dataclass(eq=False)
@@ -127,6 +139,17 @@ class TemplatePool:
             raise ChannelError("its template has died")
         self._send(claim.template, "launch", order, fds)
 
+    def distrust(self, claim: Claim) -> None:
+        """Its template serves no new session, since it keeps the limits that it was started with."""
+        if claim.template:
+            self._retire(claim.template)
+
+    @staticmethod
+    def check_file_size() -> None:
+        """Raises `OSError` if a template's settings could not be written."""
+        with in_memory_file(_BOOT_SOURCE.encode()):
+            pass
+
     def close(self) -> None:
         """Each template exits once its last claim is released."""
         for template in list(self._by_pid.values()):
@@ -140,6 +163,8 @@ class TemplatePool:
     def _assign(self, claim: Claim) -> None:
         self.release(claim)
         claim.attempts += 1
+        if claim.attempts > 2 and claim.exhausted:
+            return self._fail(claim, exhausted=claim.exhausted)
         if claim.attempts > _MAX_ATTEMPTS:
             return self._fail(claim, failure="its files keep changing, or its templates keep stopping")
         key = _key_of(claim.environment)
@@ -147,20 +172,24 @@ class TemplatePool:
             template = self._current.pop(key, None) or self._spawn(key, claim)
         except ValueError:
             return self._fail(claim, refusal="its path or a variable is one that no process can have")
-        except OSError as error:
-            if error.errno in _NO_SUCH_PROGRAM:
+        except START_ERRORS as error:
+            if isinstance(error, OSError) and error.errno in _NO_SUCH_PROGRAM:
                 return self._fail(claim, refusal=f"it cannot be run: {error.strerror}")
-            self._on_failure(str(error.strerror))
-            return self._fail(claim, failure=f"cannot start a template: {error.strerror}")
+            if exhausted := shortage(error, "the agent"):
+                return self._fail(claim, exhausted=exhausted)
+            self._on_failure(str(error))
+            return self._fail(claim, failure=f"cannot start a template: {error}")
         self._current[key] = claim.template = template
         template.claims.add(claim)
         if template.is_loaded:
             self._check(template, claim)
 
-    def _fail(self, claim: Claim, *, refusal: str = "", failure: str = "") -> None:
+    def _fail(self, claim: Claim, *, refusal: str = "", failure: str = "", exhausted: str = "") -> None:
         self.release(claim)
+        if exhausted:
+            self._on_failure(exhausted)
         python = os.fsdecode(claim.environment.python) or sys.executable
-        claim.answer(Preparing(refusal=refusal and clip(f"{python}: {refusal}"), failure=failure))
+        claim.answer(Preparing(False, refusal and clip(f"{python}: {refusal}"), failure, exhausted))
 
     def _spawn(self, key: Hashable, claim: Claim) -> _Template:
         environment = claim.environment
@@ -196,7 +225,7 @@ class TemplatePool:
         try:
             self._send(template, "check", claim.environment)
             template.checking.append(claim)
-        except (OSError, ChannelError):
+        except (ChannelError, *START_ERRORS):
             self._replace(template)
 
     def _hear(self, template: _Template) -> None:
@@ -216,6 +245,7 @@ class TemplatePool:
                 claim.is_ready = True
                 claim.answer(Preparing(ready=True))
             else:
+                claim.exhausted = message[0].body.decode()
                 self._retire(template)
                 self._assign(claim)
 
@@ -254,15 +284,32 @@ class TemplatePool:
         self._loop.on_readable(template.socket.fd, None)
         template.socket.close()
         self._retire(template)
+        if code != _REFUSED_STATUS or _BOOT_SOURCE in reason:
+            reason = ""
         for claim in list(template.claims):
             if claim.is_ready:
                 self.release(claim)
             elif template.is_loaded or code == -signal.SIGKILL:
                 self._assign(claim)
-            elif code == _REFUSED_STATUS and _BOOT_SOURCE not in reason:
+            elif exhausted := _limit_behind(reason, code):
+                self._fail(claim, exhausted=exhausted)
+            elif reason:
                 self._fail(claim, refusal=reason)
             else:
                 self._fail(claim, refusal=f"it {describe_exit(code)} while loading: see the agent's output")
+
+
+def _limit_behind(reason: str, code: int) -> str:
+    """Why a template failed to load, if that was a limit. It has this agent's."""
+    for sign, error in _SIGNS_OF_LIMITS.items():
+        if re.search(sign, reason):
+            return shortage(error, "a template")
+    # Native libraries exit, crash or raise SIGINT when they get no memory or thread.
+    if not reason and resource.getrlimit(resource.RLIMIT_AS)[0] != resource.RLIM_INFINITY:
+        return shortage(MemoryError(), f"a template {describe_exit(code)} while loading, and probably")
+    if "KeyboardInterrupt" in reason:
+        return shortage(BlockingIOError(), "a template was interrupted while loading, and probably")
+    return ""
 
 
 def _boot_here(moves: dict[int, int]) -> None:

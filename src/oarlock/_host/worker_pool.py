@@ -8,6 +8,7 @@ worker starts only once adopted, and the rest at once. So when all have joined, 
 from __future__ import annotations
 
 import contextlib
+import errno
 import math
 import os
 import signal
@@ -82,6 +83,8 @@ class WorkerPool:
                     row.words[PID] = fork(f"oarlock-rank{row.rank}", fds, main, guardian=guardian)
                 except OSError as error:
                     os._exit(error.errno or 1)
+                except MemoryError:
+                    os._exit(errno.ENOMEM)
 
         with contextlib.ExitStack() as theirs:
             show_life()
@@ -155,7 +158,9 @@ class WorkerPool:
         rank = self._ranks.pop(pid, None)
         self._finish_if_empty()
         if rows and code:
-            raise OSError(os.strerror(code) if code > 1 else f"its fork helper {describe_exit(code)}")
+            if code > 1:
+                raise OSError(code, os.strerror(code))
+            raise OSError(f"its fork helper {describe_exit(code)}")
         return rank
 
     def shut_down(self, grace_s: float, on_gone: Callable[[], object]) -> None:

@@ -1,25 +1,40 @@
-"""Takes connections from a listener through the handshake. Those that have yet to pass it are bounded."""
+"""Takes connections from a listener through the handshake. Those that have yet to pass it are bounded.
+
+At the limit of descriptors, a connection gets a spare one, so that its dialler can be told of the limit.
+"""
 
 from __future__ import annotations
 
-import errno
 import socket
 import time
 from collections.abc import Callable
 
 from oarlock._io import tls
 from oarlock._io.byte_stream import ByteStream
-from oarlock._io.handshake import Admission, Examination, Hello, examine, is_another_user, start_tls
+from oarlock._io.handshake import Admission, Answer, Examination, Hello, examine, is_another_user, start_tls
 from oarlock._io.loop import Loop
+from oarlock._os.reserves import check_descriptors, is_spare, out_of_descriptors, spare_descriptors
 from oarlock.errors import ChannelError, Refused
 
 MAX_UNAUTHENTICATED = 512
 """Connections that may be waiting to authenticate. Past this the oldest is dropped."""
 HANDSHAKE_TIMEOUT_S = 10
+_CROWDED_TIMEOUT_S = 2.0
+"""How long a handshake may take while others wait for its descriptor."""
+_PAUSE_S = 0.02
+_TLS_DESCRIPTORS = 6
+"""The most that are open at once while a connection is given to a tunnel."""
+
+
+def _refuse(hello: Hello) -> Admission:
+    return Answer(exhausted=out_of_descriptors(f"the store on {socket.gethostname()}")), None
 
 
 class Acceptor:
-    """Accepts and authenticates connections on a loop. A bad one is dropped and affects no other."""
+    """Accepts and authenticates connections on a loop. A bad one is dropped and affects no other.
+
+    `admit_at_limit` decides on those that have a spare descriptor.
+    """
 
     def __init__(
         self,
@@ -29,45 +44,51 @@ class Acceptor:
         admit: Callable[[Hello], Admission],
         *,
         is_bulk: bool = False,
+        admit_at_limit: Callable[[Hello], Admission] = _refuse,
     ) -> None:
         self._loop, self._listener, self._secret, self._admit = loop, listener, secret, admit
         self._unauthenticated: dict[ByteStream, float] = {}
         self._tls_folder = "" if listener.family == socket.AF_UNIX else tls.folder()
-        self._is_bulk, self.dropped = is_bulk, 0
+        self._is_bulk, self._admit_at_limit, self.dropped = is_bulk, admit_at_limit, 0
         listener.setblocking(False)
         self._resume()
-        loop.every(1, self._drop_overdue)
+        loop.every(1, lambda: self._drop_older_than(HANDSHAKE_TIMEOUT_S))
 
     def _resume(self) -> None:
         self._loop.on_readable(self._listener.fileno(), self._accept)
 
     def _accept(self) -> None:
         try:
-            sock = self._listener.accept()[0]
-        except OSError as error:
-            if error.errno not in (errno.EMFILE, errno.ENFILE):
-                return
-            if self._unauthenticated:
-                self._drop(next(iter(self._unauthenticated)))
-            else:
-                self._loop.on_readable(self._listener.fileno(), None)
-                self._loop.after(0.1, self._resume)
+            with spare_descriptors():
+                check_descriptors(_TLS_DESCRIPTORS if self._tls_folder else 0)
+                stream = self._open(self._listener.accept()[0])
+        except (BlockingIOError, ConnectionError):
             return
-        if sock.family == socket.AF_UNIX and is_another_user(sock):
-            return sock.close()  # It would get in with no certificate.
-        stream = ByteStream.of(sock)
+        except OSError:  # The connection waits in the listener's queue.
+            self._drop_older_than(_CROWDED_TIMEOUT_S)
+            self._loop.on_readable(self._listener.fileno(), None)
+            return self._loop.after(_PAUSE_S, self._resume)
+        if not stream:
+            return
         if len(self._unauthenticated) >= MAX_UNAUTHENTICATED:
             self._drop(next(iter(self._unauthenticated)))
-        if self._tls_folder:
-            try:
-                stream = start_tls(stream, self._tls_folder, is_bulk=self._is_bulk)
-            except ChannelError:
-                self.dropped += 1
-                return stream.close()
+        admit = self._admit_at_limit if is_spare(stream.read_fd) else self._admit
         self._unauthenticated[stream] = time.monotonic()
-        steps = examine(stream, self._secret, self._admit)
+        steps = examine(stream, self._secret, admit)
         self._loop.on_readable(stream.read_fd, lambda: self._step(stream, steps))
         self._step(stream, steps)
+
+    def _open(self, sock: socket.socket) -> ByteStream | None:
+        if sock.family == socket.AF_UNIX and is_another_user(sock):
+            sock.close()  # It would get in with no certificate.
+            return None
+        stream = ByteStream.of(sock)
+        try:
+            return start_tls(stream, self._tls_folder, is_bulk=self._is_bulk) if self._tls_folder else stream
+        except ChannelError:
+            self.dropped += 1
+            stream.close()
+            return None
 
     def _step(self, stream: ByteStream, steps: Examination) -> None:
         try:
@@ -92,7 +113,7 @@ class Acceptor:
         self._forget(stream)
         stream.close()
 
-    def _drop_overdue(self) -> None:
-        oldest_allowed = time.monotonic() - HANDSHAKE_TIMEOUT_S
+    def _drop_older_than(self, age_s: float) -> None:
+        oldest_allowed = time.monotonic() - age_s
         for stream in [s for s, since in self._unauthenticated.items() if since < oldest_allowed]:
             self._drop(stream)

@@ -63,9 +63,12 @@ class FdSocket:
         return near
 
     def receive(self) -> tuple[Hello, list[int]] | None:
-        """The next message, whose descriptors the caller then owns, or None if none has come."""
+        """The next message, whose descriptors the caller then owns, or None if none has come.
+
+        If this process has no room for them all, the message comes with none.
+        """
         try:
-            data, fds, _, _ = socket.recv_fds(self.sock, HEADER_BYTES + MAX_HELLO_BYTES, _MAX_FDS)
+            data, fds, flags, _ = socket.recv_fds(self.sock, HEADER_BYTES + MAX_HELLO_BYTES, _MAX_FDS)
         except BlockingIOError:
             return None
         except ConnectionResetError:  # Reported once, ahead of the peer's last messages.
@@ -74,6 +77,8 @@ class FdSocket:
             data = b""
         if not data:
             raise PeerClosed("the process has gone")
+        while fds and flags & socket.MSG_CTRUNC:
+            os.close(fds.pop())
         for fd in fds:
             os.set_inheritable(fd, False)
         return unpack(first_frame(data)[3], HELLO), fds

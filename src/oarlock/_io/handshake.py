@@ -57,13 +57,18 @@ class Hello(msgspec.Struct):
 
 
 class Answer(msgspec.Struct):
-    """Admits a connection, unless `refusal` or `ended` says why not."""
+    """Admits a connection, unless `refusal`, `ended` or `exhausted` says why not."""
 
     generation: str = ""
     refusal: str = ""
     ended: Cause | None = None
     listener: str = ""
     """Identifies the process that answers, by whichever name it was dialled."""
+    exhausted: str = ""
+
+
+class PeerExhausted(ResourceExhausted):
+    """The far end has reached a limit."""
 
 
 HELLO, _ANSWER = decoder_for(Hello), decoder_for(Answer)
@@ -167,6 +172,8 @@ def _read_answer(stream: ByteStream) -> Generator[None, None, Answer]:
         raise answer.ended.error(answer.generation)
     if answer.refusal:
         raise Refused(answer.refusal)
+    if answer.exhausted:
+        raise PeerExhausted(answer.exhausted)
     return answer
 
 

@@ -45,6 +45,8 @@ class Held(Struct, tag=True):
     capacity: int
     draining: bool = False
     """The host's operator wants it empty, so a supervised session should move."""
+    problem: str = ""
+    """Why the agent cannot start workers, if it cannot."""
 
 
 class RankTimes(Struct):

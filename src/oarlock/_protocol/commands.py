@@ -69,6 +69,7 @@ class Launch(Struct):
 class Launched(Struct, tag=True):
     store_port: int = 0
     refusal: str = ""
+    exhausted: str = ""
 
 
 class Ack(Struct, tag=True):

@@ -54,6 +54,8 @@ class Preparing(Struct):
     """Why this environment cannot be had here. Trying again will not help."""
     failure: str = ""
     """What went wrong with the host."""
+    exhausted: str = ""
+    """The limit that the host has reached."""
 
 
 ENVIRONMENT, PREPARING = decoder_for(Environment), decoder_for(Preparing)

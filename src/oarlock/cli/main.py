@@ -70,6 +70,7 @@ def agent(
     command, environment = agent_command(listener, slots, slots, http_fd=http_fd)
     if keep_mib is not None:
         environment["OARLOCK_KEEP_MIB"] = str(keep_mib)
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])  # Until the new program has its handler.
     os.execve(command[0], command, environment)
 
 

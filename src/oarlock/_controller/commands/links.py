@@ -20,6 +20,7 @@ from oarlock._controller.health import ControllerHealth
 from oarlock._io.byte_stream import ByteStream, Inbound, Watch, read_frame
 from oarlock._io.channel import Channel
 from oarlock._io.frames import HEADER_BYTES, MESSAGE, encode, unpack
+from oarlock._io.handshake import PeerExhausted
 from oarlock._io.loop import Loop
 from oarlock._os.locks import interruptible
 from oarlock._protocol.commands import BATCH, FROM_RELAY, REPLY_CHUNK_BYTES, Ack
@@ -51,6 +52,8 @@ class Owner(Protocol):
 def store_port_in(launched: bytes | memoryview) -> int:
     if (message := unpack(launched, FROM_RELAY)).refusal:
         raise Refused(message.refusal)
+    if message.exhausted:
+        raise PeerExhausted(message.exhausted)
     return int(message.store_port)
 
 

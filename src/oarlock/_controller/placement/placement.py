@@ -13,19 +13,19 @@ import math
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from oarlock._controller.placement.connectors import Connector, LocalAgent, LocalConnector, local_secret
 from oarlock._controller.placement.host_list import HostList, Hosts
 from oarlock._controller.placement.host_selection import HostProbe, SlotSearch
-from oarlock._controller.placement.reservation import Renewer, Reservation, ask_all
+from oarlock._controller.placement.reservation import HostUnfit, Renewer, Reservation, ask_all
 from oarlock._io.byte_stream import deadline
 from oarlock._io.handshake import join_address, split_address
 from oarlock._io.secret import load_secret
 from oarlock._protocol.agent import Stop, Take
 from oarlock._protocol.spec import Node, Transport
 from oarlock._protocol.timing import now_s
-from oarlock.errors import Cause, ChannelError, FleetFull, Refused
+from oarlock.errors import Cause, ChannelError, FleetFull, Refused, ResourceExhausted
 
 _LOCAL_START_S = 60
 _RECLAIM_S = 1.0
@@ -100,11 +100,15 @@ class LocalPlacement(Placement):
             self.reservations[:] = [
                 Reservation(connector, deadline(_LOCAL_START_S, "starting the local agent"))
             ]
+        except HostUnfit as error:
+            raise ResourceExhausted(str(error)) from None
         except ChannelError as error:
             raise ChannelError(f"the local agent did not start ({error}): see its standard error") from None
         ask_all([(self.reservations[0], Take(self._workers))])
         if not self.reservations[0].open:
             raise ChannelError("the local agent died or froze as it started")
+        if not self.reservations[0].slots:
+            raise ResourceExhausted(f"{connector.host} {self.reservations[0].problem}")
         self.nodes = [Node(connector.host, connector.address, 0, self._workers)]
 
     def _stop_agent(self, overdue: float = math.inf) -> None:
@@ -130,6 +134,8 @@ class SupervisedHosts:
     """That of the session that serves, which a new one keeps if it can."""
     may_wait: bool = True
     """For a full fleet. Not while a session serves, since its restart would have to wait as well."""
+    suspected: set[str] = field(default_factory=set)
+    """Shared by all its placements, so that each attempt learns from the last."""
 
 
 class FleetPlacement(Placement):
@@ -138,6 +144,8 @@ class FleetPlacement(Placement):
         self._host_list = hosts.host_list if isinstance(hosts, SupervisedHosts) else HostList(hosts)
         self._timeout_s = timeout_s
         super().__init__(workers, load_secret())
+        if self._supervised:
+            self.suspected = self._supervised.suspected
 
     def reserve_room_to_move(self) -> None:
         """Holds as many more slots as are on draining hosts, until `acquire`. Raises `FleetFull`."""
@@ -157,7 +165,9 @@ class FleetPlacement(Placement):
             self._keep_layout(self.hosts, self._held(), overdue)
         else:
             self._take_any_layout(SlotSearch(self.hosts, self.secret, self._workers, self.suspected), overdue)
-        self.suspected.difference_update(node.host for node in self.nodes)
+        if self.suspected.intersection(node.host for node in self.nodes):
+            # No others would do. Whichever fails now is the only suspect, so the rest get their turn.
+            self.suspected.clear()
 
     def _held(self) -> dict[Node, Reservation]:
         return {node: each for node, each in zip(self.nodes, self.reservations, strict=False) if each.open}
@@ -171,7 +181,8 @@ class FleetPlacement(Placement):
         if supervised.layout:
             if [node.count for node in supervised.layout] != [node.count for node in self.nodes]:
                 self.nodes, held = list(supervised.layout), {}
-            held = {node: each for node, each in held.items() if node.host not in draining | supervised.avoid}
+            shunned = draining | supervised.avoid | self.suspected
+            held = {node: each for node, each in held.items() if node.host not in shunned}
             with contextlib.suppress(FleetFull, Refused):
                 trusted = [host for host in others if host not in self.suspected]
                 return self._keep_layout(trusted, held, time.monotonic())

@@ -19,6 +19,7 @@ from oarlock._io.channel import Channel
 from oarlock._io.frames import pack, unpack
 from oarlock._io.handshake import Hello
 from oarlock._os.locks import interruptible
+from oarlock._os.threads import start_thread
 from oarlock._protocol.agent import FROM_AGENT, RENEW_S, Held, Renew, Stop, Take
 from oarlock._protocol.timing import now_s
 from oarlock.errors import ChannelError
@@ -29,6 +30,10 @@ _CARRY_OUT_S = 10.0
 """How long an agent that does answer may take to be rid of killed processes."""
 
 
+class HostUnfit(ChannelError):
+    """An agent has said that it cannot start workers."""
+
+
 class Reservation:
     """A connection to an agent, holding no slots at first. Thread-safe. Only creating one blocks."""
 
@@ -37,13 +42,15 @@ class Reservation:
         stream = connector.open(Hello("reserve", body=controller), watch)
         try:
             held: Held = unpack(read_frame(Inbound(stream, limit_bytes=1 << 16), watch), FROM_AGENT)
+            if held.problem:
+                raise HostUnfit(f"{connector.host} {held.problem}")
             self.ends = connector.ends(stream)
         except BaseException:
             stream.close()
             raise
         self.connector, self.name, self.capacity = connector, held.reservation, held.capacity
         self.slots, self.free, self.draining = 0, held.free, held.draining
-        self.open, self.went_silent = True, False
+        self.open, self.went_silent, self.problem = True, False, ""
         self._channel, self._lock = Channel(stream, 1 << 16), interruptible(threading.RLock())
         self._asked = self._carried_out = 0
         self._sent_at = now_s()
@@ -75,7 +82,7 @@ class Reservation:
                 for _, _, number, payload in self._channel.receive() if self.open else ():
                     held = unpack(payload, FROM_AGENT)
                     self.slots, self.free, self.draining = held.slots, held.free, held.draining
-                    self._carried_out, self._unanswered_since = number, None
+                    self._carried_out, self._unanswered_since, self.problem = number, None, held.problem
             except ChannelError:
                 self.close()
             if now_s() - self._sent_at >= RENEW_S and not self._channel.unsent:
@@ -119,8 +126,7 @@ class Renewer:
 
     def __init__(self, reservations: list[Reservation]) -> None:
         self._reservations, self._stopped = reservations, threading.Event()
-        self._thread = threading.Thread(target=self._run, name="oarlock-leases", daemon=True)
-        self._thread.start()
+        self._thread = start_thread("oarlock-leases", self._run)
 
     def _run(self) -> None:
         while not self._stopped.wait(RENEW_S):

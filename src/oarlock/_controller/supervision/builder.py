@@ -13,9 +13,11 @@ from oarlock._controller.placement.host_list import HostList
 from oarlock._controller.placement.placement import SupervisedHosts
 from oarlock._controller.session import Session
 from oarlock._protocol.spec import Node
+from oarlock.errors import OutOfResources, Refused
 
 _T = TypeVar("_T")
 _FIRST_BACKOFF_S, _MAX_BACKOFF_S = 0.1, 5.0
+_MAX_REFUSALS = 3
 _log = logging.getLogger("oarlock")
 
 
@@ -49,12 +51,7 @@ class Builder(Generic[_T]):
             self._hosts = self._options["hosts"] = SupervisedHosts(HostList(hosts))
         if self._hosts:
             self._hosts.avoid, self._hosts.may_wait = avoid, may_wait
-        if (old := self.session) and not old._replaced:  # The program may have restarted it.
-            if not old.ending:  # A restart would kill its workers, and lose what they have not flushed.
-                old._end("the supervisor no longer needs the session", keep_slots=True)
-            session = self.session = old.restart()
-        else:
-            session = self.session = Session(self._workers, **self._options)
+        session = self.session = self._start_somewhere()
         if self._closed.is_set():
             raise RuntimeError("the supervisor is closed")
         if self._hosts:
@@ -63,6 +60,29 @@ class Builder(Generic[_T]):
         session.sync()
         self.session = None
         return session, value
+
+    def _start_somewhere(self) -> Session:
+        """A refusal may be one host's fault, such as a broken installation. If others agree, it is final."""
+        refusing: set[str] = set()
+        while True:
+            try:
+                return self._start()
+            except Refused as error:
+                host = getattr(error, "host", None)
+                if not (self._hosts and host) or host in refusing or len(refusing) >= _MAX_REFUSALS:
+                    raise
+                refusing.add(host)
+                self._hosts.suspected |= refusing
+
+    def _start(self) -> Session:
+        if not (old := self.session) or old._replaced:  # The program may have restarted it.
+            return Session(self._workers, **self._options)
+        ending = old.ending
+        if not ending:  # A restart would kill its workers, and lose what they have not flushed.
+            old._end("the supervisor no longer needs the session", keep_slots=True)
+        elif self._hosts and isinstance(ending, OutOfResources) and ending.host:
+            self._hosts.suspected.add(ending.host)
+        return old.restart()
 
     @staticmethod
     def _note_placement(hosts: SupervisedHosts, nodes: Sequence[Node]) -> None:

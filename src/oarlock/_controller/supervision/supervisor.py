@@ -24,13 +24,21 @@ from oarlock._controller.session import Session
 from oarlock._controller.supervision.builder import Backoff, Builder, discard
 from oarlock._controller.supervision.roster import Replica, Roster
 from oarlock._os.locks import interruptible
-from oarlock.errors import ChannelError, FleetFull, OarlockError, SessionClosed, SessionEnded
+from oarlock._os.threads import start_thread
+from oarlock.errors import (
+    ChannelError,
+    FleetFull,
+    OarlockError,
+    ResourceExhausted,
+    SessionClosed,
+    SessionEnded,
+)
 
 _T = TypeVar("_T")
 _Outcome: TypeAlias = tuple[int, BaseException | None]
 """The version that an attempt was to build, and its error."""
 _Attempt: TypeAlias = "Future[_Outcome]"
-_RETRIED = SessionEnded, FleetFull, ChannelError
+_RETRIED = SessionEnded, FleetFull, ChannelError, ResourceExhausted
 _POLL_S = 0.05
 _STABLE_S = 10.0
 """A session that was ready for this long resets the back-off."""
@@ -72,7 +80,7 @@ class Supervisor(Generic[_T]):
         self._lock = interruptible(threading.RLock())
         self._outage_backoff, self._spare_backoff = Backoff(), Backoff()
         self._closed, self._wake = threading.Event(), threading.Event()
-        self._thread = threading.Thread(target=self._run, name="oarlock-supervisor", daemon=True)
+        self._thread: threading.Thread | None = None
         self._retirements: dict[Replica[_T], threading.Thread] = {}
         self._awaited: _Attempt | None = None
         """Gets the outcome of the next attempt that ends. None while nobody waits for that."""
@@ -132,8 +140,7 @@ class Supervisor(Generic[_T]):
                 return serving
             if threading.current_thread() is self._thread:
                 raise RuntimeError("set_up and on_failure cannot wait for the session that they hold up")
-            if not self._thread.ident:
-                self._thread.start()
+            self._thread = self._thread or start_thread("oarlock-supervisor", self._run)
             if not self._awaited:
                 self._awaited = Future()
                 self._awaited.set_running_or_notify_cancel()  # So that one waiter cannot cancel it for all.
@@ -144,14 +151,14 @@ class Supervisor(Generic[_T]):
         self._roster.review()
         for replica in self._roster.retiring:
             if replica not in self._retirements:
-                thread = threading.Thread(
-                    target=self._retire, args=[replica], name="oarlock-retire", daemon=True
-                )
-                self._retirements[replica] = thread
-                thread.start()
+                with contextlib.suppress(ResourceExhausted):  # The next review tries again.
+                    self._retirements[replica] = start_thread("oarlock-retire", self._retire, replica)
 
     def _run(self) -> None:
         roster = self._roster
+        with self._lock:
+            if threading.current_thread() is not self._thread:  # Its start was interrupted.
+                return
         while not self._closed.is_set():
             self._wake.clear()
             with self._lock:
@@ -227,8 +234,9 @@ class Supervisor(Generic[_T]):
             self._roster.serving = None
             self._roster.retiring.append(replica)
             self._review()
-            retirement = self._retirements[replica]
-        retirement.join()
+            retirement = self._retirements.get(replica)
+        if retirement:
+            retirement.join()
         return True
 
     def _retire(self, replica: Replica[_T]) -> None:
@@ -288,7 +296,7 @@ class Supervisor(Generic[_T]):
         if awaited:
             awaited.set_result((0, None))
         self._builder.close()
-        if error is None and self._thread.ident and threading.current_thread() is not self._thread:
+        if error is None and self._thread and threading.current_thread() is not self._thread:
             self._thread.join()
         for thread in retirements:
             thread.join()

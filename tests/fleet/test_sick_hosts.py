@@ -1,0 +1,126 @@
+"""A host that cannot start workers costs a supervisor one attempt, and is used again once it can."""
+
+import itertools
+import os
+import resource
+import signal
+import socket
+import sys
+from pathlib import Path
+
+import pytest
+
+import oarlock
+from tests.host.test_environments import permitted
+from tests.support.fleet import COMMAND, agent, check_serves, hosts_of, leased, running, status_of, until
+
+_AILMENT = """
+import os
+
+if os.path.exists(sick := os.environ.get("SICK_IF", "")):
+    exec(open(sick).read())
+"""
+_IN_CHILDREN = "os.register_at_fork(after_in_child=lambda: os._exit(1) if {} else None)"
+_AILMENTS = {
+    "an import fails": "raise ImportError('a broken installation')",
+    "memory runs out": "raise MemoryError",
+    "workers die": _IN_CHILDREN.format("'relay' in open('/proc/self/comm').read()"),
+}
+
+
+@pytest.fixture(scope="module")
+def pair(tmp_path_factory):
+    """Two agents, each of whose templates runs the file `ailment` if that exists."""
+    folder = tmp_path_factory.mktemp("ailments")
+    (folder / "ailment.py").write_text(_AILMENT)
+    with (
+        agent("--slots", "1", env={**os.environ, "SICK_IF": str(folder / "first")}) as first,
+        agent("--slots", "1", env={**os.environ, "SICK_IF": str(folder / "second")}) as second,
+    ):
+        first.ailment, second.ailment = folder / "first", folder / "second"
+        yield first, second
+
+
+@pytest.mark.parametrize("ailment", _AILMENTS)
+def test_a_supervisor_passes_over_a_sick_host_and_returns_to_it(pair, ailment, monkeypatch):
+    hosts, failures = [each.host for each in pair], []
+    monkeypatch.syspath_prepend(pair[0].ailment.parent)
+    until(lambda: all(status_of(host).free for host in hosts), 30)
+    pair[0].ailment.write_text(_AILMENTS[ailment])
+
+    def fail(error):
+        failures.append(error)
+        assert len(failures) == 1, failures
+
+    options = {"hosts": hosts, "preload": ["ailment"], "env": {"CASE": ailment}, "placement_timeout_s": 30}
+    with oarlock.Supervisor(lambda session: session, 1, on_failure=fail, **options) as supervisor:
+        assert hosts_of(supervisor.current()) == hosts[1:]
+        assert leased(hosts) == [0, 1]
+        pair[0].ailment.write_text("")
+        until(lambda: status_of(hosts[0]).free, 30)
+        session = supervisor.replace()
+        assert hosts_of(session) == hosts[:1]
+        check_serves(session)
+
+
+def test_a_refusal_by_every_host_is_final(pair):
+    options = {"hosts": [each.host for each in pair], "preload": ["absent"], "placement_timeout_s": 30}
+    supervisor = oarlock.Supervisor(lambda session: session, 1, **options)
+    with supervisor, pytest.raises(oarlock.Refused, match="absent"):
+        supervisor.current()
+
+
+def test_a_message_comes_with_all_of_its_descriptors_or_none():
+    source = """if True:
+        import os, resource
+        from oarlock._io.fd_passing import FdSocket
+        from oarlock._io.handshake import Hello
+        near, far = FdSocket.pair()
+        near.try_send(Hello("two"), [near.fd, near.fd])
+        os.close(free := os.dup(1))
+        resource.setrlimit(resource.RLIMIT_NOFILE, (free + 1, free + 1))
+        print(far.receive()[1], os.dup(1) == free)
+    """
+    with running([sys.executable, "-c", source]) as program:
+        assert program.stdout.read() == "[] True\n"
+
+
+def test_an_agent_with_no_descriptors_left_says_so_to_operators_and_controllers():
+    with agent("--slots", "1") as sick:
+        used = {int(fd) for fd in os.listdir(f"/proc/{sick.pid}/fd")}
+        soft = next(itertools.filterfalse(used.__contains__, itertools.count())) - 4
+        hard = resource.prlimit(sick.pid, resource.RLIMIT_NOFILE)[1]
+        resource.prlimit(sick.pid, resource.RLIMIT_NOFILE, (soft, hard))
+        assert "RLIMIT_NOFILE" in status_of(sick.host).problem
+        with pytest.raises(oarlock.FleetFull, match="RLIMIT_NOFILE"):
+            oarlock.Session(1, hosts=[sick.host], placement_timeout_s=0.1)
+
+
+_HOLD = """
+import os, socket, sys
+
+class Hold:
+    def find_spec(self, name, *_):
+        if name == {module!r} and os.getpid() == 1:
+            with socket.socket(fileno={fd}) as test:
+                test.send(b".")
+                test.recv(1)
+
+sys.meta_path.insert(0, Hold())
+"""
+
+
+@pytest.mark.parametrize("module", ["typer", "oarlock._host.agent"], ids=["command line", "after exec"])
+def test_an_agent_that_is_pid_1_obeys_a_sigterm_that_comes_while_it_loads(module, tmp_path):
+    container = permitted("unshare", "-Urpf", "--kill-child", "--mount-proc")
+    ours, theirs = socket.socketpair()
+    (tmp_path / "sitecustomize.py").write_text(_HOLD.format(module=module, fd=theirs.fileno()))
+    path = os.pathsep.join(filter(None, [str(tmp_path), os.environ.get("PYTHONPATH")]))
+    command = [*container, *COMMAND, "agent", "--listen", "127.0.0.1:0"]
+    options = {"env": {**os.environ, "PYTHONPATH": path}, "pass_fds": [theirs.fileno()]}
+    with ours, theirs, running(command, **options) as box:
+        ours.settimeout(60)
+        ours.recv(1)
+        os.kill(int(Path(f"/proc/{box.pid}/task/{box.pid}/children").read_text()), signal.SIGTERM)
+        ours.send(b".")
+        box.wait(30)
