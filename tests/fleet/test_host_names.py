@@ -4,7 +4,8 @@ import pytest
 
 import oarlock
 from oarlock._controller.placement import host_selection
-from oarlock._controller.placement.host_list import read_hosts
+from oarlock._controller.placement.host_list import HostList, read_hosts
+from oarlock._controller.placement.placement import FleetPlacement, SupervisedHosts
 from oarlock._io.addresses import split_address
 from oarlock._io.secret import load_secret
 from oarlock.cli.status import query_fleet
@@ -79,11 +80,26 @@ def test_a_capped_host_outside_the_session_serves_its_kept_shards(hosts, hosts_f
 def test_an_agent_under_two_names_counts_once(hosts, hosts_file, monkeypatch):
     resolve_names(monkeypatch, alias=[hosts[0]])
     both = [hosts[0], named("alias", hosts[0])]
+    monkeypatch.setattr("oarlock.cli.status.ANSWER_S", 60)
     assert [row.host for row in query_fleet(both, load_secret()).hosts] == both[:1]
     with pytest.raises(oarlock.FleetFull, match=r"(?s)3 of 3 are free.*is the same agent as"):
         oarlock.Session(4, hosts=both, placement_timeout_s=60)
     with pytest.raises(oarlock.FleetFull, match="1 of 1 are free"):
         oarlock.Session(2, hosts=hosts_file(*(f"{host} slots=1" for host in both)), placement_timeout_s=60)
+
+
+@pytest.mark.parametrize("keeps_layout", [False, True])
+def test_a_standby_avoids_a_host_under_its_other_name_too(hosts, monkeypatch, keeps_layout):
+    resolve_names(monkeypatch, alias=[hosts[0]])
+    listed = HostList([hosts[0], named("alias", hosts[0]), hosts[1]])
+    with oarlock.Session(1, hosts=hosts[:1], placement_timeout_s=60) as serving:
+        layout = serving._placement.nodes if keeps_layout else ()
+        standby = FleetPlacement(1, SupervisedHosts(listed, frozenset(hosts[:1]), layout), 60)
+        try:
+            standby.acquire()
+            assert [node.host for node in standby.nodes] == hosts[1:]
+        finally:
+            standby.release()
 
 
 def test_a_session_stays_with_the_address_that_answered(hosts, monkeypatch):

@@ -30,6 +30,8 @@ from oarlock.errors import ChannelError, ResourceExhausted
 
 _T = TypeVar("_T")
 _EXIT_S = 2.0
+last_agents: dict[str, str] = {}
+"""Which agent last answered to each name."""
 
 
 class Connector:
@@ -49,7 +51,7 @@ class Connector:
         """Blocks until the agent has admitted the stream. Raises `ChannelError` or `Refused`."""
         is_bulk = hello.route == "transfer"  # Importing its `ROUTE` would load NumPy before the agent starts.
         stream, answer = dial(self._target, self.secret, hello, watch, is_bulk=is_bulk)
-        self.agent = answer.listener
+        self.agent = last_agents[self.host] = answer.listener
         return stream
 
     def ends(self, stream: ByteStream) -> tuple[str, str]:

@@ -17,7 +17,7 @@ import time
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
 
-from oarlock._controller.placement.connectors import Connector
+from oarlock._controller.placement.connectors import Connector, last_agents
 from oarlock._controller.placement.host_list import CappedHost
 from oarlock._controller.placement.reservation import ANSWER_S, Reservation, ask_all
 from oarlock._io.byte_stream import deadline
@@ -146,6 +146,7 @@ class SlotSearch:
 
     Hosts in `suspected` are not waited for, and are used only when the others will not do.
     `beside` are the session's other reservations, which count against a host's cap.
+    The agents in `left_out` are not used under any other name either.
     """
 
     def __init__(
@@ -156,10 +157,12 @@ class SlotSearch:
         suspected: Collection[str],
         replacing: str = "",
         beside: Iterable[Reservation] = (),
+        left_out: Iterable[str] = (),
     ) -> None:
         self._hosts, self._slots, self._suspected, self._replacing = hosts, slots, suspected, replacing
         self._probe = HostProbe(secret)
         self._order, self._beside = list(hosts), list(beside)
+        self._left_out = {last_agents.get(host) for host in left_out}
         if len(hosts) > FIRST_BATCH:
             # A program that is run again looks at the same hosts first, and so finds the shards they keep.
             random.Random(ascii((socket.gethostname(), sys.argv, slots, replacing))).shuffle(self._order)
@@ -187,7 +190,7 @@ class SlotSearch:
             used = sum(each.slots for each in self._beside if each.connector.agent == agent)
             caps = [max(0, host.slots - used) for host in hosts if isinstance(host, CappedHost)]
             host = max(hosts, key=precedence)
-            capacities[host] = min([probe.capacities[host], *caps])
+            capacities[host] = 0 if agent in self._left_out else min([probe.capacities[host], *caps])
         return capacities
 
     def _rooms(self) -> dict[str, int]:
@@ -284,7 +287,7 @@ class SlotSearch:
         for host in filter(probe.capacities.__contains__, self._hosts):
             if host not in usable:
                 problems.append(f"{host} is the same agent as {named[probe.agents[host]]}")
-            elif isinstance(host, CappedHost) and usable[host] < probe.capacities[host]:
+            elif isinstance(host, CappedHost) and host.slots <= probe.capacities[host]:
                 problems.append(f"{host} is listed with slots={host.slots}")
         details = "".join(f"\n  {problem}" for problem in problems[:_MAX_PROBLEMS_SHOWN])
         if len(problems) > _MAX_PROBLEMS_SHOWN:

@@ -186,7 +186,9 @@ class FleetPlacement(Placement):
             with contextlib.suppress(FleetFull, Refused):
                 trusted = [host for host in others if host not in self.suspected]
                 return self._keep_layout(trusted, held, time.monotonic())
-        search = SlotSearch(others, self.secret, self._workers, self.suspected | draining)
+        search = SlotSearch(
+            others, self.secret, self._workers, self.suspected | draining, left_out=supervised.avoid
+        )
         try:
             self._take_any_layout(search, overdue)
         except FleetFull:
@@ -205,9 +207,8 @@ class FleetPlacement(Placement):
         self._reclaim([node for node in self.nodes if node not in held and node.host in hosts], held)
         for node in sorted(self.nodes, key=lambda node: -node.count):
             if node not in held:
-                search = SlotSearch(
-                    hosts, self.secret, node.count, self.suspected, replacing=node.host, beside=held.values()
-                )
+                others = held.values(), {*self.hosts} - {*hosts}
+                search = SlotSearch(hosts, self.secret, node.count, self.suspected, node.host, *others)
                 held[node] = search.run(overdue)[0]
                 self.reservations.append(held[node])
         self._keep_only(held[node] for node in self.nodes)
