@@ -1,5 +1,6 @@
 """A host that cannot start workers costs a supervisor one attempt, and is used again once it can."""
 
+import contextlib
 import itertools
 import os
 import resource
@@ -11,6 +12,12 @@ from pathlib import Path
 import pytest
 
 import oarlock
+from oarlock._controller.placement.connectors import Connector
+from oarlock._controller.placement.host_selection import HostProbe
+from oarlock._controller.placement.reservation import Reservation, ask_all
+from oarlock._io.byte_stream import deadline
+from oarlock._io.secret import load_secret
+from oarlock._protocol.agent import Take
 from tests.host.test_environments import permitted
 from tests.support.fleet import COMMAND, agent, check_serves, hosts_of, leased, running, status_of, until
 
@@ -124,3 +131,14 @@ def test_an_agent_that_is_pid_1_obeys_a_sigterm_that_comes_while_it_loads(module
         os.kill(int(Path(f"/proc/{box.pid}/task/{box.pid}/children").read_text()), signal.SIGTERM)
         ours.send(b".")
         box.wait(30)
+
+
+def test_a_search_that_fails_waits_until_its_slots_are_free(pair, monkeypatch):
+    host, seen = pair[1].host, []
+    until(lambda: status_of(host).free, 30)
+    held = Reservation(Connector(host, load_secret()), deadline(60, "the test"))
+    ask_all([(held, Take(1))])
+    monkeypatch.setattr(held, "close", lambda close=held.close: (seen.append(held.slots), close()))
+    with contextlib.closing(HostProbe(load_secret())) as probe:
+        probe.adopt(held)
+    assert seen == [0]

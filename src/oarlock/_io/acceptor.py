@@ -11,7 +11,16 @@ from collections.abc import Callable
 
 from oarlock._io import tls
 from oarlock._io.byte_stream import ByteStream
-from oarlock._io.handshake import Admission, Answer, Examination, Hello, examine, is_another_user, start_tls
+from oarlock._io.handshake import (
+    Admission,
+    Answer,
+    Examination,
+    Hello,
+    PeerExhausted,
+    examine,
+    is_another_user,
+    start_tls,
+)
 from oarlock._io.loop import Loop
 from oarlock._os.reserves import check_descriptors, is_spare, out_of_descriptors, spare_descriptors
 from oarlock.errors import ChannelError, Refused
@@ -22,7 +31,7 @@ HANDSHAKE_TIMEOUT_S = 10
 _CROWDED_TIMEOUT_S = 2.0
 """How long a handshake may take while others wait for its descriptor."""
 _PAUSE_S = 0.02
-_TLS_DESCRIPTORS = 6
+_TLS_DESCRIPTORS = 7
 """The most that are open at once while a connection is given to a tunnel."""
 
 
@@ -96,7 +105,7 @@ class Acceptor:
             return
         except StopIteration as finished:
             taker = finished.value
-        except (ChannelError, Refused):
+        except (ChannelError, Refused, PeerExhausted):
             taker = None
         if taker:
             self._forget(stream)

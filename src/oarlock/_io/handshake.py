@@ -14,6 +14,7 @@ steps above, a frame's layout, `Hello` and `Answer` must stay as they are, but f
 
 from __future__ import annotations
 
+import contextlib
 import hmac
 import os
 import socket
@@ -41,6 +42,7 @@ ANY_VERSION_ROUTES = frozenset({"status", "drain", "undrain", "stack"})
 """What an operator needs while a fleet is upgraded a host at a time. They carry no code and no pickles."""
 
 _MAGIC, _TLS_MAGIC = b"OARLOCK\n", b"OARLOCK+"
+_NO_TUNNEL_MAGIC = b"OARLOCK!"
 _GREETING_BYTES, _PROOF_BYTES = 96, 32
 _INSTANCE = os.urandom(8).hex()
 _T = TypeVar("_T")
@@ -127,6 +129,10 @@ def _read_exactly(stream: ByteStream, size_bytes: int, magic: bytes = b"") -> Ge
 def _wrong_magic(seen: bytes) -> Exception:
     if seen == _TLS_MAGIC:
         return Refused("it requires TLS, but OARLOCK_TLS is not set at this end")
+    if seen == _NO_TUNNEL_MAGIC:
+        return PeerExhausted(
+            "the far end has no room for a TLS tunnel: see its RLIMIT_NPROC, RLIMIT_AS and RLIMIT_NOFILE"
+        )
     if seen == _MAGIC:
         return Refused("it does not use TLS, but OARLOCK_TLS is set at this end")
     return CorruptFrame("the far end does not speak Oarlock's protocol")
@@ -240,11 +246,15 @@ def dial_nearby(name: str, secret: bytes, hello: Hello, watch: Watch) -> tuple[B
 
 def start_tls(stream: ByteStream, folder: str, *, is_bulk: bool) -> ByteStream:
     """For a listener. Raises `ChannelError`."""
-    _write_small(stream, _TLS_MAGIC)
     try:
-        return tls.secure(stream, folder, listening=True, is_bulk=is_bulk)
+        tunnelled = tls.secure(ByteStream([os.dup(stream.read_fd)]), folder, listening=True, is_bulk=is_bulk)
     except ResourceExhausted as error:
+        _write_small(stream, _NO_TUNNEL_MAGIC)
         raise ChannelError(str(error)) from None
+    # The tunnel is silent until the dialler has answered this. A dialler that has gone is a hangup to it.
+    with contextlib.closing(stream), contextlib.suppress(ChannelError):
+        _write_small(stream, _TLS_MAGIC)
+    return tunnelled
 
 
 def examine(stream: ByteStream, secret: bytes, admit: Callable[[Hello], Admission]) -> Examination:

@@ -7,6 +7,7 @@ writes "+" and 32 bytes that identify the TLS session, or "-" and why it failed,
 - Each direction holds one piece at most, and reads no more until that has been taken.
 - A hangup on either side closes the other, once what came before it has been passed on.
 - The process exits within 2 s of its owner, and when it has nothing to carry unless it is to `stay`.
+- Near a limit on descriptors or address space it takes no more connections, so its owner starts another.
 """
 
 from __future__ import annotations
@@ -34,6 +35,8 @@ _EAGER_S = 0.0002
 """After moving bytes, the tunnel yields for this long before it sleeps, since an answer is likely."""
 _CROWDED_S, _BACK_OFF_S = 0.0015, 0.02
 """A yield this long went to a process that does not yield back. For a while, the tunnel then just sleeps."""
+_SPARE_DESCRIPTORS, _SPARE_BYTES = 32, 16 << 20
+"""For requests that were sent before it stopped taking them."""
 _ENDED = select.POLLHUP | select.POLLERR
 _Events = tuple[int, int]
 
@@ -215,6 +218,14 @@ class _Task:
         return time.monotonic() - self.moved_at > _LINGER_S and bool(poller.poll(0))
 
 
+def _can_map(size_bytes: int) -> bool:
+    try:
+        mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE).close()
+    except OSError:
+        return False
+    return True
+
+
 class _Tunnel:
     def __init__(self, control: socket.socket) -> None:
         self._control, self._epoll = control, select.epoll()
@@ -254,6 +265,10 @@ class _Tunnel:
             self._take_request()
 
     def _take_request(self) -> None:
+        hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+        resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
+        if len(self._tasks) + _SPARE_DESCRIPTORS > hard or not _can_map(_SPARE_BYTES):
+            self._control.shutdown(socket.SHUT_RD)
         request, fds, _, _ = socket.recv_fds(self._control, 1 << 13, 2)
         if len(fds) == 2:
             task = _Task(request, *fds)
@@ -294,9 +309,7 @@ class _Tunnel:
 
 
 def main(owner: int, stay: bool = False) -> None:
-    hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     os.closerange(3, max(map(int, os.listdir("/proc/self/fd"))) + 1)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
     with open("/proc/self/comm", "w") as name:
         name.write("oarlock-tunnel")
     with socket.socket(fileno=0) as control:

@@ -121,8 +121,11 @@ class HostProbe:
         with self._lock:
             self._closed = True
         self.settle((), 0)
-        for reservation in self.offers.values():
-            reservation.close()
+        try:
+            ask_all((each, Take(0)) for each in self.offers.values() if each.slots)
+        finally:
+            for reservation in self.offers.values():
+                reservation.close()
 
 
 def fewest_hosts(rooms: dict[str, int], slots: int) -> dict[str, int]:
