@@ -7,13 +7,15 @@ import resource
 import signal
 import socket
 import sys
+import threading
+import time
 from pathlib import Path
 
 import pytest
 
 import oarlock
 from oarlock._controller.placement.connectors import Connector
-from oarlock._controller.placement.host_selection import HostProbe
+from oarlock._controller.placement.host_selection import HostProbe, SlotSearch
 from oarlock._controller.placement.reservation import Reservation, ask_all
 from oarlock._io.byte_stream import deadline
 from oarlock._io.secret import load_secret
@@ -142,3 +144,20 @@ def test_a_search_that_fails_waits_until_its_slots_are_free(pair, monkeypatch):
     with contextlib.closing(HostProbe(load_secret())) as probe:
         probe.adopt(held)
     assert seen == [0]
+
+
+def test_a_suspect_that_answers_first_is_not_taken_before_a_healthy_host_has_answered(pair, monkeypatch):
+    suspect, healthy = hosts = [each.host for each in pair]
+    until(lambda: all(status_of(host).free for host in hosts), 30)
+    planned, query, plan = threading.Event(), HostProbe._query, SlotSearch._plan
+
+    def query_late(probe, host):
+        if host == healthy:
+            planned.wait(60)
+        query(probe, host)
+
+    monkeypatch.setattr(HostProbe, "_query", query_late)
+    monkeypatch.setattr(SlotSearch, "_plan", lambda *arguments: (plan(*arguments), planned.set())[0])
+    (taken,) = SlotSearch(hosts, load_secret(), 1, {suspect}).run(time.monotonic() + 60)
+    taken.close()
+    assert taken.connector.host == healthy

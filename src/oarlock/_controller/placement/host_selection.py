@@ -251,7 +251,8 @@ class SlotSearch:
             return {self._replacing: self._slots}
         shares = fewest_hosts(trusted, self._slots)
         if seen >= len(self._hosts):
-            return shares or fewest_hosts(rooms, self._slots)
+            unheard = self._probe.pending - {*self._suspected, *self._probe.problems, *self._probe.capacities}
+            return shares if shares or unheard else fewest_hosts(rooms, self._slots)
         ideal = math.ceil(self._slots / max([1, *self._capacities().values()]))
         return shares if len(shares) <= ideal or seen >= _ENOUGH_SEEN else {}
 
