@@ -7,6 +7,7 @@ import oarlock
 from oarlock._controller.commands.results import Results
 from oarlock._os import thread_pool
 from tests.support import sessions as rig
+from tests.support.fleet import dead_host
 
 
 def no_room(*_):
@@ -55,3 +56,19 @@ def test_a_push_makes_do_with_one_thread(monkeypatch):
         ref = session.put(np.ones(20 * rig.MB, "u1"), keep=True)
         assert session.call(np.count_nonzero, ref).gather() == [20 * rig.MB] * 3
         assert not starts
+
+
+def test_a_start_with_no_room_to_load_numpy_names_the_limit():
+    source = """
+        import os, resource, sys, oarlock
+        from tests.support.processes import Process
+        start, limit = oarlock.Session, resource.RLIMIT_AS
+        assert "numpy" not in sys.modules
+        resource.setrlimit(limit, (Process(os.getpid()).memory_bytes("VmSize") + (8 << 20), -1))
+        try:
+            start(1, hosts=sys.argv[1:])
+        except oarlock.ResourceExhausted as error:
+            print(error)
+    """
+    with dead_host() as host:
+        assert "RLIMIT_AS" in rig.run(source, host)

@@ -12,7 +12,6 @@ import errno
 import fcntl
 import marshal
 import os
-import re
 import resource
 import signal
 import sys
@@ -30,6 +29,7 @@ from oarlock._host.relay_start import START_ERRORS, RelayOrder, in_memory_file, 
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.handshake import Hello
 from oarlock._io.loop import Loop
+from oarlock._os.limits import error_quoted_in
 from oarlock._os.reserves import shortage
 from oarlock._protocol.environment import Environment, Preparing, hash_seed, thread_counts
 from oarlock._version import VERSION
@@ -42,13 +42,6 @@ _QUIT_S = 1.0
 _CHECK_S = 1.0
 """A template that somebody waits for, and that two checks in a row find stopped, is replaced."""
 _NO_SUCH_PROGRAM = (errno.ENOENT, errno.EACCES, errno.ENOEXEC, errno.ENOTDIR, errno.E2BIG, errno.ENAMETOOLONG)
-_SIGNS_OF_LIMITS: dict[str, Exception] = {
-    "MemoryError|Cannot allocate memory|failed to map segment|cannot map zero-fill": MemoryError(),
-    "Too many open files": OSError(errno.EMFILE, ""),
-    "File too large": OSError(errno.EFBIG, ""),
-    "can't start new thread|Resource temporarily unavailable": BlockingIOError(),
-}
-"""In the text of a failed import, since the dynamic loader and libraries' own wrappers keep no errno."""
 # Read now, because an upgrade may replace the file while this agent runs.
 _BOOT_SOURCE = Path(template_boot.__file__).read_text(encoding="utf-8")
 _BOOT_COMMAND = (
@@ -301,9 +294,8 @@ class TemplatePool:
 
 def _limit_behind(reason: str, code: int) -> str:
     """Why a template failed to load, if that was a limit. It has this agent's."""
-    for sign, error in _SIGNS_OF_LIMITS.items():
-        if re.search(sign, reason):
-            return shortage(error, "a template")
+    if error := error_quoted_in(reason):
+        return shortage(error, "a template")
     # Native libraries exit, crash or raise SIGINT when they get no memory or thread.
     if not reason and resource.getrlimit(resource.RLIMIT_AS)[0] != resource.RLIM_INFINITY:
         return shortage(MemoryError(), f"a template {describe_exit(code)} while loading, and probably")

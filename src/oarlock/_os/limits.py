@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import errno
+import re
 import resource
 from collections.abc import Iterator
 
@@ -41,12 +42,31 @@ _BY_ERRNO = {
     errno.ENOMEM: _memory,
     errno.EFBIG: _file_size,
 }
+_SIGNS_OF_LIMITS: dict[str, Exception] = {
+    "MemoryError|Cannot allocate memory|cannot map zero-fill": MemoryError(),
+    "Too many open files": OSError(errno.EMFILE, ""),
+    "File too large": OSError(errno.EFBIG, ""),
+    "can't start new thread|Resource temporarily unavailable": BlockingIOError(),
+}
+
+
+def error_quoted_in(text: str) -> Exception | None:
+    """For a failed import, since the dynamic loader and libraries' own wrappers keep no errno."""
+    # The loader says the same of a file system that is mounted noexec.
+    if (
+        "failed to map segment" in text
+        and resource.getrlimit(resource.RLIMIT_AS)[0] != resource.RLIM_INFINITY
+    ):
+        return MemoryError()
+    return next((error for sign, error in _SIGNS_OF_LIMITS.items() if re.search(sign, text)), None)
 
 
 def exhaustion(error: BaseException, who: str = "this process") -> ResourceExhausted | None:
     """The error to raise instead, if `error` means that this process has run out of something."""
     if isinstance(error, ResourceExhausted):
         return error
+    if isinstance(error, ImportError):
+        error = error_quoted_in(str(error)) or error
     if isinstance(error, MemoryError):
         return ResourceExhausted(f"{who} is out of {_memory()}")
     if isinstance(error, OSError) and (describe := _BY_ERRNO.get(error.errno or 0)):
@@ -67,5 +87,5 @@ def naming_limits(who: str = "this process") -> Iterator[None]:
     """For work that leaves nothing half done when it raises."""
     try:
         yield
-    except (MemoryError, OSError) as error:
+    except (MemoryError, OSError, ImportError) as error:
         raise named(error, who)  # noqa: B904 (it has its cause, or is the same error)
