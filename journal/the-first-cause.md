@@ -52,7 +52,7 @@ A store client timed its own link, so leases kept growing meanwhile, and a store
 | Show when the silence began | Not built. A signal handler or a held GIL would leave an old date shown, and end a healthy session. |
 | **Show how long it has lasted, and let the monitor judge** | With the store frozen 5.5 s into each silence, everybody had the right error within 10 s. Before, nobody did. |
 
-That length counts only time in which the waiting thread ran. So a silent store link, a pause of that same client and a frozen store can together pass the bound by the length of the pause.
+That length counted only time in which the waiting thread ran, so a pause of that same client added to the bound. [paused-or-held.md](paused-or-held.md) has what replaced it.
 
 A first version counted the second for which the store may hold a `wait`. Two pauses of 4 s in a row were then survived in only 5 of 12 runs, so an answer is now owed only after the hold.
 With a frozen store too, the error could then come 10.25 s after the request, so the hold is now half a second.

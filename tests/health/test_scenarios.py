@@ -33,12 +33,14 @@ START = 2
 """When the command is issued. Every time in a scenario is counted from then."""
 
 
-def play(steps, faults=(), until=20, other_stream=None, **settings):
+def play(steps, faults=(), until=20, other_stream=None, client=None, **settings):
     """`steps` gives some ranks their work; the rest only sum. A fault is what, when, and for how long."""
     world = World(random.Random(0), (2, 1, 1), streams=2, **settings)
     world.commands.append(Command([steps.get(rank, [SUM]) for rank in range(4)], after_sync_s=START))
     if other_stream:
         world.streams[1].append(Command([other_stream.get(rank, []) for rank in range(4)]))
+    if client:
+        world.ask(client, 0)
     for what, at, for_s in faults:
         world.halt(what, START + at, for_s)
     world.run(START + until)
@@ -277,6 +279,56 @@ def test_a_controller_that_holds_its_gil_stops_a_silent_links_clock_and_does_not
     faults = [(("commands", 2), -0.1, FOREVER), ("gil", 4, 1.5), ("store", 6.5, FOREVER)]
     kinds, last_s = endings(play(dict.fromkeys(range(4), ()), faults))
     assert kinds == {"LinkFailed"} and last_s <= 11
+
+
+CLIENTS = pytest.mark.parametrize("client", [("worker", 3), "controller"], ids=["worker", "controller"])
+PAUSES = {
+    "of 4 s": [(1, 4)],
+    "at once": [(0, 4)],
+    "two": [(0.5, 2.5), (3.5, 3)],
+    "many short ones": [(0.2 + 1.3 * turn, 1) for turn in range(6)],
+}
+
+
+@CLIENTS
+@pytest.mark.parametrize("pauses", PAUSES)
+@pytest.mark.parametrize("store_stops_at", [6, 7, 8.5, FOREVER])
+def test_no_pause_of_a_client_delays_the_error_for_its_silent_store_link(client, pauses, store_stops_at):
+    faults = [(("requests", client), 0, FOREVER), ("store", store_stops_at, FOREVER)]
+    faults += [(client, *pause) for pause in PAUSES[pauses]]
+    kinds, last_s = endings(play({}, faults, client=client))
+    assert kinds == {"StoreLost"} and last_s <= 9.5
+
+
+@pytest.mark.parametrize("pauses", PAUSES)
+def test_no_pause_of_the_controller_is_excused_as_a_held_gil(pauses):
+    faults = [(("commands", 2), 0, FOREVER), ("store", 8.5, FOREVER)]
+    kinds, last_s = endings(play({}, faults + [("controller", *pause) for pause in PAUSES[pauses]]))
+    assert kinds == {"LinkFailed"} and last_s <= 9.5
+
+
+@CLIENTS
+@pytest.mark.parametrize(
+    "story",
+    [
+        lambda client: [(client, 0, 4)],
+        lambda client: [(("requests", client), 0, 6)],
+        lambda client: [(("requests", client), 0, 8), (client, 1, 4)],
+        lambda client: [("store", 0, 3.9), (client, 3.6, 3.9)],
+        lambda client: [(client, 0, 3.9), ("store", 3.6, 3.9)],
+        lambda client: [(("thread", client), 0, 60), *((client, at, 4) for at in (10, 20, 30))],
+        lambda client: [(("thread", client), 0, 30), (("requests", client), 0, 33)],
+    ],
+)
+def test_a_request_survives_short_delays_and_a_thread_that_is_held_for_long(client, story):
+    assert play({}, story(client), until=70, client=client).cause is None
+
+
+@CLIENTS
+def test_a_held_thread_stops_its_requests_clock_and_does_not_restart_it(client):
+    faults = [(("requests", client), 0, FOREVER), (("thread", client), 4, 10)]
+    kinds, last_s = endings(play({}, faults, client=client))
+    assert kinds == {"StoreLost"} and 16 <= last_s <= 17.5
 
 
 @pytest.mark.parametrize(("agent_silent_s", "kind"), [(0.2, "LinkFailed"), (6, "HostLost")])

@@ -116,6 +116,8 @@ def a_held_gil_and_a_pause(world, at):
 def test_a_healthy_generation_never_ends(pauses, longest_s):
     for seed, world in each_seed(25, streams=2):
         chance, next_at = world.chance, 1
+        for client in (world.controller, *world.workers):
+            world.ask(client.name, 0)
         for commands in world.streams:
             for _ in range(4):
                 commands += patient(world) if chance.random() < 0.3 else ordinary(world, longest_s)
@@ -285,4 +287,21 @@ def test_no_number_of_further_faults_delays_the_error_after_a_silence():
         add_faults(world, began)
         if cut[1] == "controller":  # That link owes nothing to a controller that is holding its GIL.
             world.faults = [fault for fault in world.faults if fault[0] != "gil"]
+        assert_everybody_knows_in_time(world, began, seed)
+
+
+def test_no_number_of_further_faults_delays_the_error_after_a_silent_store_link():
+    for seed, world in each_seed(200):
+        chance = world.chance
+        client = chance.choice([world.controller, chance.choice(world.workers)]).name
+        world.ask(client, 0)
+        world.run(began := chance.uniform(1, 3))
+        world.halt(("requests", client), began)
+        for _ in range(chance.randint(1, 3)):
+            world.halt(client, began + chance.uniform(0, 8), chance.uniform(0, 4))
+        world.halt("store", began + chance.uniform(5, 12))
+        if chance.random() < 0.5:
+            add_faults(world, began)
+        # Nothing is owed to a controller that is holding its GIL.
+        world.faults = [fault for fault in world.faults if (client, fault[0]) != ("controller", "gil")]
         assert_everybody_knows_in_time(world, began, seed)

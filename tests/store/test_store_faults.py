@@ -17,6 +17,7 @@ from oarlock._io.frames import MESSAGE, encode, encode_header, pack
 from oarlock._store import connection
 from oarlock._store import protocol as p
 from oarlock._store.client import Store
+from oarlock._store.unanswered import Unanswered
 from oarlock.errors import ChannelError, HostLost, Refused, StoreLost
 from tests.support.fleet import kept_address
 from tests.support.store import SECRET, Proxy, StoreProcess, cut
@@ -307,9 +308,8 @@ def test_pauses_that_leases_show_cause_no_new_connection_and_are_left_to_the_mon
             server.resume()
 
     monkeypatch.setattr(connection, "now_s", lambda: now[0])
-    client = connection.StoreConnection(
-        server.address, SECRET, "", 6.5, watch, False, lambda: 0, silences_s.append
-    )
+    unanswered = Unanswered(lambda: (now[0], 0), lambda silence: silences_s.append(now[0] - silence.since))
+    client = connection.StoreConnection(server.address, SECRET, "", 6.5, watch, False, lambda: 0, unanswered)
     request, is_stopped = msgspec.msgpack.encode(p.NumKeys()), False
     client.exchange(request, False)
     monkeypatch.setattr(connection, "dial", lambda *_: pytest.fail("it dialled again"))

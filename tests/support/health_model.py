@@ -9,6 +9,8 @@ own moments, and links keep order but add delay. So the monitor never sees one c
     "gil"                                                          the controller can run no Python
     ("up", x), ("down", x)      to and from the store, where x is a host, "controller" or "heartbeat"
     ("verdict", host), ("commands", host), ("wire", sender, receiver)
+    ("requests", client)        between the store and a worker or the controller that is in `World.ask`
+    ("thread", client)          that client's waiting thread is held, although its process runs
 
 `World.kill` halts the controller or a relay for good, or ends ("agent", host), and others see that at once.
 """
@@ -16,6 +18,7 @@ own moments, and links keep order but add delay. So the monitor never sees one c
 import math
 from collections import deque
 from dataclasses import dataclass
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -38,6 +41,7 @@ from oarlock._protocol.health import (
 )
 from oarlock._protocol.spec import Node, Spec
 from oarlock._protocol.timing import DEAD_RELAY_S, ORPHAN_S
+from oarlock._store.unanswered import Unanswered
 from oarlock.errors import Cause, HostLost, LinkFailed
 
 TICK_S = 0.0625
@@ -100,6 +104,23 @@ class Process:
         self.phase = world.chance.randrange(PING_TICKS)
         self.holder = LeaseHolder(world.spec, self.now, **options)
         self.cause, self.ended_at = None, math.inf
+        self.beats, self.asks_from, self.ran_at_tick, self.shown = 0, math.inf, 0, None
+        self.requests = Unanswered(lambda: (self.now, self.beats), partial(setattr, self, "shown"))
+
+    def poll_store(self):
+        """One request after another. After a pause, this thread is the last of its process to wake."""
+        world, has_woken = self.world, self.ran_at_tick < self.world.ticks - 1
+        self.ran_at_tick = world.ticks
+        if world.now < self.asks_from or has_woken or ("thread", self.name) in world.halted:
+            return
+        if self.shown and {"store", ("requests", self.name)} & world.halted:
+            self.requests.look(self)
+        else:
+            self.requests.begin(self, 0)
+
+    def unanswered(self):
+        since = self.shown.owed_since(self.now, self.beats) if self.shown else self.now
+        return causes.unanswered(self.world.spec, str(self.name)), int(since * 1e9)
 
     @property
     def now(self):
@@ -260,7 +281,8 @@ class Worker(Process):
 
     def step(self):
         if self.is_due:
-            self.beat_ns = self.now_ns
+            self.beat_ns, self.beats = self.now_ns, self.beats + 1
+        self.poll_store()
         if self.host.name in self.world.dead:
             self.end(self.host.cause or self.host.verdict or causes.relay_lost(self.host.node))
         for stream in self.streams:
@@ -305,11 +327,9 @@ class Host(Process):
                 WorkerReport(w.rank, w.beat_ns, w.beat_ns, [s.report() for s in w.streams])
                 for w in self.workers
             ]
-            self.up.send(
-                HostReport(
-                    self.now_ns, reports, self.failures, self.now_ns, int(self.holder.renewed_at * 1e9)
-                )
-            )
+            link = min((w.unanswered() for w in self.workers), key=lambda link: link[1])
+            renewed_ns = int(self.holder.renewed_at * 1e9)
+            self.up.send(HostReport(self.now_ns, reports, self.failures, self.now_ns, renewed_ns, link))
             self.failures = []
             self.beat_at = self.world.now
 
@@ -351,6 +371,7 @@ class Controller(Process):
             self.beat_at, self.next_beat_at = world.now, math.inf
         if "gil" in world.halted:
             return
+        self.poll_store()
         for message in self.down.receive():
             if isinstance(message, Ended):
                 self.leases_end_at = world.now + message.running_s
@@ -385,12 +406,13 @@ class Controller(Process):
         link, queues = (cause, int((host.acknowledged_at + self.offset_s) * 1e9)), []
         if self.holder.renewed_at * 1e9 < link[1]:
             link = self.world.spec.store_lost("is frozen or cut off"), int(self.holder.renewed_at * 1e9)
+        link = min(link, self.unanswered(), key=lambda link: link[1])
         if self.full_queue:
             ranks, command = self.full_queue
             since = min(command.issued_at, self.world.now)
             queues = [FullQueue(0, ranks, int((since + self.offset_s) * 1e9))] * (since < self.world.now)
         self.up.send(ControllerReport(self.now_ns, [*self.issued], queues, link))
-        self.reports += 1
+        self.reports = self.beats = self.reports + 1
         self.is_suspect = self.holder.is_suspect
 
 
@@ -417,6 +439,10 @@ class World:
     def kill(self, what, at):
         self._kills[what] = min(at, self._kills.get(what, math.inf))
         self.halt(what, at)
+
+    def ask(self, client, at):
+        """From then on, that worker or the controller always has a request with the store."""
+        next(each for each in self.holders if each.name == client).asks_from = at
 
     def halt(self, what, at, for_s=math.inf):
         self.faults.append((what, at, at + for_s))

@@ -178,10 +178,7 @@ def test_many_threads_put_to_many_workers_within_the_usual_descriptor_limit():
     assert rig.run(program) == "True\n"
 
 
-@pytest.mark.parametrize(
-    ("sessions", "workers", "threads"),
-    [(1, 48, 30), pytest.param(1, 2, 600, marks=pytest.mark.alone), (8, 8, 80)],
-)
+@pytest.mark.parametrize(("sessions", "workers", "threads"), [(1, 48, 30), (1, 2, 600), (8, 8, 80)])
 def test_many_pushes_at_once_stay_within_the_usual_descriptor_limit(sessions, workers, threads):
     program = """
         import contextlib, resource, sys, threading, time

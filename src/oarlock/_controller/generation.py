@@ -11,7 +11,6 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable
-from functools import partial
 from typing import Any, NoReturn
 
 import msgspec
@@ -56,7 +55,7 @@ class _SessionStore(Store):
         super().__init__(owner.spec.store, generation=owner.spec.generation, secret=secret, watch=owner.check)
         self._owner, self._timeout_s = owner, LINK_SILENCE_S
         self._store_ran_at = lambda: owner.health.lease.heard_at
-        self._status.show_silence = partial(setattr, owner.health, "store_silent_s")
+        self._unanswered = owner.health.store_requests
 
     def _call(self, request: Any) -> Any:
         try:

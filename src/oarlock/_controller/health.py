@@ -20,10 +20,13 @@ from oarlock._io.byte_stream import ByteStream
 from oarlock._io.channel import Channel
 from oarlock._io.frames import Frame, pack, unpack
 from oarlock._io.loop import Connection, Loop
+from oarlock._os.silence import Clock, Silence, clock_of
+from oarlock._os.threads import start_thread
 from oarlock._protocol.health import FROM_MONITOR, ControllerReport, Ended, Fault, FullQueue, Lease
 from oarlock._protocol.spec import Spec
 from oarlock._protocol.timing import PING_S, now_ns, now_s
-from oarlock.errors import Cause
+from oarlock._store.unanswered import Unanswered
+from oarlock.errors import Cause, ResourceExhausted
 
 _REPORTS, _SENT_NS = range(2)
 """The words that the heartbeat's thread shares."""
@@ -35,13 +38,26 @@ class Expectation:
     Any thread may use it. As a context manager, it runs for the block.
     """
 
-    __slots__ = ("_running", "cause", "excused_ns", "is_dial", "ranks", "since_ns")
+    __slots__ = (
+        "_clock",
+        "_running",
+        "_silence",
+        "cause",
+        "excused_ns",
+        "is_dial",
+        "is_polled",
+        "ranks",
+        "since_ns",
+    )
 
-    def __init__(self, running: set[Expectation], cause: Cause, ranks: Iterable[int]) -> None:
-        self._running, self.cause, self.ranks = running, cause, ranks
+    def __init__(self, running: set[Expectation], clock: Clock, cause: Cause, ranks: Iterable[int]) -> None:
+        self._running, self._clock, self.cause, self.ranks = running, clock, cause, ranks
         self.since_ns = self.excused_ns = 0
+        self._silence = Silence(0, 0, 0)
         self.is_dial = False
         """Whether it waits for the agent of `ranks` to admit a connection."""
+        self.is_polled = False
+        """Whether a thread waits on the link and calls `look`. Time in which that is held is excused."""
 
     def start(self) -> None:
         """Does nothing if it is running already."""
@@ -50,7 +66,20 @@ class Expectation:
             self._running.add(self)
 
     def renew(self) -> None:
+        if self.is_polled:
+            now, beats = self._clock()
+            self._silence = Silence(now, now, beats)
         self.excused_ns, self.since_ns = 0, now_ns()
+
+    def look(self) -> None:
+        now, beats = self._clock()
+        silence = self._silence if self.is_polled else Silence(self.since_ns / 1e9, now, beats)
+        self._silence, self.is_polled = silence.look(now, beats), True
+
+    def owed_since_ns(self, most_excused_s: float) -> int:
+        now, beats = self._clock()
+        owed_ns = self._silence.owed_since(now, beats) * 1e9 if self.is_polled else self.since_ns
+        return int(min(owed_ns + self.excused_ns, self.since_ns + most_excused_s * 1e9, now * 1e9))
 
     def stop(self) -> None:
         self._running.discard(self)
@@ -72,14 +101,16 @@ class ControllerHealth:
         self._monitor: Connection | None = None
         self._heartbeat: tuple[socket.socket, threading.Thread] | None = None
         self._words = memoryview(bytearray(16)).cast("q")
+        self._clock = clock_of(self._words, _REPORTS)
+        """Reports stand for heartbeats here. The monitor itself excuses a GIL that holds those up."""
         self._expectations: set[Expectation] = set()
         self._blocked: dict[object, tuple[int, Callable[[], list[int]], int]] = {}
         self._renewal = self.expect(spec.store_lost("is frozen or cut off"))
         self._ticked_ns, self._leases_end_at = now_ns(), float("inf")
         self.issued: Callable[[], list[int]] = list
         """Gives the last command number of each stream."""
-        self.store_silent_s = 0.0
-        """How long `session.store` has waited for an answer. Any thread may set it."""
+        self.store_requests = Unanswered(self._clock)
+        """Those of `session.store`. Any thread may use it."""
         self.is_suspect = False
         """Whether the store, a host or a worker is silent, so that the generation may soon end."""
 
@@ -93,7 +124,7 @@ class ControllerHealth:
 
     def expect(self, cause: Cause, ranks: Iterable[int] = ()) -> Expectation:
         """For any thread. Time in which any of `ranks` holds its GIL is excused, within limits."""
-        return Expectation(self._expectations, cause, ranks)
+        return Expectation(self._expectations, self._clock, cause, ranks)
 
     @contextlib.contextmanager
     def blocked(self, stream: int, ranks: Callable[[], list[int]]) -> Iterator[None]:
@@ -108,9 +139,11 @@ class ControllerHealth:
         """For the thread that starts the generation."""
         sock = socket.socket(fileno=stream.read_fd)
         arguments = sock.fileno(), self._words, int(PING_S * 1000)
-        thread = threading.Thread(target=_native.ping, args=arguments, name="oarlock-heartbeat", daemon=True)
-        self._heartbeat = sock, thread
-        thread.start()
+        try:
+            self._heartbeat = sock, start_thread("oarlock-heartbeat", _native.ping, *arguments)
+        except ResourceExhausted:
+            sock.close()
+            raise
 
     def connect(self, stream: ByteStream) -> None:
         self._holder = holder = LeaseHolder(self._spec, now_s())
@@ -174,12 +207,13 @@ class ControllerHealth:
         elapsed_ns, self._ticked_ns = now - self._ticked_ns, now
         if gil_holders := self._holder.lease.gil_holders:
             for each in running:
-                if each.excused_ns / 1e9 < self._spec.command_timeout_s and gil_holders.intersection(
-                    each.ranks
-                ):
+                if gil_holders.intersection(each.ranks):
                     each.excused_ns = min(each.excused_ns + elapsed_ns, now - each.since_ns)
-        links = [(each.cause, each.since_ns + each.excused_ns) for each in running]
-        links.append((unanswered(self._spec, "the controller"), now - int(self.store_silent_s * 1e9)))
+        links = [(each.cause, each.owed_since_ns(self._spec.command_timeout_s)) for each in running]
+        if request := self.store_requests.longest():
+            links.append(
+                (unanswered(self._spec, "the controller"), int(request.owed_since(*self._clock()) * 1e9))
+            )
         queues = [
             FullQueue(stream, ranks(), since_ns) for stream, ranks, since_ns in list(self._blocked.values())
         ]

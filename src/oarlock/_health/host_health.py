@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from oarlock._health import causes
 from oarlock._health.lease import LeaseHolder
-from oarlock._health.status_table import REPLIES_SILENT_NS, STORE_SILENT_NS, THREAD, StatusTable
+from oarlock._health.status_table import REPLIES_OWED_NS, THREAD, StatusTable
 from oarlock._io.byte_stream import SLICE_S, deadline
 from oarlock._io.channel import Channel
 from oarlock._io.fd_passing import FdSocket
@@ -138,10 +138,10 @@ class HostHealth:
 
     def _silent_link(self, now: int) -> tuple[Cause, int] | None:
         table = self._table
-        store_ns, rank = max((row.words[STORE_SILENT_NS], row.rank) for row in table.rows)
-        if (replies_ns := table.head[REPLIES_SILENT_NS]) > store_ns:
-            return causes.of_host(table.node, LinkFailed, "is missing a worker's reply"), now - replies_ns
-        return (causes.unanswered(self._spec, self._spec.name(rank)), now - store_ns) if store_ns else None
+        store_ns, rank = min((row.store_owes_since_ns(now), row.rank) for row in table.rows)
+        if 0 < (replies_ns := table.head[REPLIES_OWED_NS]) < store_ns:
+            return causes.of_host(table.node, LinkFailed, "is missing a worker's reply"), replies_ns
+        return (causes.unanswered(self._spec, self._spec.name(rank)), store_ns) if store_ns < now else None
 
     def _report_while_alert(self) -> None:
         self._report()

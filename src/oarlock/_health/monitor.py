@@ -83,7 +83,8 @@ class Monitor:
         self._heartbeat, self._owes_echo = None, True
         was_stalled = self._controller_is_stalled
         self._controller_is_stalled = self._beat_at - self._reported_at > PAUSE_S
-        if self._controller_is_stalled:
+        # A stall that begins with a gap in the heartbeats too is, so far, only a pause.
+        if self._controller_is_stalled and (was_stalled or self._beat_at - before <= PAUSE_S):
             start = before if was_stalled else self._beat_at - 2 * PING_S
             self._controller_stalls.add(start, self._beat_at)
 

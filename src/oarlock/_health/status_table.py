@@ -16,6 +16,7 @@ import msgspec
 from oarlock._io.frames import decoder_for, first_frame, pack, unpack
 from oarlock._native import Counters
 from oarlock._os.pages import map_file
+from oarlock._os.silence import Silence
 from oarlock._protocol.commands import MAX_STREAMS
 from oarlock._protocol.health import CollectiveCounts, Lease, StreamReport, Wait, WorkerReport, total_times_s
 from oarlock._protocol.spec import Node
@@ -28,19 +29,21 @@ EXIT_AT_NS = 3
 """When a worker that nobody has killed ends itself."""
 CORES = 4
 """How many the relay could use when it began, so that all its workers plan by the same number."""
-REPLIES_SILENT_NS = 5
-"""How long the relay has waited for bytes that a worker has written to it."""
+REPLIES_OWED_NS = 5
+"""Since when the relay has waited for bytes that a worker has written to it, or zero."""
 
 # Words of a row. The first cache line is a native counter, whose `finish` also writes `MOVED_NS`.
 MOVED_NS, IDLE, WAITING, ENTERED, ENTERED_IN, IN_GROUPS = range(8, 14)
 AWAKE_NS, BLOCKED_NS = 14, 15
 """Stopwatches in one word each: the total, less the time of the start while one is running."""
-BEAT_NS, PYTHON_BEAT_NS, PID, JOINED, STREAMS, STORE_SILENT_NS = range(16, 22)
+BEAT_NS, BEATS, PYTHON_BEAT_NS, PID, JOINED, STREAMS = range(16, 22)
 """Of the process. `STREAMS` has a bit for each stream in use."""
 HAS_LINKS, HAS_SENT, THREAD, RUNS_ALONE, STALL_NS = range(24, 29)
 _EXCUSED_TO_NS, _BUSY_FROM_NS, _QUIET_BEFORE_BUSY_NS, _BUSY_UNTIL_NS = range(29, 33)
 SCHEDSTAT_FD, _QUEUED_NS, _PROBES, _PROBE_SPEEDS, _LAP_FROM_NS = range(33, 38)
 """These and the next four belong to native/stopwatch.c."""
+_STORE_SINCE_NS, _STORE_LOOKED_NS, _STORE_BEATS = range(42, 45)
+"""Of the process: the `Silence` of its oldest request to the store. The first is zero if there is none."""
 _PAIRS = 48
 
 _HEAD_BYTES, _CAUSE_BYTES = 128, 1 << 16
@@ -89,6 +92,20 @@ class Row:
         while waits and not _write_note(self._note, waits):
             waits = waits[:-1]
         self.words[WAITING] = bool(waits)
+
+    def show_store_silence(self, silence: Silence | None) -> None:
+        words = self.words
+        words[_STORE_SINCE_NS] = int(silence.since * 1e9) if silence else 0
+        if silence:
+            words[_STORE_LOOKED_NS], words[_STORE_BEATS] = int(silence.looked_at * 1e9), silence.beats
+
+    def store_owes_since_ns(self, now: int) -> int:
+        """Reads in the opposite order to the writer, so a torn read can only give a later date."""
+        words = self.words
+        beats, looked_ns, since_ns = words[_STORE_BEATS], words[_STORE_LOOKED_NS], words[_STORE_SINCE_NS]
+        if not since_ns:
+            return now
+        return int(Silence(since_ns / 1e9, looked_ns / 1e9, beats).owed_since(now / 1e9, words[BEATS]) * 1e9)
 
     def show_busy(self, until_ns: int) -> None:
         """Stops the clock of progress until then, or with zero lets it run again."""

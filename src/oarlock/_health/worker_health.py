@@ -17,7 +17,7 @@ import msgspec
 from oarlock import _native
 from oarlock._health.causes import relay_lost
 from oarlock._health.lease import LeaseHolder, explain_hangup
-from oarlock._health.status_table import BEAT_NS, EXIT_AT_NS, PYTHON_BEAT_NS, STORE_SILENT_NS, StatusTable
+from oarlock._health.status_table import BEAT_NS, EXIT_AT_NS, PYTHON_BEAT_NS, StatusTable
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.frames import FrameDecoder, unpack
 from oarlock._io.handshake import Hello
@@ -99,10 +99,6 @@ class WorkerHealth:
             elif not self.cause:
                 time.sleep(_native.slice_ns() / 1e9)
         raise cause.error(self.spec.generation)
-
-    def show_store_silence(self, silent_s: float) -> None:
-        if os.getpid() == self.pid:
-            self._words[STORE_SILENT_NS] = int(silent_s * 1e9)
 
     def tell(self, message: Failure | Fault) -> bool:
         """Tries to pass a message to the monitor, without blocking."""

@@ -2,13 +2,17 @@
 
 from __future__ import annotations
 
+import os
 from collections.abc import Iterable
 from typing import Any
 
+from oarlock._health.status_table import BEATS
 from oarlock._health.stream_health import StreamHealth
+from oarlock._os.silence import Silence, clock_of
 from oarlock._protocol.health import Wait
 from oarlock._protocol.timing import LINK_SILENCE_S
 from oarlock._store.client import Store
+from oarlock._store.unanswered import Unanswered
 from oarlock.errors import Cause, SessionEnded
 
 
@@ -23,7 +27,12 @@ class WorkerStore(Store):
         )
         self._health, self._timeout_s = health, LINK_SILENCE_S
         self._store_ran_at = lambda: health.table.lease().heard_at
-        self._status.show_silence = health.worker.show_store_silence
+        self._row, self._pid = health.table.row(health.rank, 0), os.getpid()
+        self._unanswered = Unanswered(clock_of(self._row.words, BEATS), self._show)
+
+    def _show(self, silence: Silence | None) -> None:
+        if os.getpid() == self._pid:  # A forked child shares the table.
+            self._row.show_store_silence(silence)
 
     def _call(self, request: Any) -> Any:
         """A link to the store that has failed ends the generation, even if user code swallows the error."""

@@ -13,7 +13,7 @@ import socket
 from collections.abc import Callable, Mapping
 from typing import Any
 
-from oarlock._health.status_table import REPLIES_SILENT_NS, StatusTable
+from oarlock._health.status_table import REPLIES_OWED_NS, StatusTable
 from oarlock._host import cpu_load
 from oarlock._host.processes import Forwarder
 from oarlock._io.byte_stream import ByteStream, pipe_pair, tcp_pair
@@ -26,7 +26,6 @@ from oarlock._os.limits import exhaustion
 from oarlock._os.reserves import has_address_space
 from oarlock._protocol.commands import BATCH, MAX_STREAMS, Ack, Launched
 from oarlock._protocol.spec import Spec
-from oarlock._protocol.timing import now_ns
 from oarlock._queues.memory import Load, QueueMemory, create_queue_file
 from oarlock._queues.replies import ChannelReplies, RingReplies
 from oarlock.errors import ChannelError, CorruptFrame
@@ -196,7 +195,7 @@ class CommandRelay:
 
     def gather(self) -> None:
         """Sends new replies and an acknowledgement. Due at every ping, so that the link is never silent."""
-        self._table.head[REPLIES_SILENT_NS] = 0
+        self._table.head[REPLIES_OWED_NS] = 0
         if self._stopped or self._spec.direct or self.is_backed_up:
             return
         parts: list[Any] = []
@@ -224,4 +223,4 @@ class CommandRelay:
 
         self._loop.on_readable(fd, gather_once)
         head = self._table.head
-        head[REPLIES_SILENT_NS] = max(head[REPLIES_SILENT_NS], now_ns() - since_ns)
+        head[REPLIES_OWED_NS] = min(head[REPLIES_OWED_NS] or since_ns, since_ns)

@@ -3,8 +3,11 @@ from typing import NoReturn
 def now_ns() -> int:
     """`CLOCK_BOOTTIME`, in a third of the time that the `time` module takes."""
 
-def beat(stamp: memoryview, exit_at: memoryview, period_ms: int, /) -> NoReturn:
-    """Without the GIL, keeps writing the time to `stamp`. Ends the process at the time in `exit_at`."""
+def beat(words: memoryview, exit_at: memoryview, period_ms: int, /) -> NoReturn:
+    """Without the GIL, keeps writing the time to `words[0]`, and counts in `words[1]`.
+
+    Ends the process at the time in `exit_at`.
+    """
 
 def ping(fd: int, words: memoryview, period_ms: int, /) -> None:
     """Without the GIL, sends empty frames until the socket fails or is shut down, each after a 1-byte echo.

@@ -9,7 +9,6 @@ from __future__ import annotations
 
 import operator
 import os
-import threading
 import time
 import weakref
 from collections.abc import Callable, Iterable, Mapping
@@ -24,6 +23,7 @@ from oarlock._io.secret import load_secret
 from oarlock._os.clocks import now_s
 from oarlock._store import protocol as p
 from oarlock._store.connection import StoreConnection, Unreachable
+from oarlock._store.unanswered import Unanswered
 from oarlock.errors import Cause, ChannelError, Refused, SessionEnded, StoreLost
 
 _WATCH_GRACE_S = 3.0
@@ -39,19 +39,6 @@ class _Status:
         self.generation, self.watch = generation, watch
         self.closed = False
         self.ended: Cause | None = None
-        self.silences_s: dict[int, float] = {}
-        """By thread, how long its request has gone unanswered."""
-        self.show_silence: Callable[[float], object] = bool
-        """Gets the longest. In a session that is an obligation, so no further fault can delay the error."""
-
-    def note_silence(self, silent_s: float) -> None:
-        """Takes no lock, which a signal handler could find held. Each writer looks again afterwards."""
-        self.silences_s[thread := threading.get_ident()] = silent_s
-        if not silent_s:
-            self.silences_s.pop(thread, None)
-        shown = None
-        while shown != (longest_s := max(self.silences_s.copy().values(), default=0)):
-            self.show_silence(shown := longest_s)
 
     def check(self) -> None:
         if self.watch:
@@ -92,6 +79,7 @@ class Store:
         self._secret = load_secret() if secret is None else secret
         self._timeout_s = timeout_s + (_WATCH_GRACE_S if watch else 0)
         self._store_ran_at: Callable[[], float] = now_s
+        self._unanswered: Unanswered | None = None
         self._status = _Status(generation, watch)
         self._idle: list[StoreConnection] = []
         _stores.add(self)
@@ -187,7 +175,7 @@ class Store:
 
     def _new_connection(self) -> StoreConnection:
         status = self._status
-        how = self._timeout_s, status.check, self._same_host, self._store_ran_at, status.note_silence
+        how = self._timeout_s, status.check, self._same_host, self._store_ran_at, self._unanswered
         connection = StoreConnection(self.address, self._secret, self.generation, *how)
         _connections.add(connection)
         return connection
@@ -220,10 +208,10 @@ class Store:
             status.ended = status.ended or Cause.behind(error)
             raise
         finally:
+            if self._unanswered and not status.ended:
+                self._unanswered.end(connection)
             # Even after Ctrl-C: connecting again under the same id cancels the write that was abandoned.
             self._put_back(connection)
-            if status.silences_s and not status.ended:
-                status.note_silence(0)
         if kind == p.OK:
             return _decode(reply)
         if kind == p.ENDED:

@@ -22,6 +22,7 @@ from oarlock._io.handshake import Hello, dial, dial_nearby
 from oarlock._os.clocks import RunningClock, now_s
 from oarlock._store.protocol import FORGOTTEN, MAX_HOLD_S, ROUTE, WELCOME, nearby_name
 from oarlock._store.reply_delay import ReplyDelay
+from oarlock._store.unanswered import Unanswered
 from oarlock.errors import ChannelError, ChannelTimeout, CorruptFrame, Refused
 
 _OVERDUE_S = MAX_HOLD_S + 2
@@ -45,15 +46,15 @@ class StoreConnection:
         watch: Watch,
         same_host: bool,
         store_ran_at: Callable[[], float],
-        on_silence: Callable[[float], None],
+        unanswered: Unanswered | None,
     ) -> None:
         self._channel: Channel | None = None
         self._address, self._secret, self._timeout_s, self._watch = address, secret, timeout_s, watch
         self.generation, self._same_host = generation, same_host
         self._id = self._number = 0
         self._unfinished = False
-        self._clock, self._both_running = RunningClock(now_s()), RunningClock(store_ran_at())
-        self._store_ran_at, self._on_silence = store_ran_at, on_silence
+        self._both_running = RunningClock(store_ran_at())
+        self._store_ran_at, self._unanswered = store_ran_at, unanswered
         self._moved_at = self._silent_s = self._hold_s = 0.0
         self._overdue_s = _OVERDUE_S
         self._most_moved_bytes = 0
@@ -67,8 +68,8 @@ class StoreConnection:
         self._unfinished = True
         self._number += 1
         request = encode(MESSAGE, 0, self._number, payload)
-        self._silent_s, self._moved_at, self._most_moved_bytes = 0.0, now_s(), 0
-        self._hold_s = MAX_HOLD_S * may_hold  # No answer is owed before then.
+        self._hold_s = MAX_HOLD_S * may_hold
+        self._begin_silence(0)
         in_doubt, backoff_s = False, 0.002
         while True:
             self._overdue_s = self._silent_s + _OVERDUE_S
@@ -133,15 +134,20 @@ class StoreConnection:
     def _progress(self, moved_bytes: int) -> None:
         """Bytes that an earlier attempt also moved do not count, or retries could go on for ever."""
         if moved_bytes > self._most_moved_bytes:
-            self._most_moved_bytes, self._silent_s, self._moved_at = moved_bytes, 0.0, now_s()
-            self._overdue_s = _OVERDUE_S
+            self._begin_silence(moved_bytes)
         self._watch()
+
+    def _begin_silence(self, moved_bytes: int) -> None:
+        self._most_moved_bytes, self._moved_at = moved_bytes, now_s()
+        self._silent_s, self._overdue_s = 0.0, _OVERDUE_S
+        if self._unanswered:
+            self._unanswered.begin(self, self._hold_s)
 
     def _tick(self) -> None:
         self._watch()
-        self._clock.tick(now_s())
         self._both_running.tick(self._store_ran_at())
-        self._on_silence(max(self._clock.elapsed_s(self._moved_at) - self._hold_s, 0))
+        if self._unanswered:
+            self._unanswered.look(self)
         self._silent_s = max(self._both_running.elapsed_s(self._moved_at), 0)
 
     def _check(self) -> None:

@@ -8,13 +8,14 @@
 static PyObject *py_now_ns(PyObject *module, ARGUMENTS) { return PyLong_FromLongLong(now_ns()); }
 
 static PyObject *py_beat(PyObject *module, ARGUMENTS) {
-    Buffer stamp = {0}, exit_at = {0};
+    Buffer words = {0}, exit_at = {0};
     uint64_t period_ms;
-    PARSE("wrn", &stamp, &exit_at, &period_ms);
-    REQUIRE(stamp.len >= 8 && exit_at.len >= 8);
+    PARSE("wrn", &words, &exit_at, &period_ms);
+    REQUIRE(words.len >= 16 && exit_at.len >= 8);
+    _Atomic int64_t *beat_ns = words.buf, *beats = beat_ns + 1;
     PyEval_SaveThread();
     for (int64_t now; (now = now_ns()) < *(_Atomic int64_t *)exit_at.buf; poll(NULL, 0, period_ms))
-        *(_Atomic int64_t *)stamp.buf = now;
+        *beat_ns = now, ++*beats;
     _exit(1);
 }
 

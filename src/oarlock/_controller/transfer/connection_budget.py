@@ -30,7 +30,8 @@ class _Share(NamedTuple):
 
 
 _shares: dict[object, _Share] = {}
-_idle: list[tuple[ConnectionPool, int, ByteStream]] = []
+_idle: dict[ByteStream, tuple[ConnectionPool, int]] = {}
+"""Oldest first. Whoever pops one owns it, so no push under way queues for `_lock` with those that wait."""
 _lock = interruptible(threading.Lock())
 
 
@@ -88,21 +89,24 @@ class ConnectionPool:
             return True
 
     def reuse(self, rank: int) -> ByteStream | None:
-        with _lock:
-            found = next((i for i, (pool, to, _) in enumerate(_idle) if pool is self and to == rank), None)
-            return None if found is None else _idle.pop(found)[2]
+        wanted = self, rank
+        for connection, owner in _idle.copy().items():
+            if owner == wanted and _idle.pop(connection, None) is not None:
+                return connection
+        return None
 
     def keep(self, rank: int, connection: ByteStream) -> None:
-        with _lock:
-            if self._generation.cause:
-                return connection.close()
-            _idle.append((self, rank, connection))
-            if len(_idle) > _IDLE:
-                _idle.pop(0)[2].close()
+        _idle[connection] = self, rank
+        if self._generation.cause:  # After it was added, so that either this or `close` sees it.
+            self.close()
+        _close(list(_idle)[:-_IDLE])
 
     def close(self) -> None:
         """The generation must have ended, so that no more connections are kept."""
-        with _lock:
-            for index in reversed(range(len(_idle))):
-                if _idle[index][0] is self:
-                    _idle.pop(index)[2].close()
+        _close([connection for connection, (pool, _) in _idle.copy().items() if pool is self])
+
+
+def _close(connections: list[ByteStream]) -> None:
+    for connection in connections:
+        if _idle.pop(connection, None):
+            connection.close()

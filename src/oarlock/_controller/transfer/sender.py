@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import contextlib
 import fcntl
+import ipaddress
 import time
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -18,7 +19,7 @@ from oarlock._io.acceptor import HANDSHAKE_TIMEOUT_S
 from oarlock._io.byte_stream import ByteStream, Inbound, Watch, write_frame
 from oarlock._io.chunks import narrow, send_chunks
 from oarlock._io.frames import CHUNK, pack, unpack
-from oarlock._io.handshake import Hello
+from oarlock._io.handshake import Hello, split_address
 from oarlock._os.affinity import confined_to
 from oarlock._protocol.shard_cache import chunk_bounds
 from oarlock._protocol.transfer import (
@@ -40,6 +41,14 @@ def _size_pipe(stream: ByteStream, size_bytes: int) -> None:
     if stream.read_fd != stream.write_fd:
         with contextlib.suppress(OSError):
             fcntl.fcntl(stream.write_fd, fcntl.F_SETPIPE_SZ, size_bytes)
+
+
+def _is_name(address: str) -> bool:
+    try:
+        ipaddress.ip_address(split_address(address)[0])
+    except ValueError:
+        return True
+    return False
 
 
 def _failure(generation: Generation, rank: int, problem: str) -> Cause:
@@ -71,9 +80,13 @@ class Exchange:
 
     def start(self, request: ShardRequest, pieces: list[Any] | None = None) -> None:
         """Sends the request, and after it `pieces`. They are the caller's again when this returns."""
+        stream = self._pool.reuse(self._rank)
+        # A name lookup calls no watch, so a resolver that hangs would look like a thread that is held.
+        self._owed.is_polled = bool(stream) or not _is_name(self._generation.connector_of(self._rank).address)
         with self._on_the_link():
-            if not (stream := self._pool.reuse(self._rank)):
+            if not stream:
                 narrow(stream := self._dial())
+                self._owed.look()
             self._stream, self._answer = stream, Inbound(stream, limit_bytes=MAX_MESSAGE_BYTES)
             send_chunks(stream, [message := pack(request)], self._on_slice)
             self._pool.sent_bytes += len(message)
@@ -92,7 +105,7 @@ class Exchange:
         while True:
             began_s = time.monotonic()
             try:
-                stream = generation.connector_of(self._rank).open(hello, self._check)
+                stream = generation.connector_of(self._rank).open(hello, self._look)
             except ChannelError:
                 # A link's limit is shorter, so it was this process, held up by its GIL, that took too long.
                 if time.monotonic() - began_s < HANDSHAKE_TIMEOUT_S:
@@ -106,7 +119,7 @@ class Exchange:
         assert self._stream
         with self._on_the_link():
             while self._answer:
-                self._stream.wait_readable(self._check)
+                self._stream.wait_readable(self._look)
                 self._read_answers()
         _size_pipe(self._stream, _IDLE_PIPE_BYTES)
         stream, self._stream = self._stream, None
@@ -141,8 +154,12 @@ class Exchange:
         else:
             self._read_answers()
 
-    def _read_answers(self) -> None:
+    def _look(self) -> None:
+        self._owed.look()
         self._check()
+
+    def _read_answers(self) -> None:
+        self._look()
         while self._answer and self._answer.advance():
             answer: Arrived = unpack(self._answer.payload, ARRIVED)
             if answer.exhausted:
