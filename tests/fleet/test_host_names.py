@@ -3,9 +3,10 @@
 import pytest
 
 import oarlock
-from oarlock._controller.placement import host_selection
+from oarlock._controller.placement import connectors, host_selection
 from oarlock._controller.placement.host_list import HostList, read_hosts
 from oarlock._controller.placement.placement import FleetPlacement, SupervisedHosts
+from oarlock._io import handshake
 from oarlock._io.addresses import split_address
 from oarlock._io.secret import load_secret
 from oarlock.cli.status import query_fleet
@@ -109,6 +110,18 @@ def test_a_session_stays_with_the_address_that_answered(hosts, monkeypatch):
             addresses[:] = [hosts[1]]
             with session.restart() as second:
                 check_serves(second)
+
+
+def test_a_host_that_is_at_a_limit_is_only_that_hosts_problem(hosts, monkeypatch):
+    def dial(address, *args, **options):
+        if address == hosts[0]:
+            raise handshake.PeerExhausted("see its RLIMIT_NPROC")
+        return handshake.dial(address, *args, **options)
+
+    monkeypatch.setattr(connectors, "dial", dial)
+    with pytest.raises(oarlock.FleetFull, match=f"{hosts[0]}: see its RLIMIT_NPROC"):
+        oarlock.Session(1, hosts=hosts[:1], placement_timeout_s=0.1)
+    assert "RLIMIT_NPROC" in query_fleet(hosts, load_secret()).hosts[0].problem
 
 
 def test_a_probe_that_cannot_start_is_not_a_full_fleet(hosts, monkeypatch):

@@ -67,9 +67,9 @@ def query_fleet(hosts: Sequence[str], secret: bytes) -> Fleet:
     def ask(connector: Connector) -> HostStatus | OarlockError:
         try:
             status: HostStatus = connector.query(Hello("status"), HOST_STATUS, ANSWER_S)
-        except ResourceExhausted:
-            raise
         except OarlockError as error:
+            if type(error) is ResourceExhausted:  # This process's own limit, not the host's.
+                raise
             return error
         return status
 

@@ -21,6 +21,7 @@ from oarlock._controller.placement.connectors import Connector, last_agents
 from oarlock._controller.placement.host_list import CappedHost
 from oarlock._controller.placement.reservation import ANSWER_S, Reservation, ask_all
 from oarlock._io.byte_stream import deadline
+from oarlock._io.handshake import PeerExhausted
 from oarlock._os.limits import exhaustion
 from oarlock._os.locks import interruptible
 from oarlock._os.threads import start_thread
@@ -85,6 +86,8 @@ class HostProbe:
         try:
             answer = Reservation(Connector(host, self._secret), watch)
             answer.connector.pin(answer.ends[1])
+        except PeerExhausted as error:
+            answer = ChannelError(f"{host}: {error}")
         except (OarlockError, OSError, MemoryError) as error:
             answer = exhaustion(error) or error
         with self._lock:
