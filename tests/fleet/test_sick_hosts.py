@@ -161,3 +161,16 @@ def test_a_suspect_that_answers_first_is_not_taken_before_a_healthy_host_has_ans
     (taken,) = SlotSearch(hosts, load_secret(), 1, {suspect}).run(time.monotonic() + 60)
     taken.close()
     assert taken.connector.host == healthy
+
+
+def test_a_local_agent_that_cannot_finish_loading_names_the_hard_limit():
+    source = """if True:
+        import resource, oarlock
+        resource.setrlimit(resource.RLIMIT_NOFILE, (14, 14))
+        try:
+            oarlock.Session(1)
+        except oarlock.ResourceExhausted as error:
+            print(error)
+    """
+    with running([sys.executable, "-c", source]) as program:
+        assert "RLIMIT_NOFILE, `ulimit -n`, is 7, or 14 with its spare ones" in program.stdout.read()

@@ -21,6 +21,7 @@ from oarlock._host.core_shares import CoreShares
 from oarlock._host.event_log import EventLog
 from oarlock._host.launcher import Launcher
 from oarlock._host.processes import fork, on_child_exit
+from oarlock._host.relay_start import START_ERRORS
 from oarlock._host.reservations import MAX_MESSAGE_BYTES
 from oarlock._host.shard_cache import ShardCache
 from oarlock._io import tls
@@ -38,6 +39,7 @@ from oarlock._os.reserves import (
     out_of_descriptors,
     raise_descriptor_limit,
     run_through_shortages,
+    shortage,
     spare_descriptors,
 )
 from oarlock._protocol.agent import LAPSE_S, HostStatus
@@ -212,9 +214,21 @@ def main() -> None:
     """Arguments: a listening descriptor, the slots, the owner's socket and an HTTP listener. -1 is none."""
     listener_fd, slots, owner_fd, http_fd = map(int, sys.argv[1:])
     del sys.argv[1:]
+    owner = FdSocket(_take_socket(owner_fd)) if owner_fd >= 0 else None
+    try:
+        _serve(listener_fd, slots, owner, http_fd)
+    except START_ERRORS as error:
+        if not (reason := shortage(error, "the agent")):
+            raise
+        if owner:
+            owner.try_send(Hello("exhausted", body=reason.encode()))
+        sys.exit(f"oarlock agent: {reason}")
+    os._exit(0)
+
+
+def _serve(listener_fd: int, slots: int, owner: FdSocket | None, http_fd: int) -> None:
     raise_descriptor_limit()
     listener = _take_socket(listener_fd)
-    owner = FdSocket(_take_socket(owner_fd)) if owner_fd >= 0 else None
     metrics = _take_socket(http_fd) if http_fd >= 0 else None
     _fill_standard_streams()
     agent = Agent(listener, slots, load_secret(), owner)
@@ -232,4 +246,3 @@ def main() -> None:
             announce("metrics", metrics)
 
     agent.run(say_ready)
-    os._exit(0)

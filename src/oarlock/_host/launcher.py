@@ -22,7 +22,8 @@ from oarlock._io.fd_passing import FdSocket
 from oarlock._io.frames import Frame, pack, unpack
 from oarlock._io.handshake import Admission, Answer, Hello
 from oarlock._io.loop import Connection, Loop
-from oarlock._os.reserves import SPARE_DESCRIPTORS, check_descriptors
+from oarlock._os.limits import SPARE_DESCRIPTORS
+from oarlock._os.reserves import check_descriptors
 from oarlock._protocol.commands import LAUNCH
 from oarlock._protocol.environment import ENVIRONMENT, Preparing
 from oarlock._protocol.spec import Node, Spec

@@ -10,6 +10,9 @@ from collections.abc import Iterator
 
 from oarlock.errors import ResourceExhausted
 
+SPARE_DESCRIPTORS = 16
+"""How far under the hard limit a host's processes keep their soft one."""
+
 
 def _setting(limit: int, name: str, flag: str) -> str:
     soft = resource.getrlimit(limit)[0]
@@ -17,7 +20,9 @@ def _setting(limit: int, name: str, flag: str) -> str:
 
 
 def _descriptors() -> str:
-    return f"file descriptors ({_setting(resource.RLIMIT_NOFILE, 'RLIMIT_NOFILE', 'n')})"
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    reserve = f", or {hard} with its spare ones" if 0 < hard - soft <= SPARE_DESCRIPTORS else ""
+    return f"file descriptors ({_setting(resource.RLIMIT_NOFILE, 'RLIMIT_NOFILE', 'n')}{reserve})"
 
 
 def _memory() -> str:

@@ -14,9 +14,8 @@ import resource
 import time
 from collections.abc import Callable, Iterator
 
-from oarlock._os.limits import exhaustion, tasks
+from oarlock._os.limits import SPARE_DESCRIPTORS, exhaustion, tasks
 
-SPARE_DESCRIPTORS = 16
 _SPARE_BYTES = 4 << 20
 _RETRY_S = 0.01
 _NOFILE = resource.RLIMIT_NOFILE

@@ -103,6 +103,9 @@ class LocalPlacement(Placement):
         except HostUnfit as error:
             raise ResourceExhausted(str(error)) from None
         except ChannelError as error:
+            with contextlib.suppress(ChannelError):
+                if (message := agent.control.receive()) and message[0].route == "exhausted":
+                    raise ResourceExhausted(message[0].body.decode()) from None
             raise ChannelError(f"the local agent did not start ({error}): see its standard error") from None
         ask_all([(self.reservations[0], Take(self._workers))])
         if not self.reservations[0].open:
