@@ -146,12 +146,13 @@ class LocalAgent:
             on_error.pop_all()
 
     def wait_until_ready(self, timeout_s: float) -> None:
-        """Until a session with default settings can start at once. Raises `ChannelError`."""
+        """Until a session with default settings can start. Raises `ChannelError` or `ResourceExhausted`."""
         poller = select.poll()
         poller.register(self.control.fd, select.POLLIN)
         if not poller.poll(timeout_s * 1000):
             raise ChannelError(f"an agent did not start within {timeout_s:g} s")
-        self.control.receive()
+        if (message := self.control.receive()) and message[0].route == "exhausted":
+            raise ResourceExhausted(message[0].body.decode())
 
     def dismiss(self) -> None:
         """Says so first, or the agent would take this process for dead."""
