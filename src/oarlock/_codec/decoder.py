@@ -13,14 +13,14 @@ from functools import partial
 from types import CoroutineType
 from typing import Any
 
-from oarlock._codec import classes, functions, methods, namespaces
+from oarlock._codec import classes, functions, methods, namespaces, transactions
 from oarlock._codec.arrays import view_array
 from oarlock._codec.blocks import Progress, load
 from oarlock._codec.classes import ClassRecord
 from oarlock._codec.flat import unflatten
 from oarlock._codec.names import known_places, look_up
-from oarlock._codec.namespaces import Bindings, bindings
 from oarlock._codec.pickler import enum_member
+from oarlock._codec.transactions import Bindings, bindings
 from oarlock._native import call_in_turn, call_positional
 
 POSITIONAL, FLAT, PICKLE, BLOCK = range(4)
@@ -77,7 +77,7 @@ class Unavailable:
 
 def release_classes() -> None:
     """For a worker that is exiting, so that what the classes and their methods' globals hold is finalized."""
-    for decoder in filter(None, [each() for each in namespaces.decoders]):
+    for decoder in filter(None, [each() for each in transactions.decoders]):
         for table in (decoder._definitions, decoder._classes, decoder._classes.records):
             table.clear()
 
@@ -89,7 +89,7 @@ class Decoder:
         """Gets each function just before it runs."""
         self._definitions, self._classes = _Definitions(), _Classes()
         self._seeds = seeds(self._definitions, self._classes.__getitem__, resolve)
-        namespaces.add_stream(self)
+        transactions.add_stream(self)
         tables = known_places, look_up, self._definitions, resolve
         self._call_positional, self.call_in_turn = (
             partial(each, *tables) for each in (call_positional, call_in_turn)
@@ -113,10 +113,13 @@ class Decoder:
         for each in variables:
             own: Bindings = {}
             token = bindings.set(own)
-            with contextlib.suppress(Exception):
+            try:
                 load(each, None, seeds(self._definitions, self._classes.__getitem__, self._resolve_if_held))
-                methods.publish(own)
-            namespaces.release(token, own)
+                transactions.commit(own)
+            except Exception:
+                transactions.abort()
+            bindings.reset(token)
+            own.clear()
 
     def _resolve_if_held(self, key: int) -> Any:
         try:
@@ -145,15 +148,19 @@ class Decoder:
             else:
                 function, args, kwargs = load(payload, self._on_progress, self._seeds)
             if own:
-                methods.publish(own)
+                transactions.commit(own)
             if self.on_call:
                 self.on_call(function)
             result = function(*args, **kwargs)
             return (
                 namespaces.run_with(own.copy(), result) if own and type(result) is CoroutineType else result
             )
+        except BaseException:
+            transactions.abort()
+            raise
         finally:
-            namespaces.release(token, own)
+            bindings.reset(token)
+            own.clear()
 
 
 def remedy_for(error: BaseException) -> str:

@@ -20,7 +20,7 @@ from typing import Any, ClassVar, NoReturn
 import numpy as np
 
 from oarlock import _compat
-from oarlock._codec import compiled, functions, methods
+from oarlock._codec import closures, compiled, functions, methods
 from oarlock._codec.arrays import bundled
 from oarlock._codec.blocks import Block, Body
 from oarlock._codec.decoder import BLOCK, FLAT, PICKLE, POSITIONAL, seeds
@@ -130,7 +130,8 @@ class _CallPickler(Pickler):
         cells = tuple(map(id, closure)) if (closure := function.__closure__) else ()
         arguments = _DEFINITIONS, sent.number, self.scope, key[1], cells
         captured = functions.capture(function, sent.info, sent.globals, sent.classes)
-        return functions.build, arguments, captured, None, None, functions.fill
+        fill = closures.fill_sharing if self.shared and self.shared[1] else functions.fill
+        return functions.build, arguments, captured, None, None, fill
 
     def reduce_class(self, cls: type, method: str = "") -> Any:
         """The class, or its method of that name."""
@@ -163,17 +164,16 @@ class _CallPickler(Pickler):
             if not self.named_a_method:
                 raise
             # Such as a static method of a class that holds the session.
-            self._again(value, methods_alone := True, {})
+            self._again(value, methods_alone := True)
         if self.classes and self.functions:
             if class_changes != self._sent.class_changes:
-                self._again(value, methods_alone, {})
+                self._again(value, methods_alone)
             if (
                 self.has_variables
                 and self._may_share()
                 and (shared := find_shared(self.functions, self.classes))
             ):
-                self._again(value, methods_alone, Call(shared_scope, shared))
-                self.shared = shared
+                self._again(value, methods_alone, shared)
 
     def _may_share(self) -> bool:
         for each in self.classes:
@@ -184,9 +184,10 @@ class _CallPickler(Pickler):
                 return True
         return compiled.is_torch_used()
 
-    def _again(self, value: Any, methods_alone: bool, scope: Any) -> None:
+    def _again(self, value: Any, methods_alone: bool, shared: Shared | None = None) -> None:
         self.reset()
-        self.methods_alone, self.scope = methods_alone, scope
+        scope: Any = Call(shared_scope, shared) if shared else {}
+        self.methods_alone, self.shared, self.scope = methods_alone, shared, scope
         self.dump(value)
 
 

@@ -17,6 +17,7 @@ from typing import Any
 from oarlock import _compat
 from oarlock._codec import compiled, namespaces
 from oarlock._codec.names import BY_VALUE_MODULES, load_module, name_of
+from oarlock._codec.transactions import Empty, lock
 from oarlock._native import build_function
 
 Scope = dict[Any, Any]
@@ -33,10 +34,6 @@ _LABELS = ("__name__", "__qualname__", "__module__", "__doc__")
 _ATTRIBUTES = ("__defaults__", "__kwdefaults__", "__dict__")
 _MAX_CACHED = 4096
 labels_of = operator.attrgetter(*_LABELS)
-
-
-class Empty:
-    """Stands for the contents of a cell that has none."""
 
 
 class CodeInfo:
@@ -187,7 +184,8 @@ def capture(
 def fill(function: FunctionType, captured: Captured) -> None:
     values, cells, attributes, _ = captured
     if namespaces.KEY in (namespace := function.__globals__) and values:
-        namespaces.bind(namespace[namespaces.KEY], values)
+        with lock:
+            namespace[namespaces.KEY].bind(values)
     else:
         namespace.update(values)
     if cells:

@@ -8,7 +8,6 @@ one *namespace*, which is their dict of globals.
 from __future__ import annotations
 
 import builtins
-import contextlib
 import contextvars
 import functools
 import marshal
@@ -20,11 +19,13 @@ from typing import Any
 
 from oarlock import _compat
 from oarlock._codec import closures, functions, namespaces
+from oarlock._codec.cells import DEFAULTS, known_cells, name_cells, read
 from oarlock._codec.classes import ClassRecord, registry
-from oarlock._codec.functions import Empty, code_info, contents_of
+from oarlock._codec.functions import code_info, contents_of
 from oarlock._codec.identity import WeakIdentityMap, new_uid
 from oarlock._codec.names import load_module, name_of
 from oarlock._codec.namespaces import Namespace
+from oarlock._codec.transactions import Empty, lock
 from oarlock._native import import_into, is_plain, is_unchanged, make_guard
 
 Values = tuple[list[tuple[bytes, dict[str, Any]]], list[tuple[bytes, int | str, Any]], Any]
@@ -35,7 +36,6 @@ _Others = tuple[bytes, functions.Imports, tuple[str, ...]]
 _others_in: Callable[[bytes], _Others] = functools.lru_cache(1024)(marshal.loads)
 
 _WRAPPERS = (staticmethod, classmethod)
-_DEFAULTS = ("__defaults__", "__kwdefaults__")
 
 _originals: weakref.WeakValueDictionary[int, Namespace] = weakref.WeakValueDictionary()
 _copies: weakref.WeakValueDictionary[bytes, Namespace] = weakref.WeakValueDictionary()
@@ -82,14 +82,13 @@ def _variable_slots(method: FunctionType) -> Iterator[int | str]:
 
 
 def _read(method: Any, slot: int | str) -> Any:
-    method = closures.current(method)
-    return getattr(method, slot) if isinstance(slot, str) else contents_of(method.__closure__[slot])
+    return read(closures.current(method), slot)
 
 
 def fixed_part(method: FunctionType) -> functions.Captured:
     """What the method captures, without its variables."""
     cells = list(map(contents_of, method.__closure__ or ()))
-    attributes = {name: getattr(method, name) for name in (*_DEFAULTS, "__dict__")}
+    attributes = {name: getattr(method, name) for name in (*DEFAULTS, "__dict__")}
     values = {}
     if not is_fixed(method):
         for slot in _variable_slots(method):
@@ -123,8 +122,8 @@ def build(
         record.assigned |= code_info(definition.code).assigned
     for name, value in early_globals.items():
         own.setdefault(name, value)
-    method = functions.build([definition], 0, {0: own, **closures.known_cells(cells)}, 0, cells)
-    closures.name_cells(method, cells)
+    method = functions.build([definition], 0, {0: own, **known_cells(cells)}, 0, cells)
+    name_cells(method, cells)
     _uids.set(method, uid)
     # A later update may hold the same function, which must stay one function here.
     method = registry.by_uid[class_uid].methods[uid] = _method_copies.setdefault(uid, method)
@@ -135,9 +134,9 @@ def build(
 
 
 def fill(method: FunctionType, fixed: functions.Captured) -> None:
-    with closures.lock:
+    with lock:
         for copy in closures.every_copy(method):
-            functions.fill(copy, fixed)
+            contextvars.Context().run(functions.fill, copy, fixed)  # No command's failure undoes this.
 
 
 class Variables:
@@ -215,26 +214,15 @@ def bind(_named: object, variables: Values) -> None:
         uid, imports, undefined = _others_in(others)
         if (record := _copies.get(uid)) and (namespace := record.copy) is not None:
             if values:
-                namespaces.bind(record, values)
+                with lock:
+                    record.bind(values)
             import_into(namespace, imports, load_module)
             for name in undefined:
                 namespace.pop(name, None)
     for uid, slot, value in by_slot:
         if (method := copy_of(uid)) is not None:
-            with closures.lock:
-                _write(closures.claim(method), slot, value)
-
-
-def publish(own: namespaces.Bindings) -> None:
-    """Makes a command's variables the latest. Call it once the command has been unpickled."""
-    namespaces.forget_replaced()
-    if len(namespaces.decoders) == 1:
-        return  # They went straight to their places.
-    for holder, bound in own.items():
-        if type(holder) is Namespace:
-            namespaces.publish(holder, bound)
-        elif type(holder) is FunctionType:
-            closures.publish(holder, bound)
+            with lock:
+                closures.bind(method, slot, value)
 
 
 def bind_missing(variables: Values) -> None:
@@ -251,16 +239,6 @@ def bind_missing(variables: Values) -> None:
         if (method := copy_of(uid)) and (isinstance(slot, str) or _read(method, slot) is Empty)
     ]
     contextvars.Context().run(bind, None, ([], by_slot, None))  # They are not the command's own.
-
-
-def _write(method: Any, slot: int | str, value: Any) -> None:
-    if isinstance(slot, str):
-        setattr(method, slot, value)
-    elif value is not Empty:
-        method.__closure__[slot].cell_contents = value
-    else:
-        with contextlib.suppress(ValueError):
-            del method.__closure__[slot].cell_contents
 
 
 def _unwrapped(attribute: Any) -> Any:

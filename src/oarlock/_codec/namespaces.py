@@ -5,28 +5,22 @@ Other code, such as a command that only holds a ref, reads those of the latest c
 full. A global that some function assigns is one variable for all, as it is among threads, and no command
 undoes an assignment while another that captured that global is running.
 
-A namespace is a plain dict until a second stream needs it, so one stream pays nothing to read a global.
+A namespace is a plain dict until it needs a draft or a second stream binds it, so one stream pays nothing
+to read a global.
 """
 
 from __future__ import annotations
 
 import builtins
 import threading
-import weakref
 from collections.abc import Coroutine
-from contextvars import ContextVar, Token
 from typing import Any
 
-from oarlock._native import is_plain, set_dict_class
+from oarlock._codec.transactions import Bindings, Empty, bindings, decoders, needs_draft, undo_log
+from oarlock._native import set_dict_class
 
 KEY = "__oarlock_namespace__"
 """Under which a worker's copy of the globals holds its `Namespace`."""
-decoders: list[weakref.ref[Any]] = []
-"""One for each stream of this worker."""
-_replaced: dict[Namespace, dict[str, Any]] = {}
-"""What the only stream has overwritten for the command that it is unpickling, should another stream open."""
-_lock = threading.RLock()
-"""Held to change `decoders` or `_replaced`."""
 _MISSING = object()
 _builtins = vars(builtins)
 
@@ -52,15 +46,56 @@ class Namespace:
         value = dict.get(self.copy or {}, name, _MISSING)
         return bool(brought) and all(value is not each for each in [*brought, self.published.get(name, self)])
 
-    def is_first(self) -> bool:
-        self.first_thread = self.first_thread or threading.get_ident()
-        return self.first_thread == threading.get_ident()
+    def is_first(self, thread: int) -> bool:
+        self.first_thread = self.first_thread or thread
+        return self.first_thread == thread
 
+    def bind(self, values: dict[str, Any]) -> None:
+        """Call it with the lock held. A command's entry in its bindings is also its draft."""
+        namespace: Any = self.copy
+        if (own := bindings.get()) is not None:
+            own[self] = own[self] | values if self in own else values
+            is_first = self.is_first(thread := threading.get_ident())
+            if self.assigned:
+                self.commands[thread] = own
+            before = {}
+            for name in values:
+                before[name] = namespace.get(name, Empty)
+            if len(decoders) == 1:
+                undo_log[self] = before | undo_log[self] if self in undo_log else before
+            elif type(namespace) is not dict or not is_first or self._to_hide(before, values):
+                return set_dict_class(namespace, _SharedGlobals)
+        namespace.update(values)
 
-Bindings = dict[Any, Any]
-"""By namespace, a command's values. `closures.py` adds entries of its own."""
-bindings: ContextVar[Bindings | None] = ContextVar("oarlock_bindings", default=None)
-"""Those of the command that is being unpickled or run. They are emptied when it ends."""
+    def _to_hide(self, before: dict[str, Any], values: dict[str, Any]) -> dict[str, Any]:
+        """Of `before`. Code reads an assigned global from the dict, so a constant goes straight there."""
+        return {
+            name: old
+            for name, old in before.items()
+            if needs_draft(Empty if name in self.assigned else old, values.get(name, Empty))
+        }
+
+    def commit(self, values: dict[str, Any]) -> None:
+        if isinstance(self.copy, _SharedGlobals):
+            if assigned := self.assigned & values.keys():
+                in_use = set(filter(self.is_in_use, assigned))
+                values = {name: value for name, value in values.items() if name not in in_use}
+                self.published |= {name: values[name] for name in assigned - in_use}
+            self.copy.update(values)
+
+    def undo(self, before: dict[str, Any]) -> None:
+        namespace: Any = self.copy
+        for name, old in before.items():
+            if old is Empty:
+                namespace.pop(name, None)
+            else:
+                namespace.update({name: old})
+
+    def move_to_draft(self, before: dict[str, Any]) -> None:
+        namespace: Any = self.copy
+        if hidden := self._to_hide(before, namespace):
+            set_dict_class(namespace, _SharedGlobals)
+            self.undo(hidden)
 
 
 class _SharedGlobals(dict[str, Any]):
@@ -79,67 +114,6 @@ class _SharedGlobals(dict[str, Any]):
         super().__setitem__(name, value)
 
 
-def add_stream(decoder: object) -> None:
-    """A command that is being unpickled ends up as if this stream had been open before it."""
-    with _lock:
-        decoders.append(weakref.ref(decoder))
-        for record, values in _replaced.items():
-            namespace: Any = record.copy
-            set_dict_class(namespace, _SharedGlobals)
-            namespace.update(values)
-        _replaced.clear()
-
-
-def forget_replaced() -> None:
-    """Call it once a command has been unpickled, and before asking whether there are several streams."""
-    if _replaced:
-        with _lock:
-            _replaced.clear()
-
-
-def _may_be_incomplete(value: Any) -> bool:
-    return not (is_plain(value) or issubclass(type(value), type))
-
-
-def bind(record: Namespace, values: dict[str, Any]) -> None:
-    """Some of the values may be incomplete until the whole command has been unpickled."""
-    namespace: Any = record.copy
-    if (own := bindings.get()) is not None:
-        own[record] = own[record] | values if record in own else values
-        if record.assigned:
-            record.commands[threading.get_ident()] = own
-        if (len(decoders) > 1 or not record.first_thread) and not record.is_first():
-            set_dict_class(namespace, _SharedGlobals)
-        # Even a command that holds only a ref could meet a value that is not complete.
-        if type(namespace) is dict and any(map(_may_be_incomplete, values.values())):
-            with _lock:
-                if len(decoders) == 1:
-                    before = {name: namespace[name] for name in values if name in namespace}
-                    _replaced[record] = before | _replaced.get(record, {})
-                    namespace.update(values)
-                    return
-            set_dict_class(namespace, _SharedGlobals)
-        if type(namespace) is not dict:
-            return
-    namespace.update(values)
-
-
-def publish(namespace: Namespace, values: dict[str, Any]) -> None:
-    if isinstance(namespace.copy, _SharedGlobals):
-        if assigned := namespace.assigned & values.keys():
-            in_use = set(filter(namespace.is_in_use, assigned))
-            values = {name: value for name, value in values.items() if name not in in_use}
-            namespace.published |= {name: values[name] for name in assigned - in_use}
-        namespace.copy.update(values)
-
-
-def release(token: Token[Bindings | None], own: Bindings) -> None:
-    """Ends a command's bindings, however it ended."""
-    forget_replaced()
-    bindings.reset(token)
-    own.clear()
-
-
 async def run_with(own: Bindings, coroutine: Coroutine[Any, Any, Any]) -> Any:
     token = bindings.set(own)
     for holder in own:
@@ -148,4 +122,5 @@ async def run_with(own: Bindings, coroutine: Coroutine[Any, Any, Any]) -> Any:
     try:
         return await coroutine
     finally:
-        release(token, own)
+        bindings.reset(token)
+        own.clear()

@@ -15,6 +15,7 @@ from typing import Any
 from oarlock._codec import closures, compiled, methods, namespaces
 from oarlock._codec.definitions import SentClass
 from oarlock._codec.functions import Scope, code_info
+from oarlock._codec.transactions import bindings, lock
 
 Shared = tuple[dict[int, tuple[bytes, list[str], set[str]]], dict[int, tuple[bytes, int]]]
 """By their ids on the sender: namespaces, with the names to remove and those that are assigned, and cells,
@@ -59,6 +60,7 @@ def shared_globals(functions: Iterable[FunctionType], shared: Shared) -> methods
 def shared_scope(shared: Shared) -> Scope:
     """On the worker: a scope that starts with the classes' own globals and cells."""
     scope: Scope = {}
+    own: Any = bindings.get()
     for key, (uid, undefined, assigned) in shared[0].items():
         if (namespace := methods.globals_for(uid)) is not None:
             scope[key] = namespace
@@ -67,6 +69,6 @@ def shared_scope(shared: Shared) -> Scope:
                 namespace.pop(name, None)
     for key, (uid, index) in shared[1].items():
         if (method := methods.copy_of(uid)) is not None:
-            with closures.lock:
-                scope[key] = (closures.claim(method).__closure__ or ())[index]
+            with lock:
+                scope[key] = (closures.claim(method, own).__closure__ or ())[index]
     return scope

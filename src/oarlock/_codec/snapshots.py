@@ -22,7 +22,7 @@ import numpy as np
 from xxhash import xxh3_128, xxh3_128_digest
 
 from oarlock import _compat
-from oarlock._codec import classes, closures, functions, methods, skeletons
+from oarlock._codec import cells, classes, functions, methods, skeletons
 from oarlock._codec.blocks import Block
 from oarlock._codec.classes import ClassRecord, Update, record_of, registry
 from oarlock._codec.names import name_of
@@ -74,7 +74,7 @@ class _AttributePickler(UidPickler):
             methods.method_uid(record, function),
             Call(functions.Definition, *functions.describe(function)),
             methods.namespace_of(record, function.__globals__).uid,
-            closures.cell_uids(function),
+            cells.cell_uids(function),
             self.early_globals(function),
         )
         return methods.build, arguments, methods.fixed_part(function), None, None, methods.fill
