@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import ctypes
 import gc
 import weakref
@@ -61,20 +62,26 @@ def new_cell(value: Any) -> CellType:
 
 
 def fill_cell(cell: CellType, value: Any) -> None:
-    cell.cell_contents = value
-    if value is Empty:
-        del cell.cell_contents
+    if value is not Empty:
+        cell.cell_contents = value
+    else:
+        with contextlib.suppress(ValueError):
+            del cell.cell_contents
 
 
 def read(function: Any, slot: Slot) -> Any:
     return getattr(function, slot) if isinstance(slot, str) else contents_of(function.__closure__[slot])
 
 
-def write(function: Any, slot: Slot, value: Any) -> None:
+def write(function: Any, slot: Slot, value: Any) -> Any:
+    """Returns what was there."""
     if isinstance(slot, str):
+        old = getattr(function, slot)
         setattr(function, slot, value)
     else:
-        fill_cell(function.__closure__[slot], value)
+        old = contents_of(cell := function.__closure__[slot])
+        fill_cell(cell, value)
+    return old
 
 
 def replace_cells(holders: Iterable[FunctionType], by_id: dict[int, CellType]) -> None:

@@ -11,6 +11,7 @@ import functools
 import sys
 import threading
 import weakref
+from collections.abc import Callable
 from types import CellType, FunctionType
 from typing import Any
 
@@ -191,25 +192,28 @@ def _forward(method: FunctionType) -> _Copies:
 def claim(method: FunctionType, own: Bindings) -> FunctionType:
     """The function that has the cells and defaults of the command's stream. Call it with the lock held."""
     own[method] = thread = threading.get_ident()
-    if method.__globals__[namespaces.KEY].is_first(thread) and not _copies_of(method):
+    if method.__globals__[namespaces.KEY].is_first() and not _copies_of(method):
         return method
     if thread not in (copies := _forward(method)).by_thread:
         copies.by_thread[thread] = _copy(copies.latest, (*[cell.on(thread) for cell in copies.cells],))
     return copies.by_thread[thread]
 
 
-def bind(method: FunctionType, slot: Slot, value: Any) -> None:
+def bind(slots: list[tuple[bytes, Slot, Any]], method_for: Callable[[bytes], FunctionType | None]) -> None:
     """Call it with the lock held."""
-    if (own := bindings.get()) is None:
-        write(current(method), slot, value)
-        return
-    function = claim(method, own)
-    if len(decoders) == 1:
-        undo_log.setdefault(_IN_PLACE, []).append((own, method, slot, read(method, slot)))
-    elif (draft := own.get(_Draft) or _Draft(own)).takes(function, slot, value):
-        draft.write(_forward(method).by_thread[own[method]], slot, value)
-        return
-    write(function, slot, value)
+    own, thread = bindings.get(), threading.get_ident()
+    for uid, slot, value in slots:
+        if (method := method_for(uid)) is None:
+            continue
+        if own is None:
+            write(current(method), slot, value)
+        elif len(decoders) == 1:
+            own[method] = method.__globals__[namespaces.KEY].first_thread = thread
+            undo_log.setdefault(_IN_PLACE, []).append((own, method, slot, write(method, slot, value)))
+        elif (draft := own.get(_Draft) or _Draft(own)).takes(function := claim(method, own), slot, value):
+            draft.write(_forward(method).by_thread[thread], slot, value)
+        else:
+            write(function, slot, value)
 
 
 def fill_sharing(function: FunctionType, captured: functions.Captured) -> None:

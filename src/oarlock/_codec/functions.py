@@ -17,7 +17,7 @@ from typing import Any
 from oarlock import _compat
 from oarlock._codec import compiled, namespaces
 from oarlock._codec.names import BY_VALUE_MODULES, load_module, name_of
-from oarlock._codec.transactions import Empty, lock
+from oarlock._codec.transactions import Empty
 from oarlock._native import build_function
 
 Scope = dict[Any, Any]
@@ -184,8 +184,7 @@ def capture(
 def fill(function: FunctionType, captured: Captured) -> None:
     values, cells, attributes, _ = captured
     if namespaces.KEY in (namespace := function.__globals__) and values:
-        with lock:
-            namespace[namespaces.KEY].bind(values)
+        namespace[namespaces.KEY].bind(values)
     else:
         namespace.update(values)
     if cells:

@@ -214,15 +214,13 @@ def bind(_named: object, variables: Values) -> None:
         uid, imports, undefined = _others_in(others)
         if (record := _copies.get(uid)) and (namespace := record.copy) is not None:
             if values:
-                with lock:
-                    record.bind(values)
+                record.bind(values)
             import_into(namespace, imports, load_module)
             for name in undefined:
                 namespace.pop(name, None)
-    for uid, slot, value in by_slot:
-        if (method := copy_of(uid)) is not None:
-            with lock:
-                closures.bind(method, slot, value)
+    if by_slot:
+        with lock:
+            closures.bind(by_slot, copy_of)
 
 
 def bind_missing(variables: Values) -> None:

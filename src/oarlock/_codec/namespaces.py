@@ -16,7 +16,7 @@ import threading
 from collections.abc import Coroutine
 from typing import Any
 
-from oarlock._codec.transactions import Bindings, Empty, bindings, decoders, needs_draft, undo_log
+from oarlock._codec.transactions import Bindings, Empty, bindings, decoders, lock, needs_draft, undo_log
 from oarlock._native import set_dict_class
 
 KEY = "__oarlock_namespace__"
@@ -46,26 +46,35 @@ class Namespace:
         value = dict.get(self.copy or {}, name, _MISSING)
         return bool(brought) and all(value is not each for each in [*brought, self.published.get(name, self)])
 
-    def is_first(self, thread: int) -> bool:
-        self.first_thread = self.first_thread or thread
-        return self.first_thread == thread
+    def is_first(self) -> bool:
+        self.first_thread = self.first_thread or threading.get_ident()
+        return self.first_thread == threading.get_ident()
 
     def bind(self, values: dict[str, Any]) -> None:
-        """Call it with the lock held. A command's entry in its bindings is also its draft."""
+        """A command's entry in its bindings is also its draft."""
         namespace: Any = self.copy
-        if (own := bindings.get()) is not None:
-            own[self] = own[self] | values if self in own else values
-            is_first = self.is_first(thread := threading.get_ident())
-            if self.assigned:
-                self.commands[thread] = own
-            before = {}
-            for name in values:
-                before[name] = namespace.get(name, Empty)
+        if (own := bindings.get()) is None:
+            namespace.update(values)
+            return
+        own[self] = own[self] | values if self in own else values
+        if self.assigned:
+            self.commands[threading.get_ident()] = own
+        if (len(decoders) > 1 or not self.first_thread) and not self.is_first():
+            set_dict_class(namespace, _SharedGlobals)
+        if type(namespace) is not dict:
+            return
+        before = {}
+        for name, value in values.items():
+            if (old := namespace.get(name, Empty)) is not value:
+                before[name] = old
+        if not before:
+            return
+        with lock:
             if len(decoders) == 1:
                 undo_log[self] = before | undo_log[self] if self in undo_log else before
-            elif type(namespace) is not dict or not is_first or self._to_hide(before, values):
+            elif self._to_hide(before, values):
                 return set_dict_class(namespace, _SharedGlobals)
-        namespace.update(values)
+            namespace.update(values)
 
     def _to_hide(self, before: dict[str, Any], values: dict[str, Any]) -> dict[str, Any]:
         """Of `before`. Code reads an assigned global from the dict, so a constant goes straight there."""

@@ -57,6 +57,8 @@ def add_stream(decoder: object) -> None:
 
 
 def commit(own: Bindings) -> None:
+    if not undo_log and len(decoders) == 1:
+        return
     with lock:
         if len(decoders) == 1:
             undo_log.clear()
