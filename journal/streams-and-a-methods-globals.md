@@ -75,11 +75,52 @@ We had also guessed wrongly that only functions can be incomplete. Pickle stores
 with no error. Now every value but a class, a number, a string, bytes or `None` counts as incomplete. So, in a session with several streams, more
 namespaces pay the slower read.
 
-### Still wrong: the same in a cell
+## One transaction for globals, cells and defaults
 
-If `Layer` and the table are local to a function, the table is in a cell, and the other stream still reads `None`. To see it, move the script of
-`test_a_ref_on_one_stream_never_meets_a_dict_that_another_is_filling` into a function. It takes a captured container that holds the class,
-that container being pickled before the class, and a command on another stream that holds only a ref.
+The same fault remained in cells. With `Layer` and the table local to a function, the other stream still read `None`, because a stream wrote the
+cells that a command with only a ref reads. Tests of its neighbours found it in defaults and in a lambda that `__init__` had made. They also
+found that a command that failed to unpickle left its half-filled dict behind, even with one stream. 19 of the 20 cases in
+`tests/codec/test_transactions.py` failed.
 
-`closures.claim` lets a stream write the cells that such a command reads. Delaying the write would give `__setstate__` old values, and new cells for each
-command were rejected above. So there is no small fix. The cause is that streams share values that are not finished, and that design has to go.
+Now every variable goes through `transactions.py`. With several streams, a command writes to a draft that only it reads, and commits it once it
+is unpickled. The only stream writes in place and keeps an undo log, which a failure replays and a new stream turns into a draft. This replaces both
+mechanisms of the last section. A value skips all that if nobody could tell: it is the same object, an equal constant, or a constant's first value.
+
+Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Write the variables after unpickling | `__setstate__` and `__hash__` would read old values. |
+| Pickle classes first | Two classes can hold one container, and a failure would still leave new values. |
+| A draft with one stream too | Every method with a cell would forward, and every read of a global would be a call. |
+| Write the stream's own cells, and send other streams to a snapshot | A lambda that `__init__` made holds those cells itself. |
+| When a stream opens, put the old values back in the same cells | A `__setstate__` that is running holds those cells, and would see them change back. |
+| **Draft cells, and give functions other cells where needed** | Chosen. |
+
+`PyFunction_SetClosure` moves a closure that was made during unpickling from the draft to the real cell. When a stream opens late, it moves
+every other function to a new cell with the old value. Both search the heap, and only in those cases.
+
+### Cost
+
+Microseconds to encode and decode one command, with both versions in one process, taking turns. Each figure is the median CPU time of 300
+batches of 100, on Python 3.11 and a very busy machine. The first two forms bind nothing, so their difference is mostly the method's own bias.
+
+| Form | Before | After | Change | Change with a second stream open |
+|---|---|---|---|---|
+| Closure | 6.57 + 4.77 | 6.85 + 5.09 | +5.4% | +8.9% |
+| Dataclass argument | 9.76 + 4.15 | 10.13 + 4.43 | +4.7% | +6.1% |
+| Method with a small integer global | 11.36 + 9.73 | 11.86 + 9.56 | +1.6% | +10.6% |
+| Method with a float global | 11.27 + 9.79 | 11.82 + 10.27 | +4.9% | +10.1% |
+| Method with a dict global | 11.47 + 13.82 | 12.08 + 11.76 | -5.7% | +10.5% |
+| Local class with two cells | 13.90 + 14.43 | 14.28 + 13.96 | -0.3% | +47.2% |
+
+### What remains
+
+- With several streams, a method whose cell or default is not a constant forwards even if only one stream uses its class. `torch.compile` cannot trace
+  through that.
+- A closure from an earlier command holds the real cell. If unpickling calls it while there are several streams, it reads the old value.
+- A generator or a thread that is in the middle of a method keeps its cell. If a stream opens while a command that writes that cell is being unpickled,
+  it stays with that command's value, which may not be filled yet.
+- Deleting a global, and importing a module into one, take effect at once. Neither can be half done.
+- A class's data attribute is set only when whole. But a method that replaces another is callable before its cells and defaults have arrived, so another stream can get
+  `NameError` or `TypeError`. Changing a class that other streams use needs `exclusive`.

@@ -65,9 +65,10 @@ class Namespace:
             return
         before = {}
         for name, value in values.items():
-            if (old := namespace.get(name, Empty)) is not value:
+            if (old := namespace.get(name, Empty)) is not value and needs_draft(old, value):
                 before[name] = old
         if not before:
+            namespace.update(values)
             return
         with lock:
             if len(decoders) == 1:
