@@ -103,7 +103,8 @@ every other function to a new cell with the old value. Both search the heap, and
 ### Cost
 
 Microseconds to encode and decode one command, with both versions in one process, taking turns. Each figure is the median CPU time of 300
-batches of 100, on Python 3.11 and a very busy machine. The first two forms bind nothing, so their difference is mostly the method's own bias.
+batches of 100, on Python 3.11 and a very busy machine. With the old version in both places, the second came out 2 to 12% slower. So no change
+with one stream could be told from that bias.
 
 | Form | Before | After | Change | Change with a second stream open |
 |---|---|---|---|---|
