@@ -57,6 +57,20 @@ def test_a_push_is_owed_its_pauses_and_not_the_time_that_its_thread_is_held(is_p
     assert silent_s() == 1115 - 600
 
 
+@pytest.mark.parametrize("is_dial", [False, True])
+def test_a_thread_that_is_held_between_all_its_looks_cannot_hide_a_silent_link(is_dial, monkeypatch):
+    """The first hold may have come before its request, and the last after the answer."""
+    clock = Time()
+    monkeypatch.setattr(health, "now_ns", lambda: int(clock.now * 1e9))
+    owed = health.Expectation(set(), clock, Mock(), [0])
+    owed.is_polled, owed.is_dial = True, is_dial
+    owed.start()
+    for _ in range(9):
+        clock.run(1)
+        owed.look()
+    assert clock.now - owed.owed_since_ns(600) / 1e9 == (0 if is_dial else 7)
+
+
 def test_a_relay_dates_a_workers_oldest_request_even_before_the_worker_has_looked():
     clock, fd = Time(), os.memfd_create("table")
     row = StatusTable(fd, Node("host", "", 0, 1), 1).rows[0]

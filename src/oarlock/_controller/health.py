@@ -40,6 +40,7 @@ class Expectation:
 
     __slots__ = (
         "_clock",
+        "_known_since",
         "_running",
         "_silence",
         "cause",
@@ -54,6 +55,7 @@ class Expectation:
         self._running, self._clock, self.cause, self.ranks = running, clock, cause, ranks
         self.since_ns = self.excused_ns = 0
         self._silence = Silence(0, 0, 0)
+        self._known_since: float | None = None
         self.is_dial = False
         """Whether it waits for the agent of `ranks` to admit a connection."""
         self.is_polled = False
@@ -68,13 +70,20 @@ class Expectation:
     def renew(self) -> None:
         if self.is_polled:
             now, beats = self._clock()
-            self._silence = Silence(now, now, beats)
+            self._silence, self._known_since = Silence(now, now, beats), None
         self.excused_ns, self.since_ns = 0, now_ns()
 
     def look(self) -> None:
+        """After a poll that found nothing. So the link was silent in the holds between earlier looks too.
+
+        A dial has steps that renew nothing, so there it proves nothing.
+        """
         now, beats = self._clock()
         silence = self._silence if self.is_polled else Silence(self.since_ns / 1e9, now, beats)
-        self._silence, self.is_polled = silence.look(now, beats), True
+        self._silence = silence._replace(since=self._known_since or silence.since).look(now, beats)
+        self.is_polled = True
+        if not self.is_dial:
+            self._known_since = self._known_since or self._silence.since
 
     def owed_since_ns(self, most_excused_s: float) -> int:
         now, beats = self._clock()

@@ -86,7 +86,6 @@ class Exchange:
         with self._on_the_link():
             if not stream:
                 narrow(stream := self._dial())
-                self._owed.look()
             self._stream, self._answer = stream, Inbound(stream, limit_bytes=MAX_MESSAGE_BYTES)
             send_chunks(stream, [message := pack(request)], self._on_slice)
             self._pool.sent_bytes += len(message)
@@ -97,7 +96,7 @@ class Exchange:
                     checksum = send_chunks(stream, pieces, self._on_slice)
                 start, stop = chunk_bounds(request.shard.size_bytes, request.chunks[0], len(request.chunks))
                 self._pool.sent_bytes += stop - start
-                write_frame(stream, CHUNK, 0, checksum.to_bytes(CHECKSUM_BYTES, "little"), self._read_answers)
+                write_frame(stream, CHUNK, 0, checksum.to_bytes(CHECKSUM_BYTES, "little"), self._on_slice)
 
     def _dial(self) -> ByteStream:
         generation = self._generation
@@ -111,6 +110,7 @@ class Exchange:
                 if time.monotonic() - began_s < HANDSHAKE_TIMEOUT_S:
                     raise
             else:
+                self._owed.look()
                 self._owed.is_dial = False
                 return stream
 
@@ -147,19 +147,20 @@ class Exchange:
             self._check()  # A worker closes the connections of a push that was given up.
             self._generation.fail(_failure(self._generation, self._rank, str(error)))
 
-    def _on_slice(self, moved: bool) -> None:
+    def _on_slice(self, moved: bool = False) -> None:
         if moved:
             self._owed.renew()
             self._check()
         else:
             self._read_answers()
+            self._owed.look()
 
     def _look(self) -> None:
         self._owed.look()
         self._check()
 
     def _read_answers(self) -> None:
-        self._look()
+        self._check()
         while self._answer and self._answer.advance():
             answer: Arrived = unpack(self._answer.payload, ARRIVED)
             if answer.exhausted:
