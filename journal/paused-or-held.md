@@ -25,12 +25,15 @@ which over 500 waiting pushes also took four times a second. We had expected sta
 
 `_os/silence.py` has the rule, and store requests and pushes share it. A request is shown as soon as it is made, because a pause can come before its first look. Idle connections now need no lock.
 
-A first version excused every hold of a push for good, so a thread that was held between all its looks could hide a silent link. On a starved machine one such error took 11.8 s.
+A first version excused every hold of a push for good, so a thread that was held between all its looks could hide a silent link.
 But a poll that finds nothing proves that the link was silent until the look before it. So only the first hold and the latest are excused now, and for at most `command_timeout_s`.
 The runs below were of that first version. A dial to a name is excused only once the lookup has returned, or a resolver that hung would pass for a hold.
 
 Under the same starvation, none of 3 runs blamed a link. One finished in 121 s and one was stopped at 190 s. The third ended with `ControllerLost`, as one had before the change:
 no heartbeat of the controller's counted for 5 s.
+
+With one connection really silent among the 600, the verdict came after 6.7 s and 10.7 s beside 4 busy loops. In the second run the push had been excused nothing. What is left to explain it is the time
+that the monitor excuses while the controller cannot run Python, which a starved controller gets too.
 
 ## The same kind elsewhere
 
