@@ -76,7 +76,7 @@ def affinities(processes):
 def test_sessions_are_kept_apart_until_one_goes_and_a_chosen_affinity_is_left_alone(
     two_cores, start_session, monkeypatch, one_agent
 ):
-    marks = sorted([new_mark(), new_mark()])
+    marks = sorted([new_mark("one"), new_mark("another")])
     first, second = (start_session(3, mark) for mark in marks)
     monkeypatch.setattr("oarlock._os.marks.all_pids", lambda: [process.pid for process in first + second])
     low, high = (frozenset({core}) for core in sorted(two_cores))

@@ -4,7 +4,7 @@ Every element is reduced in one order, whatever the array's size or the route of
 and then by host. A host's partial result stays wide, so there is one rounding.
 
 A large array is cut into chunks, which follow each other in a pipeline. A chunk is cut into stripes, and the
-i-th member of every host takes the i-th stripe between hosts. Those members either all send it to all, in one
+i-th leader on every host takes the i-th stripe between hosts. Those leaders either all send it to all, in one
 hop, or cut it into parts that each have an owner, which takes two hops but fewer bytes and frames.
 """
 
@@ -55,7 +55,7 @@ def allreduce_steps(planner: Planner, op: str, dtype: np.dtype, items: int) -> l
     source = Region(SOURCE, 0, items * item_bytes(kernel, False))
     result = Region(RESULT, 0, items * item_bytes(kernel, True))
     if planner.node and len(topology.hosts) == 1:
-        return planner.node.allreduce(kernel, source, result)
+        return planner.node.allreduce(kernel, source, result, planner.teams)
     return _Allreduce(planner, kernel, dtype).steps(source, result)
 
 
@@ -71,8 +71,15 @@ class _Allreduce:
         self._costs = _NETWORK if topology.is_far else _ONE_MACHINE
         self._two_levels = 1 < len(topology.hosts) < len(topology.ranks)
         """Otherwise each member counts as a host, and sends its own input."""
-        self._hosts = topology.hosts if self._two_levels else [[rank] for rank in topology.ranks]
-        self._index = topology.host.index(topology.rank) if self._two_levels else 0
+        self._leaders = planner.leaders(topology.host) if self._two_levels else [topology.rank]
+        self._hosts = (
+            [*map(planner.leaders, topology.hosts)]
+            if self._two_levels
+            else [[rank] for rank in topology.ranks]
+        )
+        """Each host's leaders."""
+        self._index = [*self._leaders, topology.rank].index(topology.rank)
+        """Among its host's leaders. A follower's is past the last."""
         self._link_kernel = kernel | WIDE_IN if self._two_levels else kernel
         self._in_bytes, self._out_bytes = item_bytes(kernel, False), item_bytes(kernel, True)
         self._link_bytes = item_bytes(self._link_kernel, False)
@@ -109,7 +116,7 @@ class _Allreduce:
             size_bytes = inputs[self._index].size // self._in_bytes * self._link_bytes
             partials.append(planner.scratch(("partial", slot), size_bytes))
             stages = self._between_hosts(partials[0], outputs[self._index], slot, pipelined, len(stripes))
-        owned = list(zip(planner.topology.host, inputs, strict=False))
+        owned = list(zip(self._leaders, inputs, strict=False))
         before = reduce_on_host(planner, self._kernel | WIDE_OUT, owned, partials, "host")
         return [before + stages[0], stages[1], stages[2] + share_on_host(planner, outputs)]
 

@@ -25,8 +25,8 @@ from xxhash import xxh3_64_intdigest
 from oarlock._codec.values import allocate
 from oarlock._collectives.links import Links, LinkTable
 from oarlock._collectives.node_memory import NodeMemory
-from oarlock._collectives.plan import Plan, Planner
-from oarlock._collectives.topology import Topology
+from oarlock._collectives.plan import Plan, Planner, Schedule
+from oarlock._collectives.topology import Topology, fewest_shared_cores
 from oarlock._health.status_table import ENTERED
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.byte_stream import SLICE_S
@@ -73,6 +73,8 @@ class Resources:
     def __init__(self, health: StreamHealth, links: Links, memory: NodeMemory) -> None:
         self.health, self.memory, self.links = health, memory, LinkTable(health, links)
         self.in_collective = bytearray(1)
+        self.cores = np.array([fewest_shared_cores(health.spec)], np.int64).data
+        """The fewest that any machine's workers must share, as all last agreed. It decides who leads."""
         self.command = -1
         self.used: list[memoryview] = []
         """The cursors of the groups that `command` has used, which must outlast their communicators."""
@@ -108,16 +110,29 @@ class Communicator(Runner):
         spins_ns = _NETWORK_SPINS_NS if topology.is_far else (COLLECTIVE_SPIN_NS, COLLECTIVE_SPIN_NS)
         counts = health.row.pairs_entered if self._members else health.words[ENTERED:]
         members = np.array(self._members or [0], np.int64)
-        shared = health.words, health.table.head, resources.in_collective, self._cursor
+        shared = health.words, health.table.head, resources.in_collective, resources.cores, self._cursor
         super().__init__(health, health.worker, *shared, counts, members, *spins_ns, bool(self._borrower))
 
-    def plan(self, what: str, make_steps: Callable[..., list[Step]], *args: Any) -> Plan:
+    def plan(
+        self, what: str, make_steps: Callable[..., list[Step]], *args: Any, recounts: bool = False
+    ) -> Plan:
         """Calls `make_steps(planner, *args)`. It waits for nobody, and any thread may call it."""
         what += f" in {self._label}" if self._label else ""
-        planner = Planner(self._topology, self._node, self._resources.links)
-        steps = tuple(make_steps(planner, *args))
-        fingerprint = xxh3_64_intdigest(f"{self.health.spec.generation} {self.ranks} {what}".encode())
-        return Plan(steps, self._resources.scratch(planner.scratch_bytes), fingerprint, what, planner.peers)
+        plan = Plan(what, lambda planner: make_steps(planner, *args), {}, recounts and not self._members)
+        self._schedule(plan)
+        return plan
+
+    def _schedule(self, plan: Plan) -> Schedule:
+        resources, cores = self._resources, self._resources.cores[0]
+        planner = Planner(self._topology, self._node, resources.links, cores)
+        steps = tuple(plan.make_steps(planner))
+        name = f"{self.health.spec.generation} {self.ranks} {plan.what} {cores}"
+        scratch = resources.scratch(planner.scratch_bytes)
+        plan.schedules.clear()
+        plan.schedules[cores] = schedule = Schedule(
+            steps, scratch, xxh3_64_intdigest(name.encode()), planner.peers
+        )
+        return schedule
 
     def _first_in_command(self) -> None:
         health, resources, command = self.health, self._resources, self.health.command
@@ -132,7 +147,7 @@ class Communicator(Runner):
 
     def _prepare(self, tag: int) -> None:
         """For a plan that needs new links, or borrowed slots."""
-        if unlinked := self.running.unlinked:
+        if unlinked := self.running.schedules[self._resources.cores[0]].unlinked:
             # Higher ranks first: dialling them never waits, so no two workers wait for each other's call.
             for peer in sorted(unlinked, reverse=True):
                 self._resources.links.connect(peer, partial(self._show_wait, [peer]))
@@ -155,7 +170,7 @@ class Communicator(Runner):
         if outcome == _Outcome.MOVED:
             health.moved()
         elif outcome == _Outcome.WAITING:
-            if self._node and (late := self._node.late(culprit)):
+            if self._node and (late := self._node.late()):
                 self._show_wait(late)
         elif outcome == _Outcome.LINK_WAITING:
             self._show_wait(*self._resources.links.awaited())

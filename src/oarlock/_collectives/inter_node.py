@@ -85,7 +85,7 @@ def reduce_on_host(
 def share_on_host(planner: Planner, parts: Sequence[Region]) -> list[Step]:
     """The second half among this host's members, of whom the first few own a part each. Parts adjoin."""
     if planner.node:
-        return planner.node.allgather(parts)
+        return planner.node.allgather(parts, planner.teams)
     # A frame costs more than its bytes. So pairs of members swap their parts, and each sends both to half
     # of the rest.
     host, rank = planner.topology.host, planner.topology.rank

@@ -10,7 +10,8 @@ from __future__ import annotations
 import itertools
 from collections.abc import Callable, Sequence
 
-from oarlock._collectives.regions import Region
+from oarlock._collectives.regions import EMPTY, Region, chunks, split
+from oarlock._collectives.topology import Teams
 from oarlock._native import MEMBER_BYTES, Rounds, Step, item_bytes
 from oarlock._os.pages import Pages
 
@@ -39,7 +40,7 @@ class NodeGroup:
         self, ranks: tuple[int, ...], index: int, pages: Pages, slots: memoryview, slot_bytes: int
     ) -> None:
         self.ranks, self.index, self.pages = ranks, index, pages
-        self.cores, self.borrows_slots = len(ranks), False
+        self.borrows_slots = False
         self.before_first_post: Callable[[], None] | None = None
         self._rounds = Rounds(memory := pages.view(), len(ranks), index, slots, slot_bytes)
         self._words = memory[: len(ranks) * MEMBER_BYTES].cast("q")
@@ -48,10 +49,10 @@ class NodeGroup:
         """This member's next posts go to the pair of slots at `offset`."""
         self._rounds.use_slots(offset)
 
-    def late(self, culprit: int) -> list[int]:
-        """Whom a waiting step needs. Its own index means anyone who may hold a piece of the pool."""
+    def late(self) -> list[int]:
+        """Whom a waiting step needs."""
         rounds = self._words[:: MEMBER_BYTES // 8].tolist()
-        due, own = rounds[self.index] + (culprit == self.index), self.ranks[self.index]
+        due, own = rounds[self.index], self.ranks[self.index]
         late = (rank for rank, done in zip(self.ranks, rounds, strict=True) if done < due and rank != own)
         return list(itertools.islice(late, _FULLY_NAMED**2 // len(self.ranks)))
 
@@ -63,9 +64,14 @@ class NodeGroup:
         parts = [(self.index, index, piece) for index, piece in enumerate(pieces) if piece.size]
         return self._rounds.post(parts, _whole_lines(stride))
 
-    def collect(self, reads: Sequence[tuple[int, int, Region]], stride: int) -> Step:
-        """Waits for the round, and copies each (member, piece) whole into its region."""
-        return self._rounds.collect([read for read in reads if read[2].size], _whole_lines(stride))
+    def collect(
+        self, reads: Sequence[tuple[int, int, Region]], stride: int, waker: int | None = None
+    ) -> Step:
+        """Waits for the round, and copies each (member, piece) whole into its region.
+
+        This member sleeps until a `waker` other than itself has collected. That must be its next step.
+        """
+        return self._rounds.collect([read for read in reads if read[2].size], _whole_lines(stride), waker)
 
     def reduce_scatter(
         self, kernel: int, parts: Sequence[Region], results: Sequence[tuple[int, Region]]
@@ -87,49 +93,34 @@ class NodeGroup:
                 steps.append(self._rounds.reduce(kernel, regions, stride))
         return steps
 
-    def allgather(self, parts: Sequence[Region]) -> list[Step]:
-        """Member i has part i, if there is one. Afterwards every member has them all."""
+    def allgather(self, parts: Sequence[Region], teams: Teams | None = None) -> list[Step]:
+        """The i-th leader has part i, if there is one. Afterwards every member has them all."""
+        teams = teams or Teams(self.ranks)
         longest, steps = max((part.size for part in parts), default=0), list[Step]()
         stride = min(longest, SLOT_BYTES)
         for at in range(0, longest or 1, SLOT_BYTES):
-            pieces = [_slice(part, at, stride) for part in parts]
-            reads = [(member, 0, piece) for member, piece in enumerate(pieces) if member != self.index]
-            steps += self.post(pieces[self.index : self.index + 1], stride), self.collect(reads, stride)
+            pieces = {
+                owner: _slice(part, at, stride) for owner, part in zip(teams.leaders, parts, strict=False)
+            }
+            steps.append(self.post([pieces.pop(self.index, EMPTY)], stride))
+            reads = [(owner, 0, piece) for owner, piece in pieces.items()]
+            steps.append(self.collect(reads, stride, teams.waker(self.index)))
         return steps
 
-    def allreduce(self, kernel: int, source: Region, result: Region) -> list[Step]:
+    def allreduce(self, kernel: int, source: Region, result: Region, teams: Teams) -> list[Step]:
         """`source` and `result` are the same memory, or apart."""
-        members, size_bytes = len(self.ranks), source.size
-        if size_bytes * members <= _ONE_ROUND_BYTES:
+        size_bytes, leaders = source.size, teams.leaders
+        if size_bytes * len(self.ranks) <= _ONE_ROUND_BYTES:
             stride = _whole_lines(size_bytes)
             return [self.post([source], stride), self._rounds.reduce(kernel, [(0, 0, result)], stride)]
         in_bytes, out_bytes, steps = item_bytes(kernel, False), item_bytes(kernel, True), list[Step]()
-        # Where members take turns on cores, nobody should have to be switched in just to reduce a piece.
-        pooled = self.cores < members and not self.borrows_slots
-        items, most = size_bytes // in_bytes, SLOT_BYTES // max(in_bytes, out_bytes)
-        for start in range(0, items, most):
-            count = min(most, items - start)
-            # A multiple of 64 elements is whole cache lines, before the reduction and after it.
-            piece = _whole_lines(-(-count // (self.cores if pooled else members)))
-            piece = max(piece, _LEAST_PIECE_BYTES // in_bytes)
-            spans = [(at, min(piece, start + count - at)) for at in range(start, start + count, piece)]
-            inputs = [_slice(source, at * in_bytes, length * in_bytes) for at, length in spans]
-            outputs = [_slice(result, at * out_bytes, length * out_bytes) for at, length in spans]
-            if pooled:
-                steps.append(self.post(inputs, piece * in_bytes))
-                parts = [(self.index, index, output) for index, output in enumerate(outputs)]
-                steps.append(self._rounds.reduce_pooled(kernel, parts, piece * in_bytes))
-            else:
-                steps += self._reduce_and_share(kernel, inputs, outputs, piece * in_bytes)
+        # The strides of a round must fit a slot, however the pieces round up.
+        most = SLOT_BYTES // max(in_bytes, out_bytes) // (64 * len(leaders)) * 64 * len(leaders)
+        for start, stop in chunks(size_bytes // in_bytes, most):
+            count = min(len(leaders), -(-(stop - start) * in_bytes // _LEAST_PIECE_BYTES))
+            spans = [(start + first, start + last) for first, last in split(stop - start, count)]
+            inputs = [source.items(*span, in_bytes) for span in spans]
+            outputs = [result.items(*span, out_bytes) for span in spans]
+            own = [each for each in enumerate(outputs) if leaders[each[0]] == self.index]
+            steps += self.reduce_scatter(kernel, inputs, own) + self.allgather(outputs, teams)
         return steps
-
-    def _reduce_and_share(
-        self, kernel: int, inputs: list[Region], outputs: list[Region], stride: int
-    ) -> list[Step]:
-        """Two rounds. Member i reduces piece i, if there is one, and its own input stays out of its slot."""
-        index = self.index
-        steps = [self.post([_slice(each, 0, stride * (i != index)) for i, each in enumerate(inputs)], stride)]
-        if index < len(inputs):
-            regions = [(index, index, outputs[index]), (index, index, inputs[index])]
-            steps.append(self._rounds.reduce(kernel, regions, stride))
-        return steps + self.allgather(outputs)

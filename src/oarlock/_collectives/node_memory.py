@@ -29,7 +29,6 @@ from collections.abc import Iterable, Iterator
 import numpy as np
 
 from oarlock._collectives.intra_node import SLOT_BYTES, NodeGroup
-from oarlock._health.status_table import CORES
 from oarlock._health.stream_health import StreamHealth
 from oarlock._native import CHECKSUMS_BYTES, MEMBER_BYTES
 from oarlock._os.memfd import memory_file
@@ -49,7 +48,7 @@ def _round_up(size_bytes: int, unit_bytes: int = mmap.PAGESIZE) -> int:
 
 
 class _Layout:
-    """One stream's range: a head, the subgroups' counters, the whole host's counters and pool, and slots."""
+    """One stream's range: a head, the subgroups' counters, the whole host's counters, and slots."""
 
     def __init__(self, workers: int) -> None:
         self.entry = np.dtype([("members", f"S{-(-workers // 8)}"), ("holders", "i4")])
@@ -61,7 +60,7 @@ class _Layout:
         self.row_bytes = _round_up(2 * self.slot_bytes * workers)
         """A pair of slots for every worker."""
         self.host_at = self.head_bytes + workers * MAPPED_SUBGROUPS * self.counters_bytes
-        self.host_bytes = _round_up((workers + 1) * MEMBER_BYTES + self.slot_bytes)
+        self.host_bytes = _round_up(workers * MEMBER_BYTES)
         self.rows_at = self.host_at + self.host_bytes
         self.size_bytes = self.rows_at + (1 + SLOT_PAIRS) * self.row_bytes
 
@@ -121,11 +120,11 @@ class NodeMemory:
         else:
             pages, slots = Pages(layout.counters_bytes, huge=False), self._subgroup_slots
         group = NodeGroup(ranks, ranks.index(health.rank), pages, slots, layout.slot_bytes)
-        group.cores, group.borrows_slots = health.table.head[CORES], 1 < len(ranks) < len(self._ranks)
+        group.borrows_slots = 1 < len(ranks) < len(self._ranks)
         if whole_host and len(ranks) > 1:
             own = self._slots_offset(0)
             group.use_slots(own)
-            if len(ranks) <= _MOST_POPULATING * group.cores:
+            if len(ranks) <= _MOST_POPULATING * health.table.node.cores:
                 pair = slots[own : own + 2 * layout.slot_bytes]
                 group.before_first_post = functools.partial(populate, pair)
         return group

@@ -9,7 +9,7 @@ nobody can succeed when members disagree.
 
 from __future__ import annotations
 
-from collections.abc import Hashable, Iterable, Sequence
+from collections.abc import Callable, Hashable, Iterable, Sequence
 from typing import NamedTuple
 
 from oarlock._collectives.intra_node import NodeGroup
@@ -22,28 +22,41 @@ Frames = Sequence[tuple[int, Region]]
 """The peer and the bytes of each frame. Both ends of a link list its frames in the same order."""
 
 
-class Plan(NamedTuple):
-    """native/runner.c reads these by position."""
+class Schedule(NamedTuple):
+    """A plan's steps for one count of cores. native/runner.c reads these by position, and a plan's too."""
 
     steps: tuple[Step, ...]
     scratch: memoryview
     fingerprint: int
-    what: str
-    """For people, such as "allreduce(sum) of float32 (8,)". It differs whenever members' calls do."""
     unlinked: set[int]
     """The peers that its steps need links to, until it has first run."""
+
+
+class Plan(NamedTuple):
+    what: str
+    """For people, such as "allreduce(sum) of float32 (8,)". It differs whenever members' calls do."""
+    make_steps: Callable[[Planner], list[Step]]
+    schedules: dict[int, Schedule]
+    """The latest, under its count of cores. The count that applies is known only when the plan runs."""
+    recounts: bool
+    """Whether all the session's workers learn each other's cores from it, and so can agree on a new count."""
 
 
 class Planner:
     """Keeps track of the scratch memory and the links that one plan's steps use."""
 
-    def __init__(self, topology: Topology, node: NodeGroup | None, links: LinkTable) -> None:
+    def __init__(self, topology: Topology, node: NodeGroup | None, links: LinkTable, cores: int) -> None:
         self.topology, self._links = topology, links
+        self._cores, self.teams = cores, topology.teams(topology.host, cores)
         self.node = node
         """None if this member shares memory with no other."""
         self.peers: set[int] = set()
         self.scratch_bytes = 0
         self._scratch: dict[Hashable, Region] = {}
+
+    def leaders(self, host: list[int]) -> list[int]:
+        """The ranks that reduce and send for the members on one of the topology's hosts."""
+        return [host[index] for index in self.topology.teams(host, self._cores).leaders]
 
     def scratch(self, use: Hashable, size_bytes: int) -> Region:
         """Asking again for the same `use` gives the same memory, if that is large enough."""

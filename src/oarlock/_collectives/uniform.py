@@ -136,13 +136,15 @@ class UniformCollectives:
 
     def barrier(self) -> None:
         """Returns once every member has called it."""
-        plan = self._barrier = self._barrier or self._comm.plan("barrier", barrier_steps)
+        plan = self._barrier = self._barrier or self._comm.plan("barrier", barrier_steps, recounts=True)
         self._comm.run(plan, _NOTHING, _NOTHING)
 
     def _reduction(self, name: str, op: str, dtype: np.dtype, shape: tuple[int, ...]) -> _Call:
         if (call := self._reductions.get(key := (name, op, dtype, shape))) is None:
             count = math.prod(shape)
-            plan = self._comm.plan(f"{name}({op}) of {dtype} {shape}", allreduce_steps, op, dtype, count)
+            plan = self._comm.plan(
+                f"{name}({op}) of {dtype} {shape}", allreduce_steps, op, dtype, count, recounts=True
+            )
             self._budget.make_room(self, count * dtype.itemsize)
             call = self._reductions[key] = _Call(plan, result_type(op, dtype), shape, True)
         return call

@@ -27,9 +27,7 @@ from oarlock.errors import Cause, CorruptFrame
 _RUN_UNTIL_NS, _ENDS_AT_NS, _ENDED = range(3)
 EXIT_AT_NS = 3
 """When a worker that nobody has killed ends itself."""
-CORES = 4
-"""How many the relay could use when it began, so that all its workers plan by the same number."""
-REPLIES_OWED_NS = 5
+REPLIES_OWED_NS = 4
 """Since when the relay has waited for bytes that a worker has written to it, or zero."""
 
 # Words of a row. The first cache line is a native counter, whose `finish` also writes `MOVED_NS`.

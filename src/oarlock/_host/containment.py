@@ -14,14 +14,20 @@ import os
 import resource
 import secrets
 import signal
+import zlib
 
 from oarlock._os.marks import RLIMIT_LOCKS, all_pids, mark_of
 from oarlock._os.reserves import spare_descriptors
 
 
-def new_mark() -> int:
+def new_mark(generation: str) -> int:
     """Too large to be anybody's real limit."""
-    return 1 << 61 | secrets.randbits(61)
+    return 1 << 61 | zlib.crc32(generation.encode()) >> 3 << 32 | secrets.randbits(32)
+
+
+def session_of(mark: int) -> int:
+    """The same for all of a generation's relays, of which simulated hosts put several on one machine."""
+    return mark >> 32
 
 
 def take_mark(mark: int) -> None:

@@ -16,8 +16,10 @@ from __future__ import annotations
 import contextlib
 import os
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
 
+from oarlock._host.containment import session_of
 from oarlock._io.loop import Loop
 from oarlock._os.marks import BUSY_CORES, cpu_ns, processes_by_mark
 
@@ -82,13 +84,15 @@ class CoreShares:
         self._loop.after(max(_PERIOD_S, _REST_RATIO * (time.thread_time() - start_s)), self._tick)
 
     def look(self) -> None:
-        own, cores = set(self._own_sessions()), frozenset(os.sched_getaffinity(0))
+        own, cores = set(map(session_of, self._own_sessions())), frozenset(os.sched_getaffinity(0))
         self._given = {session: given for session, given in self._given.items() if session in own}
         if not own or not (
             self._given or int(_read("/proc/loadavg")[3].split(b"/")[0]) > _CROWDED * len(cores)
         ):
             return
-        processes = processes_by_mark(cores)
+        processes = defaultdict[int, list[int]](list)
+        for mark, pids in processes_by_mark(cores).items():
+            processes[session_of(mark)] += pids
         self._measure(processes)
         shares = divide(sorted(cores), self._wanted)
         for session in own & (shares.keys() | self._given.keys()):

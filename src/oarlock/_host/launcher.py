@@ -101,7 +101,7 @@ class Launcher:
 
     def _launch(self, reservation: Reservation, spec: Spec, node: Node, link: ByteStream) -> None:
         assert reservation.claim
-        claim, mark, shared = reservation.claim, new_mark(), self._host_fds
+        claim, mark, shared = reservation.claim, new_mark(spec.generation), self._host_fds
         order = RelayOrder(spec, node, claim.environment, self._secret, self._interface, mark, list(shared))
         try:
             with contextlib.ExitStack() as undo:

@@ -17,6 +17,7 @@ from oarlock._io.byte_stream import ByteStream
 from oarlock._io.channel import Channel
 from oarlock._io.frames import Frame, pack, unpack
 from oarlock._io.loop import Connection, Loop
+from oarlock._os.cpu_limits import cores_identity, usable_cores
 from oarlock._protocol.agent import LAPSE_S, TO_AGENT, Held, ReservationStatus, Stop, Take
 from oarlock._protocol.timing import RunningClock, now_s
 from oarlock.errors import ChannelError, OutOfResources
@@ -64,6 +65,7 @@ class Reservations:
         self._loop, self.capacity, self._templates, self._on_ended = loop, capacity, templates, on_ended
         self._by_name: dict[str, Reservation] = {}
         self._clock = RunningClock(now_s())
+        self._cores = usable_cores(), cores_identity()
         self.draining = False
         self.problem = ""
         """Why no slots are offered, other than draining."""
@@ -115,7 +117,7 @@ class Reservations:
             reservation.carried_out = reservation.asked
             reservation.slots *= reservation.keeps_slots
         held = Held(
-            reservation.name, reservation.slots, self._free, self.capacity, self.draining, self.problem
+            reservation.name, reservation.slots, self._free, self.capacity, *self._cores, self.draining, self.problem
         )
         reservation.connection.post(pack(held, reservation.carried_out))
 

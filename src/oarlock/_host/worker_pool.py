@@ -17,7 +17,7 @@ from collections.abc import Callable
 from typing import TextIO
 
 from oarlock._collectives.node_memory import create_node_memory
-from oarlock._health.status_table import CORES, JOINED, PID, Row, StatusTable
+from oarlock._health.status_table import JOINED, PID, Row, StatusTable
 from oarlock._host.output import OutputSender
 from oarlock._host.processes import Forwarder, describe_exit, fork
 from oarlock._host.relay_start import RelayStart
@@ -28,7 +28,6 @@ from oarlock._io.frames import pack
 from oarlock._io.handshake import Hello
 from oarlock._io.loop import Loop
 from oarlock._native import stretch_slice
-from oarlock._os.cpu_limits import usable_cores
 from oarlock._os.process_control import adopt_orphans, line_buffer_c_stdout, signal_on_parent_exit
 from oarlock._protocol.timing import KILL_AFTER_S
 from oarlock._worker.main import STACK_SIGNAL, WorkerStart, run_worker
@@ -43,7 +42,7 @@ class WorkerPool:
         self, loop: Loop, start: RelayStart, table: StatusTable, connect_worker: Callable[[], list[int]]
     ) -> None:
         self._loop, self._start, self._table, self._connect_worker = loop, start, table, connect_worker
-        self._cores = table.head[CORES] = usable_cores()
+        self._cores = table.node.cores
         self._node_memory = create_node_memory(table.node.count)
         self.notes, self._notes_in = FdSocket.pair()
         pairs = {rank: FdSocket.pair() for rank in table.node.ranks}

@@ -3,6 +3,8 @@ from typing import Any, final
 
 from oarlock._native.aliases import Bytes
 
+MAX_MEMBERS: int
+
 @final
 class Step:
     """One step of a collective. It names its memory by regions: (buffer, start, stop), in bytes."""
@@ -43,6 +45,7 @@ class Runner:
         words: Bytes,
         lease: Bytes,
         in_collective: Bytes,
+        cores: Bytes,
         cursor: Bytes,
         counts: Bytes,
         members: Bytes,
@@ -53,6 +56,7 @@ class Runner:
     ) -> None:
         """`cursor` is a command and its next serial number. Entering adds one to `counts[members]`.
 
+        `cores` chooses a plan's schedule, and a plan that `recounts` writes it.
         A run that begins while another stream is in a collective spins for `overlapping_spin_ns`.
         """
 

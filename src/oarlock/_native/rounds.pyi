@@ -24,10 +24,8 @@ class Rounds:
         """Later posts go to the two slots at `offset`. Each post tells the readers where it is."""
 
     def post(self, parts: _Parts, stride: int, /) -> Step: ...
-    def collect(self, parts: _Parts, stride: int, /) -> Step: ...
+    def collect(self, parts: _Parts, stride: int, leader: int | None, /) -> Step:
+        """With another member as `leader`, it sleeps until that one, naming itself, has seen the round."""
+
     def reduce(self, kernel: int, parts: _Parts, stride: int, /) -> Step:
         """Reduces a piece of every member into the first part. A second is this member's own input."""
-
-    def reduce_pooled(self, kernel: int, parts: _Parts, stride: int, /) -> Step:
-        """Any member reduces any of the pieces, and all get them all. `memory` needs room for one more member
-        and a slot. While it waits for pieces that others have claimed, the culprit is this member."""

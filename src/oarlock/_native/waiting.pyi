@@ -16,5 +16,8 @@ def stretch_slice(times: int, /) -> None:
 def relax(since_ns: int, /) -> bool:
     """Yields the processor once, unless a wait that began at `since_ns` should now sleep instead."""
 
-def set_home(number: int, /) -> None:
-    """This thread moves to its `number`-th core, counting round and round, when it has to share another."""
+def set_home(first: int, place: int, workers: int, quota: int, /) -> None:
+    """This thread is the `place`-th of `workers` on its machine, who may use `quota` cores' worth of time.
+
+    Their homes start at the `first`-th core that the thread may use, counting round and round.
+    """

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import hashlib
 import math
 import os
 from collections.abc import Iterator
@@ -29,6 +30,14 @@ def usable_cores() -> int:
     quotas = _limits("cpu", "cpu.max", "cpu.cfs_quota_us", "cpu.cfs_period_us")
     shares = (math.ceil(quota / period) for quota, period in quotas if quota > 0)
     return min([len(os.sched_getaffinity(0)), *shares])
+
+
+def cores_identity() -> int:
+    """The same for processes that may use the same cores of one machine."""
+    name = f"{os.uname().nodename} {sorted(os.sched_getaffinity(0))}".encode(errors="replace")
+    with contextlib.suppress(OSError):
+        name += (_ROOT / "proc/sys/kernel/random/boot_id").read_bytes()
+    return int.from_bytes(hashlib.sha256(name).digest()[:7])
 
 
 def usable_memory_bytes() -> int:

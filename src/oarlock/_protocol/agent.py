@@ -43,6 +43,9 @@ class Held(Struct, tag=True):
     slots: int
     free: int
     capacity: int
+    cores: int
+    machine: int
+    """These two are as in a `Node`."""
     draining: bool = False
     """The host's operator wants it empty, so a supervised session should move."""
     problem: str = ""

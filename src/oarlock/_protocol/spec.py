@@ -18,6 +18,10 @@ class Node(Struct, frozen=True):
     address: str
     first: int
     count: int
+    cores: int = 1
+    """How many its agent may use, given its affinity and its quota."""
+    machine: int = 0
+    """The same for nodes whose agents run on the same cores, as simulated hosts do."""
 
     @property
     def ranks(self) -> range:
@@ -44,6 +48,10 @@ class Spec(Struct):
 
     def node_of(self, rank: int) -> Node:
         return next(node for node in self.nodes if rank in node.ranks)
+
+    def sharing_cores(self, node: Node) -> list[int]:
+        """The ranks that run on the same cores as those of `node`."""
+        return [rank for each in self.nodes if each.machine == node.machine for rank in each.ranks]
 
     def name(self, rank: int) -> str:
         return f"rank {rank} on {self.node_of(rank).host}"

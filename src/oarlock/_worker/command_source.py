@@ -9,7 +9,7 @@ from __future__ import annotations
 
 from functools import partial
 
-from oarlock._health.status_table import CORES, STREAMS
+from oarlock._health.status_table import STREAMS
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.channel import Channel
@@ -56,7 +56,7 @@ class RingSource(ChannelSource):
         self.receive = partial(stream.ring.frames, _BATCH_BYTES)
         self._wait, self._load, self._is_relayed = stream.ring.wait, memory.load, not health.spec.direct
         self._process_words = health.table.row(health.rank, 0).words
-        self._most_streams = (health.table.head[CORES] - 1) // health.table.node.count
+        self._most_streams = (health.table.node.cores - 1) // health.table.node.count
         """With no more than this in each worker, every stream has a core, and one is to spare."""
         self._short_polls = range(_SHORT_POLLS if self._most_streams else 0)
 

@@ -12,7 +12,7 @@ from typing import Any
 
 from oarlock._codec.decoder import POSITIONAL, Decoder
 from oarlock._codec.values import load
-from oarlock._health.status_table import CORES, ENTERED_IN
+from oarlock._health.status_table import ENTERED_IN
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.frames import Payload
 from oarlock._native import SPIN_NS
@@ -52,7 +52,7 @@ class Executor:
         self._health, self._source, self._replier, self._receiver = health, source, replier, receiver
         self._decoder, self._first_key = Decoder(resolve, health.moved), key_of(health.stream, 0)
         self._eager_until, self._mask_bytes = 0, (health.size + 7) // 8
-        self._shares_cores, self._last_collective_in = health.table.node.count > health.table.head[CORES], 0
+        self._shares_cores, self._last_collective_in = health.table.node.count > health.table.node.cores, 0
         self._event_loop: Any = None
         self._span: tuple[str, int] | None = None
         """While a trace is recorded: the name of the function that is running, and when it began."""

@@ -83,7 +83,9 @@ class Streams:
 
 def _choose_home(health: StreamHealth) -> None:
     """A session's threads get consecutive cores, and each session starts somewhere else."""
-    set_home(zlib.crc32(health.spec.generation.encode()) + health.stream * health.size + health.rank)
+    first = zlib.crc32(health.spec.generation.encode()) + health.stream * health.size
+    workers = health.spec.sharing_cores(node := health.table.node)
+    set_home(first, workers.index(health.rank), len(workers), node.cores)
 
 
 def _bind(health: StreamHealth) -> None:

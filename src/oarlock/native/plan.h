@@ -28,6 +28,7 @@ typedef struct {
     char *buffers[BUFFERS];
     uint64_t tag;
     bool flag; /* An integer overflowed. Steps pass it on to the other members, and never clear it. */
+    uint32_t shortage; /* MAX_MEMBERS less the cores that workers must share. The greatest is passed on. */
     bool moved; /* A step that is not done sets this if it has made progress. */
     int phase; /* Zero when a step begins, and then the step's own. */
     int culprit;
@@ -36,6 +37,13 @@ typedef struct {
     struct Transfer *transfers; /* Those under way on links, oldest first. */
     size_t transfer_count;
 } Call;
+
+/* What a member tells the others with each round and frame. It fits NEWS_BITS. */
+enum { NEWS_BITS = 10 };
+static inline uint32_t news(Call *call) { return call->shortage << 1 | call->flag; }
+static inline void hear(Call *call, uint64_t news) {
+    call->flag |= news & 1, call->shortage = MAX(call->shortage, news % (1 << NEWS_BITS) >> 1);
+}
 
 typedef struct Step {
     PyObject_VAR_HEAD Outcome (*advance)(struct Step *, Call *);

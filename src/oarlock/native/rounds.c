@@ -15,7 +15,7 @@
 
 typedef struct {
     Counter round;
-    uint64_t tags[4]; /* By round. The lowest bit is the member's overflow flag. */
+    uint64_t tags[4]; /* By round, above the member's news. */
     struct {
         uint32_t serial, line; /* Where in `slots` the slot starts, in cache lines. */
     } posts[2];
@@ -26,15 +26,6 @@ typedef struct {
     uint32_t sums[MAX_MEMBERS];
     char data[];
 } Slot;
-
-/* In a pooled round any member reduces any piece. The counts start each round at `round * POOL_COUNTS`. */
-typedef struct {
-    Counter reduced;
-    _Atomic int64_t overflowed_in;
-    _Alignas(64) _Atomic int64_t claimed;
-    _Alignas(64) Slot results;
-} Pool;
-enum { POOL_COUNTS = 4 * MAX_MEMBERS };
 
 /* How much of each member's piece is checked, and then reduced while it is still in cache. */
 enum { STRIP_BYTES = 32 << 10 };
@@ -56,6 +47,7 @@ typedef struct {
 typedef struct {
     uint64_t kernel;
     size_t stride, count;
+    long leader; /* Who waits for the round on this member's behalf, or -1. It may be this member. */
     Part parts[];
 } Arguments;
 
@@ -67,15 +59,18 @@ static Slot *slot_at(Rounds *self, size_t line) {
 
 /* Waits until all have posted this member's last round, with its tag. `phase` is odd once a slice has run
  * out. */
-static Outcome arrive(Rounds *self, Call *call) {
+static Outcome arrive(Rounds *self, long leader, Call *call) {
     if (!self->unread) return STEP_DONE;
-    call->culprit = await_round(self->members, self->round, &member(self, 0)->barrier,
-                                call->phase & 1 ? 0 : call->spin_ns, call->until_ns);
+    call->culprit = leader < 0 || leader == (long)self->index
+                        ? await_round(self->members, self->round, &member(self, 0)->barrier,
+                                      call->phase & 1 ? 0 : call->spin_ns, call->until_ns)
+                        : follow(self->members, self->round, leader, call->until_ns);
     if (call->culprit >= 0) return call->phase |= 1, STEP_WAITING;
+    if (leader == (long)self->index) wake_sleepers(&member(self, leader)->round, ASLEEP);
     for (size_t m = 0; m < self->members.count; m++) {
         uint64_t tag = member(self, m)->tags[self->round & 3];
-        if ((tag ^ call->tag) > 1) return call->culprit = m, STEP_MISMATCH;
-        call->flag |= tag & 1;
+        if ((tag ^ call->tag << NEWS_BITS) >> NEWS_BITS) return call->culprit = m, STEP_MISMATCH;
+        hear(call, tag);
     }
     return self->unread = 0, STEP_DONE;
 }
@@ -92,7 +87,7 @@ static Outcome advance_post(Step *step, Call *call) {
     static _Atomic uint32_t posts;
     Rounds *self = (Rounds *)step->owner;
     Arguments *args = (Arguments *)step->arguments;
-    Outcome outcome = args->count || self->unread > 1 ? arrive(self, call) : STEP_DONE;
+    Outcome outcome = args->count || self->unread > 1 ? arrive(self, -1, call) : STEP_DONE;
     if (outcome != STEP_DONE) return outcome;
     Member *own = member(self, self->index);
     int64_t round = self->round = own->round.value + 1;
@@ -104,7 +99,7 @@ static Outcome advance_post(Step *step, Call *call) {
             fill(to, part->piece * args->stride, serial, locate(call, part->region), part->region.size);
     atomic_thread_fence(memory_order_seq_cst);
     if (args->count) own->posts[round & 1].serial = serial, own->posts[round & 1].line = line;
-    own->tags[round & 3] = (call->tag & ~1ULL) | call->flag;
+    own->tags[round & 3] = call->tag << NEWS_BITS | news(call);
     publish_round(self->members, self->index, round, &member(self, 0)->barrier);
     return self->unread++, STEP_DONE;
 }
@@ -162,7 +157,7 @@ static Outcome reduce_piece(Rounds *self, Arguments *args, Part out, const char 
 static Outcome advance_reduce(Step *step, Call *call) {
     Arguments *args = (Arguments *)step->arguments;
     const char *own = args->count > 1 ? locate(call, args->parts[1].region) : NULL;
-    return arrive((Rounds *)step->owner, call)
+    return arrive((Rounds *)step->owner, -1, call)
                ?: reduce_piece((Rounds *)step->owner, args, args->parts[0], own, call);
 }
 
@@ -183,58 +178,16 @@ static Outcome advance_collect(Step *step, Call *call) {
     Rounds *self = (Rounds *)step->owner;
     Arguments *args = (Arguments *)step->arguments;
     Reader readers[MAX_MEMBERS];
-    Outcome outcome = arrive(self, call);
+    Outcome outcome = arrive(self, args->leader, call);
     if (outcome != STEP_DONE) return outcome;
     for (size_t i = 0; i < args->count; i++) readers[i] = read_member(self, args->stride, args->parts[i]);
-    return copy_out(readers, args, call);
-}
-
-/* Adds to one of the pool's counts, and returns what it was in this round. */
-static size_t count_up(_Atomic int64_t *total, int64_t zero, size_t more) {
-    int64_t before = *total;
-    while (!atomic_compare_exchange_weak(total, &before, MAX(before, zero) + more)) {
-    }
-    return MAX(before, zero) - zero;
-}
-
-/* Whoever is running claims the pieces, one at a time. A member fills the pool only after all have posted,
-   and so have finished with it. It counts its pieces last, so one that dies part-way leaves the pool short
-   for good. */
-static Outcome advance_pooled(Step *step, Call *call) {
-    Rounds *self = (Rounds *)step->owner;
-    Arguments *args = (Arguments *)step->arguments;
-    Pool *pool = (Pool *)member(self, self->members.count);
-    size_t done = 0,
-           out_stride = args->stride / item_bytes(args->kernel, false) * item_bytes(args->kernel, true);
-    int64_t zero = self->round * POOL_COUNTS, full = zero + args->count;
-    Outcome outcome = arrive(self, call);
-    for (size_t i; outcome == STEP_DONE && pool->claimed < full &&
-                   (i = count_up(&pool->claimed, zero, 1)) < args->count;
-         done++) {
-        Part out = args->parts[i];
-        outcome = reduce_piece(self, args, out, NULL, call);
-        pool->results.sums[out.piece] = fill(&pool->results, out.piece * out_stride, self->round,
-                                             locate(call, out.region), out.region.size);
-        atomic_thread_fence(memory_order_seq_cst);
-    }
-    if (outcome != STEP_DONE) return outcome;
-    if (done && call->flag) pool->overflowed_in = self->round;
-    if (done && count_up(&pool->reduced.value, zero, done) + done == args->count)
-        wake_sleepers(&pool->reduced, ASLEEP);
-    if (!await_one(&pool->reduced, full, call->phase & 1 ? 0 : now_ns() + call->spin_ns, ASLEEP,
-                   call->until_ns))
-        return call->phase |= 1, call->culprit = self->index, STEP_WAITING;
-    call->flag |= pool->overflowed_in == self->round;
-    Reader readers[MAX_MEMBERS];
-    for (size_t i = 0; i < args->count; i++)
-        readers[i] = begin_reading(&pool->results, self->round, out_stride, args->parts[i]);
     return copy_out(readers, args, call);
 }
 
 /* Parts arrive as (member, piece, region). The first `outputs` are written, in units of the kernel if there
  * is one. */
 static PyObject *make_step(Rounds *self, Outcome (*advance)(Step *, Call *), uint64_t kernel, size_t stride,
-                           PyObject *parts, size_t outputs) {
+                           PyObject *parts, size_t outputs, long leader) {
     size_t in_bytes = kernel ? item_bytes(kernel, false) : 1,
            out_bytes = kernel ? item_bytes(kernel, true) : 1;
     size_t room = self->slot_bytes - sizeof(Slot),
@@ -243,7 +196,7 @@ static PyObject *make_step(Rounds *self, Outcome (*advance)(Step *, Call *), uin
     Step *step = new_step(advance, (PyObject *)self, sizeof(Arguments) + count * sizeof(Part));
     if (!step) return NULL;
     Arguments *args = (Arguments *)step->arguments;
-    *args = (Arguments){kernel, stride, count};
+    *args = (Arguments){kernel, stride, count, leader};
     for (size_t i = 0, first_size = 0; step && i < count; i++) {
         Part *part = &args->parts[i];
         PyObject *region;
@@ -255,8 +208,6 @@ static PyObject *make_step(Rounds *self, Outcome (*advance)(Step *, Call *), uin
             part->member < self->members.count && part->piece < MAX_MEMBERS && size <= stride && end <= room;
         if (!i) first_size = size;
         if (advance == advance_reduce) fits &= size == first_size;
-        if (advance == advance_pooled)
-            fits &= part->piece * stride / in_bytes * out_bytes + part->region.size <= room;
         if (valid && !fits) valid = PyErr_Format(PyExc_ValueError, "part %zu does not fit a slot", i);
         if (!valid) Py_CLEAR(step);
     }
@@ -267,14 +218,16 @@ static PyObject *py_post(Rounds *self, ARGUMENTS) {
     PyObject *parts;
     uint64_t stride;
     PARSE("on", &parts, &stride);
-    return make_step(self, advance_post, 0, stride, parts, 0);
+    return make_step(self, advance_post, 0, stride, parts, 0, -1);
 }
 
 static PyObject *py_collect(Rounds *self, ARGUMENTS) {
-    PyObject *parts;
+    PyObject *parts, *leader;
     uint64_t stride;
-    PARSE("on", &parts, &stride);
-    return make_step(self, advance_collect, 0, stride, parts, MAX_MEMBERS);
+    PARSE("ono", &parts, &stride, &leader);
+    long index = leader == Py_None ? -1 : PyLong_AsLong(leader);
+    REQUIRE(leader == Py_None || (size_t)index < self->members.count);
+    return make_step(self, advance_collect, 0, stride, parts, MAX_MEMBERS, index);
 }
 
 static PyObject *py_reduce(Rounds *self, ARGUMENTS) {
@@ -282,16 +235,7 @@ static PyObject *py_reduce(Rounds *self, ARGUMENTS) {
     uint64_t kernel, stride;
     PARSE("non", &kernel, &parts, &stride);
     REQUIRE(kernel && PyObject_Length(parts) > 0);
-    return make_step(self, advance_reduce, kernel, stride, parts, 1);
-}
-
-static PyObject *py_reduce_pooled(Rounds *self, ARGUMENTS) {
-    PyObject *parts;
-    uint64_t kernel, stride;
-    PARSE("non", &kernel, &parts, &stride);
-    REQUIRE(kernel &&
-            (self->members.count + 1) * sizeof(Member) + self->slot_bytes <= (size_t)self->memory.len);
-    return make_step(self, advance_pooled, kernel, stride, parts, MAX_MEMBERS);
+    return make_step(self, advance_reduce, kernel, stride, parts, 1, -1);
 }
 
 static PyObject *py_use_slots(Rounds *self, ARGUMENTS) {
@@ -324,8 +268,7 @@ static void destroy(Rounds *self) {
     PyObject_Free(self);
 }
 
-static PyMethodDef methods[] = {EXPORT(use_slots), EXPORT(post),          EXPORT(collect),
-                                EXPORT(reduce),    EXPORT(reduce_pooled), {NULL}};
+static PyMethodDef methods[] = {EXPORT(use_slots), EXPORT(post), EXPORT(collect), EXPORT(reduce), {NULL}};
 static PyTypeObject RoundsType = {.tp_name = "oarlock._native.Rounds",
                                   .tp_basicsize = sizeof(Rounds),
                                   .tp_new = create,

@@ -5,7 +5,8 @@
 #include "waiting.h"
 #include <structmember.h>
 
-enum { STEPS, SCRATCH_MEMORY, FINGERPRINT, WHAT, UNLINKED, PLAN_FIELDS }; /* As in plan.py. */
+enum { WHAT, MAKE_STEPS, SCHEDULES, RECOUNTS, PLAN_FIELDS }; /* As in plan.py. */
+enum { STEPS, SCRATCH_MEMORY, FINGERPRINT, UNLINKED, SCHEDULE_FIELDS };
 enum { MOVED_NS = 8, WAITING = 10 }; /* As in status_table.py. */
 enum { DTYPE, SHAPE, COMMAND, PENDING, SPANS, CAUSE, NAMES };
 static PyObject *names[NAMES];
@@ -14,7 +15,7 @@ static void disown(PyObject **object) { Py_XDECREF(*object); }
 
 typedef struct {
     PyObject_HEAD
-    Py_buffer words, lease, in_collective, cursor, counts, members;
+    Py_buffer words, lease, in_collective, cores, cursor, counts, members;
     PyObject *health, *worker, *running;
     long long spin_ns, overlapping_spin_ns, entered_ns;
     int borrows_slots;
@@ -22,9 +23,9 @@ typedef struct {
 
 static int init(Runner *self, PyObject *args, PyObject *keywords) {
     PyObject *health, *worker;
-    if (!PyArg_ParseTuple(args, "OOw*y*w*w*w*y*LLp", &health, &worker, &self->words, &self->lease,
-                          &self->in_collective, &self->cursor, &self->counts, &self->members, &self->spin_ns,
-                          &self->overlapping_spin_ns, &self->borrows_slots))
+    if (!PyArg_ParseTuple(args, "OOw*y*w*w*w*w*y*LLp", &health, &worker, &self->words, &self->lease,
+                          &self->in_collective, &self->cores, &self->cursor, &self->counts, &self->members,
+                          &self->spin_ns, &self->overlapping_spin_ns, &self->borrows_slots))
         return -1;
     self->health = Py_NewRef(health), self->worker = Py_NewRef(worker);
     return 0;
@@ -64,18 +65,29 @@ static bool run_alone(Runner *self, PyObject *const *plan, Py_buffer *source, Py
     Owned *command = PyObject_GetAttr(self->health, names[COMMAND]);
     int64_t *cursor = self->cursor.buf, *members = self->members.buf;
     volatile int64_t *words = self->words.buf, *counts = self->counts.buf;
-    if (!command || !parse(plan + SCRATCH_MEMORY, 2, "wn", &scratch, &call.tag)) return false;
+    int64_t *cores = self->cores.buf;
+    Owned *key = command ? PyLong_FromLongLong(*cores) : NULL;
+    if (!key) return false;
+    Owned *schedule = Py_XNewRef(PyDict_GetItem(plan[SCHEDULES], key))
+                          ?: PyObject_CallMethod((PyObject *)self, "_schedule", "(O)", self->running);
+    if (!schedule) return break_off(self);
+    REQUIRE(PyTuple_Check(schedule) && PyTuple_GET_SIZE(schedule) == SCHEDULE_FIELDS);
+    PyObject **fields = &PyTuple_GET_ITEM(schedule, 0);
+    if (!parse(fields + SCRATCH_MEMORY, 2, "wn", &scratch, &call.tag)) return false;
     if (cursor[0] != PyLong_AsLongLong(command) && !call_hook(self, "_first_in_command", NULL)) return false;
-    call.tag ^= cursor[1], cursor[1] += 2; /* Rounds keep a flag in the tag's lowest bit. */
+    call.tag ^= cursor[1], cursor[1]++;
 
     self->entered_ns = set_stopwatch(words, BLOCKED_NS, true);
     for (size_t i = 0; i < self->members.len / sizeof *members; i++) counts[members[i]]++;
-    if (self->borrows_slots || PyObject_IsTrue(plan[UNLINKED])) {
+    if (self->borrows_slots || PyObject_IsTrue(fields[UNLINKED])) {
         Owned *tag = PyLong_FromUnsignedLongLong(call.tag);
         if (!tag || !call_hook(self, "_prepare", tag)) return break_off(self);
     }
-    if (!run_call(plan[STEPS], (Py_buffer *[]){source, result, &scratch}, &call, (PyObject *)self, "_report"))
+    call.shortage = MAX_MEMBERS - count_shared_cores(self->entered_ns);
+    if (!run_call(fields[STEPS], (Py_buffer *[]){source, result, &scratch}, &call, (PyObject *)self,
+                  "_report"))
         return break_off(self);
+    if (plan[RECOUNTS] == Py_True) *cores = MAX_MEMBERS - call.shortage;
 
     int64_t now = words[MOVED_NS] = set_stopwatch(words, BLOCKED_NS, false);
     bool is_usual = !self->borrows_slots && !words[WAITING] && *(_Atomic int64_t *)self->lease.buf > now &&
@@ -150,5 +162,5 @@ ON_IMPORT(module) {
     const char *texts[] = {"dtype", "shape", "command", "pending", "spans", "cause"};
     for (int i = 0; i < NAMES; i++)
         if (!(names[i] = PyUnicode_InternFromString(texts[i]))) return -1;
-    return PyModule_AddType(module, &RunnerType);
+    return PyModule_AddType(module, &RunnerType) || ADD_NUMBER(module, MAX_MEMBERS);
 }

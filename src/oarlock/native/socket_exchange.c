@@ -62,7 +62,7 @@ static Outcome move(Transfer *transfer, Call *call) {
         *transfer->total += frame->moved - before, call->moved = true;
         if (reading) transfer->link->read_ns = now_ns();
     }
-    if (reading && parsed == COMPLETE) call->flag |= frame->header.detail;
+    if (reading && parsed == COMPLETE) hear(call, frame->header.detail);
     return outcomes[parsed];
 }
 
@@ -107,7 +107,7 @@ static Outcome advance_start(Step *step, Call *call) {
             Region region = transfer.region;
             bool same = i && !memcmp(&region, &last.region, sizeof region);
             transfer.frame.header = same ? last.frame.header
-                                         : make_header(CHUNK, call->flag, call->tag, region.size,
+                                         : make_header(CHUNK, news(call), call->tag, region.size,
                                                        crc(0, locate(call, region), region.size, NULL));
             last = transfer;
             Outcome outcome = taken[transfer.peer] ? LINK_WAITING : move(&transfer, call);

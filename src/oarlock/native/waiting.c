@@ -29,8 +29,9 @@ enum {
     CONTENDED_SPIN_NS = 200000,
     SHARED_YIELDS = 3, /* So many in a row that let another thread run show that it is no passer-by. */
     HOMING_GAP_NS = 500000,
-    HOME_TRIAL_NS = 8000000,
+    HOME_LOST_AFTER_NS = 7000000,
     HOME_AVOIDED_NS = 1000000000,
+    RECOUNT_NS = 20000000,
 };
 
 int64_t slice_ns = SLICE_NS;
@@ -41,11 +42,13 @@ static bool never_spin;
 
 /* What this thread has learned about the core that it runs on. */
 static _Thread_local struct {
-    bool has_short_turns, has_home;
+    bool has_short_turns;
     size_t shared; /* How many of the latest yields let another thread run. */
-    size_t home, allowed_count;
+    size_t first, place, workers, quota; /* See set_home's stub. No workers means no home. */
+    size_t allowed_count;
+    int home;
     int64_t yielded_at_ns, lost_ns, lost_at_ns, contended_since_ns, contended_until_ns;
-    int64_t sought_home_at_ns, moved_at_ns, home_avoided_until_ns;
+    int64_t counted_at_ns, sought_home_at_ns, home_avoided_until_ns;
 } core;
 
 int64_t now_ns(void) {
@@ -74,30 +77,42 @@ static void ask_for_short_turns(void) {
 /* With no end given, it lasts about as long again as it has so far. It then ends at a multiple of that time,
    so that all threads try yielding again together. */
 static void set_contended(int64_t now, int64_t until_ns) {
-    cpu_set_t allowed;
     if (now > core.contended_until_ns + CONTENDED_AFTER_NS) core.contended_since_ns = now;
     int64_t period_ns = LEAST_CONTENDED_NS;
     while (period_ns < MIN(now - core.contended_since_ns, MOST_CONTENDED_NS)) period_ns *= 2;
     until_ns = until_ns ?: (now / period_ns + 1) * period_ns;
-    core.allowed_count = sched_getaffinity(0, sizeof allowed, &allowed) ? 0 : CPU_COUNT(&allowed);
     core.lost_at_ns = core.contended_until_ns = until_ns;
     core.lost_ns = CONTENDED_AFTER_NS - STILL_CONTENDED_AFTER_NS;
     if (!core.has_short_turns) core.has_short_turns = true, ask_for_short_turns();
 }
 
+/* Workers get consecutive cores, or consecutive workers one core. _collectives/topology.py relies on that. */
+static bool find_home(cpu_set_t *allowed, int64_t now) {
+    core.counted_at_ns = now;
+    if (!core.workers || sched_getaffinity(0, sizeof *allowed, allowed)) return false;
+    size_t count = core.allowed_count = CPU_COUNT(allowed);
+    size_t before = (core.first + core.place * MIN(count, core.workers) / core.workers) % count;
+    for (core.home = 0; !CPU_ISSET(core.home, allowed) || before--;) core.home++;
+    return true;
+}
+
 /* Linux often wakes two waiters on one core while others are idle, and is slow to part threads that both run.
-   A round lasts as long as the fullest core takes. So a thread that keeps meeting another moves to its home,
-   which is its own as far as the cores go round. Its affinity stays as it was. */
+   A round lasts as long as the fullest core takes. So a thread that keeps meeting another moves to its home.
+   Its affinity stays as it was, so nothing that it starts is pinned, and Linux can still even out long work.
+ */
 static void go_home(int64_t now) {
     cpu_set_t allowed, chosen = {0};
-    if (!core.has_home || now < core.sought_home_at_ns + HOMING_GAP_NS) return;
-    core.sought_home_at_ns = now;
-    if (sched_getaffinity(0, sizeof allowed, &allowed)) return;
-    int home = 0;
-    for (size_t before = core.home % CPU_COUNT(&allowed); !CPU_ISSET(home, &allowed) || before--;) home++;
-    CPU_SET(home, &chosen);
-    if (home != sched_getcpu() && !sched_setaffinity(0, sizeof chosen, &chosen))
-        sched_setaffinity(0, sizeof allowed, &allowed), core.moved_at_ns = now;
+    if (now < core.sought_home_at_ns + HOMING_GAP_NS || !find_home(&allowed, core.sought_home_at_ns = now))
+        return;
+    CPU_SET(core.home, &chosen);
+    if (core.home != sched_getcpu() && !sched_setaffinity(0, sizeof chosen, &chosen))
+        sched_setaffinity(0, sizeof allowed, &allowed);
+}
+
+size_t count_shared_cores(int64_t now) {
+    if (now > core.counted_at_ns + RECOUNT_NS) find_home(&(cpu_set_t){0}, now);
+    size_t cores = MIN(core.allowed_count, core.quota);
+    return cores && cores < core.workers ? cores : MAX_MEMBERS;
 }
 
 /* One pause, however long, counts as no more than a time slice. Time between long yields counts against them.
@@ -110,10 +125,11 @@ static void yield(int64_t start_ns) {
         if (core.shared >= SHARED_YIELDS && end_ns > core.home_avoided_until_ns) go_home(end_ns);
         return;
     }
-    /* Linux was keeping the home clear for a thread that computes. */
-    if (start_ns < core.moved_at_ns + HOME_TRIAL_NS) core.home_avoided_until_ns = end_ns + HOME_AVOIDED_NS;
     core.lost_ns = MAX(0, core.lost_ns - 4 * MAX(0, start_ns - core.lost_at_ns)) + MIN(took_ns, 4000000);
     core.lost_at_ns = end_ns;
+    /* Linux was keeping the home clear for a thread that computes. One long yield may be only a backlog. */
+    if (core.lost_ns >= HOME_LOST_AFTER_NS && sched_getcpu() == core.home)
+        core.home_avoided_until_ns = end_ns + HOME_AVOIDED_NS;
     if (core.lost_ns >= CONTENDED_AFTER_NS) set_contended(end_ns, 0);
 }
 
@@ -220,8 +236,20 @@ long await_round(CounterArray members, int64_t round, Barrier *barrier, int64_t 
         barrier->contended_until_ns = core.contended_until_ns;
     if (contended && members.count > core.allowed_count) spin_ns = 0;
     else if (contended) go_home(now);
+    else if (core.allowed_count < core.workers && core.home != sched_getcpu() &&
+             now > core.home_avoided_until_ns)
+        go_home(now);
     if (!spin(look_at_counters, &goal, MIN(spin_ns, until_ns - now)))
         sleep_for(&goal, &barrier->sleepers[round & 1], ASLEEP, until_ns);
+    return goal.late;
+}
+
+long follow(CounterArray members, int64_t round, size_t leader, int64_t until_ns) {
+    Goal goal = {members, round};
+    /* A follower never yields, so only its leader can tell whether the home is worth going to. */
+    if (core.home != sched_getcpu() && core.home + 1 == counter(members, leader)->processor)
+        go_home(now_ns());
+    sleep_for(&goal, counter(members, leader), ASLEEP, until_ns);
     return goal.late;
 }
 
@@ -272,8 +300,7 @@ static PyObject *py_relax(PyObject *module, ARGUMENTS) {
 }
 
 static PyObject *py_set_home(PyObject *module, ARGUMENTS) {
-    PARSE("n", &core.home);
-    core.has_home = true;
+    PARSE("nnnn", &core.first, &core.place, &core.workers, &core.quota);
     Py_RETURN_NONE;
 }
 

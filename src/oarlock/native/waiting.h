@@ -38,6 +38,9 @@ long await_all(CounterArray array, int64_t target, int64_t spin_ns, int64_t limi
 /* Needs no GIL. Returns what poll does: 0 if nothing was ready by `until_ns`. */
 int await_sockets(struct pollfd *sockets, size_t count, int64_t spin_until_ns, int64_t until_ns);
 
+/* How many cores this machine's workers have if they must share them, and otherwise MAX_MEMBERS. */
+size_t count_shared_cores(int64_t now);
+
 /* What a group shares, to wait for rounds that all must reach. Neither function below needs the GIL. */
 typedef struct {
     Counter sleepers[2]; /* By round. Only their futexes are used. */
@@ -45,5 +48,7 @@ typedef struct {
 } Barrier;
 /* Whoever arrives last wakes the others. */
 void publish_round(CounterArray members, size_t index, int64_t round, Barrier *barrier);
+/* As `await_round`, but it sleeps until the member `leader` wakes the sleepers on its own counter. */
+long follow(CounterArray members, int64_t round, size_t leader, int64_t until_ns);
 /* Returns the first member that is short of `round` at `until_ns`, or -1. */
 long await_round(CounterArray members, int64_t round, Barrier *barrier, int64_t spin_ns, int64_t until_ns);

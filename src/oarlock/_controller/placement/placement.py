@@ -112,7 +112,7 @@ class LocalPlacement(Placement):
             raise ChannelError("the local agent died or froze as it started")
         if not self.reservations[0].slots:
             raise ResourceExhausted(f"{connector.host} {self.reservations[0].problem}")
-        self.nodes = [Node(connector.host, connector.address, 0, self._workers)]
+        self.nodes = [Node(connector.host, connector.address, 0, self._workers, self.reservations[0].cores)]
 
     def _stop_agent(self, overdue: float = math.inf) -> None:
         if self._agent:
@@ -253,6 +253,8 @@ def lay_out(reservations: Sequence[Reservation], counts: Sequence[int]) -> list[
         if outward and ipaddress.ip_address(ip).is_loopback:
             ip = outward
         address = join_address(ip, split_address(reservation.connector.address)[1])
-        nodes.append(Node(reservation.connector.host, address, first, count))
+        nodes.append(
+            Node(reservation.connector.host, address, first, count, reservation.cores, reservation.machine)
+        )
         first += count
     return nodes

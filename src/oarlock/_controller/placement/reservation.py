@@ -50,6 +50,7 @@ class Reservation:
             raise
         self.connector, self.name, self.capacity = connector, held.reservation, held.capacity
         self.slots, self.free, self.draining = 0, held.free, held.draining
+        self.cores, self.machine = held.cores, held.machine
         self.open, self.went_silent, self.problem = True, False, ""
         self._channel, self._lock = Channel(stream, 1 << 16), interruptible(threading.RLock())
         self._asked = self._carried_out = 0
