@@ -8,6 +8,7 @@ import pytest
 from oarlock._collectives.intra_node import SLOT_BYTES, NodeGroup
 from oarlock._collectives.kernels import WIDE_OUT, kernel_for, result_type
 from oarlock._collectives.regions import RESULT, SOURCE, Region
+from oarlock._collectives.topology import Teams
 from oarlock._native import run_steps
 from oarlock._os.pages import Pages
 
@@ -29,19 +30,19 @@ def stop_at_faults(outcome, culprit, _detail):
 
 
 class Node:
-    def __init__(self, count, pooled=False):
+    def __init__(self, count, cores=512):
+        self.teams = Teams([index * cores // count for index in range(count)])
         self.counters, self.slots = Pages(2 * SLOT, huge=False), np.asarray(Pages(2 * count * SLOT))
         self.groups = [
             NodeGroup(tuple(range(count)), i, self.counters, self.slots.data, SLOT) for i in range(count)
         ]
         for group in self.groups:
             group.use_slots(2 * group.index * SLOT)
-            group.cores = count - pooled
 
     def allreduces(self, x, op="sum"):
         kernel, out_bytes = kernel_for(op, x.dtype, len(x)), x[0].size * result_type(op, x.dtype).itemsize
         regions = Region(SOURCE, 0, x[0].nbytes), Region(RESULT, 0, out_bytes)
-        return [group.allreduce(kernel, *regions) for group in self.groups]
+        return [group.allreduce(kernel, *regions, self.teams) for group in self.groups]
 
 
 def run(steps, source, result, tag=TAG, report=stop):
@@ -63,11 +64,11 @@ def damage(memory, value):
     memory[memory.tobytes().index(value.tobytes())] ^= 1
 
 
-@pytest.mark.parametrize("pooled", [False, True])
+@pytest.mark.parametrize("cores", [1, 3, 7])
 @pytest.mark.parametrize("items", [0, 1, 1300, 1400, 9001, 300_007])
 @pytest.mark.parametrize(("op", "dtype"), [("sum", "f4"), ("avg", "i1"), ("max", "i8")])
-def test_every_member_gets_the_whole_result_again_and_again(op, dtype, items, pooled):
-    node, random = Node(7, pooled), np.random.default_rng(items)
+def test_every_member_gets_the_whole_result_again_and_again(op, dtype, items, cores):
+    node, random = Node(7, cores), np.random.default_rng(items)
     for _ in range(3):
         x = random.integers(-99, 99, (7, items)).astype(dtype)
         expected = getattr(np, "mean" if op == "avg" else op)(x, axis=0)
@@ -76,12 +77,12 @@ def test_every_member_gets_the_whole_result_again_and_again(op, dtype, items, po
         assert (out == expected).all()
 
 
-@pytest.mark.parametrize("pooled", [False, True])
+@pytest.mark.parametrize("cores", [2, 3])
 @pytest.mark.parametrize("items", [1, 20_000, 1_200_000])
-def test_every_member_hears_of_one_overflow(items, pooled):
+def test_every_member_hears_of_one_overflow(items, cores):
     x = np.zeros((3, items), "i1")
     x[:, -1] = 100
-    assert all(run_all(Node(3, pooled).allreduces(x), x, x))
+    assert all(run_all(Node(3, cores).allreduces(x), x, x))
 
 
 def test_unequal_parts_are_reduced_by_whoever_lists_them():
@@ -119,18 +120,34 @@ def test_an_element_damaged_in_either_half_of_a_reduction_is_refused(half, at):
 
 @pytest.mark.parametrize("half", ["input", "result"])
 @pytest.mark.parametrize("at", [0, 256, 1536, 2999])
-def test_an_element_damaged_in_either_half_of_a_pooled_reduction_is_refused(half, at):
-    node, x = Node(3, pooled=True), np.zeros((3, 3000), "f4")
+def test_an_element_damaged_on_its_way_to_or_from_a_leader_is_refused(half, at):
+    node, x = Node(3, cores=2), np.zeros((3, 3000), "f4")
+    leader = node.teams.leaders[at // 1536]
     x[1, at], x[2, at] = 1.2345, 5.4321
     plans = node.allreduces(x)
     for plan, row in zip(plans, x, strict=True):
         run(plan[:1], row, row)
     if half == "input":
         damage(node.slots, x[1, at])
+        assert outcome(plans[leader][1:], x[leader], x[leader]) == (CORRUPT, 1)
     else:
-        run(plans[2][1:], x[2], x[2])
-        damage(np.asarray(node.counters), x[2, at])
-    assert outcome(plans[0][1:], x[0], x[0])[0] == CORRUPT
+        for each in node.teams.leaders:
+            run(plans[each][1:3], x[each], x[each])
+        damage(node.slots, x[leader, at])
+        assert outcome(plans[1][1:], x[1], x[1]) == (CORRUPT, leader)
+
+
+def test_a_sleeping_follower_gets_a_finished_result_although_its_leader_never_wakes_it():
+    node, x = Node(5, cores=1), np.ones((5, 3000), "f4")
+    plans = node.allreduces(x)
+    for plan, row in zip(plans[1:], x[1:], strict=True):
+        run(plan[:-1], row, row)
+    assert outcome(plans[1][-1:], x[1], x[1]) == (WAITING, 0) and node.groups[1].late() == [0]
+    with ThreadPoolExecutor(1) as pool:
+        follower = pool.submit(run, plans[1][-1:], x[1], x[1], report=stop_at_faults)
+        run(plans[0][:-1], x[0], x[0], report=stop_at_faults)
+        follower.result()
+    assert (x[1] == 5).all()
 
 
 @pytest.mark.parametrize("age", [1, 2, 3, 64])
@@ -152,12 +169,12 @@ def test_a_slot_left_from_an_earlier_sum_is_refused_whatever_the_tags(items, age
         assert outcome(plans[0][1:], x[0], x[0], tag) == (CORRUPT, 1)
 
 
-@pytest.mark.parametrize("pooled", [False, True])
-def test_a_round_names_who_is_late_and_who_disagrees_and_reduces_nothing(pooled):
-    node, x = Node(3, pooled), np.ones((3, 3000), "f4")
+@pytest.mark.parametrize("cores", [2, 3])
+def test_a_round_names_who_is_late_and_who_disagrees_and_reduces_nothing(cores):
+    node, x = Node(3, cores), np.ones((3, 3000), "f4")
     plans = node.allreduces(x)
     run(plans[0][:1], x[0], x[0])
-    assert outcome(plans[0][1:], x[0], x[0]) == (WAITING, 1) and node.groups[0].late(1) == [1, 2]
+    assert outcome(plans[0][1:], x[0], x[0]) == (WAITING, 1) and node.groups[0].late() == [1, 2]
     run(plans[1][:1], x[1], x[1]), run(plans[2][:1], x[2], x[2], TAG + 2)
     assert outcome(plans[0][1:], x[0], x[0]) == (MISMATCH, 2) and (x == 1).all()
 

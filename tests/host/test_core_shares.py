@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from oarlock._host.containment import new_mark
+from oarlock._host.containment import new_mark, session_of
 from oarlock._host.core_shares import CoreShares, divide
 from oarlock._io.loop import Loop
 
@@ -94,3 +94,8 @@ def test_no_session_is_given_so_few_cores_that_it_cannot_show_that_it_lives():
     small = dict.fromkeys(range(1, 8), 2.0)
     assert divide(range(8), small | {0: 16.0})
     assert divide(range(8), small | {0: 64.0}) == {}
+
+
+def test_the_simulated_hosts_of_one_session_have_their_own_marks_but_one_share():
+    first, second, other = new_mark("one"), new_mark("one"), new_mark("another")
+    assert first != second and session_of(first) == session_of(second) != session_of(other)

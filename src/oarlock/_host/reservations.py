@@ -117,7 +117,13 @@ class Reservations:
             reservation.carried_out = reservation.asked
             reservation.slots *= reservation.keeps_slots
         held = Held(
-            reservation.name, reservation.slots, self._free, self.capacity, *self._cores, self.draining, self.problem
+            reservation.name,
+            reservation.slots,
+            self._free,
+            self.capacity,
+            *self._cores,
+            self.draining,
+            self.problem,
         )
         reservation.connection.post(pack(held, reservation.carried_out))
 
