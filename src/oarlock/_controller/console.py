@@ -97,7 +97,7 @@ class Console:
             self._is_writing, self._moved_at = True, time.monotonic()
         try:
             start_thread("oarlock-console", self._run)
-        except ResourceExhausted:  # The interpreter is exiting, or is out of threads. Relays see a pause.
+        except (RuntimeError, ResourceExhausted):  # The interpreter is exiting, or is out of threads.
             self._run()
 
     def _run(self) -> None:

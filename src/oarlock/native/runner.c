@@ -83,13 +83,14 @@ static bool run_alone(Runner *self, PyObject *const *plan, Py_buffer *source, Py
         Owned *tag = PyLong_FromUnsignedLongLong(call.tag);
         if (!tag || !call_hook(self, "_prepare", tag)) return break_off(self);
     }
-    call.shortage = MAX_MEMBERS - count_shared_cores(self->entered_ns);
+    static _Thread_local int64_t left_ns;
+    call.shortage = MAX_MEMBERS - begin_collective(self->entered_ns, self->entered_ns - left_ns);
     if (!run_call(fields[STEPS], (Py_buffer *[]){source, result, &scratch}, &call, (PyObject *)self,
                   "_report"))
         return break_off(self);
     if (plan[RECOUNTS] == Py_True) *cores = MAX_MEMBERS - call.shortage;
 
-    int64_t now = words[MOVED_NS] = set_stopwatch(words, BLOCKED_NS, false);
+    int64_t now = left_ns = words[MOVED_NS] = set_stopwatch(words, BLOCKED_NS, false);
     bool is_usual = !self->borrows_slots && !words[WAITING] && *(_Atomic int64_t *)self->lease.buf > now &&
                     is_none(self->health, SPANS) && is_none(self->worker, CAUSE);
     if (PyErr_Occurred() || (!is_usual && !call_hook(self, "_leave", NULL))) return false;

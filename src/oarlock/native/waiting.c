@@ -32,6 +32,7 @@ enum {
     HOME_LOST_AFTER_NS = 7000000,
     HOME_AVOIDED_NS = 1000000000,
     RECOUNT_NS = 20000000,
+    LONG_COMPUTE_NS = 300000,
 };
 
 int64_t slice_ns = SLICE_NS;
@@ -43,6 +44,7 @@ static bool never_spin;
 /* What this thread has learned about the core that it runs on. */
 static _Thread_local struct {
     bool has_short_turns;
+    bool stays; /* Linux evens out long work better than homes do, since they take no account of it. */
     size_t shared; /* How many of the latest yields let another thread run. */
     size_t first, place, workers, quota; /* See set_home's stub. No workers means no home. */
     size_t allowed_count;
@@ -102,15 +104,17 @@ static bool find_home(cpu_set_t *allowed, int64_t now) {
  */
 static void go_home(int64_t now) {
     cpu_set_t allowed, chosen = {0};
-    if (now < core.sought_home_at_ns + HOMING_GAP_NS || !find_home(&allowed, core.sought_home_at_ns = now))
+    if (core.stays || now < core.sought_home_at_ns + HOMING_GAP_NS ||
+        !find_home(&allowed, core.sought_home_at_ns = now))
         return;
     CPU_SET(core.home, &chosen);
     if (core.home != sched_getcpu() && !sched_setaffinity(0, sizeof chosen, &chosen))
         sched_setaffinity(0, sizeof allowed, &allowed);
 }
 
-size_t count_shared_cores(int64_t now) {
+size_t begin_collective(int64_t now, int64_t computed_ns) {
     if (now > core.counted_at_ns + RECOUNT_NS) find_home(&(cpu_set_t){0}, now);
+    core.stays = computed_ns > LONG_COMPUTE_NS && core.allowed_count < core.workers;
     size_t cores = MIN(core.allowed_count, core.quota);
     return cores && cores < core.workers ? cores : MAX_MEMBERS;
 }
