@@ -14,8 +14,10 @@ static PyObject *py_beat(PyObject *module, ARGUMENTS) {
     REQUIRE(words.len >= 16 && exit_at.len >= 8);
     _Atomic int64_t *beat_ns = words.buf, *beats = beat_ns + 1;
     PyEval_SaveThread();
-    for (int64_t now; (now = now_ns()) < *(_Atomic int64_t *)exit_at.buf; poll(NULL, 0, period_ms))
-        *beat_ns = now, *beats += 1;
+    for (int64_t now; (now = now_ns()) < *(_Atomic int64_t *)exit_at.buf; poll(NULL, 0, period_ms)) {
+        *beat_ns = now;
+        ++*beats;
+    }
     _exit(1);
 }
 
