@@ -44,7 +44,7 @@ class ShardCache:
         self._loop, self._server = loop, ShardServer(loop)
         self._inbox, self.workers_end = FdSocket.pair()
         self.capacity_bytes, self.kept_bytes = _capacity_bytes(), 0
-        self._max_entries = min(MAX_ENTRIES, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4)
+        self._max_entries = min(MAX_ENTRIES, resource.getrlimit(resource.RLIMIT_NOFILE)[1] // 4)
         self._kept: dict[str, Entry] = {}
         """From the least recently used to the most."""
         self._offered: dict[int, Entry] = {}
