@@ -3,6 +3,7 @@
 import contextlib
 import os
 import resource
+import select
 import threading
 
 import numpy as np
@@ -10,6 +11,7 @@ import pytest
 
 import oarlock
 from oarlock._collectives import context
+from oarlock._io.chunks import send_chunks
 from tests.support.sessions import MB, PROMISE_S, open_session, raises_within, works
 
 LIMITS = {
@@ -140,3 +142,19 @@ def test_memory_that_runs_out_between_two_chunks_of_a_result_fails_only_that_fet
         with pytest.raises(oarlock.CommandError, match="RLIMIT_AS"):
             ref.get()
         assert ref.get().sum() == MB
+
+
+@pytest.mark.parametrize("transport", ["auto", "tcp"])
+def test_a_refusal_is_heard_although_the_worker_hung_up_before_the_bytes_were_sent(transport, monkeypatch):
+    def send_late(stream, buffers, _):
+        hangup = select.poll()
+        hangup.register(stream.read_fd, select.POLLRDHUP)
+        assert hangup.poll(60_000)
+        return send_chunks(stream, buffers, bool)
+
+    with open_session(2, transport) as session:
+        session.on(1).call(use_up, "threads").get()
+        monkeypatch.setattr("oarlock._controller.transfer.sender.send_chunks", send_late)
+        with pytest.raises(oarlock.ResourceExhausted, match="RLIMIT_NPROC"):
+            session.on(1).put(np.ones(20 * MB, "u1"))
+        works(session)

@@ -138,7 +138,8 @@ class Exchange:
                 except ChannelError:
                     # A worker that refuses a push says why before it hangs up. A failed reader has no more.
                     with contextlib.suppress(ChannelError, ValueError):
-                        self._read_answers()
+                        while self._stream and self._answer and self._stream.rest(0):
+                            self._read_answers()
                     raise
         except BaseException as error:
             self.close()
