@@ -29,6 +29,7 @@ enum {
     CONTENDED_SPIN_NS = 200000,
     SHARED_YIELDS = 3, /* So many in a row that let another thread run show that it is no passer-by. */
     HOMING_GAP_NS = 500000,
+    HOME_TRIAL_NS = 8000000,
     HOME_LOST_AFTER_NS = 7000000,
     HOME_AVOIDED_NS = 1000000000,
     RECOUNT_NS = 20000000,
@@ -50,7 +51,7 @@ static _Thread_local struct {
     size_t allowed_count;
     int home;
     int64_t yielded_at_ns, lost_ns, lost_at_ns, contended_since_ns, contended_until_ns;
-    int64_t counted_at_ns, sought_home_at_ns, home_avoided_until_ns;
+    int64_t counted_at_ns, sought_home_at_ns, moved_at_ns, home_avoided_until_ns;
 } core;
 
 int64_t now_ns(void) {
@@ -109,7 +110,7 @@ static void go_home(int64_t now) {
         return;
     CPU_SET(core.home, &chosen);
     if (core.home != sched_getcpu() && !sched_setaffinity(0, sizeof chosen, &chosen))
-        sched_setaffinity(0, sizeof allowed, &allowed);
+        sched_setaffinity(0, sizeof allowed, &allowed), core.moved_at_ns = now;
 }
 
 size_t begin_collective(int64_t now, int64_t computed_ns) {
@@ -131,8 +132,10 @@ static void yield(int64_t start_ns) {
     }
     core.lost_ns = MAX(0, core.lost_ns - 4 * MAX(0, start_ns - core.lost_at_ns)) + MIN(took_ns, 4000000);
     core.lost_at_ns = end_ns;
-    /* Linux was keeping the home clear for a thread that computes. One long yield may be only a backlog. */
-    if (core.lost_ns >= HOME_LOST_AFTER_NS && sched_getcpu() == core.home)
+    /* Linux was keeping the home clear for a thread that computes. In a team, one long yield may be only a
+       teammate's backlog. */
+    if (core.allowed_count < core.workers ? core.lost_ns >= HOME_LOST_AFTER_NS && sched_getcpu() == core.home
+                                          : start_ns < core.moved_at_ns + HOME_TRIAL_NS)
         core.home_avoided_until_ns = end_ns + HOME_AVOIDED_NS;
     if (core.lost_ns >= CONTENDED_AFTER_NS) set_contended(end_ns, 0);
 }
