@@ -6,7 +6,7 @@ Where workers outnumber cores, every worker was switched in many times for each 
 worker was preempted 5.7 times in a sum of 8 KiB and 12.6 times in one of 256 KiB, because each had a stripe to fold and to send, and all
 yielded to each other while they waited. A prototype in bare C, with pinned workers and one leader on each core, ran 1.5 to 1.8 times as many `serve` steps a second in our first runs.
 
-Figures are from 8-core and 32-core EPYC virtual machines whose speed drifts by up to a factor of two, so only those of one row compare.
+Figures are from 8-core and 32-core EPYC virtual machines whose speed drifts by up to a factor of two, so only those of one table compare. The first table was taken over several minutes.
 
 ## What we built
 
