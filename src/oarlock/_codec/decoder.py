@@ -83,14 +83,21 @@ def release_classes() -> None:
 
 
 class Decoder:
-    def __init__(self, resolve: Callable[[int], Any], on_progress: Progress | None = None) -> None:
-        self._resolve, self._on_progress = resolve, on_progress
+    """`before_call` runs once a call has been decoded, and may raise to keep its function from running."""
+
+    def __init__(
+        self,
+        resolve: Callable[[int], Any],
+        on_progress: Progress | None = None,
+        before_call: Callable[[], object] = bool,
+    ) -> None:
+        self._resolve, self._on_progress, self._before_call = resolve, on_progress, before_call
         self.on_call: Callable[[Any], object] | None = None
         """Gets each function just before it runs."""
         self._definitions, self._classes = _Definitions(), _Classes()
         self._seeds = seeds(self._definitions, self._classes.__getitem__, resolve)
         transactions.add_stream(self)
-        tables = known_places, look_up, self._definitions, resolve
+        tables = known_places, look_up, self._definitions, resolve, before_call
         self._call_positional, self.call_in_turn = (
             partial(each, *tables) for each in (call_positional, call_in_turn)
         )
@@ -137,6 +144,7 @@ class Decoder:
             name, flat, kwargs = marshal.loads(payload)
             function, resolve = self._function(name), self._resolve
             args = [resolve(arg[0]) if type(arg) is tuple else unflatten(arg, payload) for arg in flat]
+            self._before_call()
             if self.on_call:
                 self.on_call(function)
             return function(*args, **kwargs)
@@ -149,6 +157,7 @@ class Decoder:
                 function, args, kwargs = load(payload, self._on_progress, self._seeds)
             if own:
                 transactions.commit(own)
+            self._before_call()
             if self.on_call:
                 self.on_call(function)
             result = function(*args, **kwargs)

@@ -84,6 +84,8 @@ class SentClass:
         self.guard = joined([each.guard for each in family])
         self.with_data = [each for each in family if each.has_data]
         """It is current while the guard holds and these are."""
+        self.data_bytes = sum(each.size_bytes for each in self.with_data)
+        """About how much it takes to pickle to find that out."""
         self.is_counted = False
         self.is_ordinary = is_ordinary(self.cls)
         """Whether its instances are left to pickle itself."""
@@ -157,7 +159,7 @@ class Definitions:
         if new := [each for each in family if id(each.cls) not in self._snapshots]:
             self._make_room(sum(each.size_bytes for each in new))
         if due:
-            self.send(exports=exports)
+            self.send(exports=exports, handles=[handle for each, _ in due for handle in each.handles])
         for each, serial in due:
             self._serials.set(each.cls, each.serial)
             if serial < 0:
@@ -176,13 +178,17 @@ class Definitions:
         definitions: dict[int, bytes] | None = None,
         exports: Sequence[Export] = (),
         variables: Sequence[bytes] = (),
+        handles: Sequence[Any] = (),
     ) -> None:
+        """`handles` are those that the workers will resolve as they read it."""
         dropped = []
         with contextlib.suppress(IndexError):
             while True:
                 dropped.append(self._dropped.popleft())
         try:
-            self._define(Serialized((definitions or {}, exports, variables, dropped)))
+            payload = Serialized((definitions or {}, exports, variables, dropped))
+            payload.handles = list(handles)
+            self._define(payload)
         except BaseException:
             self._dropped += dropped
             raise

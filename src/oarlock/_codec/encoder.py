@@ -22,7 +22,7 @@ import numpy as np
 from oarlock import _compat
 from oarlock._codec import closures, compiled, functions, methods
 from oarlock._codec.arrays import bundled
-from oarlock._codec.blocks import Block, Body
+from oarlock._codec.blocks import Block, Body, Progress
 from oarlock._codec.decoder import BLOCK, FLAT, PICKLE, POSITIONAL, seeds
 from oarlock._codec.definitions import Definitions, SentClass
 from oarlock._codec.flat import flatten, with_tail
@@ -37,6 +37,10 @@ Encoded = tuple[int, bytes | list[Any] | Serialized, Sequence[Any], object]
 """A form, a payload, the refs in it, and an object to keep alive until the command has been issued."""
 
 
+class NotQuick(Exception):
+    """A call that had to be quick would take long to encode. Nothing of it has been issued."""
+
+
 class _Seed:
     """In a pickle, stands for one of the decoder's own objects."""
 
@@ -46,6 +50,7 @@ class _Seed:
 
 _HEAD_BYTES = 4096
 """Far more than any name takes."""
+_QUICK_BYTES = 64 << 10
 _NEW = copyreg.__newobj__  # type: ignore[attr-defined]
 _SIMPLE = (int, float, str, bytes, type(None), Handle, np.ndarray)
 _DEFINITIONS, _CLASS_FOR, _RESOLVE = _Seed(), _Seed(), _Seed()
@@ -67,8 +72,8 @@ class _CallPickler(Pickler):
         "shared",
     )
 
-    def __init__(self, sent: Definitions) -> None:
-        super().__init__()
+    def __init__(self, sent: Definitions, on_progress: Progress | None = None) -> None:
+        super().__init__(on_progress)
         self._sent = sent
         self.reset()
 
@@ -191,12 +196,32 @@ class _CallPickler(Pickler):
         self.dump(value)
 
 
+class _QuickCallPickler(_CallPickler):
+    """Gives up after a little text, and leaves alone a class that it would have to send or hash at length."""
+
+    def __init__(self, sent: Definitions) -> None:
+        super().__init__(sent, self._check_size)
+
+    def _check_size(self) -> None:
+        if sum(map(len, self.text)) >= _QUICK_BYTES:
+            raise NotQuick
+
+    def reduce_class(self, cls: type, method: str = "") -> Any:
+        sent = self._sent.classes.get(id(cls))
+        if not sent or sent.data_bytes >= _QUICK_BYTES or not is_unchanged(sent.guard, None):
+            raise NotQuick
+        return super().reduce_class(cls, method)
+
+
 class _CanonicalUidPickler(Canonical, UidPickler):
     pass
 
 
 class Encoder:
-    """`define` issues a command that has all of the stream's workers call `Decoder.define`."""
+    """`define` issues a command that has all of the stream's workers call `Decoder.define`.
+
+    That command must wait for the payload's `handles`, of which some workers may hold nothing.
+    """
 
     _latest_broadcast: ClassVar[list[object]] = [None]
     """The id of the one encoder whose `_broadcast` holds, since streams overwrite each other's variables."""
@@ -206,14 +231,24 @@ class Encoder:
         tables = known_names, self._sent.bare, BY_VALUE_MODULES
         self.positional = functools.partial(marshal_positional, *tables, inline_bytes - _HEAD_BYTES)
         """Takes the rest of the arguments of `marshal_positional`."""
-        self._idle: list[_CallPickler] = []
+        self._idle: tuple[list[_CallPickler], list[_CallPickler]] = [], []
+        """Ordinary picklers, and quick ones."""
         self._broadcast: dict[bytes, list[Any]] = {}
         """By class, the values of its variables, if they are constants and all workers have them."""
 
     def encode(
-        self, fn: Any, args: tuple[Any, ...], kwargs: dict[str, Any], everyone: bool, limit_bytes: int
+        self,
+        fn: Any,
+        args: tuple[Any, ...],
+        kwargs: dict[str, Any],
+        everyone: bool,
+        limit_bytes: int,
+        is_quick: bool = False,
     ) -> Encoded:
-        """A payload that is not `Serialized` is at most `limit_bytes`. `everyone` is false for a subset."""
+        """A payload that is not `Serialized` is at most `limit_bytes`. `everyone` is false for a subset.
+
+        With `is_quick`, it may raise `NotQuick`.
+        """
         is_function = type(fn) is FunctionType
         if not (is_function and fn.__module__ == "__main__") and (name := name_of(fn)):
             if encoded := self._flatten(name, args, kwargs, None, limit_bytes):
@@ -227,9 +262,9 @@ class Encoder:
         elif not callable(fn) and not isinstance(fn, Handle):
             raise TypeError(f"a command needs a function or a class, not {type(fn).__name__}")
         try:
-            pickler = self._idle.pop()
+            pickler = self._idle[is_quick].pop()
         except IndexError:
-            pickler = _CallPickler(self._sent)
+            pickler = (_QuickCallPickler if is_quick else _CallPickler)(self._sent)
         try:
             pickler.pickle((fn, args, kwargs))
             if pickler.classes:
@@ -246,7 +281,7 @@ class Encoder:
             return BLOCK, block, pickler.handles, pickler.pins
         finally:
             pickler.reset()
-            self._idle.append(pickler)
+            self._idle[is_quick].append(pickler)
 
     def _flatten(
         self, name: str | int, args: tuple[Any, ...], kwargs: dict[str, Any], pin: object, limit_bytes: int
@@ -306,7 +341,7 @@ class Encoder:
         if due or also:
             pickler = _CallPickler(self._sent)
             pickler.pickle(([sent.cls for sent in classes], Call(methods.bind, None, also)) if also else due)
-            self._sent.send(variables=[Block(pickler.written()).whole()])
+            self._sent.send(variables=[Block(pickler.written()).whole()], handles=pickler.handles)
             self._broadcast = constants  # Only these, since classes can share variables.
             self._latest_broadcast[0] = id(self)
 

@@ -35,6 +35,7 @@ def call_positional(
     look_up: Callable[[str], Any],
     definitions: Any,
     resolve: Callable[[int], Any],
+    before_call: Callable[[], object],
     payload: Any,
     on_call: Callable[[Any], object] | None,
     /,
@@ -42,7 +43,7 @@ def call_positional(
     """Makes a POSITIONAL call. `look_up` finds a function by its name, unless its entry in `places` does."""
 
 def call_in_turn(*arguments: Any) -> Any:
-    """Takes the first four of `call_positional`, then `health`, `finish`, a frame and a list of later frames.
+    """Takes the first five of `call_positional`, then `health`, `finish`, a frame and a list of later frames.
 
     Makes the call in the frame, and then those of its like that it pops from the end of the list. Between two
     it calls `finish` and sets `health.command`. The last is left for the caller to finish: it may have

@@ -97,7 +97,7 @@ static PyObject *py_marshal_positional(PyObject *module, ARGUMENTS) {
     return payload || PyErr_Occurred() ? payload : Py_NewRef(Py_None);
 }
 
-enum { PLACES, LOOK_UP, DEFINITIONS, RESOLVE, DECODER_COUNT };
+enum { PLACES, LOOK_UP, DEFINITIONS, RESOLVE, BEFORE_CALL, DECODER_COUNT };
 
 /* `head` is a name, or # and a definition's number. Decoding and hashing a name takes a tenth of a small
    command's time, so the last is kept. What it names is not. */
@@ -134,8 +134,9 @@ static PyObject *call_positional(PyObject *const *decoder, PyObject *payload, Py
         /* The collector stops tracking a tuple of plain values, which this no longer is. */
         if (!PyObject_GC_IsTracked(values)) PyObject_GC_Track(values);
     }
-    PyObject *result = function && on_call != Py_None ? PyObject_CallOneArg(on_call, function) : NULL;
-    if (function && (result || on_call == Py_None)) Py_XSETREF(result, PyObject_Call(function, values, NULL));
+    PyObject *result = function ? PyObject_CallNoArgs(decoder[BEFORE_CALL]) : NULL;
+    if (result && on_call != Py_None) Py_SETREF(result, PyObject_CallOneArg(on_call, function));
+    if (result) Py_SETREF(result, PyObject_Call(function, values, NULL));
     Py_XDECREF(function), Py_DECREF(values);
     return result;
 }
