@@ -179,3 +179,72 @@ def test_a_fault_is_traced_from_one_group_to_another(run, third, shown):
         GROUPS + textwrap.dedent(source), "--workers", "3", "--stall-timeout-s", "7", "--preload", "torch"
     )
     assert done.returncode == 1 and re.search(shown, done.stderr), done.stderr
+
+
+def test_init_process_group_waits_for_every_rank(run, tmp_path):
+    source = """
+        import os, pathlib, sys, time, oarlock, torch.distributed as dist
+        for attempt in "12":
+            ready = pathlib.Path(sys.argv[1], attempt)
+            oarlock.barrier()
+            if os.environ["RANK"] == "0":
+                time.sleep(1)  # Ample for rank 1 to run ahead, if it can.
+                ready.touch()
+            dist.init_process_group("gloo")
+            print(ready.exists())
+            dist.destroy_process_group()
+    """
+    done = run(source, "--preload", "torch", arguments=[tmp_path])
+    assert (done.returncode, done.stdout.count("True")) == (0, 4), done.stderr
+
+
+def test_a_rank_that_skips_to_the_next_default_group_is_a_mismatch(run):
+    source = """
+        rank or dist.all_reduce(x)
+        rank or print("summed")
+        dist.destroy_process_group()
+        dist.init_process_group("gloo")
+        dist.all_reduce(x)
+    """
+    done = run(GROUPS + textwrap.dedent(source))
+    assert done.returncode == 1 and "the start of default process group 2" in done.stderr, done.stderr
+    assert "summed" not in done.stdout
+
+
+def test_groups_of_other_ranks_can_follow_a_new_default_group(run):
+    source = """
+        for ranks in ([0, 1], [1, 2], [0, 1, 2], [0, 1]):
+            group = dist.new_group(ranks, timeout=__import__("datetime").timedelta(seconds=30))
+            if rank in ranks:
+                dist.all_reduce(total := torch.ones(1), group=group)
+                assert total == len(ranks)
+            dist.destroy_process_group()
+            dist.init_process_group("gloo", f"file://{sys.argv[0]}.{ranks}.{x[0]}", rank=rank, world_size=3)
+            x += 1
+    """
+    done = run(GROUPS + textwrap.dedent(source), "--workers", "3", "--preload", "torch")
+    assert done.returncode == 0, done.stderr
+
+
+WORLDS = """
+import os, sys, torch, torch.distributed as dist
+rank, size = int(os.environ["RANK"]), int(sys.argv[1])
+os.environ.update(RANK=str(rank % size), WORLD_SIZE=str(size), MASTER_PORT=str(29500 + rank // size))
+dist.init_process_group("gloo")
+dist.all_reduce(x := torch.tensor(10**rank), group=dist.new_group())
+print(x.item())
+"""
+
+
+@pytest.mark.parametrize(
+    ("size", "options", "sums"), [(1, [], [1, 10, 100, 1000]), (2, ["--gloo"], [11, 11, 1100, 1100])]
+)
+def test_a_script_may_set_its_own_rank_and_world_size(run, size, options, sums):
+    done = run(WORLDS, "--workers", "4", "--preload", "torch", *options, arguments=[str(size)])
+    expected = [f"[rank {rank}] {total}" for rank, total in enumerate(sums)]
+    assert (done.returncode, sorted(done.stdout.splitlines())) == (0, expected), done.stderr
+
+
+def test_a_world_of_some_ranks_is_refused_with_the_remedy(run):
+    done = run(WORLDS, "--workers", "4", "--preload", "torch", arguments=["2"])
+    assert (done.returncode, done.stdout) == (1, "") and "keep gloo with --gloo" in done.stderr

@@ -325,3 +325,29 @@ def replace_all_reduce(body: Callable[..., Any]) -> tuple[Callable[..., Any], di
             if cell.cell_contents is original:
                 cell.cell_contents = functools.wraps(original)(body)
     return original, c10d._world.pg_coalesce_state
+
+
+def wrap_future_callbacks(attach: Callable[..., Any]) -> Callable[..., Any]:
+    """Has every future's `then` and `add_done_callback` call `attach(torchs_own, future, callback)`.
+
+    Returns torch's own `add_done_callback`. A subclass would not do, since `then` returns the native class.
+    """
+    import torch
+
+    cls = torch._C.Future
+    then, add_done_callback = cls.then, cls.add_done_callback
+    cls.then = lambda future, callback: attach(then, future, callback)
+    cls.add_done_callback = lambda future, callback: attach(add_done_callback, future, callback)
+    return add_done_callback  # type: ignore[no-any-return]
+
+
+def work_registry() -> tuple[Callable[[], bool], Callable[[Any, Any], None], Callable[[Any], Any]]:
+    """Whether `wait_tensor` must know of eager operations, how to tell it of one, and `wait_tensor` itself.
+
+    Torch's native groups tell it themselves. From Python, only a wait takes a tensor's entries out again.
+    """
+    import torch
+
+    native = torch._C._distributed_c10d
+    wait_tensor = torch.ops._c10d_functional.wait_tensor
+    return native._allow_inflight_collective_as_graph_input, native._register_work, wait_tensor

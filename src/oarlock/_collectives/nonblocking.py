@@ -11,6 +11,7 @@ wait cancels. See journal/nonblocking-operations.md.
 from __future__ import annotations
 
 import contextlib
+import heapq
 import math
 import threading
 import time
@@ -152,6 +153,7 @@ class CollectiveQueue:
         self._health = health
         self._tasks: deque[tuple[Callable[[], None], Request]] = deque()
         self._last: Request | None = None
+        self._after: dict[Request, list[tuple[int, Callable[[], object]]]] = {}
         self.driver = Driver(health, self._tasks.__len__, self._run_next)
 
     def submit(self, task: Callable[[], None]) -> Request:
@@ -165,6 +167,20 @@ class CollectiveQueue:
             self._tasks.append((task, request))
             self.driver.start()
         return request
+
+    def last_unfinished(self) -> Request | None:
+        """What a task that the calling thread submitted now would run behind."""
+        last = None if self.driver.owner == threading.get_ident() else self._last
+        return None if last is None or last.done else last
+
+    def call_after(self, request: Request, number: int, action: Callable[[], object]) -> bool:
+        """Makes `action` the end of that request's task, in the order of `number`. It must not raise.
+
+        Returns False, and does nothing, unless the caller is that task or an earlier one.
+        """
+        if is_in_time := self.driver.owner == threading.get_ident() and not request.done:
+            heapq.heappush(self._after.setdefault(request, []), (number, action))
+        return is_in_time
 
     def wait(self, request: Request, timeout_s: float = math.inf) -> bool:
         """Returns whether `request` finished in time."""
@@ -188,5 +204,8 @@ class CollectiveQueue:
         task, request = self._tasks.popleft()
         try:
             task()
+            while actions := self._after.get(request):
+                heapq.heappop(actions)[1]()
         finally:
+            self._after.pop(request, None)
             request.complete()

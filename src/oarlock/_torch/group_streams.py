@@ -9,10 +9,13 @@ from __future__ import annotations
 
 import threading
 from collections import Counter
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from oarlock._collectives import context
 from oarlock._protocol.commands import MAX_STREAMS
+
+if TYPE_CHECKING:
+    from oarlock._torch.operations import Members
 
 
 class GroupStreams:
@@ -21,17 +24,16 @@ class GroupStreams:
         self._contexts: dict[int, context.Context] = {}
         self._groups = Counter[int]()
         """How many live groups use each stream."""
-        self._made = Counter[str]()
-        """By name, since torch may give a destroyed group's name and keys to a new one."""
         self._lock = threading.Lock()
 
-    def take(self, store: Any, name: str, rank: int, size: int) -> context.Context:
-        """The stream that the members use least. The default group has no `name`, and keeps stream 0."""
-        if not name:
+    def take(self, store: Any, label: str, members: Members, is_default: bool) -> context.Context:
+        """Waits for the members, and returns the stream that they use least, or 0 for a default group."""
+        if is_default:
+            # Not through the store, so that a rank which is still in the previous group gets a mismatch.
+            self._first.group(members.ranks, f"the start of {label or 'the default group'}").barrier()
             return self._first
-        self._made[name] += 1
-        keys = [f"streams/{self._made[name]}/{member}" for member in range(size)]
-        store.set(keys[rank], bytes(min(self._groups[stream], 255) for stream in range(MAX_STREAMS)))
+        keys = [f"streams/{label}/{member}" for member in members.ranks]
+        store.set(keys[members.rank], bytes(min(self._groups[stream], 255) for stream in range(MAX_STREAMS)))
         uses = store.multi_get(keys)
         stream = min(range(1, MAX_STREAMS), key=lambda stream: max(each[stream] for each in uses))
         with self._lock:

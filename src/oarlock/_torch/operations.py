@@ -13,6 +13,7 @@ from typing import Any, TypeAlias, TypeVar
 
 import numpy as np
 import torch
+from xxhash import xxh3_64_hexdigest
 
 from oarlock._collectives.context import current
 from oarlock._collectives.group import Group
@@ -77,7 +78,9 @@ def reduce_scatter(members: Members, output: Any, inputs: list[Any], reduce_op: 
             fill(array, (array.size,), lambda out: group.reduce_scatter(np.stack(parts), name, out=out))
         else:
             start = sum(part.size for part in parts[: group.rank])
-            distribute(group.allreduce(np.concatenate(parts), name)[start:], [array])
+            digest = xxh3_64_hexdigest(str([part.size for part in parts]).encode())
+            total = group.allreduce(np.concatenate(parts), name, _name=f"reduce_scatter in parts #{digest} ")
+            distribute(total[start:], [array])
 
     return run
 

@@ -10,7 +10,9 @@ bare tensors, and a root or an operation in place of the options.
 from __future__ import annotations
 
 import itertools
+import os
 import resource
+from collections import Counter
 from datetime import timedelta
 from typing import Any
 from urllib.parse import parse_qsl, urlparse
@@ -29,33 +31,46 @@ from oarlock._torch.arrays import readable, target
 from oarlock._torch.group_streams import GroupStreams
 from oarlock._torch.operations import Collective, Members
 from oarlock._torch.reduce_ops import SUMS
-from oarlock._torch.work import CollectiveWork, Finished, TransferWork
+from oarlock._torch.work import CollectiveWork, Finished, TransferWork, show_to_graphs
 from oarlock.store.torch import TorchStore
 
 _AllreduceOptions, _SUM, _Tensor = dist.AllreduceOptions, dist.ReduceOp.SUM, torch.Tensor
 _FINISHED = Finished()
-_rendezvous_count = itertools.count()
+_rendezvous_counts = Counter[str]()
 _faults_at_last_move = 0
 
 
 def rendezvous(url: str) -> tuple[Any, int, int]:
     """The store, rank and world size for `init_process_group`. Each call gets keys of its own."""
     health, asked = current().health, dict(parse_qsl(urlparse(url).query))
-    store = dist.PrefixStore(f"torch.distributed/{next(_rendezvous_count)}", TorchStore(current().store))
-    return store, int(asked.get("rank", health.rank)), int(asked.get("world_size", health.size))
+    rank = int(asked.get("rank") or os.environ.get("RANK") or health.rank)
+    size = int(asked.get("world_size") or os.environ.get("WORLD_SIZE") or health.size)
+    if size == 1 != health.size:
+        return dist.HashStore(), rank, size
+    # Worlds of only some of the workers tell each other apart by their port, as they must with torch's store.
+    world = "" if size == health.size else f"{size} at {os.environ.get('MASTER_PORT')}/"
+    _rendezvous_counts[world] += 1
+    prefix = f"torch.distributed/{world}{_rendezvous_counts[world]}"
+    return dist.PrefixStore(prefix, TorchStore(current().store)), rank, size
 
 
 class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
     def __init__(
-        self, store: Any, members: Members, name: str, label: str, streams: GroupStreams | None
+        self,
+        store: Any,
+        members: Members,
+        name: str,
+        label: str,
+        is_default: bool,
+        streams: GroupStreams | None,
     ) -> None:
-        """`label` keeps the collectives of groups with the same members from matching each other."""
+        """No other group of these members ever has this `label`, so no operation can meet another group's."""
         super().__init__(members.rank, members.size)
         self._store, self._members, self._label = store, members, label
-        self._name, self._description = name, ""
+        self._name, self._description, self._scope = name, "", label or "the default group"
         self._groups: dict[Context, Group] = {}
         self._streams = streams
-        self._context = streams and streams.take(store, label, members.rank, members.size)
+        self._context = streams and streams.take(store, label, members, is_default)
 
     def shutdown(self) -> None:
         if self._streams and self._context:
@@ -99,7 +114,7 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
                 collective(group)
 
         if getattr(options, "asyncOp", True):
-            return CollectiveWork(context.queue, run, results)
+            return show_to_graphs(CollectiveWork(context.queue, run, results), results)
         run()
         return _FINISHED
 
@@ -217,7 +232,7 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
 
     def send(self, tensors: list[Any], destination: int, tag: int = 0) -> Any:
         p2p, peer = current().p2p, self._members.session_rank(destination)
-        transfer = p2p.isend(readable(_only(tensors)), peer, self._name, tag)
+        transfer = p2p.isend(readable(_only(tensors)), peer, self._scope, tag)
         return TransferWork(p2p, transfer, self._members.ranks, None)
 
     def recv(self, tensors: list[Any], source: int, tag: int = 0) -> Any:
@@ -230,7 +245,8 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
 
     def _receive(self, tensor: Any, peers: list[int], tag: int) -> Any:
         p2p, array = current().p2p, target(tensor)
-        return TransferWork(p2p, p2p.irecv(array.ravel(), peers, self._name, tag), self._members.ranks, array)
+        transfer = p2p.irecv(array.ravel(), peers, self._scope, tag)
+        return show_to_graphs(TransferWork(p2p, transfer, self._members.ranks, array), [tensor])
 
     # Torch's older names for the same methods.
     _allgather_base = all_gather_single

@@ -9,6 +9,7 @@ from __future__ import annotations
 import importlib.util
 import os
 import sys
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from datetime import timedelta
 from importlib.machinery import ModuleSpec
@@ -22,6 +23,8 @@ from oarlock._torch.group_streams import GroupStreams
 BACKEND = "oarlock"
 _timeout_listeners: list[Callable[[timedelta], None]] = []
 _streams: GroupStreams | None = None
+_made = Counter[tuple[str, ...]]()
+"""How many groups this worker has made with the same name and members."""
 
 
 def install() -> None:
@@ -117,14 +120,33 @@ def _create_group(options: Any, backend_options: Any) -> Any:
     from oarlock._torch.operations import Members
     from oarlock._torch.process_group import ProcessGroup
 
-    health = current().health
+    health, is_default = current().health, not options.global_ranks_in_group
     ranks = list(options.global_ranks_in_group) or list(range(health.size))
+    world_size = options.group_size if is_default else sys.modules[_compat.C10D_MODULE].get_world_size()
+    if _streams and world_size == 1:  # A script may give each rank a world of its own.
+        ranks = [health.rank]
     if len(ranks) != options.group_size or ranks[options.group_rank] != health.rank:
         raise ValueError(
             f"the {BACKEND} backend uses the session's ranks: this is rank {health.rank} of {health.size}, "
             f"not {options.group_rank} of {options.group_size}. For some of the workers, use new_group"
+            + ", or keep gloo with --gloo"
+            * bool(_streams)
         )
     for listener in _timeout_listeners:
         listener(options.timeout)
-    label = f"process group {options.group_id}" if options.global_ranks_in_group else ""
-    return ProcessGroup(options.store, Members(ranks, options.group_rank), options.group_id, label, _streams)
+    members, name = Members(ranks, options.group_rank), options.group_id
+    return ProcessGroup(options.store, members, name, _label(name, ranks, is_default), is_default, _streams)
+
+
+def _label(name: str, ranks: list[int], is_default: bool) -> str:
+    """The same on all members, and never used again, although torch reuses a destroyed group's name.
+
+    The first default group's is empty, like that of `oarlock.allreduce`.
+    """
+    if is_default:
+        _made[key := ("default", str(ranks))] += 1
+        return f"default process group {_made[key]}" if _made[key] > 1 else ""
+    world = _made["default", str(list(range(current().health.size)))]
+    label = f"process group {name}" + (f" of default group {world}" if world > 1 else "")
+    _made[key := (label, str(sorted(ranks)))] += 1
+    return label + (f", made {_made[key]} times" if _made[key] > 1 else "")

@@ -12,8 +12,31 @@ import numpy as np
 import torch
 import torch.distributed as dist
 
+from oarlock import _compat
 from oarlock._collectives.nonblocking import CollectiveQueue
 from oarlock._collectives.p2p import PointToPoint, Transfer
+from oarlock._torch.futures import new_future
+
+_graphs_may_wait, _register_work, _wait_tensor = _compat.work_registry()
+_graph_inputs: dict[Any, list[Any]] = {}
+"""The tensors of each operation that `wait_tensor` knows of, and that nobody has waited for."""
+
+
+def show_to_graphs(work: Any, tensors: list[Any]) -> Any:
+    """Inside `allow_inflight_collective_as_graph_input_ctx`, has `wait_tensor` wait for `work`."""
+    if _graphs_may_wait():
+        _graph_inputs[work] = dense = [tensor for tensor in tensors if not tensor.is_sparse]
+        for tensor in dense:
+            _register_work(tensor, work)
+    return work
+
+
+def _hide_from_graphs(work: Any) -> None:
+    """Or torch would keep the tensors for ever. That waits for every operation on the same memory."""
+    for tensor in _graph_inputs.pop(work, ()):
+        others = (each for tensors in list(_graph_inputs.values()) for each in tensors)
+        if not any(each.untyped_storage() is tensor.untyped_storage() for each in others):
+            _wait_tensor(tensor)
 
 
 class Finished(dist.Work):  # type: ignore[misc]
@@ -69,6 +92,8 @@ class CollectiveWork(dist.Work):  # type: ignore[misc]
             raise _timed_out(timeout)
         if self._error is not None:
             raise self._error
+        if _graph_inputs:
+            _hide_from_graphs(self)
         return True
 
     def is_completed(self) -> bool:
@@ -87,7 +112,7 @@ class CollectiveWork(dist.Work):  # type: ignore[misc]
     def get_future(self) -> Any:
         with self._finishing:
             if self._future is None:
-                self._future = torch.futures.Future()
+                self._future = new_future(self._queue)
                 if self._finished:
                     self._settle(self._future)
         self._queue.driver.wake()  # Whoever waits for a future does so without calling us.
@@ -109,6 +134,8 @@ class TransferWork(dist.Work):  # type: ignore[misc]
         if (into := self._into) is not None:
             # NumPy skips a copy onto the very same memory.
             into[...], self._into = self._transfer.buffer.reshape(into.shape), None
+        if _graph_inputs:
+            _hide_from_graphs(self)
         return True
 
     def is_completed(self) -> bool:

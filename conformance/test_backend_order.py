@@ -1,0 +1,144 @@
+"""An operation meets only its own counterpart, whatever the ranks' timing and the groups that came before."""
+
+import gc
+import weakref
+
+import pytest
+import torch
+import torch.distributed as dist
+from torch.distributed._functional_collectives import allow_inflight_collective_as_graph_input_ctx
+
+import oarlock
+
+
+def itself(future):
+    return future
+
+
+def derived(future):
+    return future.then(lambda _: None)
+
+
+def collected(future):
+    return torch.futures.collect_all([future])
+
+
+def completed_by_hand(future):
+    own = torch.futures.Future()
+    future.add_done_callback(lambda _: own.set_result(None))
+    return own
+
+
+def sum_in_callbacks(source):
+    """On rank 0 no future is done when its callback is added, and on the others all are."""
+    is_early, store = dist.get_rank() == 0, oarlock.store()
+    a, b, c, d, e = tensors = [torch.tensor([10.0**power]) for power in range(5)]
+    is_early or store.wait([source.__name__], 60)
+    first, second = (source(dist.all_reduce(x, async_op=True).get_future()) for x in (a, b))
+    is_early or (first.wait(), second.wait())
+    results = [second.then(lambda _: dist.all_reduce(c)), first.then(lambda _: dist.all_reduce(d))]
+    last = dist.all_reduce(e, async_op=True)
+    store.set(source.__name__, b"") if is_early else None
+    torch.futures.wait_all(results)
+    last.wait()
+    return [x.item() for x in tensors]
+
+
+@pytest.mark.parametrize("source", [itself, derived, collected, completed_by_hand])
+def test_a_callbacks_collective_has_one_place_on_every_rank(torch_session, source):
+    assert torch_session.call(sum_in_callbacks, source).gather() == [[4, 40, 400, 4000, 40_000]] * 4
+
+
+def fail_in_a_callback():
+    dist.get_rank() and oarlock.store().wait(["added"], 60)
+    result = dist.all_reduce(torch.ones(1), async_op=True).get_future().then(lambda _: 1 / 0)
+    oarlock.store().set("added", b"")
+    with pytest.raises(RuntimeError, match="ZeroDivisionError"):
+        result.wait()
+
+
+def test_a_callbacks_error_reaches_its_future(torch_session):
+    torch_session.call(fail_in_a_callback).gather()
+
+
+def wait_as_a_graph_does():
+    rank, x, received = dist.get_rank(), torch.ones(2), torch.zeros(2)
+    rank and oarlock.store().wait(["started"], 60)
+    with allow_inflight_collective_as_graph_input_ctx():
+        works = [dist.all_reduce(x, async_op=True), dist.irecv(received, rank ^ 1)]
+        oarlock.store().set("started", b"")
+        total = torch.ops.c10d_functional.wait_tensor(x).tolist()
+        is_over = works[0].is_completed()
+        dist.send(x + 1, rank ^ 1)
+        message = torch.ops.c10d_functional.wait_tensor(received).tolist()
+        dist.all_reduce(waited := torch.ones(2), async_op=True).wait()
+        dist.barrier()
+    kept = weakref.ref(waited)
+    del waited
+    gc.collect()
+    return total, is_over, message, kept(), torch._C._distributed_c10d._get_work_registry_size()
+
+
+def test_wait_tensor_waits_for_an_eager_operation(torch_session):
+    assert torch_session.call(wait_as_a_graph_does).gather() == [([4, 4], True, [5, 5], None, 0)] * 4
+
+
+@pytest.fixture
+def session():
+    with oarlock.Session(2, preload=["torch"], stall_timeout_s=120) as session:
+        session.call(dist.init_process_group, "oarlock").gather()
+        yield session
+
+
+def start_again():
+    dist.destroy_process_group()
+    dist.init_process_group("oarlock")
+
+
+def new_group_of_the_same_name(old):
+    dist.destroy_process_group(old)
+    return dist.new_group([0, 1], use_local_synchronization=True)
+
+
+def sum_across_groups(kind):
+    group = None if kind == "default" else dist.new_group([0, 1], use_local_synchronization=kind == "local")
+    if dist.get_rank() and kind == "local":
+        group = new_group_of_the_same_name(group)
+    elif dist.get_rank():
+        start_again()
+        group = group and dist.new_group([0, 1])
+    dist.all_reduce(torch.ones(1), group=group)
+
+
+@pytest.mark.parametrize("kind", ["default", "subgroup", "local"])
+def test_a_destroyed_groups_sum_never_meets_its_successors(session, kind):
+    with pytest.raises(oarlock.CollectiveMismatch, match="process group"):
+        session.call(sum_across_groups, kind).gather()
+
+
+def leave_operations_behind():
+    peer, stale = 1 - dist.get_rank(), torch.zeros(1)
+    dist.send(torch.tensor([1.0]), peer, tag=1)
+    dist.irecv(stale, peer, tag=2)
+    start_again()
+    received = [torch.zeros(1), torch.zeros(1)]
+    for tag in (1, 2):
+        dist.send(torch.tensor([10.0 * tag]), peer, tag=tag)
+    dist.recv(received[0], peer, tag=1)
+    if received[0] == 10:
+        dist.recv(received[1], peer, tag=2)
+    return [x.item() for x in (*received, stale)]
+
+
+def test_a_new_group_starts_with_no_messages_and_no_receives(session):
+    assert session.call(leave_operations_behind).gather() == [[10, 20, 0]] * 2
+
+
+def scatter_in_other_parts():
+    parts = [torch.ones(size) for size in ([2, 5], [5, 2])[dist.get_rank()]]
+    dist.reduce_scatter(torch.empty(2), parts)
+
+
+def test_ranks_must_agree_on_the_parts_of_a_reduce_scatter(session):
+    with pytest.raises(oarlock.CollectiveMismatch, match="reduce_scatter in parts"):
+        session.call(scatter_in_other_parts).gather()
