@@ -1,6 +1,6 @@
 """The model on the workers of one session, and the supervisor that keeps such a replica ready.
 
-- A restart imports nothing and moves no weights: the hosts preload PyTorch and keep the shards.
+- A restart moves no weights, since the hosts keep the shards. Each host imports PyTorch only once for it.
 - Other hosts need only Oarlock and PyTorch. The model's code travels with the commands.
 """
 

@@ -57,13 +57,13 @@ def test_the_agent_imports_nothing_that_user_code_uses():
 
 
 @pytest.mark.parametrize("where", ["auto", "hosts"])
-def test_a_restart_imports_nothing_again(where, write_module, tmp_path):
+def test_each_generation_imports_once_on_each_host(where, write_module, tmp_path):
     write_module("counted", f"import os\nprint(os.getenv('WORD'), file=open({str(tmp_path / 'log')!r}, 'a'))")
     with rig.open_session(3, where, preload=["counted"], env={"WORD": "seen"}) as session:
         part_of(session, "worker", 1).kill()
         with session.restart() as second:
             assert evaluate(second, "counted", "__name__") == ["counted"] * 3
-    assert (tmp_path / "log").read_text().split() == ["seen"] * (1 if where == "auto" else 2)
+    assert (tmp_path / "log").read_text().split() == ["seen"] * (2 if where == "auto" else 4)
 
 
 def test_a_template_is_dropped_when_its_code_changes_or_is_shadowed(write_module, tmp_path, monkeypatch):
@@ -87,10 +87,10 @@ def test_a_template_is_dropped_when_its_code_changes_or_is_shadowed(write_module
         write_module("extra", "optional = 1")
         (tmp_path / "extra-1.0.dist-info").mkdir()
         assert versions() == (3, 1)
-        until(lambda: len(templates_of(fleet.pids[0])) == 2, what="stale templates to exit")
+        until(lambda: len(templates_of(fleet.pids[0])) == 1, what="stale templates to exit")
 
 
-def test_a_template_is_dropped_when_a_file_that_a_preloaded_module_read_changes(write_module, tmp_path):
+def test_a_new_session_sees_a_change_to_a_file_that_a_preloaded_module_read(write_module, tmp_path):
     write_module(
         "model",
         """
@@ -108,7 +108,7 @@ def test_a_template_is_dropped_when_a_file_that_a_preloaded_module_read_changes(
             with oarlock.Session(1, hosts=fleet.hosts, preload=["model"]) as session:
                 seen += evaluate(session, "model", "SCALE, TEMPLATE, type(open).__name__")
     assert [each[0] for each in seen] == [None, "1", "22", "22"]
-    assert seen[2] == seen[3]
+    assert len({each[1] for each in seen}) == 4
     assert seen[3][2] == type(open).__name__
 
 
@@ -205,7 +205,7 @@ def test_files_that_a_preloaded_module_opened_work_in_every_worker(write_module,
                     session, "files", "source.read(2), log.write('x'), os.path.isdir(scratch.name)"
                 )
                 assert used == [(b"bc", 1, True)] * 2
-    assert (tmp_path / "log").read_text() == "loaded xxxx"
+    assert (tmp_path / "log").read_text() == "loaded xxloaded xx"
     assert not list(tmp_path.glob("scratch*"))
 
 

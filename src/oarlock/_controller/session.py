@@ -73,7 +73,7 @@ class Session(SessionCommands):
 
     `name` is shown by `oarlock status` and in agents' logs. Workers run the interpreter `python`, with the
     variables in `env` added to their agent's. The modules in `preload` are imported once on each host, before
-    workers fork, so that a restart does not import them again.
+    workers fork, and again for each generation.
     """
 
     def __init__(

@@ -20,7 +20,7 @@ from oarlock._io.handshake import Hello
 from oarlock._io.loop import Loop
 from oarlock._protocol.agent import RankTimes
 from oarlock._protocol.spec import Node, Spec
-from oarlock._protocol.timing import DEAD_RELAY_S, ORPHAN_S, now_s
+from oarlock._protocol.timing import DEAD_RELAY_S, KILL_AFTER_S, ORPHAN_S, now_s
 from oarlock.errors import Cause, ChannelError, HostLost
 
 _LAST_WORDS_S = 0.2
@@ -48,6 +48,8 @@ class RelayHandle:
         self._cause: Cause | None = None
         self._how, self._has_workers = "has died", False
         self._ending: Cause | None = None
+        self.closing_since: float | None = None
+        """When the controller gave the workers a time of its own choosing in which to exit."""
         loop.on_readable(socket.fd, self._hear)
 
     @property
@@ -84,7 +86,8 @@ class RelayHandle:
                 elif word == "exiting":
                     self._has_workers = False
                 elif word == "ended":
-                    self.explain(msgspec.msgpack.decode(body, type=Cause))
+                    self.explain(cause := msgspec.msgpack.decode(body, type=Cause))
+                    self.closing_since = now_s() if cause.exit_grace_s > KILL_AFTER_S else None
                 elif word == "failed":
                     self.explain(self._lost(f"could not start a relay: {body.decode()}"))
                     self._on_failure(body.decode())

@@ -19,7 +19,7 @@ from oarlock._io.frames import Frame, pack, unpack
 from oarlock._io.loop import Connection, Loop
 from oarlock._os.cpu_limits import cores_identity, usable_cores
 from oarlock._protocol.agent import LAPSE_S, TO_AGENT, Held, ReservationStatus, Stop, Take
-from oarlock._protocol.timing import RunningClock, now_s
+from oarlock._protocol.timing import END_S, RunningClock, now_s
 from oarlock.errors import ChannelError, OutOfResources
 
 MAX_MESSAGE_BYTES = 1 << 16
@@ -138,13 +138,20 @@ class Reservations:
             reservation.claim = None
             self._templates.release(claim)
 
+    def _let_go(self, claim: Claim | None, relay: RelayHandle) -> bool:
+        """Releases an ended generation's claim. Returns whether any template of its own has gone too."""
+        if not claim:
+            return True
+        if relay.cause.kind == OutOfResources.__name__:
+            self._templates.distrust(claim)
+        self._templates.release(claim)
+        return self._templates.has_left_nothing(claim)
+
     def settle(self) -> None:
         """Call it whenever a process may have gone."""
         for reservation in self:
-            if (relay := reservation.relay) and relay.has_gone():
+            if (relay := reservation.relay) and relay.has_gone() and self._let_go(reservation.claim, relay):
                 reservation.relay = None
-                if reservation.claim and relay.cause.kind == OutOfResources.__name__:
-                    self._templates.distrust(reservation.claim)
                 self.release_template(reservation)
                 self._on_ended(reservation, relay)
                 if reservation.asked != reservation.carried_out:
@@ -157,8 +164,12 @@ class Reservations:
         """Due every `PING_S`."""
         self._clock.tick(now_s())
         for reservation in self:
-            if reservation.relay:
-                reservation.relay.tick()
+            if relay := reservation.relay:
+                relay.tick()
+                # The time that `close` gave the workers holds only while its controller waits for them.
+                since = relay.closing_since
+                if since and self._clock.elapsed_s(max(since, reservation.heard_at)) > END_S:
+                    relay.kill()
             elif self._clock.elapsed_s(reservation.heard_at) > LAPSE_S:
                 self.lapsed += bool(reservation.slots)
                 self.end(reservation)

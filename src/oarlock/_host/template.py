@@ -28,7 +28,7 @@ from typing import Any, NoReturn
 import msgspec
 
 from oarlock._host import containment, processes
-from oarlock._host.import_snapshot import ImportSnapshot, noting_files_read
+from oarlock._host.import_snapshot import ImportSnapshot
 from oarlock._host.relay import run_relay
 from oarlock._host.relay_start import START_ERRORS, RelayOrder, RelayStart, read_memory_file, refuse_launch
 from oarlock._host.template_boot import SETTINGS_FD, refuse, search_path
@@ -59,7 +59,8 @@ class Template:
         """Without a snapshot, the template is stale from the start."""
         self._loop, self._agent = Loop(), agent
         self._own_path, self._snapshot = own_path, snapshot
-        self._marks: set[int] = set()
+        self._groups: dict[int, int] = {}
+        """By the mark of each generation that it guards: the relay's process group, once known."""
         self._has_agent = True
 
     def run(self) -> NoReturn:
@@ -82,7 +83,7 @@ class Template:
             self._has_agent = False
             self._loop.on_readable(self._agent.fd, None)
             # A relay that has lost its agent ends its generation, so one that is still there then is frozen.
-            return self._loop.after(ORPHAN_S if self._marks else 0, lambda: self._sweep(*self._marks))
+            return self._loop.after(ORPHAN_S if self._groups else 0, lambda: self._sweep(*self._groups))
         if not message:
             return
         request, fds = message[0].route, message[1]
@@ -110,12 +111,12 @@ class Template:
     def _launch(self, order: RelayOrder, fds: list[int]) -> None:
         def fork_relay() -> None:
             with _reporting_failure(fds[0], fds[-1]):
-                processes.fork("oarlock-relay", kept, lambda: self._become_relay(order, fds))
+                processes.fork("oarlock-relay", kept, lambda: self._become_relay(order, fds, held))
 
         # Only the relay keeps the writing end, so the reading end hangs up when the relay has gone.
         watched, held = os.pipe()
-        self._marks.add(order.mark)
-        self._loop.on_readable(watched, lambda: self._lose_relay(watched, order.mark))
+        self._groups[order.mark] = 0
+        self._loop.on_readable(watched, lambda: self._hear_relay(watched, order.mark))
         kept = [*fds, held]
         try:
             helper = processes.fork("oarlock-forker", kept, fork_relay)
@@ -123,10 +124,12 @@ class Template:
             os.close(held)
         os.waitpid(helper, 0)
 
-    def _become_relay(self, order: RelayOrder, fds: list[int]) -> None:
+    def _become_relay(self, order: RelayOrder, fds: list[int], held: int) -> None:
         agent, shared = FdSocket(socket.socket(fileno=fds[0])), len(order.host_fd_names)
         # In this order, either the agent's search finds the mark, or the agent has hung up and this exits.
         containment.take_mark(order.mark)
+        with contextlib.suppress(BrokenPipeError):
+            os.write(held, b"%d" % os.getpid())
         try:
             agent.try_send(Hello("started", body=b"%d" % os.getpid()))
         except ChannelError:
@@ -150,16 +153,21 @@ class Template:
             containment.kill_marked(order.mark)
             os.killpg(0, signal.SIGKILL)
 
-    def _lose_relay(self, watched: int, mark: int) -> None:
+    def _hear_relay(self, watched: int, mark: int) -> None:
+        if pid := os.read(watched, 32):
+            self._groups[mark] = int(pid)
+            return
         self._loop.on_readable(watched, None)
         os.close(watched)
         self._loop.after(DEAD_RELAY_S, lambda: self._sweep(mark))
 
     def _sweep(self, *marks: int) -> None:
         for mark in marks:
+            # A living agent has done this already, and the number may since have gone to another group.
+            if (group := self._groups.pop(mark, 0)) and not self._has_agent:
+                containment.signal_group(group, signal.SIGKILL)
             containment.kill_marked(mark)
-            self._marks.discard(mark)
-        if not self._has_agent and not self._marks:
+        if not self._has_agent and not self._groups:
             self._loop.stop()
 
 
@@ -202,14 +210,12 @@ def load(settings: dict[str, Any], own_path: _OwnPath, started_at: float) -> Cal
     for module in _ALWAYS_NEEDED:
         importlib.import_module(module)
     tls.fork_tunnels(processes.fork)
-    files_read: set[str] = set()
     if modules := settings["preload"]:
         _enter(settings["directory"])
-        with noting_files_read(files_read):
-            _or_refuse(lambda: processes.always_inherited.extend(preload.preload(modules)))
+        _or_refuse(lambda: processes.always_inherited.extend(preload.preload(modules)))
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     importlib.invalidate_caches()  # Relays call it, and on newer Pythons the first call imports a lot.
-    snapshot = ImportSnapshot(path, files_read)
+    snapshot = ImportSnapshot(path)
     # A second attempt trusts the files, since a file server's clock may be ahead of this host's.
     is_torn = settings["is_first_attempt"] and snapshot.changed_since(started_at)
     _enter(settings["agent_directory"])

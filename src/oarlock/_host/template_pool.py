@@ -3,6 +3,9 @@
 A template serves a session only after it has confirmed that its imports are what that session would get
 from a new interpreter. It stays for as long as any reservation claims it, because it guards their
 generations. Nothing here blocks.
+
+A template with a preload serves one claim, and so one generation. Its modules may have read, listed or made
+anything, so nothing could confirm that a new interpreter would come to the same state.
 """
 
 from __future__ import annotations
@@ -60,6 +63,8 @@ class Claim:
     attempts: int = 0
     exhausted: str = ""
     """The limit at which its last template was."""
+    own_pid: int = 0
+    """Of the template that it shares with nobody, if it has a preload."""
 
 
 @dataclass(eq=False)
@@ -81,10 +86,7 @@ class _Template:
 
 
 def _key_of(environment: Environment) -> Hashable:
-    """A preloaded module may have read anything, so it is reused only with the same path and directory."""
-    place = environment.directory, environment.path_before, environment.path_after
-    variables = frozenset(environment.variables.items())
-    return environment.python, variables, environment.preload, place if environment.preload else None
+    return environment.python, frozenset(environment.variables.items()), environment.preload
 
 
 class TemplatePool:
@@ -125,6 +127,10 @@ class TemplatePool:
         idle = [each for each in self._current.values() if not each.claims]
         for template in idle[:-MAX_IDLE_TEMPLATES]:
             self._retire(template)
+
+    def has_left_nothing(self, claim: Claim) -> bool:
+        """For a released claim. A preload's locks, ports and finalizers must not meet the next one's."""
+        return claim.own_pid not in self._by_pid
 
     def launch(self, claim: Claim, order: RelayOrder, fds: Sequence[int]) -> None:
         """Asks for a relay. Raises `OSError`, or `ChannelError` if the template has gone."""
@@ -172,7 +178,11 @@ class TemplatePool:
                 return self._fail(claim, exhausted=exhausted)
             self._on_failure(str(error))
             return self._fail(claim, failure=f"cannot start a template: {error}")
-        self._current[key] = claim.template = template
+        if claim.environment.preload:
+            claim.own_pid = template.pid
+        else:
+            self._current[key] = template
+        claim.template = template
         template.claims.add(claim)
         if template.is_loaded:
             self._check(template, claim)

@@ -125,6 +125,7 @@ class LocalAgent:
         so they must share this program's session.
         """
         tls.check_files()
+        self._owner_pid = os.getpid()
         self.control, theirs = FdSocket.pair()
         with contextlib.closing(theirs), contextlib.ExitStack() as on_error:
             on_error.callback(self.control.close)
@@ -155,15 +156,18 @@ class LocalAgent:
             raise ResourceExhausted(message[0].body.decode())
 
     def dismiss(self) -> None:
-        """Says so first, or the agent would take this process for dead."""
-        with contextlib.suppress(ChannelError):
-            self.control.try_send(Hello("quit"))
-        with contextlib.suppress(OSError):
-            self.control.sock.shutdown(socket.SHUT_RDWR)
+        """Says so first, or the agent would take this process for dead. A forked child only lets go."""
+        if os.getpid() == self._owner_pid:
+            with contextlib.suppress(ChannelError):
+                self.control.try_send(Hello("quit"))
+            with contextlib.suppress(OSError):
+                self.control.sock.shutdown(socket.SHUT_RDWR)
         self.control.close()
 
     def stop(self, timeout_s: float = _EXIT_S) -> None:
         self.dismiss()
+        if os.getpid() != self._owner_pid:
+            return
         try:
             self.process.wait(min(timeout_s, _EXIT_S))
         except subprocess.TimeoutExpired:

@@ -1,0 +1,63 @@
+"""Slots and processes last for as long as their owner wants them, and no longer."""
+
+import contextlib
+import signal
+import subprocess
+
+import pytest
+
+import oarlock
+from tests.support import sessions as rig
+from tests.support.fleet import leased
+from tests.support.processes import Process, part_of, survivors, until
+
+
+def test_the_template_kills_a_child_that_has_lost_its_mark_when_agent_and_relay_are_killed():
+    def start():
+        return subprocess.Popen(["sleep", "600"], preexec_fn=forget).pid
+
+    def forget():
+        __import__("resource").setrlimit(10, (100, 100))  # As `ulimit -x 100` does.
+
+    with contextlib.suppress(oarlock.SessionEnded), oarlock.Session(1) as session:
+        child, guards = Process(session.call(start).get()), [part_of(session, k) for k in ("agent", "relay")]
+        try:
+            for action in (Process.pause, Process.kill):
+                for guard in guards:
+                    action(guard)
+            assert survivors(lambda: [child], rig.PROMISE_S) == []
+        finally:
+            child.kill()
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
+def test_a_controller_that_is_lost_during_a_long_close_frees_its_slots(number, tmp_path):
+    source = """
+        import atexit, pathlib, sys, time, oarlock
+
+        def exit_slowly(path):
+            atexit.register(lambda: path.touch() or time.sleep(600))
+
+        session = oarlock.Session(1, hosts=sys.argv[2:])
+        session.call(exit_slowly, pathlib.Path(sys.argv[1])).get()
+        session.close(timeout_s=600)
+    """
+    with rig.fleet_of(1) as hosts, rig.python(source, tmp_path / "exiting", *hosts) as program:
+        until((tmp_path / "exiting").exists)
+        program.process.send_signal(number)
+        until(lambda: leased(hosts) == [0], 2 * rig.PROMISE_S)
+
+
+def test_a_forked_child_that_leaves_the_block_spares_its_parents_fleet():
+    source = """
+        import os, sys, warnings, oarlock
+        warnings.simplefilter("ignore", DeprecationWarning)
+        with oarlock.local_fleet(1, 1) as fleet:
+            if not os.fork():
+                sys.exit()
+            os.wait()
+            with oarlock.Session(1, hosts=fleet.hosts) as session:
+                print(session.call(oarlock.size).get())
+    """
+    assert rig.run(source) == "1\n"
