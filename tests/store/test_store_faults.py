@@ -265,13 +265,11 @@ def test_each_size_limit_is_reached_and_refused_just_past(server):
 
 
 def test_a_full_store_refuses_more_until_room_is_made():
-    with StoreProcess(stored_bytes=10_000, waiting_bytes=10_000, connections=2) as server:
+    with StoreProcess(stored_bytes=10_000, connections=2) as server:
         store = server.client()
         store.set("a", bytes(6000))
         with pytest.raises(Refused, match="full"):
             store.set("b", bytes(6000))
-        with pytest.raises(Refused, match="too many keys are awaited"):
-            store.wait(map(str, range(100)), 5)
         store.delete("a")
         store.set("b", bytes(6000))
         with server.client(), pytest.raises(Refused, match="limit of 2 connections"):
@@ -279,7 +277,7 @@ def test_a_full_store_refuses_more_until_room_is_made():
         assert server.client().num_keys() == 1
 
 
-@pytest.mark.parametrize("stall", ["reading", "writing"])
+@pytest.mark.parametrize("stall", ["reading", "writing", "writing unasked"])
 def test_stalled_clients_hold_bounded_memory_and_block_nobody(stall):
     value = os.urandom(p.MAX_VALUE_BYTES)
     unfinished = encode(MESSAGE, 0, 1, msgspec.msgpack.encode(p.Set({"k": value})))[:-1]
@@ -289,8 +287,17 @@ def test_stalled_clients_hold_bounded_memory_and_block_nobody(stall):
         before_bytes = server.peak_memory_bytes()
         for _ in range(40):
             channel = stack.enter_context(contextlib.closing(raw_client(server)))
-            channel.send(pack(p.Get("k"), 1) if stall == "reading" else unfinished, deadline(20, "sending"))
+            watch = deadline(20, "sending")
+            if stall == "reading":
+                channel.send(pack(p.Get("k"), 1), watch)
+                continue
+            if stall == "writing":
+                channel.send(encode(p.RESERVE, len(unfinished) + 1, 1, b""), watch)
+                channel.next(watch)
+            with contextlib.suppress(ChannelError):  # Without room, it is hung up on.
+                channel.send(unfinished, watch)
         assert store.get("k") == value
+        store.set("k", value)
         assert server.peak_memory_bytes() - before_bytes < 100 << 20
 
 

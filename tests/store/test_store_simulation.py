@@ -16,7 +16,7 @@ from oarlock._store.state import Limits, State
 
 encode, decode = msgspec.msgpack.encode, msgspec.msgpack.decode
 KEYS = ["a", "b", "c", "d"]
-TIGHT = Limits(stored_bytes=1500, waiting_bytes=900, saved_reply_bytes=500, absent_clients=2)
+TIGHT = Limits(stored_bytes=1500, deleted_bytes=500, absent_clients=2)
 
 
 def model(values, request):
@@ -57,6 +57,8 @@ class Simulation:
         self.replies, self.in_flight, self.timers = [], [], []
         self.state = State(lambda *sent: self.replies.append(sent), TIGHT)
         self.values, self.answers, self.latest_write, self.parked = {}, {}, Counter(), {}
+        self.history, self.deletions = [set()], 0
+        """For each count of deletions, the keys that existed while it stood."""
         self.clients = [{"id": self.state.attach(0), "number": 0, "pending": None} for _ in range(4)]
 
     def draw(self):
@@ -65,7 +67,7 @@ class Simulation:
         return self.random.choice(
             [
                 p.Get(key),
-                p.Wait([key, other], p.MAX_HOLD_S),
+                p.Wait([key, other], p.MAX_HOLD_S, self.random.choice([None, self.deletions])),
                 p.Set({key: value, other: b"1"}),
                 p.Add(key, self.random.randrange(9)),
                 p.Append(key, value),
@@ -104,7 +106,7 @@ class Simulation:
             return
         self.state.handle(client, number, encode(request), self.now)
         *to, (kind, payload) = self.replies.pop()
-        result, latest = decode(payload), self.latest_write[client]
+        result, latest = payload and decode(payload), self.latest_write[client]
         got = kind, None if kind == p.REFUSED else result
         assert to == [client, number]
         if isinstance(request, p.Get):
@@ -112,12 +114,16 @@ class Simulation:
         elif number > latest:
             due, self.values = model(self.values, request)
             self.answers[client], self.latest_write[client] = due, number
+            if isinstance(request, p.Delete) and due[1]:
+                self.deletions += 1
+                self.history.append(set())
+            self.history[-1] |= set(self.values)
             assert got == due and result != p.FORGOTTEN
         elif number < latest:
             assert result == p.FORGOTTEN
             self.seen["stale" if latest < float("inf") else "record dropped"] += 1
-        elif result == p.FORGOTTEN:
-            assert len(encode(self.answers[client])) > 256
+        elif kind == p.AGAIN:
+            assert len(encode(self.answers[client])) > 256 and self.answers[client][1][0] is False
             self.seen["large reply dropped"] += 1
         else:
             assert got == self.answers[client]
@@ -125,15 +131,22 @@ class Simulation:
         self.acknowledge(message)
 
     def deliver_wait(self, client, number, request):
+        existed = set(self.values) if request.since is None else set().union(*self.history[request.since :])
+        seen = [key in existed for key in request.keys]
         expiry = self.state.handle(client, number, encode(request), self.now)
         if expiry:
+            assert not all(seen)
             self.timers.append((expiry, client))
-            self.parked[client] = number, request.keys, expiry
+            self.parked[client] = number, request.keys, seen, self.deletions, expiry
         elif self.replies:
             self.parked.pop(client, None)
             kind, payload = self.replies.pop()[2]
-            assert kind == p.REFUSED or (decode(payload) == [] and set(request.keys) <= set(self.values))
-            self.seen["wait refused"] += kind == p.REFUSED
+            if kind == p.REFUSED:
+                assert self.deletions - request.since > 2  # The store remembers two keys.
+                self.seen["wait refused"] += 1
+            else:
+                assert all(seen) and decode(payload) == [self.deletions, b"\1\1"]
+                self.seen["came and went"] += not set(request.keys) <= set(self.values)
         else:
             assert self.parked[client][0] >= number
         self.acknowledge((client, number, request))
@@ -152,19 +165,19 @@ class Simulation:
 
     def check(self):
         due = []
-        for client, (number, keys, expiry) in list(self.parked.items()):
-            missing = [key for key in keys if key not in self.values]
-            self.parked[client] = number, missing, expiry
-            if not missing or expiry <= self.now:
+        for client, (number, keys, seen, since, expiry) in list(self.parked.items()):
+            awaited = 0 if seen[1] else 1
+            seen[awaited] = keys[awaited] in self.values
+            if seen[awaited] or expiry <= self.now:
                 del self.parked[client]
-                due.append((client, number, (p.OK, encode(missing))))
-                self.seen["timed out" if missing else "woken"] += 1
+                due.append((client, number, (p.OK, encode((since, bytes(seen))))))
+                self.seen["woken" if seen[awaited] else "timed out"] += 1
         assert sorted(self.replies) == sorted(due)
         self.replies.clear()
         assert self.state.values == self.values
         assert self.state.stored_bytes == stored_bytes(self.values)
-        assert 0 <= self.state.saved_reply_bytes <= TIGHT.saved_reply_bytes
-        assert 0 <= self.state.waiting_bytes <= (TIGHT.waiting_bytes if self.parked else 0)
+        assert 0 <= self.state.deleted_bytes <= TIGHT.deleted_bytes
+        assert sum(map(len, self.state._waiting_on.values())) == len(self.parked)
 
     def run(self):
         steps = [self.send, self.deliver, self.reconnect, self.tick]
@@ -183,13 +196,13 @@ def test_no_schedule_applies_a_write_twice_or_loses_a_wake_up():
         except Exception as error:
             error.add_note(f"failing seed: rerun with OARLOCK_SEED={seed}")
             raise
-    assert len(seen) == 7 or len(seeds) < 60, f"some outcome was never exercised: {seen}"
+    assert len(seen) == 8 or len(seeds) < 60, f"some outcome was never exercised: {seen}"
 
 
 atoms = st.none() | st.floats() | st.integers(-(2**63), 2**64 - 1) | st.binary() | st.sampled_from(KEYS)
 fields = st.recursive(atoms, lambda inner: st.lists(inner, max_size=3) | st.dictionaries(st.text(), inner))
 near_requests = st.builds(
-    lambda tag, rest: encode([tag, *rest]), st.integers(0, 9), st.lists(fields, max_size=3)
+    lambda tag, rest: encode([tag, *rest]), st.integers(0, 10), st.lists(fields, max_size=3)
 )
 damaged = st.builds(
     lambda data, at, junk: data[:at] + junk + data[at + 1 :],

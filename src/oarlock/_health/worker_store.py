@@ -34,6 +34,9 @@ class WorkerStore(Store):
         if os.getpid() == self._pid:  # A forked child shares the table.
             self._row.show_store_silence(silence)
 
+    def _after_fork(self) -> None:
+        """A worker's lease is in shared memory, so its child still sees it."""
+
     def _call(self, request: Any) -> Any:
         """A link to the store that has failed ends the generation, even if user code swallows the error."""
         try:

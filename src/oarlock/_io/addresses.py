@@ -15,7 +15,7 @@ from typing import Any, TypeAlias
 
 from oarlock._io.frames import hangup
 from oarlock._native import slice_ns
-from oarlock._os.limits import exhaustion, naming_limits
+from oarlock._os.limits import exhaustion, is_from_system, naming_limits
 from oarlock.errors import ChannelError
 
 Target: TypeAlias = tuple[socket.AddressFamily, tuple[Any, ...]]
@@ -119,7 +119,7 @@ def connect(address: str, watch: Callable[[], None]) -> socket.socket:
         try:
             yield
         except OSError as error:
-            if exhaustion(error):
+            if exhaustion(error) or not is_from_system(error):
                 raise
             problems.append(ChannelError(error.strerror or str(error)))
 

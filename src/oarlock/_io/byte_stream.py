@@ -13,11 +13,12 @@ import select
 import socket
 import time
 from collections.abc import Callable, Sequence
-from typing import Self, TypeAlias
+from typing import NoReturn, Self, TypeAlias
 
 from oarlock._io.addresses import listen_on_loopback
 from oarlock._io.frames import encode_header, hangup
 from oarlock._native import SLICE_NS, FrameReader, slice_ns, write_buffers
+from oarlock._os.limits import is_from_system
 from oarlock.errors import ChannelError, ChannelTimeout
 
 SLICE_S = SLICE_NS / 1e9
@@ -115,9 +116,13 @@ class ByteStream:
         while self.fds:
             os.close(self.fds.pop())
 
+    def __reduce__(self) -> NoReturn:
+        raise TypeError("a connection cannot be pickled or copied: its descriptors mean nothing elsewhere")
 
-def broken(error: OSError) -> ChannelError:
-    return ChannelError(f"the connection broke: {error.strerror}")
+
+def broken(error: OSError) -> Exception:
+    """What to raise for an error from a read or a write."""
+    return ChannelError(f"the connection broke: {error.strerror}") if is_from_system(error) else error
 
 
 def pipe_pair() -> tuple[ByteStream, ByteStream]:

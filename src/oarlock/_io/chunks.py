@@ -33,7 +33,7 @@ def _move(fd: int, sending: bool, buffers: Sequence[Any], on_progress: OnProgres
     except OSError as error:
         if error.errno == errno.ENODATA:
             raise TruncatedFrame("the peer closed in the middle of a chunk") from None
-        raise broken(error) if error.errno else error from None
+        raise broken(error) from None
     return checksum
 
 

@@ -15,6 +15,7 @@ from collections.abc import Callable, Sequence
 from oarlock._io.byte_stream import ByteStream, Watch
 from oarlock._io.frames import HEADER_BYTES, first_frame, unpack
 from oarlock._io.handshake import HELLO, MAX_HELLO_BYTES, Hello, encode_hello
+from oarlock._os.limits import is_from_system
 from oarlock.errors import ChannelError, PeerClosed
 
 _MAX_FDS = 16
@@ -40,6 +41,8 @@ class FdSocket:
         except OSError as error:
             if error.errno in (errno.EAGAIN, errno.ETOOMANYREFS):
                 return False
+            if not is_from_system(error):
+                raise
             raise ChannelError(f"the process has gone: {error.strerror}") from None
         return True
 

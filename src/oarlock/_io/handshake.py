@@ -33,7 +33,7 @@ from oarlock._io.addresses import split_address as split_address
 from oarlock._io.byte_stream import ByteStream, Inbound, Watch
 from oarlock._io.channel import Channel
 from oarlock._io.frames import decoder_for, hangup, pack, unpack
-from oarlock._os.limits import exhaustion, naming_limits
+from oarlock._os.limits import exhaustion, is_from_system, naming_limits
 from oarlock._version import VERSION
 from oarlock.errors import Cause, ChannelError, CorruptFrame, Refused, ResourceExhausted
 
@@ -234,7 +234,7 @@ def dial_nearby(name: str, secret: bytes, hello: Hello, watch: Watch) -> tuple[B
                 return None
             stream = ByteStream.of(sock)
     except OSError as error:
-        if exhaustion(error):
+        if exhaustion(error) or not is_from_system(error):
             raise
         return None
     try:

@@ -23,7 +23,7 @@ from typing import ClassVar, TypeAlias
 
 from oarlock._io.addresses import normal_host
 from oarlock._io.byte_stream import ByteStream, socket_pair
-from oarlock._os.limits import exhaustion, naming_limits, tasks
+from oarlock._os.limits import exhaustion, is_from_system, naming_limits, tasks
 from oarlock._os.locks import interruptible
 from oarlock.errors import ChannelError, Refused, ResourceExhausted
 
@@ -105,6 +105,8 @@ def secure(network: ByteStream, folder: str, *, listening: bool, is_bulk: bool =
                 tunnel.hand_over(bytes([listening]) + os.fsencode(folder), [network.read_fd, far.read_fd])
                 stream = Tunnelled([near.fds.pop()])
     except OSError as error:
+        if not is_from_system(error):
+            raise
         problem = ChannelError(f"the TLS tunnel could not take the connection: {error.strerror}")
         raise exhaustion(error) or problem from None
     stream.ends = addresses

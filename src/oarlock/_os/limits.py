@@ -66,6 +66,11 @@ def error_quoted_in(text: str) -> Exception | None:
     return next((error for sign, error in _SIGNS_OF_LIMITS.items() if re.search(sign, text)), None)
 
 
+def is_from_system(error: OSError) -> bool:
+    """A signal handler's `TimeoutError` is an `OSError` too, and must reach the caller as Ctrl-C does."""
+    return error.errno is not None
+
+
 def exhaustion(error: BaseException, who: str = "this process") -> ResourceExhausted | None:
     """The error to raise instead, if `error` means that this process has run out of something."""
     if isinstance(error, ResourceExhausted):

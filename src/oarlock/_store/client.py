@@ -2,17 +2,19 @@
 
 - It speaks to one generation for life. Once it has seen that generation end, every call raises the cause.
 - Each call has a connection to itself, so no thread waits behind another.
-- A forked child starts with none of its parent's ids or connections.
+- No two clients share an id: a forked child starts with none of its parent's, and a copy is refused.
+- A write that was given up on cannot land after a later call, which first has the store retire its id.
 """
 
 from __future__ import annotations
 
+import contextlib
 import operator
 import os
 import time
 import weakref
 from collections.abc import Callable, Iterable, Mapping
-from typing import Any, Self
+from typing import Any, NoReturn, Self
 
 import msgspec
 
@@ -28,7 +30,8 @@ from oarlock.errors import Cause, ChannelError, Refused, SessionEnded, StoreLost
 
 _WATCH_GRACE_S = 3.0
 """Extra patience when there is a watch, so that the cause that everyone agrees on arrives first."""
-_MAX_IDLE_CONNECTIONS = 8
+_LASTING_CONNECTIONS, _IDLE_S = 8, 5.0
+"""Further ones are closed only after a time unused, since each leaves a port out of use for a minute."""
 _encode, _decode = msgspec.msgpack.encode, msgspec.msgpack.decode
 
 
@@ -55,7 +58,8 @@ class Store:
     Every call blocks until the store answers, reconnecting and retrying as needed, and a write takes
     effect once. A call raises `StoreLost` after `timeout_s` out of reach, another `SessionEnded` if the
     generation has ended, and `Refused` past a limit. Values are copied before a call returns.
-    After Ctrl-C or a refused retry, a write has taken effect once or not at all.
+    After Ctrl-C, a write has taken effect once before this client's next call, or never does.
+    It cannot be pickled or copied: make another from its `address`.
 
     Without a `generation`, the constructor blocks until the store is up and binds to the one it finds,
     or raises `ChannelError` after `timeout_s`. `watch` is called before each request and while waiting,
@@ -82,6 +86,7 @@ class Store:
         self._unanswered: Unanswered | None = None
         self._status = _Status(generation, watch)
         self._idle: list[StoreConnection] = []
+        self._abandoned: set[int] = set()
         _stores.add(self)
         if not generation:
             connection = self._new_connection()
@@ -115,12 +120,19 @@ class Store:
         """Blocks until each key has been seen to exist, or raises a `TimeoutError` that lists the rest."""
         if not timeout_s >= 0:
             raise ValueError(f"timeout_s must be zero or more, not {timeout_s!r}")
-        missing, left_s, expiry = _keys(keys), float(timeout_s), time.monotonic() + timeout_s
-        while missing := self._call(p.Wait(missing, min(left_s, p.MAX_HOLD_S))):
-            # The last request holds for no time, so a caller that was itself paused looks again.
+        missing = list(dict.fromkeys(_keys(keys)))
+        left_s, expiry = float(timeout_s), time.monotonic() + timeout_s
+        # The first request holds for no time: if it were lost, nothing would say since when to look.
+        request, longest_hold_s = p.Wait(missing, 0.0), min(p.MAX_HOLD_S, self._timeout_s / 4)
+        while True:
+            since, seen = self._call(request)
+            if not (missing := [key for key, was_seen in zip(missing, seen, strict=True) if not was_seen]):
+                return
+            # Nor does the last, so a caller that was itself paused looks again.
             if not left_s:
                 raise TimeoutError(f"after {timeout_s:g} s the store still lacks {missing}")
             left_s = max(0.0, expiry - time.monotonic())
+            request = p.Wait(missing, min(left_s, longest_hold_s), since)
 
     def compare_set(self, key: str, expected: bytes | None, desired: bytes) -> tuple[bool, bytes | None]:
         """Returns whether it swapped, and the value that it left. None stands for a missing key."""
@@ -138,7 +150,7 @@ class Store:
 
     def check(self, keys: Iterable[str]) -> bool:
         """Returns whether all of the keys exist now."""
-        return not self._call(p.Wait(_keys(keys), 0.0))
+        return all(self._call(p.Wait(_keys(keys), 0.0))[1])
 
     def multi_get(self, keys: Iterable[str]) -> list[bytes]:
         """Reads the keys at one instant. Raises `KeyError` for the first that is missing."""
@@ -167,6 +179,17 @@ class Store:
     def __repr__(self) -> str:
         return f"Store({self.address!r}, generation={self.generation!r})"
 
+    def __reduce__(self) -> NoReturn:
+        raise TypeError(
+            "a Store cannot be pickled or copied. In a worker, use oarlock.store() for the session's store;"
+            " for any other, pass its address and call Store(address) there"
+        )
+
+    def _after_fork(self) -> None:
+        """A controller's leases and watch stand still in its child, which must judge the store alone."""
+        if self._unanswered:
+            self._store_ran_at, self._unanswered, self._status.watch = now_s, None, None
+
     def _idle_connection(self) -> StoreConnection | None:
         try:
             return self._idle.pop()
@@ -181,14 +204,22 @@ class Store:
         return connection
 
     def _put_back(self, connection: StoreConnection) -> None:
-        if len(self._idle) < _MAX_IDLE_CONNECTIONS:
-            self._idle.append(connection)
-        else:
-            connection.close()
+        idle = self._idle
+        idle.append(connection)
+        if len(idle) > _LASTING_CONNECTIONS:
+            with contextlib.suppress(IndexError):  # Other threads take them too.
+                while len(idle) > _LASTING_CONNECTIONS and now_s() - idle[0].moved_at > _IDLE_S:
+                    idle.pop(0).close()
         if self._status.closed:
             self.close()
 
     def _call(self, request: p.Request) -> Any:
+        for client in [*self._abandoned]:
+            self._exchange(p.Retire(client))
+            self._abandoned.discard(client)
+        return self._exchange(request)
+
+    def _exchange(self, request: p.Request) -> Any:
         status = self._status
         status.check()
         payload = _encode(request)
@@ -198,9 +229,8 @@ class Store:
             )
         connection = self._idle_connection() or self._new_connection()
         try:
-            kind, _, _, reply = connection.exchange(
-                payload, isinstance(request, p.Write), type(request) is p.Wait
-            )
+            may_hold = type(request) is p.Wait and request.hold_s > 0
+            kind, _, _, reply = connection.exchange(payload, isinstance(request, p.Write), may_hold)
         except Unreachable as error:
             status.ended = status.ended or Cause.of(StoreLost, str(error))
             raise status.ended.error(status.generation) from None
@@ -208,10 +238,12 @@ class Store:
             status.ended = status.ended or Cause.behind(error)
             raise
         finally:
+            if connection.in_doubt:
+                self._abandoned.add(connection.id)
             if self._unanswered and not status.ended:
                 self._unanswered.end(connection)
-            # Even after Ctrl-C: connecting again under the same id cancels the write that was abandoned.
-            self._put_back(connection)
+            if not connection.in_doubt:
+                self._put_back(connection)
         if kind == p.OK:
             return _decode(reply)
         if kind == p.ENDED:
@@ -246,8 +278,9 @@ def _value(value: object) -> bytes:
 def _disown_connections() -> None:
     for store in _stores:
         store._idle.clear()
+        store._after_fork()
     for connection in list(_connections):
-        connection.close()
+        connection.disown()
 
 
 _stores: weakref.WeakSet[Store] = weakref.WeakSet()

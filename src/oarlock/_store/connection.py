@@ -1,6 +1,7 @@
 """One request at a time to a store, retried across connections until it is answered.
 
-- A write is sent again only under the id and number that it first had.
+- A write is sent again only under the id and number that it first had, until the store says that it has
+  changed nothing. While its fate is unknown, no error is raised that would call it undone.
 - A connection on which anything went wrong, Ctrl-C included, is closed and never written to again.
 - Only time that this process spent running counts against the store. In a session, where leases show when
   the store runs, its own pauses do not count either, and leases bound them. So a store that is short of
@@ -10,24 +11,25 @@
 from __future__ import annotations
 
 import os
+import select
 import time
 from collections.abc import Callable
 
 import msgspec
 
-from oarlock._io.byte_stream import SLICE_S, Watch
+from oarlock._io.byte_stream import SLICE_S, Watch, wait_ready
 from oarlock._io.channel import Channel
-from oarlock._io.frames import MESSAGE, Frame, encode
+from oarlock._io.frames import HEADER_BYTES, MESSAGE, Frame, encode
 from oarlock._io.handshake import Hello, dial, dial_nearby
 from oarlock._os.clocks import RunningClock, now_s
-from oarlock._store.protocol import FORGOTTEN, MAX_HOLD_S, ROUTE, WELCOME, nearby_name
+from oarlock._store import protocol as p
 from oarlock._store.reply_delay import ReplyDelay
 from oarlock._store.unanswered import Unanswered
-from oarlock.errors import ChannelError, ChannelTimeout, CorruptFrame, Refused
+from oarlock.errors import ChannelError, ChannelTimeout, CorruptFrame, Refused, ResourceExhausted
 
-_OVERDUE_S = MAX_HOLD_S + 2
+_OVERDUE_S = p.MAX_HOLD_S + 2
 """After this much silence, a new connection is tried."""
-_LONGEST_BACKOFF_S = 0.25
+_SHORTEST_BACKOFF_S, _LONGEST_BACKOFF_S = 0.002, 0.25
 
 
 class Unreachable(ChannelError):
@@ -51,11 +53,13 @@ class StoreConnection:
         self._channel: Channel | None = None
         self._address, self._secret, self._timeout_s, self._watch = address, secret, timeout_s, watch
         self.generation, self._same_host = generation, same_host
-        self._id = self._number = 0
-        self._unfinished = False
+        self.id = self._number = 0
+        self.in_doubt = self._unfinished = False
+        """Whether the last request was a write that the store may or may not have applied, or may yet."""
+        self.moved_at = 0.0
         self._both_running = RunningClock(store_ran_at())
         self._store_ran_at, self._unanswered = store_ran_at, unanswered
-        self._moved_at = self._silent_s = self._hold_s = 0.0
+        self._silent_s = self._hold_s = self._backoff_s = 0.0
         self._overdue_s = _OVERDUE_S
         self._most_moved_bytes = 0
         self._delay: ReplyDelay | None = None
@@ -65,70 +69,92 @@ class StoreConnection:
         if self._unfinished:
             # A second Ctrl-C can interrupt the clean-up after the first.
             self.close()
-        self._unfinished = True
-        self._number += 1
-        request = encode(MESSAGE, 0, self._number, payload)
-        self._hold_s = MAX_HOLD_S * may_hold
-        self._begin_silence(0)
-        in_doubt, backoff_s = False, 0.002
+        self._unfinished, self._backoff_s = True, _SHORTEST_BACKOFF_S
+        self._hold_s = p.MAX_HOLD_S * may_hold
+        while True:
+            self._number += 1
+            self._begin_silence(0)
+            reply = self._retry(encode(MESSAGE, 0, self._number, payload), is_write)
+            self.in_doubt = False
+            if reply[0] != p.AGAIN:
+                self._unfinished = False
+                return reply
+            self._wait_for_room()
+
+    def _retry(self, request: bytes, is_write: bool) -> Frame:
         while True:
             self._overdue_s = self._silent_s + _OVERDUE_S
             try:
-                channel = self._channel or self._connect(in_doubt)
-                in_doubt = is_write
-                return self._attempt(channel, request, None if may_hold else self._delay)
+                channel = self._channel or self._connect()
+                if len(request) > p.SMALL_BYTES:
+                    while (
+                        self._attempt(channel, encode(p.RESERVE, len(request), self._number, b""))[0] != p.OK
+                    ):
+                        self._wait_for_room()
+                self.in_doubt = is_write
+                return self._attempt(channel, request)
             except ChannelError as error:
                 self.close()
-                self._back_off(backoff_s, error)
-                backoff_s = min(2 * backoff_s, _LONGEST_BACKOFF_S)
+                self._back_off(error)
             except BaseException:
                 self.close()
                 raise
 
-    def _connect(self, in_doubt: bool) -> Channel:
-        hello = Hello(ROUTE, self.generation, body=msgspec.msgpack.encode(self._id))
+    def _dial(self) -> tuple[Channel, bool]:
+        hello = Hello(p.ROUTE, self.generation, body=msgspec.msgpack.encode(self.id))
         how = self._secret, hello, self._check
-        nearby = dial_nearby(nearby_name(self.generation), *how) if self._same_host else None
+        nearby = dial_nearby(p.nearby_name(self.generation), *how) if self._same_host else None
         try:
             stream, answer = nearby or dial(self._address, *how)
         except Refused:
             # A damaged handshake looks like a refusal, but only a real one comes twice.
             stream, answer = dial(self._address, *how)
-        self._channel = channel = Channel(stream)
-        self._delay = ReplyDelay() if nearby else None
         self.generation = answer.generation
-        kind, _, client, _ = channel.next(self._check)
-        if kind != WELCOME:
+        return Channel(stream), bool(nearby)
+
+    def _connect(self) -> Channel:
+        try:
+            self._channel, is_nearby = self._dial()
+        except (Refused, ResourceExhausted) as error:
+            if not self.in_doubt:
+                raise
+            raise ChannelError(str(error)) from None
+        self._delay = ReplyDelay() if is_nearby else None
+        kind, _, client, _ = self._channel.next(self._check)
+        if kind != p.WELCOME:
             raise CorruptFrame("the store did not open with a welcome")
-        if in_doubt and client != self._id:
-            raise Refused(FORGOTTEN)
-        self._id = client
+        if self.in_doubt and client != self.id:
+            raise Refused(p.FORGOTTEN)
+        self.id = client
         # The request gets its own time, or after a slow handshake no attempt could ever be answered.
         self._tick()
         self._overdue_s = self._silent_s + _OVERDUE_S
-        return channel
+        return self._channel
 
-    def _attempt(self, channel: Channel, request: bytes, delay: ReplyDelay | None) -> Frame:
-        stream, start_bytes = channel.stream, channel.received_bytes
-        sent = channel.post(request)
-        while not sent:
-            self._progress(len(request) - len(channel.unsent))
-            stream.wait_writable(self._check)
-            sent = channel.flush()
-        frames = []
+    def _attempt(self, channel: Channel, request: bytes) -> Frame:
+        start_bytes, frames = channel.received_bytes, list[Frame]()
+        delay = self._delay if channel.post(request) and not self._hold_s else None
         if delay and (delay_s := delay.begin(time.monotonic())):
             time.sleep(delay_s)
             frames = channel.receive()
-        if was_woken := not frames:
-            stream.wait_readable(self._check)
-            while not (frames := channel.receive()):
-                self._progress(len(request) + channel.received_bytes - start_bytes)
-                stream.wait_readable(self._check)
+        was_woken = not frames
+        while True:
+            while frames and frames[0][0] == p.RECEIVING:
+                self._progress(frames.pop(0)[1])
+                start_bytes += HEADER_BYTES
+            if frames:
+                break
+            if (reply_bytes := channel.received_bytes - start_bytes) > HEADER_BYTES:
+                self._progress(len(request) + reply_bytes)
+            # Bytes that the kernel has taken may never arrive, so only the store's word is progress.
+            events = select.POLLIN | select.POLLOUT if channel.unsent else select.POLLIN
+            wait_ready(channel.stream.read_fd, events, self._check)
+            channel.flush()
+            frames = channel.receive()
         if delay:
             delay.end(time.monotonic(), was_woken, frames[0][1])
         if len(frames) > 1 or frames[0][2] != self._number:
             raise CorruptFrame("the store answered a request that was not made")
-        self._unfinished = False
         return frames[0]
 
     def _progress(self, moved_bytes: int) -> None:
@@ -138,7 +164,7 @@ class StoreConnection:
         self._watch()
 
     def _begin_silence(self, moved_bytes: int) -> None:
-        self._most_moved_bytes, self._moved_at = moved_bytes, now_s()
+        self._most_moved_bytes, self.moved_at = moved_bytes, now_s()
         self._silent_s, self._overdue_s = 0.0, _OVERDUE_S
         if self._unanswered:
             self._unanswered.begin(self, self._hold_s)
@@ -148,16 +174,26 @@ class StoreConnection:
         self._both_running.tick(self._store_ran_at())
         if self._unanswered:
             self._unanswered.look(self)
-        self._silent_s = max(self._both_running.elapsed_s(self._moved_at), 0)
+        self._silent_s = max(self._both_running.elapsed_s(self.moved_at), 0)
 
     def _check(self) -> None:
         self._tick()
         if self._silent_s >= min(self._overdue_s, self._timeout_s):
             raise ChannelTimeout("it did not answer")
 
-    def _back_off(self, backoff_s: float, error: ChannelError) -> None:
+    def _wait_for_room(self) -> None:
+        self._begin_silence(self._most_moved_bytes)
+        self._watch()
+        time.sleep(self._next_backoff_s())
+        self._begin_silence(self._most_moved_bytes)
+
+    def _next_backoff_s(self) -> float:
+        backoff_s, self._backoff_s = self._backoff_s, min(2 * self._backoff_s, _LONGEST_BACKOFF_S)
         # Not `random`, whose state belongs to the user and is often seeded alike in every worker.
-        until = time.monotonic() + backoff_s * (0.5 + os.urandom(1)[0] / 510)
+        return backoff_s * (0.5 + os.urandom(1)[0] / 510)
+
+    def _back_off(self, error: ChannelError) -> None:
+        until = time.monotonic() + self._next_backoff_s()
         while True:
             self._tick()
             if self._silent_s >= self._timeout_s:
@@ -172,5 +208,10 @@ class StoreConnection:
         channel, self._channel = self._channel, None
         if channel:
             channel.close()
+
+    def disown(self) -> None:
+        """In a forked child, which may be in the middle of a call. The id stays the parent's."""
+        self.id = 0
+        self.close()
 
     __del__ = close

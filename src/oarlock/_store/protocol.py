@@ -3,6 +3,9 @@
 The store opens each connection with a `WELCOME` frame whose number is the client's id. The client then
 sends one numbered request at a time, and each gets one reply with the same number. A reply's detail is how
 many went to other clients since this one's last.
+
+A request over `SMALL_BYTES` needs room at the store first. A `RESERVE` frame asks for it, with the size as
+its detail, and gets `OK` or `AGAIN`.
 """
 
 from __future__ import annotations
@@ -16,11 +19,18 @@ from oarlock._io.frames import decoder_for
 ROUTE = "store"
 OK, MISSING, REFUSED, ENDED, WELCOME = range(1, 6)
 """The kinds of frame that a store sends. The first four hold a result, a key, a reason and a `Cause`."""
+AGAIN = 6
+"""The request has changed nothing, and never will. Ask again, under a new number."""
+RECEIVING = 7
+"""No reply, but a sign of life on a slow link. Its detail is how many bytes of the request have come."""
+RESERVE = 8
 
 MAX_KEY_CHARS = 1024
 MAX_VALUE_BYTES = 8 << 20
 MAX_KEYS = 4096
 """In one request."""
+SMALL_BYTES = 64 << 10
+"""A request or reply of up to this size never waits for room."""
 MAX_HOLD_S = 0.5
 """A wait is answered by then and asked again, so a live store is never silent for longer."""
 COUNTER_RANGE = range(-(1 << 63), 1 << 63)
@@ -48,10 +58,15 @@ class MultiGet(Request, tag=1):
 
 
 class Wait(Request, tag=2):
-    """Answered with the keys still missing, once there are none or `hold_s` has passed."""
+    """Answered with the store's count of deletions, and a byte for each key: whether it has existed.
+
+    `since` is that count from the reply before, so no key can come and go unseen between two requests.
+    The answer is held for up to `hold_s`, until the last of the missing keys is set.
+    """
 
     keys: Keys
     hold_s: Annotated[float, msgspec.Meta(ge=0, le=MAX_HOLD_S)]
+    since: int | None = None
 
 
 class NumKeys(Request, tag=3):
@@ -82,7 +97,13 @@ class Delete(Write, tag=8):
     key: str
 
 
-REQUEST = decoder_for(Get | MultiGet | Wait | NumKeys | Set | Add | CompareSet | Append | Delete)
+class Retire(Request, tag=9):
+    """No write from that client id takes effect after this."""
+
+    client: int
+
+
+REQUEST = decoder_for(Get | MultiGet | Wait | NumKeys | Set | Add | CompareSet | Append | Delete | Retire)
 RESUME = decoder_for(int)
 """The body of a `Hello`, if any: the id that the client had on its last connection."""
 

@@ -2,8 +2,8 @@
 
 - Only whole requests reach the state, and no write to a client blocks.
 - A client has one connection. When it reconnects the old one is closed, with whatever was still on it.
-- A connection holds at most one request and one reply. When all of them together hold too much, the
-  one that has held bytes longest is dropped, and its client retries.
+- A connection holds one request or one reply. Large ones share a budget, and past it their clients are
+  told to ask again. Only a transfer that has stopped is dropped for its room, so the others always finish.
 """
 
 from __future__ import annotations
@@ -16,14 +16,16 @@ from collections.abc import Callable, Mapping
 from oarlock._io.acceptor import Acceptor
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.channel import Channel
-from oarlock._io.frames import HEADER_BYTES, Frame, encode, unpack
+from oarlock._io.frames import HEADER_BYTES, MAX_PAYLOAD_BYTES, Frame, encode, unpack
 from oarlock._io.handshake import Admission, Answer, Hello, listen_nearby
 from oarlock._io.loop import Connection, Loop
-from oarlock._store.protocol import RESUME, ROUTE, WELCOME, nearby_name
+from oarlock._store import protocol as p
 from oarlock._store.state import Limits, Reply, State
 from oarlock.errors import Cause, CorruptFrame, StoreLost
 
 _DETAIL_MASK = (1 << 32) - 1
+_RECEIPT_S = 0.25
+_STOPPED_S = 3.0
 
 
 class _Client(Connection):
@@ -32,16 +34,29 @@ class _Client(Connection):
         self.id, self._server, self._parsed_bytes = client, server, 0
         self.replies_then = server._replies
         """How many replies the store had sent, when it last sent this client one."""
-        self.on_drained = lambda: server._account(self)
-
-    @property
-    def buffered_bytes(self) -> int:
-        return self.channel.received_bytes - self._parsed_bytes + len(self.channel.unsent) if self.open else 0
+        self.moved_at = self._receipt_at = 0.0
+        self.on_drained = lambda: server._room.pop(self, None)
 
     def read(self) -> None:
+        before_bytes = self.channel.received_bytes
         super().read()
-        if self.buffered_bytes or self in self._server._buffered:
-            self._server._account(self)
+        if self.channel.received_bytes > max(before_bytes, self._parsed_bytes):
+            self._note_part(is_first=before_bytes <= self._parsed_bytes)
+
+    def _note_part(self, is_first: bool) -> None:
+        part_bytes = self.channel.received_bytes - self._parsed_bytes
+        self.moved_at = now = time.monotonic()
+        if self.channel.unsent or part_bytes > self._server._room.get(self, p.SMALL_BYTES):
+            self._server._drop(self)
+        elif is_first:
+            self._receipt_at = now + _RECEIPT_S
+        elif now >= self._receipt_at:
+            self._receipt_at = now + _RECEIPT_S
+            self.post(encode(p.RECEIVING, part_bytes, 0, b""))
+
+    def _flush(self) -> None:
+        self.moved_at = time.monotonic()
+        super()._flush()
 
     def close(self) -> None:
         super().close()
@@ -51,9 +66,14 @@ class _Client(Connection):
     def _serve(self, frames: list[Frame]) -> None:
         if len(frames) > 1 or self.channel.unsent:
             raise CorruptFrame("a request came before the last reply was taken")
-        _, _, number, payload = frames[0]
+        kind, size_bytes, number, payload = frames[0]
         self._parsed_bytes += HEADER_BYTES + len(payload)
-        state, now = self._server._state, time.monotonic()
+        server, state, now = self._server, self._server._state, time.monotonic()
+        server._room.pop(self, None)
+        if kind == p.RESERVE:
+            if has_room := server._has_room(size_bytes := min(size_bytes, HEADER_BYTES + MAX_PAYLOAD_BYTES)):
+                server._room[self], self.moved_at = size_bytes, now
+            return self.post(encode(p.OK if has_room else p.AGAIN, 0, number, b""))
         if expiry := state.handle(self.id, number, payload, now):
             self._loop.after(expiry - now, lambda: state.expire(self.id, expiry))
 
@@ -71,12 +91,13 @@ class StoreServer:
         limits: Limits = Limits(),  # noqa: B008 (immutable)
     ) -> None:
         self.loop, self.generation, self._other_routes, self._limits = loop, generation, other_routes, limits
-        self._state = State(self._send, limits)
+        self._state = State(self._send, limits, self._has_room)
         self._clients: dict[int, _Client] = {}
-        self._buffered: dict[_Client, int] = {}
-        self._buffered_bytes = self._replies = 0
+        self._room: dict[_Client, int] = {}
+        """The bytes that each client with a large request or reply in transit has of the budget."""
+        self._replies = 0
         Acceptor(loop, listener, secret, self._admit)
-        Acceptor(loop, listen_nearby(nearby_name(generation)), secret, self._admit)
+        Acceptor(loop, listen_nearby(p.nearby_name(generation)), secret, self._admit)
 
     def end(self, cause: Cause) -> None:
         """From now on every waiter, request and handshake gets the first cause that was given."""
@@ -90,9 +111,9 @@ class StoreServer:
             return Answer(self.generation, ended=self._state.ended), None
         if admit := self._other_routes.get(hello.route):
             return admit(hello)
-        if hello.route != ROUTE:
+        if hello.route != p.ROUTE:
             return Answer(refusal=f"it is a store, and does not serve {hello.route[:64]!r}"), None
-        previous = unpack(hello.body, RESUME) if hello.body else 0
+        previous = unpack(hello.body, p.RESUME) if hello.body else 0
         if previous not in self._clients and len(self._clients) >= self._limits.connections:
             return Answer(
                 refusal=f"the store is at its limit of {self._limits.connections} connections"
@@ -104,27 +125,27 @@ class StoreServer:
             self._drop(superseded)
         client = _Client(self, stream, self._state.attach(previous))
         self._clients[client.id] = client
-        client.post(encode(WELCOME, 0, client.id, b""))
+        client.post(encode(p.WELCOME, 0, client.id, b""))
 
     def _send(self, client: int, number: int, reply: Reply) -> None:
         asker = self._clients[client]
         others = (self._replies - asker.replies_then) & _DETAIL_MASK
         asker.replies_then = self._replies = self._replies + 1
         asker.post(encode(reply[0], others, number, reply[1]))
+        if len(asker.channel.unsent) > p.SMALL_BYTES:
+            self._room[asker], asker.moved_at = len(asker.channel.unsent), time.monotonic()
 
-    def _account(self, client: _Client) -> None:
-        size_bytes = client.buffered_bytes
-        self._buffered_bytes += size_bytes - self._buffered.get(client, 0)
-        self._buffered[client] = size_bytes
-        if not size_bytes:
-            del self._buffered[client]
-            return
-        while self._buffered_bytes > self._limits.buffered_bytes:
-            self._drop(next(iter(self._buffered)))
+    def _has_room(self, size_bytes: int) -> bool:
+        while self._room and sum(self._room.values()) + size_bytes > self._limits.buffered_bytes:
+            stillest = min(self._room, key=lambda client: client.moved_at)
+            if time.monotonic() - stillest.moved_at < _STOPPED_S:
+                return False
+            self._drop(stillest)
+        return True
 
     def _drop(self, client: _Client) -> None:
         client.close()
-        self._account(client)
+        self._room.pop(client, None)
         del self._clients[client.id]
         self._state.detach(client.id)
 

@@ -2,9 +2,10 @@
 
 - A client id is issued here and never issued again, so a dropped record cannot come back empty.
 - A write runs only if its number is above every earlier write's from that client. The latest one's
-  reply is saved, and a repeat gets that reply or a refusal.
+  reply is saved for a repeat. A long reply means that nothing changed, so its repeat is told to ask again.
 - A refused request changes nothing.
-- Values, records, saved replies and waiters each have a bound.
+- A wait is a series of requests. Deleted keys are remembered, so that it misses none between two of them.
+- Values, records and deleted keys each have a bound, and a waiter holds one key and a byte for each other.
 """
 
 from __future__ import annotations
@@ -30,14 +31,16 @@ _SMALL_REPLY_BYTES = 256
 _WRITES = frozenset(p.Write.__subclasses__())
 _LEAST_COUNT, _GREATEST_COUNT = p.COUNTER_RANGE[0], p.COUNTER_RANGE[-1]
 _FORGOTTEN = p.REFUSED, _encode(p.FORGOTTEN)
+_AGAIN = p.AGAIN, b""
+_RETIRED = 1 << 64
+"""Above every request's number."""
 
 
 class Limits(NamedTuple):
-    """Saved replies and absent clients are remembered for retries. A retry past those limits is refused."""
+    """Absent clients are remembered for retries, and deleted keys for waits. Past that, those are refused."""
 
     stored_bytes: int = 1 << 30
-    waiting_bytes: int = 128 << 20
-    saved_reply_bytes: int = 64 << 20
+    deleted_bytes: int = 128 << 20
     absent_clients: int = 16384
     connections: int = 4096
     buffered_bytes: int = 512 << 20
@@ -50,9 +53,15 @@ class _Record(msgspec.Struct, gc=False):
 
 class _Waiter(msgspec.Struct):
     number: int
-    missing: dict[str, None]
+    key: str
+    index: int
+    seen: bytearray
+    since: int
     expiry: float
-    size_bytes: int
+
+
+class _NoRoom(Exception):
+    pass
 
 
 def _key_bytes(key: str) -> int:
@@ -62,10 +71,18 @@ def _key_bytes(key: str) -> int:
 
 
 class State:
-    """Gives every reply to `send(client, number, reply)`, which must not call back in."""
+    """Gives every reply to `send(client, number, reply)`, which must not call back in.
 
-    def __init__(self, send: Callable[[int, int, Reply], None], limits: Limits) -> None:
-        self._send, self._limits = send, limits
+    `has_room` is asked about each large reply before it is made. It may detach other clients.
+    """
+
+    def __init__(
+        self,
+        send: Callable[[int, int, Reply], None],
+        limits: Limits,
+        has_room: Callable[[int], bool] = lambda _: True,
+    ) -> None:
+        self._send, self._limits, self._has_room = send, limits, has_room
         self.values: dict[str, bytes] = {}
         self.ended: Cause | None = None
         self._last_client = 0
@@ -73,12 +90,14 @@ class State:
         """The last text that `add` wrote and its number, which saves parsing a counter that is in demand."""
         self._records: dict[int, _Record] = {}
         self._absent: OrderedDict[int, None] = OrderedDict()
-        self._large_replies: dict[int, int] = {}
+        self._deleted: OrderedDict[str, int] = OrderedDict()
+        """For each key, the number of its latest deletion. Those up to `_forgotten_deletions` are gone."""
+        self._deletions = self._forgotten_deletions = 0
         self._waiters: dict[int, _Waiter] = {}
         self._waiting_on: dict[str, set[int]] = {}
-        self.stored_bytes = self.waiting_bytes = self.saved_reply_bytes = 0
+        self.stored_bytes = self.deleted_bytes = 0
         self._operations: dict[type, Callable[[Any], object]] = {
-            p.Get: lambda request: self.values[request.key],
+            p.Get: lambda request: self._with_room(self.values[request.key]),
             p.MultiGet: self._multi_get,
             p.NumKeys: lambda _: len(self.values),
             p.Set: lambda request: self._put(request.items.items()),
@@ -86,6 +105,7 @@ class State:
             p.CompareSet: self._compare_set,
             p.Append: self._append,
             p.Delete: self._delete,
+            p.Retire: self._retire,
         }
 
     def attach(self, client: int) -> int:
@@ -104,7 +124,6 @@ class State:
         if len(self._absent) > self._limits.absent_clients:
             oldest = self._absent.popitem(last=False)[0]
             self._unpark(oldest)
-            self.saved_reply_bytes -= self._large_replies.pop(oldest, 0)
             del self._records[oldest]
 
     def handle(self, client: int, number: int, payload: bytes, now: float) -> float | None:
@@ -141,6 +160,8 @@ class State:
             return p.MISSING, _encode(error.args[0])
         except Refused as error:
             return p.REFUSED, _encode(str(error))
+        except _NoRoom:
+            return _AGAIN
 
     def _write(self, client: int, number: int, request: p.Write) -> Reply:
         record = self._records.get(client)
@@ -149,26 +170,28 @@ class State:
         if number == record.number:
             return record.reply
         record.number = number
-        record.reply = reply = self._run(request)
-        if client in self._large_replies:
-            self.saved_reply_bytes -= self._large_replies.pop(client)
-        if len(reply[1]) > _SMALL_REPLY_BYTES:
-            self._charge_reply(client, len(reply[1]))
+        reply = self._run(request)
+        record.reply = reply if len(reply[1]) <= _SMALL_REPLY_BYTES else _AGAIN
         return reply
 
-    def _charge_reply(self, client: int, size_bytes: int) -> None:
-        self._large_replies[client] = size_bytes
-        self.saved_reply_bytes += size_bytes
-        while self.saved_reply_bytes > self._limits.saved_reply_bytes:
-            oldest = next(iter(self._large_replies))
-            self.saved_reply_bytes -= self._large_replies.pop(oldest)
-            self._records[oldest].reply = _FORGOTTEN
+    def _retire(self, request: p.Retire) -> None:
+        if record := self._records.get(request.client):
+            record.number, record.reply = _RETIRED, _FORGOTTEN
+
+    def _need_room(self, size_bytes: int) -> None:
+        if size_bytes > p.SMALL_BYTES and not self._has_room(size_bytes):
+            raise _NoRoom
+
+    def _with_room(self, value: bytes) -> bytes:
+        self._need_room(len(value))
+        return value
 
     def _multi_get(self, request: p.MultiGet) -> list[bytes]:
         values = [self.values[key] for key in request.keys]
         size_bytes = sum(map(len, values)) + 5 * (len(values) + 1)  # msgpack's longest prefix
         if size_bytes > MAX_PAYLOAD_BYTES:
             raise Refused(f"a reply of {size_bytes} bytes is over the store's limit of {MAX_PAYLOAD_BYTES}")
+        self._need_room(size_bytes)
         return values
 
     def _put(self, items: Iterable[tuple[str, bytes]]) -> None:
@@ -186,11 +209,10 @@ class State:
         self.stored_bytes = total_bytes
         for key, value in items:
             values[key] = value
-            for client in self._waiting_on.pop(key, ()):
-                missing = self._waiters[client].missing
-                del missing[key]
-                if not missing:
-                    self._release(client)
+            for client in [*self._waiting_on.get(key, ())]:
+                waiter = self._waiters[client]
+                waiter.seen[waiter.index] = True
+                self._release(client)
 
     def _add(self, request: p.Add) -> int:
         key, (known_text, total) = request.key, self._last_counter
@@ -213,7 +235,7 @@ class State:
     def _compare_set(self, request: p.CompareSet) -> tuple[bool, bytes | None]:
         current = self.values.get(request.key)
         if current != request.expected:
-            return False, current
+            return False, current and self._with_room(current)
         self._put(((request.key, request.desired),))
         return True, None
 
@@ -221,38 +243,51 @@ class State:
         self._put(((request.key, self.values.get(request.key, b"") + request.value),))
 
     def _delete(self, request: p.Delete) -> bool:
-        old = self.values.pop(request.key, None)
-        if old is not None:
-            self.stored_bytes -= _key_bytes(request.key) + len(old)
-        return old is not None
+        key, deleted = request.key, self._deleted
+        if (old := self.values.pop(key, None)) is None:
+            return False
+        self.stored_bytes -= _key_bytes(key) + len(old)
+        if not deleted.pop(key, 0):
+            self.deleted_bytes += _key_bytes(key)
+        deleted[key] = self._deletions = self._deletions + 1
+        while self.deleted_bytes > self._limits.deleted_bytes:
+            oldest, self._forgotten_deletions = deleted.popitem(last=False)
+            self.deleted_bytes -= _key_bytes(oldest)
+        return True
+
+    def _have_existed(self, keys: list[str], since: int | None) -> bytearray:
+        values, deleted = self.values, self._deleted
+        if since is None or since >= self._deletions:
+            return bytearray(map(values.__contains__, keys))
+        seen = bytearray(key in values or deleted.get(key, 0) > since for key in keys)
+        if since < self._forgotten_deletions and not all(seen):
+            raise Refused(
+                f"{self._deletions - since} keys were deleted while this wait was away from the store, which"
+                " is too many to tell whether its own were among them. Wait again, or delete keys later"
+            )
+        return seen
 
     def _wait(self, client: int, number: int, request: p.Wait, now: float) -> float | None:
         parked = self._waiters.get(client)
         if parked and parked.number >= number:
             return None
         self._unpark(client)
-        missing = dict.fromkeys(key for key in request.keys if key not in self.values)
-        size_bytes = sum(map(_key_bytes, missing))
-        if not missing or not request.hold_s:
-            self._send(client, number, (p.OK, _encode(list(missing))))
+        seen = self._have_existed(request.keys, request.since)
+        if (index := seen.rfind(False)) < 0 or not request.hold_s:
+            self._send(client, number, (p.OK, _encode((self._deletions, seen))))
             return None
-        if self.waiting_bytes + size_bytes > self._limits.waiting_bytes:
-            raise Refused(f"too many keys are awaited: the limit is {self._limits.waiting_bytes} bytes")
-        self.waiting_bytes += size_bytes
-        self._waiters[client] = waiter = _Waiter(number, missing, now + request.hold_s, size_bytes)
-        for key in missing:
-            self._waiting_on.setdefault(key, set()).add(client)
-        return waiter.expiry
+        _key_bytes(key := request.keys[index])
+        self._waiters[client] = _Waiter(number, key, index, seen, self._deletions, now + request.hold_s)
+        self._waiting_on.setdefault(key, set()).add(client)
+        return now + request.hold_s
 
     def _release(self, client: int) -> None:
         waiter = self._waiters[client]
         self._unpark(client)
-        self._send(client, waiter.number, (p.OK, _encode(list(waiter.missing))))
+        self._send(client, waiter.number, (p.OK, _encode((waiter.since, waiter.seen))))
 
     def _unpark(self, client: int) -> None:
         if waiter := self._waiters.pop(client, None):
-            self.waiting_bytes -= waiter.size_bytes
-            for key in waiter.missing:
-                self._waiting_on[key].remove(client)
-                if not self._waiting_on[key]:
-                    del self._waiting_on[key]
+            self._waiting_on[waiter.key].remove(client)
+            if not self._waiting_on[waiter.key]:
+                del self._waiting_on[waiter.key]

@@ -18,6 +18,7 @@ from oarlock._io import tls
 from oarlock._io.handshake import announce, listen, split_address
 from oarlock._io.secret import load_secret
 from oarlock._os.cpu_limits import usable_cores
+from oarlock._os.reserves import raise_descriptor_limit
 from oarlock._protocol.agent import DEFAULT_PORT
 from oarlock._store.server import serve
 from oarlock._version import VERSION
@@ -94,6 +95,7 @@ def store(
     address: Annotated[str, typer.Option("--listen", help="Where clients connect.")] = "127.0.0.1:7421",
 ) -> None:
     """Runs a store by itself, for programs that need only to rendezvous."""
+    raise_descriptor_limit()
     with contextlib.suppress(KeyboardInterrupt):
         listener = _listen(address)
         announce("store", listener)

@@ -1,0 +1,103 @@
+"""Load and slowness within the store's limits cost time, and nothing else."""
+
+import contextlib
+import os
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import oarlock
+from oarlock._store import client, connection
+from tests.support import proxy
+from tests.support.store import StoreProcess
+
+
+@pytest.fixture
+def dials(monkeypatch):
+    made, dial = [], connection.dial
+    monkeypatch.setattr(connection, "dial", lambda *how: made.append(how) or dial(*how))
+    return made
+
+
+@pytest.mark.parametrize("direction", ["get", "set"])
+def test_transfers_past_the_budget_take_turns_and_none_is_cut_off(direction, dials, monkeypatch):
+    monkeypatch.setattr(connection, "_OVERDUE_S", 60)
+    value, together = os.urandom(8 << 20), threading.Barrier(16)
+
+    def transfer(store):
+        together.wait(60)
+        return store.get("k") == value if direction == "get" else store.set("k", value) is None
+
+    with StoreProcess(buffered_bytes=17 << 20) as server, ThreadPoolExecutor(16) as pool:
+        stores = [server.client(timeout_s=60) for _ in range(16)]
+        stores[0].set("k", value)
+        dials.clear()
+        assert all(pool.map(transfer, stores))
+    assert len(dials) < 4  # A client that gets no processor time for seconds does lose its turn.
+
+
+def test_threads_that_meet_again_and_again_keep_their_connections_until_they_stop(dials, monkeypatch):
+    def meet(step):
+        if store.add(f"count/{step}", 1) == 24:
+            store.set(f"all/{step}", b"")
+        store.wait([f"all/{step}"], 60)
+
+    monkeypatch.setattr(client, "_IDLE_S", 600)
+    with StoreProcess() as server, server.client(timeout_s=60) as store, ThreadPoolExecutor(24) as pool:
+        dials.clear()
+        for step in range(20):
+            list(pool.map(meet, [step] * 24))
+        assert len(dials) < 48
+        monkeypatch.setattr(client, "_IDLE_S", 0)
+        store.num_keys()
+        assert len(store._idle) == 8
+
+
+def test_a_crowd_may_each_wait_for_the_most_keys():
+    keys = [f"{index:01000}" for index in range(4096)]
+    with StoreProcess() as server, server.client(timeout_s=60) as store, ThreadPoolExecutor(32) as pool:
+        waits = [pool.submit(store.wait, keys, 120) for _ in range(32)]
+        time.sleep(1.5)
+        assert not any(each.done() for each in waits)
+        store.multi_set(dict.fromkeys(keys, b""))
+        assert [each.result() for each in waits] == [None] * 32
+
+
+def test_the_store_holds_a_wait_for_less_than_its_client_will_bear(monkeypatch):
+    holds_s = []
+    with StoreProcess() as server:
+        store = server.client(generation=server.generation, timeout_s=0.4)
+        exchange = server.client()._exchange
+        monkeypatch.setattr(store, "_exchange", lambda wait: holds_s.append(wait.hold_s) or exchange(wait))
+        with pytest.raises(TimeoutError):
+            store.wait(["never"], 2)
+    assert max(holds_s) == 0.1
+
+
+@pytest.mark.long
+def test_a_write_lands_over_a_link_that_is_slow_and_steady():
+    value = os.urandom(2 << 20)
+    with StoreProcess() as server, proxy.Proxy(server.address) as link:
+        store = server.client(link.address)
+        link.piece_bytes = lambda: 10_000
+        link.crawl(120, 250_000)
+        store.set("k", value)
+        assert server.client().get("k") == value
+
+
+def test_a_standalone_store_under_a_hard_descriptor_limit_names_it():
+    command = ["sh", "-c", 'ulimit -n 64; exec "$0" -m oarlock store --listen 127.0.0.1:0', sys.executable]
+    with (
+        subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as server,
+        contextlib.ExitStack() as stack,
+    ):
+        stack.callback(server.kill)
+        first = stack.enter_context(oarlock.Store(address := server.stdout.readline().split()[-1]))
+        with pytest.raises(oarlock.ResourceExhausted, match="RLIMIT_NOFILE"):
+            for _ in range(64):
+                stack.enter_context(oarlock.Store(address))
+        assert first.add("n", 1) == 1
