@@ -143,6 +143,7 @@ def test_exit_functions_run_after_other_threads_have_ended():
         "from oarlock import _compat\n"
         "atexit.register(os.write, 1, b'b')\n"
         "threading.Timer(0.1, os.write, [1, b'a']).start()\n"
+        "_compat.join_threads()\n"
         "_compat.run_exit_functions()\n"
         "os._exit(0)"
     )

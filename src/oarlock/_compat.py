@@ -237,10 +237,20 @@ class Finalizer(weakref.finalize):  # type: ignore[type-arg]
     _exitfunc = weakref.finalize._exitfunc  # type: ignore[attr-defined]
 
 
-def run_exit_functions() -> None:
-    """Joins non-daemon threads and runs `atexit` functions, as the interpreter does first when it exits."""
-    threading._shutdown()  # type: ignore[attr-defined]
-    atexit._run_exitfuncs()
+def join_threads() -> None:
+    """Waits for non-daemon threads, as the interpreter does first when it exits. It then does not again."""
+    join, threading._shutdown = threading._shutdown, lambda: None  # type: ignore[attr-defined]
+    join()
+
+
+run_exit_functions = atexit._run_exitfuncs
+
+
+def run_as_main(module: str, *, sets_argv: bool) -> None:
+    """What `python -m` calls. Unlike `runpy.run_module`, it uses the real `__main__`, and leaves it there."""
+    import runpy
+
+    runpy._run_module_as_main(module, sets_argv)  # type: ignore[attr-defined]
 
 
 def log_level_cache() -> dict[object, bool]:

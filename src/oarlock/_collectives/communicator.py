@@ -64,7 +64,14 @@ def break_off(health: StreamHealth, what: str, error: BaseException) -> NoReturn
     if isinstance(error, ChannelError):
         how = "got damaged data" if isinstance(error, CorruptFrame) else "lost its link"
         health.fail(f"{how} in {what}: {error}")
-    health.fail(f"broke off {what}:\n{''.join(traceback.format_exception(error))}", CollectiveMismatch)
+    try:
+        health.fail(f"broke off {what}:\n{''.join(traceback.format_exception(error))}", CollectiveMismatch)
+    except SessionEnded:
+        if isinstance(
+            error, KeyboardInterrupt | SystemExit
+        ):  # A signal, for which a script may save its work.
+            raise error from None
+        raise
 
 
 class Resources:

@@ -15,7 +15,7 @@ from oarlock._io.channel import Channel
 from oarlock._io.frames import Frame, encode
 from oarlock._io.loop import Connection, Loop
 from oarlock._os.threads import start_thread
-from oarlock._protocol.output import DROPPED, FINISHED, MAX_WAITING_BYTES, READING, STALL_S, STOPPED
+from oarlock._protocol.output import DROPPED, EXITED, FINISHED, MAX_WAITING_BYTES, READING, STALL_S, STOPPED
 from oarlock.errors import ResourceExhausted
 
 _MAX_LINE_BYTES = 1 << 16
@@ -33,6 +33,8 @@ class Output:
         self._partial: dict[tuple[int, int], bytes] = {}
         self.stopped_ranks: set[int] = set()
         """The first rank of each host whose relay has said that its workers start no more commands."""
+        self.exit_codes: dict[int, int] = {}
+        """By rank, of the workers that have gone."""
         self._links = [self._connect(stream) for stream in streams]
         self._running, self._heard = set(self._links), threading.Event()
         self._holding_back, self._reassured_at = False, 0.0
@@ -67,6 +69,8 @@ class Output:
             elif kind == STOPPED:
                 self.stopped_ranks.add(rank)
                 self._running.discard(link)
+            elif kind == EXITED:
+                self.exit_codes[rank] = int(bytes(data))
             elif kind == DROPPED:
                 self.dropped_bytes += number
                 self._report_dropped()
@@ -132,6 +136,11 @@ class Output:
             if not self._heard.wait(_QUIET_S) and after_fault:
                 break
             self._heard.clear()
+
+    @property
+    def is_finished(self) -> bool:
+        """Whether no host has more to say."""
+        return not self._thread.is_alive()
 
     def wait_for_exit(self, timeout_s: float) -> None:
         """Waits until every host's workers have exited, and then while a reader takes their output."""

@@ -8,6 +8,7 @@ The memory has no name, and goes when its last process does. Rows that are never
 
 from __future__ import annotations
 
+import enum
 import os
 from typing import Any
 
@@ -20,7 +21,7 @@ from oarlock._os.silence import Silence
 from oarlock._protocol.commands import MAX_STREAMS
 from oarlock._protocol.health import CollectiveCounts, Lease, StreamReport, Wait, WorkerReport, total_times_s
 from oarlock._protocol.spec import Node
-from oarlock._protocol.timing import KILL_AFTER_S, PING_S, now_ns
+from oarlock._protocol.timing import KILL_AFTER_S, PING_S, SCRIPT_EXIT_S, now_ns
 from oarlock.errors import Cause, CorruptFrame
 
 # Words of the head.
@@ -46,6 +47,16 @@ _PAIRS = 48
 
 _HEAD_BYTES, _CAUSE_BYTES = 128, 1 << 16
 _CAUSE, _SUSPECT, _WAITS = decoder_for(Cause), decoder_for(Cause | None), decoder_for(list[Wait])
+
+
+class ScriptStage(enum.IntEnum):
+    """The values of `RUNS_ALONE` under `oarlock run`. In a session it is zero."""
+
+    RUNNING = 1
+    IN_EXIT_HANDLERS = 2
+    FINISHED = 3
+    FROZEN = 4
+    """It has called `os._exit(0)`, and its process stays only so that the others can go on."""
 
 
 def _write_note(space: memoryview, message: object) -> bool:
@@ -237,7 +248,16 @@ class StatusTable:
     def revoke(self, cause: Cause) -> None:
         """Stops the whole host's commands. A worker does this too, in case the relay cannot."""
         self.head[_RUN_UNTIL_NS] = 0
-        self.head[EXIT_AT_NS] = now_ns() + int((max(KILL_AFTER_S, cause.exit_grace_s) + PING_S) * 1e9)
+        self.head[EXIT_AT_NS] = now_ns() + int((self.exit_grace_s(cause) + PING_S) * 1e9)
+
+    def exit_grace_s(self, cause: Cause | None) -> float:
+        """How long this host's workers may take to exit."""
+        least_s = SCRIPT_EXIT_S if any(row.words[RUNS_ALONE] for row in self.rows) else KILL_AFTER_S
+        return max(least_s, cause.exit_grace_s if cause else 0)
+
+    def exit_left_s(self, cause: Cause | None) -> float:
+        """What remains of that, for a worker that may have seen the end late."""
+        return max(0, min(self.exit_grace_s(cause), (self.head[EXIT_AT_NS] - now_ns()) / 1e9 - PING_S))
 
     def end(self, cause: Cause) -> None:
         _write_note(self._cause, cause)

@@ -114,7 +114,7 @@ class StreamHealth:
 
     def allow_stall(self, timeout_s: float) -> None:
         """Lets others wait for this stream for `timeout_s`, if that is longer than the session allows."""
-        self.words[STALL_NS] = int(min(timeout_s * 1e9, _FOREVER_NS))
+        self.words[STALL_NS] = max(self.words[STALL_NS], int(min(timeout_s * 1e9, _FOREVER_NS)))
 
     # The lease.
 

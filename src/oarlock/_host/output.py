@@ -17,7 +17,7 @@ from oarlock._io.byte_stream import ByteStream
 from oarlock._io.channel import Channel
 from oarlock._io.frames import encode
 from oarlock._io.loop import Connection, Loop
-from oarlock._protocol.output import DROPPED, FINISHED, MAX_WAITING_BYTES, STALL_S, STOPPED, TEXT
+from oarlock._protocol.output import DROPPED, EXITED, FINISHED, MAX_WAITING_BYTES, STALL_S, STOPPED, TEXT
 
 _BACKLOG_BYTES = 1 << 20
 _CHECK_S = 0.1
@@ -125,6 +125,10 @@ class OutputSender:
         """Adds a line to a worker's standard error."""
         if self._link:
             self._link.post(encode(TEXT, rank, 2, f"oarlock: {text}\n".encode()))
+
+    def report_exit(self, rank: int, code: int) -> None:
+        if self._link:
+            self._link.post(encode(EXITED, rank, 0, b"%d" % code))
 
     def report_stopped(self, first_rank: int) -> None:
         """On this link, which is the last that the controller reads, and behind all that was printed."""

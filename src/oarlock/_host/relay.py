@@ -26,7 +26,7 @@ from oarlock._os.memfd import memory_file
 from oarlock._os.reserves import out_of_descriptors, run_through_shortages, shortage, spare_descriptors
 from oarlock._protocol.agent import RankTimes
 from oarlock._protocol.health import Ended
-from oarlock._protocol.timing import KILL_AFTER_S, PING_S
+from oarlock._protocol.timing import PING_S
 from oarlock.errors import Cause, ChannelError, HostLost, LinkFailed, OutOfResources
 
 _WHO = "its relay"
@@ -153,7 +153,7 @@ class Relay:
         self._commands.stop()
         self._commands.tell_controller(Ended(cause))
         self._start.report_ending(cause)
-        self._pool.shut_down(max(KILL_AFTER_S, cause.exit_grace_s), self._loop.stop)
+        self._pool.shut_down(self._table.exit_grace_s(cause), self._loop.stop)
 
     def _report_times(self) -> None:
         """For the agent's metrics."""

@@ -21,6 +21,7 @@ from oarlock._health.status_table import JOINED, PID, Row, StatusTable
 from oarlock._host.output import OutputSender
 from oarlock._host.processes import Forwarder, describe_exit, fork
 from oarlock._host.relay_start import RelayStart
+from oarlock._host.script_signals import ScriptSignals
 from oarlock._host.stacks import StackReader
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.fd_passing import FdSocket
@@ -57,6 +58,7 @@ class WorkerPool:
         self.started = 0
         self._output = OutputSender(loop)
         self.stacks = StackReader(loop, self._ask_for_stacks)
+        self._scripts = ScriptSignals(loop, table, self._ranks)
         self._on_gone: Callable[[], object] | None = None
         adopt_orphans()
 
@@ -138,6 +140,9 @@ class WorkerPool:
             self._output.attach(stream)
         elif hello.route == "stack":
             self.stacks.read(hello.rank, send_stacks)
+        elif hello.route == "signal":
+            self._scripts.pass_on(hello.body)
+            stream.close()
         else:
             self.forwarders[hello.rank].forward(hello, stream)
 
@@ -154,7 +159,8 @@ class WorkerPool:
         """
         rows = self._helpers.pop(pid, [])
         self._ranks.update((row.words[PID], row.rank) for row in rows if row.words[PID])
-        rank = self._ranks.pop(pid, None)
+        if (rank := self._ranks.pop(pid, None)) is not None:
+            self._output.report_exit(rank, 0 if self._scripts.has_exited_at_once(rank) else code)
         self._finish_if_empty()
         if rows and code:
             if code > 1:
@@ -166,6 +172,7 @@ class WorkerPool:
         """Gives workers whose lease has ended `grace_s` to exit. Calls back once their output is sent."""
         self._on_gone = on_gone
         self._output.report_stopped(self._table.node.first)
+        self._scripts.stop()
         self._loop.after(grace_s, lambda: self._kill(grace_s))
         self._loop.after(grace_s + KILL_AFTER_S, on_gone)
         self._loop.after(0, self._finish_if_empty)
@@ -176,7 +183,8 @@ class WorkerPool:
             self._output.finish(on_gone)
 
     def _kill(self, grace_s: float) -> None:
-        for rank in self._ranks.values() if grace_s > KILL_AFTER_S else ():  # Only a clean close gives more.
+        is_close = grace_s > KILL_AFTER_S and not self._scripts.are_in_use
+        for rank in self._ranks.values() if is_close else ():
             self._output.say(rank, f"killed after {grace_s:.1f} s of exiting: give close a longer timeout_s")
         for pid in (*self._helpers, *self._ranks):
             with contextlib.suppress(ProcessLookupError):

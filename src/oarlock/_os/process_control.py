@@ -59,9 +59,9 @@ def move_heap_to_huge_pages() -> None:
                 )
 
 
-def exit_as_c_does() -> None:
+def exit_as_c_does(status: int) -> None:
     """Runs C's exit handlers and destructors, but nothing of Python's. No other thread gets the GIL."""
-    ctypes.PyDLL(None).exit(0)
+    ctypes.PyDLL(None).exit(status)
 
 
 def flush_c_streams() -> None:

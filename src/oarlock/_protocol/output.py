@@ -10,6 +10,8 @@ STOPPED = 36
 """The host's workers have lost their lease, and start no more commands. The detail is its first rank."""
 READING = 37
 """From a controller that is holding output back only because its own reader is slow."""
+EXITED = 40
+"""A worker has gone. The detail is its rank, and the payload its return code, as text."""
 
 MAX_WAITING_BYTES = 16 << 20
 STALL_S = 2.0

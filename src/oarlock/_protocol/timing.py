@@ -24,6 +24,8 @@ SLACK_S = END_S - DEFAULT_STALL_S
 """How much later the outer bound comes than a limit that is longer than the default."""
 KILL_AFTER_S = 1.0
 """How long survivors have to see the error before they are killed."""
+SCRIPT_EXIT_S = 30.0
+"""How long scripts have in place of that, as with torchrun."""
 ORPHAN_S = END_S + KILL_AFTER_S
 """When a relay has been silent for this long, its workers have had their error and their time to exit."""
 DEAD_RELAY_S = KILL_AFTER_S + 2 * PING_S

@@ -8,6 +8,7 @@ import logging
 import os
 import signal
 import socket
+import time
 from dataclasses import dataclass
 from typing import NoReturn
 
@@ -22,7 +23,6 @@ from oarlock._io.fd_passing import FdSocket
 from oarlock._os.threads import start_thread
 from oarlock._protocol.environment import LogLevels, set_log_levels
 from oarlock._protocol.spec import Member, Spec
-from oarlock._protocol.timing import KILL_AFTER_S
 from oarlock._torch import registration
 from oarlock._worker import preload, shutdown
 from oarlock._worker.inbox import Inbox
@@ -66,7 +66,7 @@ def run_worker(start: WorkerStart) -> NoReturn:
     try:
         health = start_health(spec, start.rank, start.table, start.relay, start.verdict_fd)
     except SessionEnded:
-        shutdown.exit_normally(KILL_AFTER_S)
+        shutdown.exit_normally(0)
     streams = None
     with contextlib.suppress(SessionEnded):
         try:
@@ -91,11 +91,9 @@ def run_worker(start: WorkerStart) -> NoReturn:
         except Exception as error:
             health.worker.end_if_exhausted(error, "go on" if health.words[JOINED] else "start")
             raise
-    cause = health.cause
-    grace_s = max(KILL_AFTER_S, cause.exit_grace_s if cause else 0)
-    if streams:
-        streams.join(grace_s / 4)
-    shutdown.exit_normally(grace_s)
+    deadline = shutdown.threads_deadline(start.table.exit_left_s(health.cause))
+    streams_stopped = not streams or streams.join(deadline - time.monotonic())
+    shutdown.exit_normally(0 if shutdown.join_threads(deadline) and streams_stopped else os.EX_TEMPFAIL)
 
 
 def _set_up_interpreter(start: WorkerStart) -> None:

@@ -18,8 +18,10 @@ import signal
 import socket
 import sys
 import threading
+import time
+import types
 import weakref
-from collections.abc import Set
+from collections.abc import Callable, Set
 from importlib.machinery import ExtensionFileLoader
 from typing import Any, NoReturn
 
@@ -28,6 +30,10 @@ from oarlock._codec.decoder import release_classes
 from oarlock._os.process_control import exit_as_c_does, flush_c_streams
 from oarlock._protocol import commands
 
+_AFTER_THREADS_S = 1.0
+"""Kept for `atexit` functions and finalizers."""
+_ALARM_AGAIN_S = 0.1
+"""In case another thread gets the signal."""
 _BUFFERED_FILES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
 _HOLD_NO_DATA = frozenset({io.BufferedReader, io.FileIO, io.BytesIO, io.StringIO, socket.socket})
 """Their finalizers do no more than the kernel does at an exit."""
@@ -92,8 +98,32 @@ def flush_files() -> None:
     flush_c_streams()
 
 
+class _AfterCollection:
+    """Frees the globals of `__main__`, if the teardown's collection has not.
+
+    Inherited frames keep modules such as `typing` alive, and so a script's classes in their caches.
+    Python next empties the modules that are left, newest first, which is when this is finalized.
+    """
+
+    holder = types.ModuleType("_oarlock_teardown")
+
+    def __init__(self) -> None:
+        self._id = id(getattr(sys.modules.get("__main__"), "__dict__", None))
+        ctypes.pythonapi.Py_IncRef(ctypes.py_object(self.holder))
+        vars(self.holder)["finalizer"], sys.modules[self.holder.__name__] = self, self.holder
+
+    def __del__(self, objects: Callable[[], list[Any]] = gc.get_objects) -> None:
+        for each in [each for each in objects() if id(each) == self._id and type(each) is dict]:
+            for name in reversed(list(each)) if each.get("__name__") == "__main__" else ():
+                if not str(name).startswith("__"):
+                    each[name] = None
+
+
 class _AfterExitHandlers:
     """`atexit` drops its handlers' arguments once all have run, those from before the fork included."""
+
+    def __init__(self, status: int) -> None:
+        self._status = status
 
     def __del__(self) -> None:
         # Flushed first, because the collector may close a file in a cycle before the buffer above it.
@@ -105,33 +135,44 @@ class _AfterExitHandlers:
             # The relay's objects stay referenced from this stack, so none closes a reused descriptor.
             gc.unfreeze()
             flush_files()  # Now those of preloaded modules too.
+            _AfterCollection()
         else:
             flush_files()
-            exit_as_c_does()
+            exit_as_c_does(self._status)
 
 
-def exit_normally(grace_s: float) -> NoReturn:
-    """Waits for threads for half of `grace_s` at most, so that one that never ends loses nobody's data."""
+def threads_deadline(left_s: float) -> float:
+    """Until when an exit that has `left_s` waits for threads. One that never ends must lose no data."""
+    return time.monotonic() + left_s - min(_AFTER_THREADS_S, left_s / 2)
+
+
+def join_threads(deadline: float) -> bool:
+    """Returns whether all that are not daemons have ended, and otherwise names them."""
 
     def stop_waiting(*_: object) -> None:
         signal.setitimer(signal.ITIMER_REAL, 0)
-        names = [each.name for each in threading.enumerate() if not each.daemon and each is not main]
-        raise TimeoutError(f"the worker is exiting without these threads: {', '.join(names)}")
+        if names := [each.name for each in threading.enumerate() if not each.daemon and each is not main]:
+            raise TimeoutError(f"the worker is exiting without these threads: {', '.join(names)}")
+        signal.setitimer(signal.ITIMER_REAL, _ALARM_AGAIN_S, _ALARM_AGAIN_S)
 
     main = threading.main_thread()
     signal.signal(signal.SIGALRM, stop_waiting)
-    atexit.register(id, _AfterExitHandlers())
-    atexit.register(signal.setitimer, signal.ITIMER_REAL, 0)
-    signal.setitimer(signal.ITIMER_REAL, grace_s / 2, 0.1)  # Again, in case another thread gets the signal.
+    try:
+        signal.setitimer(signal.ITIMER_REAL, max(deadline - time.monotonic(), _ALARM_AGAIN_S), _ALARM_AGAIN_S)
+        try:
+            _compat.join_threads()
+        finally:
+            signal.setitimer(signal.ITIMER_REAL, 0)
+    except BaseException as error:
+        with contextlib.suppress(Exception):
+            print(f"oarlock: {str(error) or repr(error)}", file=sys.stderr)
+        return False
+    return True
+
+
+def exit_normally(status: int) -> NoReturn:
+    """Takes as long as it needs, also for threads if they have not been joined."""
+    atexit.register(id, _AfterExitHandlers(status))
     # Raising `SystemExit` would unwind through the frames of the relay, from which this process was forked.
-    ctypes.pythonapi.Py_Exit(0)
+    ctypes.pythonapi.Py_Exit(status)
     raise AssertionError("Py_Exit returned")
-
-
-def run_exit_handlers() -> None:
-    """What Python does first when a script ends: joins its threads and runs its `atexit` functions.
-
-    For a command on the main thread, so that both can still use collectives.
-    """
-    _compat.run_exit_functions()
-    flush_files()

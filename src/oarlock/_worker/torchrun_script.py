@@ -1,25 +1,35 @@
 """Runs a script that was written for `torchrun` as one command, for `oarlock run`.
 
 A script that succeeds returns, and its worker stays until the others are done. A script that fails ends its
-worker's process with the script's exit status, which ends the generation as any death does.
+worker as Python would, with the script's exit status, which ends the generation as any death does. The relay
+sends scripts their signals (_host/script_signals.py).
 """
 
 from __future__ import annotations
 
+import builtins
 import contextlib
+import ctypes
+import functools
 import os
-import runpy
+import pkgutil
+import signal
 import socket
 import sys
-import threading
 import traceback
+import types
 from dataclasses import dataclass
-from typing import NoReturn
+from importlib.machinery import SourceFileLoader, SourcelessFileLoader
+from typing import Any, NoReturn
 
+from oarlock import _compat
 from oarlock._collectives.context import current
+from oarlock._health.status_table import RUNS_ALONE, STREAMS, ScriptStage
+from oarlock._health.stream_health import StreamHealth
 from oarlock._io.handshake import split_address
 from oarlock._torch import registration
-from oarlock._worker.shutdown import flush_files, run_exit_handlers
+from oarlock._worker.shutdown import exit_normally, flush_files
+from oarlock.errors import SessionEnded
 
 _exit_process = os._exit
 
@@ -46,15 +56,27 @@ def run_script(script: Script, restart_count: int) -> None:
         registration.on_new_group(lambda timeout: health.allow_stall(timeout.total_seconds()))
     if not script.keep_gloo:
         registration.replace_gloo(on_first_use=_announce)
-    os._exit = _exit
-    status = 0
-    with contextlib.suppress(_ExitAtOnce):
-        status = _run(script)
-        run_exit_handlers()
+    os._exit = functools.partial(_exit, health)
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    status = _run(script, health)
+    # Within the command, so that threads and exit handlers can use collectives.
+    try:
+        _compat.join_threads()
+    except BaseException:
+        traceback.print_exc()
+    _enter(ScriptStage.IN_EXIT_HANDLERS, health)
+    _compat.run_exit_functions()
     flush_files()
     if status or not health.is_original:
-        _exit_process(status)
+        _enter(ScriptStage.FINISHED, health)
+        exit_normally(status)
     streams.finish()
+    _enter(ScriptStage.FINISHED, health)
+
+
+def _enter(stage: ScriptStage, health: StreamHealth) -> None:
+    if health.is_original:
+        health.words[RUNS_ALONE] = stage
 
 
 def _torchrun_variables(script: Script, restart_count: int) -> dict[str, str]:
@@ -89,39 +111,78 @@ def _announce() -> None:
         print("oarlock: CPU process groups use Oarlock in place of gloo (--gloo keeps gloo)", file=sys.stderr)
 
 
-def _exit(status: int) -> NoReturn:
-    """Scripts call `os._exit(0)` to skip a teardown that hangs. It must not count as a worker's death."""
-    if status == 0 and current().health.is_original and threading.current_thread() is threading.main_thread():
-        raise _ExitAtOnce
+def _exit(health: StreamHealth, status: int) -> NoReturn:
+    """Scripts call `os._exit(0)` to skip a teardown that hangs. It must not count as a worker's death.
+
+    So the command is shown as done, and the GIL is kept until the relay ends the process.
+    """
+    if status & 0xFF == 0 and health.is_original:
+        for file in (sys.stdout, sys.stderr):  # torchrun's are unbuffered.
+            with contextlib.suppress(Exception):
+                file.flush()
+        signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+        pause = ctypes.PyDLL(None).pause
+        with contextlib.suppress(SessionEnded):
+            health.words[RUNS_ALONE] = ScriptStage.FROZEN
+            health.finish(health.command)
+            health.begin_idle()
+            for stream in range(health.words[STREAMS].bit_length()):
+                health.table.row(health.rank, stream).show_waits([])
+            while True:
+                pause()
     _exit_process(status)
 
 
-class _ExitAtOnce(BaseException):
-    pass
-
-
-def _run(script: Script) -> int:
+def _run(script: Script, health: StreamHealth) -> int:
     """Does what the interpreter does with a script, and returns the exit status."""
-    sys.argv = [script.name, *script.arguments]
     try:
-        if script.is_module:
-            sys.path.insert(0, os.getcwd())
-            runpy.run_module(script.name, run_name="__main__", alter_sys=True)
-        else:
-            sys.path.insert(0, os.path.dirname(os.path.realpath(script.name)))
-            runpy.run_path(script.name, run_name="__main__")
-    except SystemExit as request:
+        try:
+            _run_as_main(script)
+        except SystemExit:
+            raise
+        except BaseException as error:
+            # Once the generation has ended, the controller says why, and that once.
+            if not (health.cause and isinstance(error, SessionEnded)):
+                _show(error)
+            return 128 + signal.SIGINT if isinstance(error, KeyboardInterrupt) else 1
+    except SystemExit as request:  # The script's, or its `excepthook`'s.
         if request.code is None or isinstance(request.code, int):
             return (request.code or 0) & 0xFF
         print(request.code, file=sys.stderr)
         return 1
-    except _ExitAtOnce:
-        raise
-    except BaseException as error:
-        current().health.check()  # If the generation has ended, the controller says why, once.
-        frames = error.__traceback__
-        while frames and frames.tb_frame.f_globals.get("__name__") in (__name__, "runpy"):
-            frames = frames.tb_next
-        traceback.print_exception(type(error), error, frames)
-        return 1
     return 0
+
+
+def _run_as_main(script: Script) -> None:
+    """The script stays `__main__`, since its threads and exit handlers may pickle its classes."""
+    sys.argv = [script.name, *script.arguments]
+    main = sys.modules["__main__"] = types.ModuleType("__main__")
+    vars(main).update(__builtins__=builtins, __annotations__={})
+    path = os.path.join(os.getcwd(), script.name)
+    if script.is_module:
+        sys.path.insert(0, os.getcwd())
+        _compat.run_as_main(script.name, sets_argv=True)
+    elif pkgutil.get_importer(path):  # A folder or a zip file.
+        sys.path.insert(0, path)
+        _compat.run_as_main("__main__", sets_argv=False)
+    else:
+        sys.path.insert(0, os.path.dirname(os.path.realpath(path)))
+        loader = (SourcelessFileLoader if path.endswith(".pyc") else SourceFileLoader)("__main__", path)
+        vars(main).update(__file__=path, __cached__=None, __loader__=loader)
+        if isinstance(loader, SourceFileLoader):  # Its `get_code` would cache the bytecode.
+            code: Any = compile(loader.get_data(path), path, "exec", dont_inherit=True)
+        else:
+            code = loader.get_code("__main__")
+        exec(code, vars(main))
+
+
+def _show(error: BaseException) -> None:
+    frames = error.__traceback__
+    while frames and frames.tb_frame.f_globals.get("__name__") in (__name__, _compat.__name__, "runpy"):
+        frames = frames.tb_next
+    try:
+        sys.excepthook(type(error), error.with_traceback(frames), frames)
+    except SystemExit:
+        raise
+    except BaseException:
+        traceback.print_exc()  # Both errors, since this one has the other as its context.

@@ -4,16 +4,15 @@ from __future__ import annotations
 
 import math
 import os
-import signal
-import sys
 from typing import Annotated
 
 import typer
 
 from oarlock._controller.placement.host_list import hosts_in_setting
 from oarlock._controller.session import MAX_WORKERS, Session
-from oarlock._worker.torchrun_script import Script, run_script
-from oarlock.errors import SessionEnded, WorkerLost
+from oarlock._worker.torchrun_script import Script
+from oarlock.cli.script_attempt import Attempt, StopRequest, report, say
+from oarlock.errors import SessionEnded
 
 SETTINGS = {"allow_interspersed_args": False}
 """Whatever follows the script's name is the script's."""
@@ -50,29 +49,26 @@ def run(
     if not module and not os.path.exists(script):
         raise FileNotFoundError(f"there is no script {script!r}")
     job = Script(script, arguments or [], module, gloo, stall_timeout_s is None, max_restarts)
-    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
+    stop = StopRequest()
     for restart_count in range(max_restarts + 1):
+        errors: list[BaseException] = []
         try:
-            with Session(
+            session = Session(
                 workers,
                 hosts=None if hosts is None else hosts_in_setting(hosts, "--hosts"),
                 name=os.path.basename(script),
                 preload=preload or [],
                 stall_timeout_s=SCRIPT_STALL_S if stall_timeout_s is None else stall_timeout_s,
                 command_timeout_s=math.inf,
-            ) as session:
-                session.call(run_script, job, restart_count).gather()
-            return
-        except SessionEnded as error:
-            status = _exit_status(error)
-            again = f"\noarlock: restart {restart_count + 1} of {max_restarts}" * (
-                restart_count < max_restarts
+                on_error=errors.append,
             )
-            print(f"oarlock: {error.cause}{again}", file=sys.stderr, flush=True)
-    raise typer.Exit(status)
-
-
-def _exit_status(error: SessionEnded) -> int:
-    """As a shell would give it for the first rank that failed."""
-    code = (error.returncode if isinstance(error, WorkerLost) else None) or 1
-    return code if code > 0 else 128 - code
+        except SessionEnded as error:
+            status = report(error)
+        else:
+            status = Attempt(session, errors, stop).run(job, restart_count)
+        if stop.number or not status:
+            break
+        if restart_count < max_restarts:
+            say(f"restart {restart_count + 1} of {max_restarts}")
+    if status := 128 + stop.number if stop.number else status:
+        raise typer.Exit(status)

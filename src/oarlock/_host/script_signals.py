@@ -1,0 +1,64 @@
+"""Sends the scripts of `oarlock run` the signals that torchrun would. The relay does, so it takes no GIL."""
+
+from __future__ import annotations
+
+import contextlib
+import os
+import signal
+from collections.abc import Mapping
+from pathlib import Path
+
+from oarlock._health.status_table import RUNS_ALONE, ScriptStage, StatusTable
+from oarlock._io.loop import Loop
+from oarlock._protocol.timing import KILL_AFTER_S
+
+
+class ScriptSignals:
+    """`ranks` are those of the living workers, by pid."""
+
+    def __init__(self, loop: Loop, table: StatusTable, ranks: Mapping[int, int]) -> None:
+        self._loop, self._table, self._ranks = loop, table, ranks
+        self._told: set[int] = set()
+        """A second signal could interrupt the saving that the first began."""
+
+    def _stage(self, rank: int) -> int:
+        return self._table.row(rank, 0).words[RUNS_ALONE]
+
+    @property
+    def are_in_use(self) -> bool:
+        return any(map(self._stage, self._table.node.ranks))
+
+    def has_exited_at_once(self, rank: int) -> bool:
+        return self._stage(rank) == ScriptStage.FROZEN
+
+    def pass_on(self, number: bytes) -> None:
+        """A signal that the command got."""
+        if len(number) == 1 and number[0] in signal.valid_signals():
+            for pid, rank in self._ranks.items():
+                if self._stage(rank) < ScriptStage.FINISHED:
+                    self._send(pid, number[0])
+
+    def stop(self, is_overdue: bool = False) -> None:
+        """At the generation's end. One that SIGTERM would kill first has the usual time to see its error."""
+        for pid, rank in self._ranks.items():
+            if (stage := self._stage(rank)) == ScriptStage.FROZEN:
+                self._send(pid, signal.SIGKILL)
+            elif (
+                stage == ScriptStage.RUNNING and pid not in self._told and (is_overdue or _catches_term(pid))
+            ):
+                self._send(pid, signal.SIGTERM)
+        if not is_overdue:
+            self._loop.after(KILL_AFTER_S, lambda: self.stop(is_overdue=True))
+
+    def _send(self, pid: int, number: int) -> None:
+        self._told.add(pid)
+        with contextlib.suppress(OSError):
+            os.kill(pid, number)
+
+
+def _catches_term(pid: int) -> bool:
+    try:
+        mask = Path(f"/proc/{pid}/status").read_bytes().partition(b"\nSigCgt:")[2].split()[0]
+    except (OSError, IndexError):
+        return False
+    return bool(int(mask, 16) >> (signal.SIGTERM - 1) & 1)

@@ -1,0 +1,226 @@
+"""Under `oarlock run` a script starts, gets signals and ends as it does under Python and torchrun."""
+
+import gzip
+import py_compile
+import signal
+import sys
+import textwrap
+import time
+import zipfile
+
+import pytest
+
+import oarlock
+from tests.support import sessions as rig
+from tests.support.processes import until
+
+RUN = "-m", "oarlock", "run"
+HEAD = """\
+import atexit, gzip, os, pathlib, pickle, signal, sys, threading, time
+rank = int(os.environ.get("RANK", 0))
+def note(name):
+    pathlib.Path(f"{name}{rank}").touch()
+def await_notes(*names):
+    while not all(map(os.path.exists, names)):
+        time.sleep(0.01)
+"""
+
+
+def start(folder, source, *options):
+    (folder / "s.py").write_text(HEAD + textwrap.dedent(source))
+    return rig.Program(sys.executable, *options, "s.py", cwd=folder)
+
+
+def finish(folder, source, *options):
+    with start(folder, source, *options) as program:
+        return program.finish(60)
+
+
+def notes(folder, name):
+    return sorted(path.name for path in folder.glob(f"{name}*"))
+
+
+@pytest.mark.parametrize("form", ["s.py", "./s.py", "s.pyc", "-m s", "app", "app.zip"])
+def test_a_script_sees_what_it_sees_under_python(tmp_path, form):
+    source = HEAD + textwrap.dedent("""
+        class Model:
+            size: int
+        def report():
+            print(type(pickle.loads(pickle.dumps(Model()))) is Model, flush=True)
+        print(__file__, sys.argv, sys.path[0], __package__, __spec__ and __spec__.name, Model.__annotations__)
+        print(sorted(name for name in globals() if name.startswith("__")), type(__loader__), __builtins__)
+        atexit.register(report)
+        threading.Thread(target=lambda: (threading.main_thread().join(), report())).start()
+    """)
+    (tmp_path / "app").mkdir()
+    for name in ("s.py", "app/__main__.py"):
+        (tmp_path / name).write_text(source)
+    py_compile.compile(tmp_path / "s.py", tmp_path / "s.pyc")
+    with zipfile.ZipFile(tmp_path / "app.zip", "w") as packed:
+        packed.writestr("__main__.py", source)
+    outputs = []
+    for launcher in ((), RUN):
+        with rig.Program(sys.executable, *launcher, *form.split(), "x", cwd=tmp_path) as program:
+            outputs.append(program.output().replace("[rank 0] ", ""))
+    assert outputs[0].endswith("True\nTrue\n") and outputs[1] == outputs[0]
+
+
+@pytest.mark.parametrize(
+    ("ending", "status"),
+    [
+        ("pass", 0),
+        ("sys.exit(3)", 3),
+        ("import typing; typing.List[type('Cached', (), {'method': note})]", 0),
+        ("raise ValueError", 1),
+        ("sys.excepthook = lambda *_: sys.exit(9); raise ValueError", 9),
+        ("signal.raise_signal(signal.SIGINT); time.sleep(60)", 130),
+    ],
+)
+def test_a_script_ends_as_it_does_under_python(tmp_path, ending, status):
+    source = f"""
+        log = gzip.open("log.gz", "wt")
+        log.write("kept")
+        atexit.register(note, "atexit")
+        {ending}
+    """
+    assert finish(tmp_path, source, *RUN)[0] == status
+    assert gzip.decompress((tmp_path / "log.gz").read_bytes()) == b"kept" and notes(tmp_path, "atexit")
+
+
+def test_a_finished_rank_has_time_to_finalize_after_another_fails(tmp_path):
+    source = """
+        class Slow:
+            def __del__(self, sleep=time.sleep, mkdir=os.mkdir):
+                sleep(3)
+                mkdir("saved")
+        if rank:
+            await_notes("finished0")
+            sys.exit(4)
+        kept = Slow()
+        atexit.register(note, "finished")
+    """
+    assert finish(tmp_path, source, *RUN, "-n", "2")[0] == 4 and notes(tmp_path, "saved")
+
+
+def test_a_crash_in_a_finalizer_fails_the_command(tmp_path):
+    source = """
+        class Crash:
+            def __del__(self, kill=os.kill, pid=os.getpid()):
+                kill(pid, 9)
+        kept = Crash()
+    """
+    status, _, errors = finish(tmp_path, source, *RUN)
+    assert status == 137 and "after its script had ended" in errors
+
+
+@pytest.mark.parametrize("hosts", [1, 2])
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT, signal.SIGHUP], ids=lambda n: n.name)
+def test_a_signal_reaches_every_script(tmp_path, number, hosts):
+    source = """
+        import oarlock
+        for number in (signal.SIGTERM, signal.SIGHUP):
+            signal.signal(number, lambda number, _: sys.exit(128 + number))
+        try:
+            note("ready")
+            while True:
+                time.sleep(0.01)
+        except BaseException as error:
+            oarlock.barrier()
+            time.sleep(2 * rank)  # Past the other's exit, and the second that follows a fault.
+            note(f"saved {getattr(error, 'code', 130)} ")
+            raise
+    """
+    with oarlock.local_fleet(2, 1) as fleet:
+        options = ["-n", "2", "--max-restarts", "1", *["--hosts", ",".join(fleet.hosts)] * (hosts > 1)]
+        hangup = signal.signal(signal.SIGHUP, signal.SIG_DFL)  # nohup's setting would be inherited.
+        with start(tmp_path, source, *RUN, *options) as program:
+            signal.signal(signal.SIGHUP, hangup)
+            until(lambda: len(notes(tmp_path, "ready")) == 2)
+            program.process.send_signal(number)
+            status, _, errors = program.finish(60)
+    assert status == 128 + number and "restart" not in errors, errors
+    assert notes(tmp_path, "saved") == [f"saved {status} {rank}" for rank in (0, 1)]
+
+
+def test_a_second_ctrl_c_kills_a_script_that_ignores_the_first(tmp_path):
+    source = """
+        signal.signal(signal.SIGINT, lambda *_: note("heard"))
+        signal.signal(signal.SIGTERM, signal.SIG_IGN)
+        note("ready")
+        while True:
+            time.sleep(0.01)
+    """
+    with start(tmp_path, source, *RUN) as program:
+        until(lambda: notes(tmp_path, "ready"))
+        program.process.send_signal(signal.SIGINT)
+        until(lambda: notes(tmp_path, "heard"), 20)
+        time.sleep(1)  # Sooner than that, it would count as the same one.
+        program.process.send_signal(signal.SIGINT)
+        assert program.finish(20)[0] == 130
+
+
+def test_the_others_get_sigterm_when_a_rank_fails(tmp_path):
+    source = """
+        def save(*_):
+            time.sleep(2)
+            note("saved")
+            sys.exit(0)
+        rank == 1 and signal.signal(signal.SIGTERM, save)
+        note("ready")
+        while rank:
+            time.sleep(0.01)
+        await_notes("ready1", "ready2")
+        sys.exit(6)
+    """
+    status, _, errors = finish(tmp_path, source, *RUN, "-n", "3")
+    assert (status, notes(tmp_path, "saved")) == (6, ["saved1"]) and "did not finish" not in errors
+
+
+def test_an_interrupt_in_a_collective_reaches_the_script(tmp_path):
+    source = """
+        import oarlock
+        from oarlock._collectives.context import current
+        from oarlock._health.status_table import WAITING
+        def interrupt(words=current().health.words):
+            while not words[WAITING]:
+                time.sleep(0.01)
+            os.kill(os.getpid(), signal.SIGINT)
+        while rank:
+            time.sleep(0.01)
+        try:
+            threading.Thread(target=interrupt).start()
+            oarlock.barrier()
+        except KeyboardInterrupt:
+            time.sleep(2)
+            note("saved")
+    """
+    signal_handler = "signal.signal(signal.SIGTERM, lambda *_: rank and sys.exit())\n"
+    status = finish(tmp_path, signal_handler + textwrap.dedent(source), *RUN, "-n", "2")[0]
+    assert status and notes(tmp_path, "saved") == ["saved0"]
+
+
+@pytest.mark.parametrize(
+    "call", ["leave()", "threading.Thread(target=leave).start(); time.sleep(600)"], ids=["main", "watchdog"]
+)
+def test_os_exit_ends_a_script_at_once(tmp_path, call):
+    source = f"""
+        def leave():
+            note("leaving")
+            os._exit(0)
+        def go_on():
+            await_notes("late0")
+            note("ran")
+        if rank:
+            atexit.register(note, "ran")
+            threading.Thread(target=go_on).start()
+            try:
+                {call}
+            finally:
+                note("ran")
+        await_notes("leaving1")
+        time.sleep(3)
+        note("late")
+        time.sleep(0.5)
+    """
+    status, _, errors = finish(tmp_path, source, *RUN, "-n", "2")
+    assert (status, errors, notes(tmp_path, "ran"), notes(tmp_path, "late")) == (0, "", [], ["late0"])
