@@ -60,7 +60,6 @@ class Cluster:
             "PYTHONFAULTHANDLER": "1",
             "TMPDIR": str(self._temporary),
             "CHAOS_CONTROL": self.control,
-            "XDG_CACHE_HOME": str(folder / "cache"),
         }
         if plan["cores"]:  # Every process of the run inherits this.
             usable = sorted(os.sched_getaffinity(0))

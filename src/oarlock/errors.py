@@ -70,14 +70,6 @@ class CommandError(OarlockError):
         return f"rank {self.rank} on {self.host} failed in {command}:\n{self.traceback}"
 
 
-def rebuild_exception(kind: Any, args: tuple[Any, ...], attributes: dict[str, Any]) -> BaseException:
-    """Makes an exception without running any `__init__` but the built-in one."""
-    error: BaseException = kind.__new__(kind, *args)
-    next(base for base in kind.__mro__ if base.__module__ == "builtins").__init__(error, *args)
-    vars(error).update(attributes)
-    return error
-
-
 class SessionEnded(OarlockError):
     """The generation is over, for good. `Session.restart` gives the next one."""
 

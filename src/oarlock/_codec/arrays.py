@@ -10,6 +10,8 @@ from typing import Any, Literal
 
 import numpy as np
 
+from oarlock._codec.attributes import pickles_itself, restore, state_of
+
 ALIGN = 64
 PADDINGS = [bytes(count) for count in range(ALIGN)]
 BUNDLE_ARRAYS = 64
@@ -124,15 +126,7 @@ def is_simple(dtype: np.dtype) -> bool:
 def reduce_subclass(array: np.ndarray) -> Any:
     """Keeps the attributes that NumPy's own pickling drops, such as whether a mask is hard."""
     kind = type(array)
-    pickles_itself = any(
-        getattr(kind, name) is not getattr(np.ndarray, name)
-        for name in ("__reduce__", "__reduce_ex__", "__setstate__")
-    )
-    if pickles_itself and (kind.__module__, kind.__name__) != ("numpy.ma", "MaskedArray"):
+    is_masked = (kind.__module__, kind.__name__) == ("numpy.ma", "MaskedArray")
+    if not is_masked and pickles_itself(kind, [np.ndarray], ("__reduce__", "__reduce_ex__", "__setstate__")):
         return NotImplemented
-    plain = np.ndarray.view(array, np.ndarray)
-    return np.ndarray.view, (plain, kind), getattr(array, "__dict__", None), None, None, set_attributes
-
-
-def set_attributes(value: Any, attributes: dict[str, Any]) -> None:
-    vars(value).update(attributes)
+    return np.ndarray.view, (np.ndarray.view(array, np.ndarray), kind), state_of(array), None, None, restore

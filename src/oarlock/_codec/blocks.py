@@ -25,7 +25,7 @@ Body = tuple[list[Any], list[int]]
 
 
 class Block:
-    """Its arrays must not change until it has been sent."""
+    """Its arrays must not change until it has been sent. Reading a resized one raises `BufferError`."""
 
     def __init__(self, bodies: list[Body], canonical: bool = False) -> None:
         sizes = [sum(lengths) for _, lengths in bodies]
@@ -44,14 +44,18 @@ class Block:
         self.size_bytes = at
 
     def whole(self) -> bytes:
-        return b"".join(self.pieces(0, self.size_bytes) if self.lazy else self._parts)
+        whole = b"".join(self.pieces(0, self.size_bytes) if self.lazy else self._parts)
+        _check_size(len(whole), self.size_bytes)
+        return whole
 
     def _cut(self, index: int, start: int, stop: int) -> memoryview:
         part, at = self._parts[index], self._starts[index]
         start, stop = max(start - at, 0), min(stop - at, self._lengths[index])
         if isinstance(part, LazyArray):
             return part.read(start, stop) if start < stop else memoryview(b"")
-        return (bytes_of(part) if isinstance(part, np.ndarray) else memoryview(part))[start:stop]
+        memory = bytes_of(part) if isinstance(part, np.ndarray) else memoryview(part)
+        _check_size(memory.nbytes, self._lengths[index])
+        return memory[start:stop]
 
     def pieces(self, start: int, stop: int) -> list[Any]:
         """Contiguous buffers that make up a range, which must not be empty. The first is a byte view."""
@@ -65,7 +69,14 @@ class Block:
     def read(self, start: int, stop: int) -> memoryview:
         """Copies only where the range spans several parts, or a lazy one."""
         pieces = self.pieces(start, stop)
-        return memoryview(pieces[0] if len(pieces) == 1 else b"".join(pieces))
+        joined = memoryview(pieces[0] if len(pieces) == 1 else b"".join(pieces))
+        _check_size(joined.nbytes, stop - start)
+        return joined
+
+
+def _check_size(found_bytes: int, expected_bytes: int) -> None:
+    if found_bytes != expected_bytes:
+        raise BufferError("an array was resized while it was being sent")
 
 
 class _Unpickler(pickle.Unpickler):

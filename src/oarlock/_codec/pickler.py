@@ -5,7 +5,6 @@ Subclasses differ only in how they write a class or a function that travels by v
 
 from __future__ import annotations
 
-import copyreg
 import enum
 import functools
 import pickle
@@ -20,6 +19,7 @@ from oarlock import _compat
 from oarlock._codec import closures, functions
 from oarlock._codec.arrays import Bundle, LazyArray, Strided, is_simple, reduce_subclass, unbundle, view_array
 from oarlock._codec.blocks import Body, Progress
+from oarlock._codec.exceptions import reduce_exception
 from oarlock._codec.identity import reduce_sentinel
 from oarlock._codec.names import look_up, name_of
 from oarlock._codec.tensors import is_tensor, reduce_tensor
@@ -32,6 +32,8 @@ _REDUCERS: dict[type, Callable[[Any], Any]] = _compat.cloudpickle_reducers() | {
     object: reduce_sentinel,
 }
 _REDUCERS_BY_ID = {id(kind): reducer for kind, reducer in _REDUCERS.items()}
+_LETTERS = {type(np.dtype(letter)): letter for letter in "?bhilqBHILQefdgFDG"}
+"""Much quicker to pickle than their dtypes."""
 _SINGLETON_CLASSES = frozenset(name for _, name in _compat.SINGLETONS)
 
 
@@ -54,6 +56,8 @@ def is_ordinary(cls: type) -> bool:
 
 class Pickler(pickle.Pickler):
     __slots__ = ("bodies", "buffers", "handles", "scope", "text")
+    may_be_resized: ClassVar[bool] = False
+    """Whether other threads are free to change the value until it has been sent."""
 
     def __init__(self, on_progress: Progress | None = None) -> None:
         self.text = text = list[Any]()
@@ -75,6 +79,8 @@ class Pickler(pickle.Pickler):
         return self.written()
 
     def written(self) -> list[Body]:
+        if bytearray in map(type, self.text):
+            _freeze_bytearrays(self.text)
         bodies = [(self.text.copy(), list(map(len, self.text)))]
         return bodies + [
             self.bodies.get(each) or ([each.raw()], [each.raw().nbytes]) for each in self.buffers
@@ -118,7 +124,7 @@ class Pickler(pickle.Pickler):
             return self.reduce_name(value, name)
         if reducer := _REDUCERS_BY_ID.get(id(kind)):
             return reducer(value)
-        return reduce_tensor(value) if is_tensor(value) else NotImplemented
+        return reduce_tensor(value, self.may_be_resized) if is_tensor(value) else NotImplemented
 
     def _reduce_special(self, value: Any) -> Any:
         if isinstance(value, np.ndarray):
@@ -131,7 +137,7 @@ class Pickler(pickle.Pickler):
             return view_array, (self._stand_in([value], [value.nbytes]), value.dtype, value.shape, "C")
         if isinstance(value, Bundle):
             return unbundle, (self._stand_in(value.parts, value.lengths), *value.columns)
-        return _reduce_exception(value)
+        return reduce_exception(value)
 
     def _reduce_array(self, array: np.ndarray) -> Any:
         if type(array) not in (np.ndarray, np.memmap):
@@ -143,8 +149,8 @@ class Pickler(pickle.Pickler):
         order = "F" if array.flags.fnc else "C"
         rows = array.T if order == "F" else array
         data = self._stand_in([rows if rows.flags.c_contiguous else Strided(rows)], [array.nbytes])
-        is_named = dtype.isbuiltin == 1 and is_simple(dtype)  # A letter is much quicker to pickle.
-        return view_array, (data, dtype.char if is_named else dtype, array.shape, order)
+        letter = dtype.isnative and is_simple(dtype) and _LETTERS.get(type(dtype))
+        return view_array, (data, letter or dtype, array.shape, order)
 
     def _stand_in(self, parts: list[Any], lengths: list[int]) -> pickle.PickleBuffer:
         """A buffer for the pickle, in whose place the receiver finds `parts`, joined and writable."""
@@ -153,21 +159,17 @@ class Pickler(pickle.Pickler):
         return buffer
 
 
-def _reduce_exception(error: BaseException) -> Any:
-    """Pickle would call the class with `args`, which its own `__init__` seldom takes as they are."""
-    kind: Any = type(error)
-    is_usual = kind.__reduce__ is BaseException.__reduce__ and kind.__reduce_ex__ is object.__reduce_ex__
-    if not is_usual or type(kind.__init__) is not FunctionType or kind in copyreg.dispatch_table:
-        return NotImplemented
-    return _exception, (kind, error.args), vars(error) or None
+def _freeze_bytearrays(text: list[Any]) -> None:
+    """Pickle writes a large one's length, and then hands over the object itself, which may yet be resized.
 
-
-def _exception(kind: type, args: tuple[Any, ...]) -> Any:
-    base: Any = next(
-        each for each in kind.__mro__ if issubclass(each, BaseException) and not _compat.is_heap_type(each)
-    )
-    base.__init__(error := base.__new__(kind, *args), *args)
-    return error
+    The length ends the write before, outside any frame, so it can be made that of the copy.
+    """
+    for at, part in enumerate(text):
+        if type(part) is bytearray:
+            if text[at - 1][-9:-8] != pickle.BYTEARRAY8:
+                raise pickle.PicklingError("this Python pickles a bytearray in an unknown way: send bytes")
+            text[at] = copy = bytes(part)
+            text[at - 1] = text[at - 1][:-8] + len(copy).to_bytes(8, "little")
 
 
 def _write_and_report(text: list[Any], on_progress: Progress, data: Any) -> None:

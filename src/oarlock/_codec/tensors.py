@@ -14,10 +14,13 @@ from typing import Any
 import numpy as np
 
 from oarlock import _compat
-from oarlock._codec.arrays import set_attributes
+from oarlock._codec.arrays import LazyArray, allocate
+from oarlock._codec.attributes import pickles_itself, restore, state_of
+from oarlock._os.pages import copy_if_mapped
 
 _BITS = {1: "|u1", 2: "=u2", 4: "=u4", 8: "=u8", 16: "=c16"}
 """By size, a dtype that NumPy copies quickly and exactly."""
+_MOVES = 8
 
 
 def is_tensor(value: object) -> bool:
@@ -92,6 +95,8 @@ def to_tensor(array: np.ndarray) -> Any:
     """A tensor over the array's own memory, which it keeps alive."""
     import torch
 
+    if not array.dtype.isnative:
+        raise ValueError("a tensor has this machine's byte order: convert the array to that first")
     if not _is_extension(array.dtype.name):
         return torch.from_numpy(array)
     return torch.from_numpy(array.view(f"i{array.itemsize}")).view(getattr(torch, array.dtype.name))
@@ -110,13 +115,35 @@ def _from_bits(
     return tensor.set_(storage.clone() if resizable else storage, 0, shape, strides)
 
 
-def reduce_tensor(tensor: Any) -> Any:
-    """Has pickle carry a tensor's memory as an array. Other kinds are left to their own pickling."""
+class _Movable(LazyArray):
+    """A contiguous tensor whose storage another thread may resize, which frees its memory without the GIL."""
+
+    def __init__(self, tensor: Any) -> None:
+        super().__init__(np.dtype(_BITS[tensor.element_size()]), tuple(tensor.shape))
+        self._storage, self._offset = tensor.untyped_storage(), tensor.storage_offset() * self.dtype.itemsize
+
+    def read(self, start: int, stop: int) -> memoryview:
+        storage, copy = self._storage, allocate(stop - start)
+        for _ in range(_MOVES):
+            place = storage.data_ptr(), storage.nbytes()
+            if place[1] < self._offset + stop:
+                break
+            is_copied = copy_if_mapped(place[0] + self._offset + start, copy)
+            if is_copied and place == (storage.data_ptr(), storage.nbytes()):
+                return copy
+        raise BufferError("a tensor was resized while it was being sent")
+
+
+def reduce_tensor(tensor: Any, may_move: bool = False) -> Any:
+    """Has pickle carry a tensor's memory as an array. Other kinds are left to their own pickling.
+
+    `may_move` says that other threads may resize it before it has been sent.
+    """
     import torch
 
     kind = type(tensor)
-    usual = torch.Tensor.__reduce_ex__, torch.nn.Parameter.__reduce_ex__
-    if kind.__reduce_ex__ not in usual or kind.__getstate__ is not torch.Tensor.__getstate__:
+    hooks = "__reduce_ex__", "__getstate__", "__setstate__"
+    if pickles_itself(kind, (torch.Tensor, torch.nn.Parameter), hooks):
         return NotImplemented
     if _is_dense(tensor):
         plain = _compat.as_plain_tensor(tensor)
@@ -124,13 +151,16 @@ def reduce_tensor(tensor: Any) -> Any:
         in_order = plain.permute(order)
         strides = plain.stride() if in_order.is_contiguous() else _dense_strides(plain.shape, order)
         resizable = plain.untyped_storage().resizable()
-        data: Any = _from_bits, (_bits_of(in_order), plain.dtype, tuple(plain.shape), strides, resizable)
+        bits: Any = _bits_of(in_order)
+        if may_move and resizable and bits.size:
+            bits = _Movable(in_order.resolve_conj().resolve_neg().contiguous())
+        data: Any = _from_bits, (bits, plain.dtype, tuple(plain.shape), strides, resizable)
     elif tensor.layout is not torch.strided and (tensor.requires_grad or kind is not torch.Tensor):
         # PyTorch's pickling of sparse tensors forgets `requires_grad`.
         data = _same, (_compat.as_plain_tensor(tensor),)
     else:
         return NotImplemented
-    return _rebuild, (*data, kind, tensor.requires_grad), vars(tensor) or None, None, None, set_attributes
+    return _rebuild, (*data, kind, tensor.requires_grad), state_of(tensor), None, None, restore
 
 
 def _memory_order(tensor: Any) -> list[int]:

@@ -10,7 +10,7 @@ import contextlib
 import functools
 import marshal
 import pickle
-from typing import Any, Self
+from typing import Any, Self, cast
 
 import numpy as np
 
@@ -90,11 +90,28 @@ class Canonical(Pickler):
         if isinstance(value, np.dtype) and value.metadata is None and not value.hasobject:
             # Equality overlooks the metadata of fields.
             return self._seen.setdefault((value, value.names and pickle.dumps(value)), value)
-        return (*value,) if type(value) is tuple and value else None
+        return self._first_equal(value) if type(value) is tuple and value else None
+
+    def _first_equal(self, items: tuple[Any, ...]) -> tuple[Any, ...]:
+        """Of the tuples seen so far, the first that could take this one's place."""
+        if not (known := self._seen.get(id(items))):
+            first = self._seen.setdefault((tuple, *map(self._key_of, items)), items)
+            known = self._seen[id(items)] = first, items  # Held, so that its id stays its own.
+        return cast(tuple[Any, ...], known[0])
+
+    def _key_of(self, item: Any) -> object:
+        """Equality would take 1 for True, and 0.0 for -0.0."""
+        if type(item) in (int, float):
+            return marshal.dumps(item, 2)
+        return id(item if (stand_in := self.persistent_id(item)) is None else stand_in)
 
 
 class _CanonicalValuePickler(Canonical, _ValuePickler):
     pass
+
+
+class _ReplyPickler(_ValuePickler):
+    may_be_resized = True
 
 
 class Serialized(Block):
@@ -121,3 +138,9 @@ class Serialized(Block):
         Block.__init__(serialized, bodies, canonical)
         serialized.handles = handles
         return serialized
+
+    @classmethod
+    def of_shared(cls, value: object, on_progress: Progress) -> Self:
+        """Of a value that other threads may go on changing."""
+        pickler = _ReplyPickler(on_progress)
+        return cls.of(pickler.write(bundled(value)), pickler.handles)

@@ -79,7 +79,11 @@ def exhaustion(error: BaseException, who: str = "this process") -> ResourceExhau
         error = error_quoted_in(str(error)) or error
     if isinstance(error, MemoryError):
         return ResourceExhausted(f"{who} is out of {_memory()}")
-    if isinstance(error, OSError) and (describe := _BY_ERRNO.get(error.errno or 0)):
+    if (
+        isinstance(error, OSError)
+        and isinstance(error.errno, int)
+        and (describe := _BY_ERRNO.get(error.errno))
+    ):
         return ResourceExhausted(f"{who} is out of {describe()}")
     return None
 

@@ -38,12 +38,3 @@ def seal(fd: int) -> None:
 
 def is_sealed(fd: int) -> bool:
     return bool(fcntl.fcntl(fd, _F_GET_SEALS) & (_NO_WRITES | _NO_NEW_WRITERS))
-
-
-def is_in_memory(fd: int) -> bool:
-    """Whether a file is on tmpfs or hugetlbfs, whose files alone have seals to ask about."""
-    try:
-        is_sealed(fd)
-    except OSError:
-        return False
-    return True

@@ -7,6 +7,7 @@ place, and keeps the GIL while it advises the kernel.
 from __future__ import annotations
 
 import ctypes
+import errno
 import mmap
 import os
 
@@ -25,6 +26,9 @@ _libc.mmap.restype = ctypes.c_ssize_t
 _libc.mmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_long)
 _libc.madvise.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)
 _libc.munmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t)
+_Span = ctypes.c_size_t * 2
+_libc.process_vm_readv.restype = ctypes.c_ssize_t
+_libc.process_vm_readv.argtypes = (ctypes.c_int, _Span, ctypes.c_ulong, _Span, ctypes.c_ulong, ctypes.c_ulong)
 
 
 def _map(address: int, size_bytes: int, flags: int, fd: int = -1, offset: int = 0) -> int:
@@ -45,6 +49,17 @@ def populate(memory: memoryview) -> None:
     """Faults pages in now, where the kernel can, so that the first large message does not pay for them."""
     address = np.frombuffer(memory, np.uint8).ctypes.data
     _libc.madvise(address - address % mmap.PAGESIZE, memory.nbytes, _MADV_POPULATE_WRITE)
+
+
+def copy_if_mapped(address: int, into: memoryview) -> bool:
+    """Copies this process's memory through the kernel, so that pages which have gone are no crash."""
+    target, size_bytes = np.frombuffer(into, np.uint8).ctypes.data, into.nbytes
+    ours, theirs = _Span(target, size_bytes), _Span(address, size_bytes)
+    copied_bytes = _libc.process_vm_readv(os.getpid(), ours, 1, theirs, 1, 0)
+    if copied_bytes < 0 and ctypes.get_errno() != errno.EFAULT:  # Some sandboxes have no such call.
+        ctypes.memmove(target, address, size_bytes)
+        return True
+    return bool(copied_bytes == size_bytes)
 
 
 def map_file(fd: int, size_bytes: int, offset: int = 0) -> memoryview:

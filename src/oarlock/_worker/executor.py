@@ -195,7 +195,7 @@ class Executor:
             else:
                 try:
                     self._replier.value(fetch, prepared)
-                except MemoryError as error:  # A frame is made before any of it is written.
+                except (MemoryError, BufferError) as error:  # A frame is made before any of it is written.
                     self._replier.failure(commands.NO_VALUE, fetch, self._describe(command, error))
         self._acknowledge(number)
 

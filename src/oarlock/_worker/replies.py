@@ -1,6 +1,7 @@
 """Writes one stream's replies. A value has left before the next command runs, so none can alter it.
 
-A checksum is always of a copy, so a value that another thread changes meanwhile still arrives.
+A checksum is always of a copy, so a value that another thread changes meanwhile still arrives. If an
+array in it is resized, or a tensor shrinks, the fetch fails.
 """
 
 from __future__ import annotations
@@ -55,7 +56,7 @@ class Replier:
         tail: list[Any] = []
         if flat := flatten(value, tail, 0, REPLY_CHUNK_BYTES):
             return with_tail(marshal.dumps(flat, MARSHAL_VERSION), tail)
-        return Serialized(value, on_progress=self._health.moved)
+        return Serialized.of_shared(value, self._health.moved)
 
     def value(self, fetch: int, prepared: bytes | list[Any] | Serialized) -> None:
         if not isinstance(prepared, Serialized):

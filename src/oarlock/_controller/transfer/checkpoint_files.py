@@ -33,7 +33,7 @@ def find_tensors(path: Path) -> dict[str, StoredTensor]:
     if stat.S_ISDIR(status_of(path).st_mode):
         if not (chosen := _standard_file(path)):
             return _read_other_folder(path)
-        path = chosen
+        return _read_indexed(chosen, path) if chosen.suffix == ".json" else read_header(chosen)
     return _read_indexed(path) if path.suffix == ".json" else read_header(path)
 
 
@@ -64,18 +64,21 @@ def _configured_name(config: Path) -> str | None:
         return name
 
 
-def _named_by(source: Path, name: str) -> Path:
+def _named_by(source: Path, name: str, folder: Path | None = None) -> Path:
     if Path(name).is_absolute() or ".." in Path(name).parts:
         raise ValueError(f"{source} names {name!r}, which is outside its folder")
-    if not _is_listed(path := source.parent / name):
+    if not _is_listed(path := (folder or source.parent) / name):
         raise FileNotFoundError(f"{source} names {name}, which is missing: was it ever downloaded?")
     return path
 
 
-def _read_indexed(index: Path) -> dict[str, StoredTensor]:
+def _read_indexed(index: Path, model: Path | None = None) -> dict[str, StoredTensor]:
+    """transformers looks for the files in the model's folder, even if the index is in a subfolder."""
     with parsing(index, "a safetensors index") as opened:
         places = msgspec.convert(json.load(opened), _Index).weight_map
-    files = {file: read_header(_named_by(index, file)) for file in dict.fromkeys(places.values())}
+    names = dict.fromkeys(places.values())
+    folder = model if model and any(_is_listed(model / file) for file in names) else None
+    files = {file: read_header(_named_by(index, file, folder)) for file in names}
     for name, file in places.items():
         if name not in files[file]:
             raise ValueError(f"{index} puts {name!r} in {file}, which lacks it")

@@ -12,12 +12,14 @@ from msgspec.structs import replace
 
 from oarlock._codec.tensor_slices import TensorSlice
 from oarlock._controller.transfer.checkpoint_files import find_tensors
+from oarlock._controller.transfer.checkpoint_heads import head_width, refuse_cut_heads
+from oarlock._controller.transfer.checkpoint_holes import refuse_holes
 from oarlock._controller.transfer.checkpoint_rules import Rule as Rule
 from oarlock._controller.transfer.checkpoint_rules import Split, apply_rule, float_dtype_name, ranges_of
 from oarlock._controller.transfer.put_and_scatter import Share
 from oarlock._controller.transfer.safetensors_headers import StoredTensor
 from oarlock._controller.transfer.shard_names import CheckpointShare
-from oarlock._os.limits import exhaustion
+from oarlock._os.limits import naming_limits
 
 
 class TensorInfo(NamedTuple):
@@ -36,27 +38,31 @@ def checkpoint_tensors(path: str | os.PathLike[str]) -> dict[str, TensorInfo]:
 
 
 def _tensors_of(path: str | os.PathLike[str]) -> dict[str, StoredTensor]:
-    try:
+    with naming_limits(f"the process that reads {path}"):
         return dict(sorted(find_tensors(Path(path)).items()))
-    except (OSError, MemoryError) as error:
-        if exhausted := exhaustion(error, f"the process that reads {path}"):
-            raise exhausted from error
-        raise
 
 
 def shares_of(
     path: str | os.PathLike[str], rule: Rule | None, order: list[int], dtype: Any = None
 ) -> list[Share]:
-    """Reads only the headers. Raises `ValueError`, `TypeError`, `OSError` or `ResourceExhausted`."""
+    """Reads little but the headers. Raises `ValueError`, `TypeError`, `OSError` or `ResourceExhausted`."""
     dtype, tensors = float_dtype_name(dtype), _tensors_of(path)
     slices: dict[int, dict[str, TensorSlice]] = {rank: {} for rank in order}
+    width, by_file = head_width(Path(path)), defaultdict(list)
     for name, split in apply_rule({} if rule is None else rule, tensors).items():
         whole = tensors[name].whole
         try:
-            for rank, part in _divide(_converted(whole, split, dtype), split, order).items():
-                slices[rank][name] = part
+            divided = _divide(_converted(whole, split, dtype), split, order)
+            if width and not split.heads:
+                refuse_cut_heads(name, divided.values(), width)
         except ValueError as error:
             raise ValueError(f"cannot load {name!r} of shape {whole.stored_shape}: {error}") from None
+        for rank, part in divided.items():
+            slices[rank][name] = part
+        by_file[whole.path].append((name, whole))
+    with naming_limits(f"the process that reads {path}"):
+        for file, wanted in by_file.items():
+            refuse_holes(file, wanted)
     # Workers that get the same slices have one share, which crosses to each host once.
     owners = defaultdict(list)
     for rank, parts in slices.items():
@@ -66,11 +72,10 @@ def shares_of(
 
 
 def _converted(whole: TensorSlice, split: Split, default: str | None) -> TensorSlice:
-    """The default spares integers, and 8-bit floats too, whose scales are other tensors."""
     is_float = "float" in whole.dtype
     if split.dtype and not is_float:
         raise ValueError(f"it is {whole.dtype}, and only floating-point tensors are converted")
-    if dtype := split.dtype or (is_float and not whole.dtype.startswith("float8") and default):
+    if dtype := split.dtype or (is_float and default):
         return replace(whole, dtype=dtype)
     return whole
 

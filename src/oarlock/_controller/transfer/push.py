@@ -124,7 +124,7 @@ class _Push:
         self._jobs = Jobs(pusher.generation, pusher.threads, pusher.connections, progress and self._report)
         self._targets: list[Target] = []
         self._choosing = interruptible(threading.Lock())
-        self._issued, self._is_long = pusher.serving.issued(), False
+        self._issued, self._is_long, self._total_bytes = pusher.serving.issued(), False, 0
 
     def _cores(self) -> int:
         """How many threads the push may keep busy on this machine, from now on."""
@@ -138,7 +138,8 @@ class _Push:
         return max(cores // _SHARE_WHILE_SERVING if serving.anywhere(self._is_long) else cores, 2)
 
     def deliver(self, transfer: int, values: list[tuple[Serialized, list[int]]], keep: bool) -> None:
-        self._is_long = sum(value.size_bytes * len(ranks) for value, ranks in values) > _BRIEF_BYTES
+        self._total_bytes = sum(value.size_bytes * len(ranks) for value, ranks in values)
+        self._is_long = self._total_bytes > _BRIEF_BYTES
         firsts: dict[Value, list[Target]] = {}
         others: list[Target] = []
         for value in self._named(transfer, values, keep):
@@ -242,7 +243,6 @@ class _Push:
         self._jobs.run(self._batch_of(plan.sends), Batch(reads, _MOST_REQUESTS))
         for targets, chunks in plan.sends:
             if chunks.intersection(*(target.missing for target in targets)):
-                shard_names.forget(targets[0].value.serialized)
                 raise ValueError("a value changed while it was being sent to workers")
 
     def _batch_of(self, sends: list[Send]) -> Batch:
@@ -311,9 +311,8 @@ class _Push:
         return exchange
 
     def _report(self) -> None:
-        if self._progress and self._targets:
-            total_bytes = sum(target.value.shard.size_bytes for target in self._targets)
-            self._progress(sum(target.arrived_bytes for target in self._targets), total_bytes)
+        if self._progress:
+            self._progress(sum(target.arrived_bytes for target in self._targets), self._total_bytes)
 
 
 def _from_files(target: Target) -> FromFiles:

@@ -47,6 +47,7 @@ def place(
     large: list[tuple[Serialized, list[int]]] = []
     used: list[Ref] = []
     staged_bytes: dict[int, int] = {}
+    keep = bool(keep)
     room_bytes = 0 if progress else INLINE_BYTES
     with queue.transfer() as transfer:
         for take, owners in shares:

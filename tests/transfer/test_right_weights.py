@@ -1,0 +1,129 @@
+"""A load gives the bytes that the files hold now, whole and in whole heads, or an error."""
+
+import hashlib
+import json
+import mmap
+import os
+import time
+
+import ml_dtypes
+import numpy as np
+import pytest
+from safetensors.numpy import save, save_file
+
+import oarlock
+from oarlock._codec.tensor_slices import SliceReader
+
+MIB = 1 << 20
+
+
+@pytest.fixture(scope="module")
+def session():
+    with oarlock.Session(2) as session:
+        yield session
+
+
+def test_new_bytes_are_loaded_though_their_file_looks_old_and_unchanged(session, tmp_path, monkeypatch):
+    """As on an image with fixed time stamps, or after a write through a mapping on some file systems."""
+    save_file({"w": np.zeros(6 * MIB, "uint8")}, file := tmp_path / "model.safetensors")
+    status, fstat, now = file.stat(), os.fstat, time.time
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    monkeypatch.setattr(time, "time", lambda: now() + 3600)
+    monkeypatch.setattr(os, "fstat", lambda fd: status if fstat(fd).st_ino == status.st_ino else fstat(fd))
+    assert not session.load_checkpoint(file, keep=True).get()["w"].any()
+    with file.open("r+b") as opened, mmap.mmap(opened.fileno(), 0) as mapping:
+        mapping[-1] = 7
+    os.utime(file, ns=(status.st_atime_ns, status.st_mtime_ns))
+    assert session.load_checkpoint(file, keep=True).get()["w"][-1] == 7
+
+
+def test_progress_can_cancel_a_load_while_it_is_hashed(session, tmp_path, monkeypatch):
+    save_file({"w": np.zeros(64 * MIB, "uint8")}, tmp_path / "model.safetensors")
+    reads, read = [], SliceReader.read
+
+    def slow_until_cancelled(*arguments):
+        reads.append(time.sleep(0.5))
+        return read(*arguments)
+
+    def cancel(arrived_bytes, total_bytes):
+        raise InterruptedError(arrived_bytes, total_bytes > 128 * MIB)
+
+    monkeypatch.setattr(SliceReader, "read", slow_until_cancelled)
+    with pytest.raises(InterruptedError) as caught:
+        session.load_checkpoint(tmp_path, progress=cancel)
+    assert caught.value.args == (0, True) and len(reads) < 32
+
+
+def write_sparsely(path, data, skipped=()):
+    """Leaves out blocks of zeros, and the mebibytes that `skipped` lists."""
+    with path.open("wb") as file:
+        file.truncate(len(data))
+        for at in range(0, len(data), 4096):
+            if any(block := data[at : at + 4096]) and at // MIB not in skipped:
+                os.pwrite(file.fileno(), block, at)
+
+
+def mixed_tensors(zero_bytes):
+    padded = np.ones(5 * MIB, "uint8")
+    padded[MIB : MIB + zero_bytes] = 0
+    return {"a": padded, "b": np.zeros(3 * MIB + 5, "uint8"), "c": np.ones(2 * MIB, "uint8")}
+
+
+@pytest.mark.parametrize("is_named_by_hash", [False, True])
+@pytest.mark.parametrize("skipped", [[3], [4, 5, 6, 7, 8], [9, 10]])
+def test_a_download_with_a_part_missing_is_refused(session, tmp_path, skipped, is_named_by_hash):
+    data = save(mixed_tensors(0))
+    blob = tmp_path / (hashlib.sha256(data).hexdigest() if is_named_by_hash else "blob")
+    write_sparsely(blob, data, skipped)
+    (tmp_path / "model.safetensors").symlink_to(blob)
+    with pytest.raises(ValueError, match=r"model\.safetensors has.* hole.*download it again"):
+        session.load_checkpoint(tmp_path)
+
+
+@pytest.mark.parametrize(("zero_bytes", "is_named_by_hash"), [(100_000, False), (3 * MIB, True)])
+def test_a_good_sparse_copy_loads(session, tmp_path, zero_bytes, is_named_by_hash):
+    data = save(tensors := mixed_tensors(zero_bytes))
+    write_sparsely(
+        blob := tmp_path / (hashlib.sha256(data).hexdigest() if is_named_by_hash else "blob"), data
+    )
+    (tmp_path / "model.safetensors").symlink_to(blob)
+    assert save(session.load_checkpoint(tmp_path).get()) == save(tensors)
+
+
+@pytest.mark.parametrize("folders", [["v2"], ["v2", "."]])
+def test_an_index_in_a_subfolder_has_the_files_that_transformers_would_take(session, tmp_path, folders):
+    (tmp_path / "v2").mkdir()
+    (tmp_path / "config.json").write_text(json.dumps({"transformers_weights": "v2/index.json"}))
+    (tmp_path / "v2/index.json").write_text(json.dumps({"weight_map": {"w": "part.safetensors"}}))
+    for number, folder in enumerate(folders, 1):
+        save_file({"w": np.array([number])}, tmp_path / folder / "part.safetensors")
+    assert session.load_checkpoint(tmp_path).get()["w"] == [len(folders)]
+
+
+@pytest.mark.parametrize(("name", "axis"), [("attn.q_proj.weight", 0), ("attn.o_proj.weight", 1)])
+def test_a_bare_axis_that_cuts_a_head_is_refused(session, tmp_path, name, axis):
+    def lengths(choice):
+        return [each[name].shape[axis] for each in session.load_checkpoint(tmp_path, {name: choice}).gather()]
+
+    save_file({name: np.ones((24, 24))}, tmp_path / "model.safetensors")
+    (config := tmp_path / "config.json").write_text('{"hidden_size": 24, "num_attention_heads": 3}')
+    with pytest.raises(ValueError, match=rf"3 heads along axis {axis}.*Split\({axis}, heads="):
+        lengths(axis)
+    assert lengths(oarlock.Split(axis, heads=3)) == [16, 8]
+    assert lengths(oarlock.Split(axis, heads=24)) == [12, 12]
+    assert lengths(1 - axis) == [24, 24]
+    config.write_text('{"hidden_size": 24, "num_attention_heads": 3, "head_dim": 6}')
+    assert lengths(axis) == [12, 12]
+
+
+def test_eight_bit_floats_are_converted_too(session, tmp_path):
+    header = json.dumps({"w": {"dtype": "F8_E4M3", "shape": [2], "data_offsets": [0, 2]}}).encode()
+    values = np.array([1.5, -448], ml_dtypes.float8_e4m3fn).tobytes()
+    (tmp_path / "model.safetensors").write_bytes(len(header).to_bytes(8, "little") + header + values)
+    got = session.load_checkpoint(tmp_path, dtype="float32").get()["w"]
+    assert (got.dtype, got.tolist()) == ("float32", [1.5, -448])
+
+
+@pytest.mark.parametrize("keep", [0, 1, None])
+def test_keep_may_be_any_truth_value(session, keep):
+    assert session.scatter([np.ones(MIB)] * 2, keep=keep).get().sum() == MIB
