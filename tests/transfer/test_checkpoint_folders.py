@@ -52,7 +52,9 @@ def fill(folder, files):
 def chosen(folder):
     """The files that would be sent to a worker."""
     [(make_share, _)] = shares_of(folder, None, [0])
-    return sorted(os.path.relpath(path, folder) for path in make_share().versions)
+    return sorted(
+        os.path.relpath(path, folder) for path in {part.path for part in make_share().slices.values()}
+    )
 
 
 FOLDERS = {
