@@ -20,6 +20,7 @@ def pytest_configure():
     # The suite neither reads nor makes the user's own secret.
     os.environ["OARLOCK_TOKEN"] = secrets.token_hex(16)
     os.environ.pop("OARLOCK_TLS", None)
+    os.environ.pop("OARLOCK_PLAINTEXT", None)
     # Each new interpreter would otherwise spin a thread on every core while NumPy loads.
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     # A shell starts background jobs with Ctrl-C ignored, and our children would inherit that.

@@ -1,6 +1,7 @@
 # A StatefulSet gives each agent a lasting name. Build an image that has Oarlock and your libraries, and run:
 #   kubectl create secret generic oarlock --from-file=token=$HOME/.config/oarlock/token
-# Run the controller in the same namespace, with the same secret and
+#   kubectl create secret generic oarlock-tls --from-file=tls   # The folder that docs/security.md makes.
+# Run the controller in the same namespace, with the same secrets and
 #   OARLOCK_HOSTS=oarlock-0.oarlock,oarlock-1.oarlock,oarlock-2.oarlock,oarlock-3.oarlock
 # Kept shards and templates count towards the container's memory limit.
 apiVersion: v1
@@ -25,6 +26,7 @@ spec:
     metadata: {labels: {app: oarlock}}
     spec:
       enableServiceLinks: false
+      volumes: [{name: tls, secret: {secretName: oarlock-tls, defaultMode: 0400}}]
       containers:
         - name: agent
           image: your-image
@@ -32,6 +34,8 @@ spec:
           env:
             - name: OARLOCK_TOKEN
               valueFrom: {secretKeyRef: {name: oarlock, key: token}}
+            - {name: OARLOCK_TLS, value: /etc/oarlock/tls}
+          volumeMounts: [{name: tls, mountPath: /etc/oarlock/tls, readOnly: true}]
           ports: [{name: agent, containerPort: 7420}, {name: metrics, containerPort: 9420}]
           resources:
             requests: {cpu: "8", memory: 32Gi}

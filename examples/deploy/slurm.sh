@@ -8,7 +8,8 @@ set -eu
 port=$((20000 + SLURM_JOB_ID % 10000))
 OARLOCK_TOKEN=$(python -c 'import secrets; print(secrets.token_hex(32))')
 OARLOCK_HOSTS=$(scontrol show hostnames "$SLURM_JOB_NODELIST" | sed "s/$/:$port/")
-export OARLOCK_TOKEN OARLOCK_HOSTS
+OARLOCK_TLS=$HOME/.config/oarlock/tls  # The folder that docs/security.md makes, on a shared file system.
+export OARLOCK_TOKEN OARLOCK_HOSTS OARLOCK_TLS
 
 srun --no-kill --kill-on-bad-exit=0 --cpus-per-task="$SLURM_CPUS_PER_TASK" \
     oarlock agent --listen "0.0.0.0:$port" --slots "$SLURM_CPUS_PER_TASK" &

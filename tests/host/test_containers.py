@@ -67,4 +67,4 @@ def test_agents_on_every_interface_work_together_by_any_form_of_address():
     """
     under = network("ip -6 address show lo | grep -q ::1")
     permitted(*under, "sh", "-c", "ip link add type veth && nsenter --version", "sh")
-    assert rig.run(source, under=under) == ""
+    assert rig.run(source, under=under, env=rig.environment(OARLOCK_PLAINTEXT="1")) == ""

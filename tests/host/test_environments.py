@@ -254,7 +254,8 @@ def test_hosts_with_loopback_names_and_two_addresses_find_each_other(tmp_path):
     """
     network = private_network(tmp_path, "127.0.1.1 box\n")
     permitted(*network, "sh", "-c", "ip link add type veth && nsenter --version", "sh")
-    assert rig.run(source, under=network).split() == ["refused"] * 3
+    trusting = rig.environment(OARLOCK_PLAINTEXT="1")
+    assert rig.run(source, under=network, env=trusting).split() == ["refused"] * 3
 
 
 @pytest.mark.parametrize("part", [r"Oarlock \S+", r"Python \S+"])

@@ -85,7 +85,7 @@ def test_the_last_address_is_reached_however_the_others_fail(monkeypatch):
 
 def test_an_address_of_a_family_that_the_kernel_lacks_is_passed_over(monkeypatch):
     with answering(b"hello") as live:
-        found = [(255, 0, 0, "", ()), (socket.AF_INET, 0, 0, "", split_address(live))]
+        found = [(255, 0, 0, "", ("::1", 1)), (socket.AF_INET, 0, 0, "", split_address(live))]
         monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: found)
         connect("both:1", deadline(60, "connecting")).close()
 

@@ -12,6 +12,7 @@ from collections.abc import Callable
 from oarlock._io import tls
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.handshake import (
+    HANDSHAKE_TIMEOUT_S,
     Admission,
     Answer,
     Examination,
@@ -27,7 +28,6 @@ from oarlock.errors import ChannelError, Refused
 
 MAX_UNAUTHENTICATED = 512
 """Connections that may be waiting to authenticate. Past this the oldest is dropped."""
-HANDSHAKE_TIMEOUT_S = 10
 _CROWDED_TIMEOUT_S = 2.0
 """How long a handshake may take while others wait for its descriptor."""
 _PAUSE_S = 0.02

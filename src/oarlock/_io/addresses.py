@@ -1,4 +1,8 @@
-"""TCP addresses: how they are written, and how to listen on or connect to a host that has several."""
+"""TCP addresses: how they are written, and how to listen on or connect to a host that has several.
+
+Whoever can change traffic that is in the clear can run code. So without TLS, nothing listens or connects
+beyond loopback unless the operator has said that the network is trusted.
+"""
 
 from __future__ import annotations
 
@@ -16,7 +20,7 @@ from typing import Any, TypeAlias
 from oarlock._io.frames import hangup
 from oarlock._native import slice_ns
 from oarlock._os.limits import exhaustion, is_from_system, naming_limits
-from oarlock.errors import ChannelError
+from oarlock.errors import ChannelError, Refused
 
 Target: TypeAlias = tuple[socket.AddressFamily, tuple[Any, ...]]
 
@@ -58,6 +62,21 @@ def is_loopback(ip: str) -> bool:
     return ipaddress.ip_address(normal_host(ip)).is_loopback
 
 
+def _permitted(targets: list[Target], action: str, is_local: Callable[[str], bool]) -> list[Target]:
+    if os.environ.get("OARLOCK_TLS") or os.environ.get("OARLOCK_PLAINTEXT") == "1":
+        return targets
+    if local := [target for target in targets if is_local(target[1][0])]:
+        return local
+    raise Refused(
+        f"{action} {targets[0][1][0]} would send traffic beyond this machine in the clear. Set OARLOCK_TLS to"
+        " a folder of certificates, or OARLOCK_PLAINTEXT=1 if you trust everyone on the network"
+    )
+
+
+def _leads_here(ip: str) -> bool:
+    return is_loopback(ip) or ipaddress.ip_address(normal_host(ip)).is_unspecified
+
+
 def _resolve(host: str, port: int) -> list[Target]:
     try:
         # Given a string, it would import the IDNA codec, which takes time and descriptors.
@@ -80,7 +99,8 @@ def _resolve(host: str, port: int) -> list[Target]:
 @naming_limits()
 def listen(host: str, port: int) -> socket.socket:
     """On the first of the host's addresses that this machine has, IPv4 first. "::" serves IPv4 too."""
-    return _listen_on_first(sorted(_resolve(normal_host(host), port), key=lambda target: target[0]))
+    targets = _permitted(_resolve(normal_host(host), port), "listening on", is_loopback)
+    return _listen_on_first(sorted(targets, key=lambda target: target[0]))
 
 
 @naming_limits()
@@ -109,7 +129,8 @@ def _listen_on_first(targets: list[Target]) -> socket.socket:
 def connect(address: str, watch: Callable[[], None]) -> socket.socket:
     """Races the host's addresses, and returns the first connection on which the far end has spoken.
 
-    The next address starts when one fails or has had its head start. Raises `ChannelError` if all fail.
+    The next address starts when one fails or has had its head start. Raises `ChannelError` if all fail,
+    and `Refused` if none may be used without TLS.
     """
     racing: dict[int, socket.socket] = {}
     poller, problems, next_at = select.poll(), list[ChannelError](), 0.0
@@ -125,7 +146,7 @@ def connect(address: str, watch: Callable[[], None]) -> socket.socket:
 
     untried: list[Target] = []
     with noting_failure():
-        untried = _resolve(*split_address(address))
+        untried = _permitted(_resolve(*split_address(address)), "connecting to", _leads_here)
     watch()  # The lookup may have taken any time.
     gap_s = _HEAD_START_S / max(1, len(untried) - 1)
     with contextlib.ExitStack() as losers:

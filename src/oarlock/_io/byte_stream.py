@@ -18,6 +18,7 @@ from typing import NoReturn, Self, TypeAlias
 from oarlock._io.addresses import listen_on_loopback
 from oarlock._io.frames import encode_header, hangup
 from oarlock._native import SLICE_NS, FrameReader, slice_ns, write_buffers
+from oarlock._os.clocks import RunningClock
 from oarlock._os.limits import is_from_system
 from oarlock.errors import ChannelError, ChannelTimeout
 
@@ -33,13 +34,17 @@ OnProgress: TypeAlias = Callable[[bool], None]
 
 
 def deadline(timeout_s: float, what: str, first: Watch | None = None) -> Watch:
-    """A watch that calls `first`, and raises `ChannelTimeout` once `timeout_s` has passed from now."""
-    expiry = time.monotonic() + timeout_s
+    """A watch that calls `first`, and raises `ChannelTimeout` once its thread has waited for `timeout_s`.
+
+    Time in which the thread could not run, as behind the GIL, is not the far end's fault and does not count.
+    """
+    clock = RunningClock(began := time.monotonic())
 
     def watch() -> None:
         if first:
             first()
-        if time.monotonic() >= expiry:
+        clock.tick(time.monotonic())
+        if clock.elapsed_s(began) >= timeout_s:
             raise ChannelTimeout(f"{what} took more than {timeout_s:g} s")
 
     return watch

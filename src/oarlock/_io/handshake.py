@@ -20,6 +20,7 @@ import os
 import socket
 import struct
 import sys
+import time
 from collections.abc import Callable, Generator
 from typing import TypeAlias, TypeVar
 
@@ -35,9 +36,11 @@ from oarlock._io.channel import Channel
 from oarlock._io.frames import decoder_for, hangup, pack, unpack
 from oarlock._os.limits import exhaustion, is_from_system, naming_limits
 from oarlock._version import VERSION
-from oarlock.errors import Cause, ChannelError, CorruptFrame, Refused, ResourceExhausted
+from oarlock.errors import Cause, ChannelError, ChannelTimeout, CorruptFrame, Refused, ResourceExhausted
 
 MAX_HELLO_BYTES = 1 << 16
+HANDSHAKE_TIMEOUT_S = 10
+"""A listener drops a connection that has not said its hello by then."""
 ANY_VERSION_ROUTES = frozenset({"status", "drain", "undrain", "stack"})
 """What an operator needs while a fleet is upgraded a host at a time. They carry no code and no pickles."""
 
@@ -202,24 +205,34 @@ def await_admission(stream: ByteStream, watch: Watch) -> None:
 def dial(
     address: str, secret: bytes, hello: Hello, watch: Watch, *, is_bulk: bool = False
 ) -> tuple[ByteStream, Answer]:
-    """Connects once. Raises `ChannelError` or `Refused`, naming both ends, or `SessionEnded`.
+    """Connects. Raises `ChannelError` or `Refused`, naming both ends, or `SessionEnded`.
 
     If this process is at a limit, raises `ResourceExhausted`.
     For `is_bulk`, here and in `Acceptor`, see `tls.secure`.
     """
-    try:
-        with connect(address, watch) as sock:
-            stream = ByteStream.of(sock)
+    while True:
+        began_s = time.monotonic()
         try:
-            if folder := tls.folder():
-                _finish(_read_exactly(stream, len(_TLS_MAGIC), _TLS_MAGIC), stream, watch)
-                stream = tls.secure(stream, folder, listening=False, is_bulk=is_bulk)
-            return stream, _finish(_introduce(stream, secret, hello, watch), stream, watch)
-        except BaseException:
-            stream.close()
-            raise
-    except (ChannelError, Refused) as error:
-        raise type(error)(f"{socket.gethostname()} could not connect to {address}: {error}") from None
+            return _dial_once(address, secret, hello, watch, is_bulk)
+        except (ChannelError, Refused) as error:
+            # The far end gave up on this thread, which was held, as by the GIL. Time limits are the watch's.
+            if time.monotonic() - began_s < HANDSHAKE_TIMEOUT_S or isinstance(error, ChannelTimeout):
+                raise type(error)(f"{socket.gethostname()} could not connect to {address}: {error}") from None
+
+
+def _dial_once(
+    address: str, secret: bytes, hello: Hello, watch: Watch, is_bulk: bool
+) -> tuple[ByteStream, Answer]:
+    with connect(address, watch) as sock:
+        stream = ByteStream.of(sock)
+    try:
+        if folder := tls.folder():
+            _finish(_read_exactly(stream, len(_TLS_MAGIC), _TLS_MAGIC), stream, watch)
+            stream = tls.secure(stream, folder, listening=False, is_bulk=is_bulk)
+        return stream, _finish(_introduce(stream, secret, hello, watch), stream, watch)
+    except BaseException:
+        stream.close()
+        raise
 
 
 @naming_limits()

@@ -176,11 +176,14 @@ def _print_members(members: list[MemberStatus]) -> None:
 
 
 def _find(fleet: Fleet, wanted: str) -> SessionRow:
+    """A name, even an ended session's, comes before a part of an id, which a short name may well be."""
     running = [session for session in fleet.sessions if session.generation]
-    found = [each for each in running if each.name == wanted] or [
-        s for s in running if wanted in s.generation
-    ]
-    if not found and (ended := [e for e in fleet.endings if e.name == wanted or wanted in e.generation]):
+    found = [each for each in running if each.name == wanted]
+    ended = [each for each in fleet.endings if each.name == wanted]
+    if not found and not ended:
+        found = [each for each in running if wanted in each.generation]
+        ended = [each for each in fleet.endings if wanted in each.generation]
+    if not found and ended:
         last = ended[-1]
         raise ValueError(_printable(f"session {last.generation} ended with {last.error}: {last.cause}"))
     if len(found) != 1:

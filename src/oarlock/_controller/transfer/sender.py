@@ -9,13 +9,11 @@ from __future__ import annotations
 import contextlib
 import fcntl
 import ipaddress
-import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
 from oarlock._controller.generation import Generation
 from oarlock._controller.transfer.connection_budget import ConnectionPool
-from oarlock._io.acceptor import HANDSHAKE_TIMEOUT_S
 from oarlock._io.byte_stream import ByteStream, Inbound, Watch, write_frame
 from oarlock._io.chunks import narrow, send_chunks
 from oarlock._io.frames import CHUNK, pack, unpack
@@ -101,18 +99,10 @@ class Exchange:
     def _dial(self) -> ByteStream:
         generation = self._generation
         hello, self._owed.is_dial = Hello(ROUTE, generation.spec.generation, self._rank), True
-        while True:
-            began_s = time.monotonic()
-            try:
-                stream = generation.connector_of(self._rank).open(hello, self._look)
-            except ChannelError:
-                # A link's limit is shorter, so it was this process, held up by its GIL, that took too long.
-                if time.monotonic() - began_s < HANDSHAKE_TIMEOUT_S:
-                    raise
-            else:
-                self._owed.look()
-                self._owed.is_dial = False
-                return stream
+        stream = generation.connector_of(self._rank).open(hello, self._look)
+        self._owed.look()
+        self._owed.is_dial = False
+        return stream
 
     def finish(self) -> None:
         """Blocks until the final answer."""

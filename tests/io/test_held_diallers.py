@@ -1,0 +1,43 @@
+"""A dialler that could not run does not blame the far end."""
+
+import time
+
+import pytest
+
+import oarlock
+from oarlock._io import byte_stream
+from oarlock.errors import ChannelTimeout
+from tests.support import sessions as rig
+from tests.support import work
+
+
+def test_a_deadline_counts_only_the_time_in_which_its_thread_looked(monkeypatch):
+    now = [time.monotonic()]
+    with monkeypatch.context() as patch, pytest.raises(ChannelTimeout, match="dialling took more than 1 s"):
+        patch.setattr(time, "monotonic", lambda: now[0])
+        watch, began = byte_stream.deadline(1, "dialling"), now[0]
+        for step_s in [60] + [0.125] * 100:
+            now[0] += step_s
+            watch()
+    assert now[0] - began == pytest.approx(60.75, abs=0.13)
+
+
+def sum_after_a_held_handshake():
+    from oarlock._io import handshake
+
+    finish, held = handshake._finish, []
+
+    def finish_late(*arguments):
+        if not held:
+            held.append(work.hold_the_gil(12))
+        return finish(*arguments)
+
+    handshake._finish = finish_late
+    return int(oarlock.allreduce(1)), len(held)
+
+
+@pytest.mark.long
+def test_a_worker_that_is_held_through_its_first_handshake_dials_again():
+    with rig.open_session(2, "hosts") as session, session.busy(120):
+        totals, holds = zip(*session.call(sum_after_a_held_handshake).gather(), strict=True)
+    assert totals == (2, 2) and any(holds)
