@@ -1,5 +1,6 @@
 """Each assumption that `_compat` makes about the interpreter and cloudpickle."""
 
+import _thread
 import abc
 import collections
 import copy
@@ -9,6 +10,7 @@ import functools
 import io
 import logging
 import pickle
+import queue
 import random
 import subprocess
 import sys
@@ -125,6 +127,12 @@ def test_a_lock_knows_whether_this_thread_holds_it():
     with lock, ThreadPoolExecutor(1) as other:
         assert is_held() and not other.submit(is_held).result()
     assert not is_held()
+
+
+def test_a_thread_that_threading_did_not_start_is_known():
+    seen = queue.Queue()
+    _thread.start_new_thread(lambda: seen.put(_compat.is_foreign_thread()), ())
+    assert (seen.get(), _compat.is_foreign_thread()) == (True, False)
 
 
 def test_a_native_finalizer_runs():

@@ -211,6 +211,11 @@ class CheckedThread(threading.Thread):
             raise MemoryError("the thread exited before it could run Python")
 
 
+def is_foreign_thread() -> bool:
+    """Whether the calling thread was started by native code or `_thread`, and not by `threading`."""
+    return isinstance(threading.current_thread(), threading._DummyThread)
+
+
 def holding(lock: Any) -> Callable[[], bool]:
     """Tells whether the calling thread holds an `RLock`, as it may in a signal handler or a finalizer."""
     is_held: Callable[[], bool] = lock._is_owned

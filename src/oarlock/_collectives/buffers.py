@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import sys
+from array import ArrayType
+from mmap import mmap
 from typing import Any
 
 import numpy as np
@@ -10,13 +12,19 @@ from xxhash import xxh3_64_hexdigest
 
 from oarlock._codec.tensors import is_tensor, to_array
 
-_MAX_DTYPE_CHARS = 200
+_MAX_DTYPE_CHARS, _MAX_DIMENSIONS = 200, 64
+_FLAT = int, float, np.generic, str, bytes, bytearray, memoryview, ArrayType, mmap, range, dict
+"""NumPy finds no arrays in these."""
 
 
 def as_array(x: Any) -> np.ndarray:
     """A view of an array or a tensor, in its own layout. Anything else is converted, unless it has a mask."""
     if is_tensor(x):
         return to_array(x)
+    if type(x) is np.ndarray:
+        return x
+    if hasattr(x, "__array__"):
+        x = np.asanyarray(x)
     if (masked := sys.modules.get("numpy.ma")) and _holds(x, masked.MaskedArray):
         raise TypeError(
             "a collective would drop this array's mask: pass x.filled(value), or use one that takes any "
@@ -25,8 +33,14 @@ def as_array(x: Any) -> np.ndarray:
     return np.asarray(x)
 
 
-def _holds(x: Any, kind: type) -> bool:
-    return any(_holds(item, kind) for item in x) if isinstance(x, list | tuple) else isinstance(x, kind)
+def _holds(x: Any, kind: type, depth: int = 0) -> bool:
+    """Whether NumPy would meet an array of that kind as it converted `x`."""
+    if isinstance(x, _FLAT) or depth > _MAX_DIMENSIONS:
+        return False
+    if hasattr(x, "__array__"):
+        return isinstance(np.asanyarray(x), kind)
+    is_sequence = hasattr(type(x), "__len__") and hasattr(type(x), "__getitem__")
+    return is_sequence and any(_holds(item, kind, depth + 1) for item in x)
 
 
 def is_plain(value: Any) -> bool:
@@ -71,18 +85,25 @@ def writable(out: Any) -> np.ndarray:
     return array
 
 
-def destination(out: Any, dtype: np.dtype, shape: tuple[int, ...], source: np.ndarray) -> np.ndarray:
-    """Where to write a result: `out`'s own memory if that is contiguous, and is `source` or apart from it.
+def destination(
+    out: Any, dtype: np.dtype, shape: tuple[int, ...], source: np.ndarray, in_place: bool
+) -> np.ndarray:
+    """Where to write a result: `out`'s own memory if that is contiguous and apart from `source`.
 
-    Otherwise it is a new array, for `deliver` to copy. Raises if that copy would fail.
+    It may also be `source` itself, for a collective that can work `in_place`. Otherwise it is a new array,
+    for `deliver` to copy. Raises if that copy would fail.
     """
     array: np.ndarray = out
     if type(array) is not np.ndarray or not (flags := array.flags).writeable:
         flags = (array := writable(out)).flags
     if array.dtype != dtype or array.shape != shape:
+        if array.shape == shape and not array.dtype.isnative and array.dtype.newbyteorder("=") == dtype:
+            return np.empty(shape, dtype)
         raise ValueError(f"out is {array.dtype} {array.shape}, but the result is {dtype} {shape}")
     if flags.c_contiguous and (
-        array is source or array.base is source.base is None or not np.may_share_memory(array, source)
+        in_place
+        if array is source
+        else array.base is source.base is None or not np.may_share_memory(array, source)
     ):
         return array
     return np.empty(shape, dtype)

@@ -11,6 +11,7 @@ import os
 import threading
 import weakref
 from collections.abc import Iterable
+from contextvars import ContextVar
 
 from oarlock._collectives.communicator import Communicator, Resources
 from oarlock._collectives.group import Group
@@ -19,6 +20,7 @@ from oarlock._collectives.node_memory import NodeMemory
 from oarlock._collectives.nonblocking import CollectiveQueue
 from oarlock._collectives.p2p import PointToPoint
 from oarlock._collectives.uniform import Plans
+from oarlock._compat import is_foreign_thread
 from oarlock._health.stream_health import StreamHealth
 from oarlock._store.client import Store
 
@@ -57,7 +59,7 @@ class _Worker:
     """What this process makes contexts from."""
 
     def __init__(self, health: StreamHealth, store: Store, links: Links, memory_fd: int) -> None:
-        self.health, self._store, self._links, self._memory_fd = health, store, links, memory_fd
+        self.health, self.store, self._links, self._memory_fd = health, store, links, memory_fd
         self._contexts: dict[StreamHealth, Context] = {}
         self._making = threading.Lock()
         os.register_at_fork(after_in_child=self._bar_collectives)
@@ -70,7 +72,7 @@ class _Worker:
         with self._making:
             if health not in self._contexts:
                 links, memory = self._links.for_stream(health), NodeMemory(self._memory_fd, health)
-                self._contexts[health] = Context(health, self._store, links, memory)
+                self._contexts[health] = Context(health, self.store, links, memory)
         return self._contexts[health]
 
     def _bar_collectives(self) -> None:
@@ -80,35 +82,78 @@ class _Worker:
 
 class _Binding(threading.local):
     health: StreamHealth | None = None
+    runs_commands = False
     context: Context | None = None
+    """Kept only for a thread that runs commands, whose stream never changes."""
 
 
 _worker: _Worker | None = None
 _binding = _Binding()
+_task_health: ContextVar[StreamHealth | None] = ContextVar("oarlock_stream", default=None)
+"""It goes with work that is handed to an event loop on another thread."""
+_streams_required = False
 
 
 def install(health: StreamHealth, store: Store, links: Links, memory_fd: int) -> None:
-    """Makes this process a worker. `health` is stream 0's, whose context is made at once."""
+    """Makes this process a worker. `health` is that of stream 0, whose commands this thread will run."""
     global _worker
     _worker = _Worker(health, store, links, memory_fd)
     _worker.context(health)
+    bind_stream(health)
 
 
 def bind_stream(health: StreamHealth) -> None:
-    """Makes the calling thread use that stream's context. A thread that never calls this uses stream 0's."""
-    _binding.health, _binding.context = health, None
+    """For the thread that runs that stream's commands."""
+    work_for(health)
+    _binding.runs_commands = True
+
+
+def work_for(health: StreamHealth) -> None:
+    """Makes any other thread use that stream's context from now on."""
+    if not _binding.runs_commands:
+        _binding.health = health
+        _task_health.set(health)
+
+
+def require_streams() -> None:
+    """From now on there are several streams, so a thread that Python did not start may be working for any."""
+    global _streams_required
+    _streams_required = True
+
+
+def this_worker() -> _Worker:
+    if _worker is None:
+        raise RuntimeError("this works only on a worker: call it from a function given to session.call")
+    return _worker
+
+
+def known_health() -> StreamHealth | None:
+    """The stream that the caller works for, if that can be known."""
+    if health := (not _binding.runs_commands and _task_health.get()) or _binding.health:
+        return health
+    return None if _streams_required and is_foreign_thread() else this_worker().health
+
+
+def current_health() -> StreamHealth:
+    """The caller's stream, or else stream 0."""
+    return known_health() or this_worker().health
 
 
 def of_stream(index: int) -> Context:
     """Another stream's context. Only one thread at a time may call this."""
-    assert _worker is not None
-    return _worker.context(_worker.health.for_stream(index))
+    worker = this_worker()
+    return worker.context(worker.health.for_stream(index))
 
 
 def current() -> Context:
-    """The calling thread's context."""
+    """The context of the stream that the caller works for."""
     if (context := _binding.context) is None:
-        if _worker is None:
-            raise RuntimeError("this works only on a worker: call it from a function given to session.call")
-        context = _binding.context = _worker.context(_binding.health or _worker.health)
+        if (health := known_health()) is None:
+            raise RuntimeError(
+                "this worker has several streams, and nothing shows which one this thread works for: "
+                "start it with threading.Thread, from a command of that stream"
+            )
+        context = this_worker().context(health)
+        if _binding.runs_commands:
+            _binding.context = context
     return context

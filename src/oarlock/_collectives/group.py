@@ -44,29 +44,40 @@ class Group(UniformCollectives):
 
     def allgatherv(self, x: Any) -> tuple[Any, list[int]]:
         """The members' `x`, concatenated, and how many rows came from each."""
-        rows = _rows("allgatherv", x)
-        counts = self._share_counts("allgatherv", rows, [len(rows)])[:, 0].tolist()
-        result, array = _new_rows(x, rows, sum(counts))
-        self._allgatherv("allgatherv", np.array(counts) * _row_bytes(rows), _bytes(rows), _bytes(array))
-        return result, counts
+        return self._gather_parts_to_all("allgatherv", x)
 
     def gatherv(self, x: Any, root: int | None = None) -> tuple[Any, list[int]] | None:
         """`allgatherv(x)` at the root, and None elsewhere."""
-        root, rows = self._root(root), _rows("gatherv", x)
-        counts = [len(rows) if rank == root else 0 for rank in self.ranks]
-        received = self._exchange_parts(f"gatherv(root={root})", x, rows, counts)
-        return received if root == self.ranks[self.rank] else None
+        return self._gather_parts("gatherv", x, root)
 
     def scatterv(self, x: Any, counts: Iterable[int] | None, root: int | None = None) -> Any:
         """This member's part of the root's `x`. Elsewhere `x` only shows a row, and `counts` is ignored."""
-        root, rows = self._root(root), _rows("scatterv", x)
-        if root != self.ranks[self.rank]:
-            rows, counts = rows[:0], [0] * self.size
-        return self._exchange_parts(f"scatterv(root={root})", x, rows, counts)[0]
+        return self._scatter_parts("scatterv", x, counts, root)
 
     def alltoallv(self, x: Any, counts: Iterable[int]) -> tuple[Any, list[int]]:
         """Sends each member the next `counts[i]` rows of `x`. Returns the rows received, and their counts."""
         return self._exchange_parts("alltoallv", x, _rows("alltoallv", x), counts)
+
+    # Members must agree on `name` too, so that rows are never taken for a pickle, or a pickle for rows.
+
+    def _gather_parts_to_all(self, name: str, x: Any) -> tuple[Any, list[int]]:
+        rows = _rows(name, x)
+        counts = self._share_counts(name, rows, [len(rows)])[:, 0].tolist()
+        result, array = _new_rows(x, rows, sum(counts))
+        self._allgatherv(name, np.array(counts) * _row_bytes(rows), _bytes(rows), _bytes(array))
+        return result, counts
+
+    def _gather_parts(self, name: str, x: Any, root: int | None) -> tuple[Any, list[int]] | None:
+        root, rows = self._root(root), _rows(name, x)
+        counts = [len(rows) if rank == root else 0 for rank in self.ranks]
+        received = self._exchange_parts(f"{name}(root={root})", x, rows, counts)
+        return received if root == self.ranks[self.rank] else None
+
+    def _scatter_parts(self, name: str, x: Any, counts: Iterable[int] | None, root: int | None) -> Any:
+        root, rows = self._root(root), _rows(name, x)
+        if root != self.ranks[self.rank]:
+            rows, counts = rows[:0], [0] * self.size
+        return self._exchange_parts(f"{name}(root={root})", x, rows, counts)[0]
 
     def _exchange_parts(
         self, name: str, x: Any, rows: np.ndarray, counts: Any, into: np.ndarray | None = None
@@ -101,23 +112,24 @@ class Group(UniformCollectives):
 
     def allgather_object(self, value: Any) -> list[Any]:
         """The members' `value`, in a list."""
-        return self._load_each(*self.allgatherv(self._serialize(value)))
+        return self._load_each(*self._gather_parts_to_all("allgather_object", self._serialize(value)))
 
     def gather_object(self, value: Any, root: int | None = None) -> list[Any] | None:
         """The members' `value`, in a list, at the root. Elsewhere None."""
-        received = self.gatherv(self._serialize(value), root)
+        received = self._gather_parts("gather_object", self._serialize(value), root)
         return None if received is None else self._load_each(*received)
 
     def scatter_object(self, values: Sequence[Any] | None, root: int | None = None) -> Any:
         """Item `self.rank` of the root's `values`. Elsewhere `values` is ignored."""
         is_root = self._root(root) == self.ranks[self.rank]
         data, counts = self._serialize_each("scatter_object", values) if is_root else (_NO_BYTES, None)
-        part = self.scatterv(data, counts, root)
+        part = self._scatter_parts("scatter_object", data, counts, root)
         return self._load_each(part, [len(part)])[0]
 
     def alltoall_object(self, values: Sequence[Any]) -> list[Any]:
         """Item `self.rank` of each member's `values`, in a list."""
-        return self._load_each(*self.alltoallv(*self._serialize_each("alltoall_object", values)))
+        data, counts = self._serialize_each("alltoall_object", values)
+        return self._load_each(*self._exchange_parts("alltoall_object", data, data, counts))
 
     def _serialize_each(self, name: str, values: Sequence[Any] | None) -> tuple[np.ndarray, list[int]]:
         parts = [] if values is None else [self._serialize(value) for value in values]

@@ -70,7 +70,7 @@ class _Direction:
             self.show_wait()
         self._health.check()
 
-    def _break_off(self, error: BaseException) -> NoReturn:
+    def break_off(self, error: BaseException) -> NoReturn:
         break_off(self._health, f"a {self.verb} {self._health.spec.name(self._peer)}", error)
 
 
@@ -98,7 +98,7 @@ class Writer(_Direction):
                 stream.send_message(pickle.dumps(len(long_header)), tag, number, long_header, on_progress)
                 stream.send_message(b"", tag, number, body, on_progress)
         except BaseException as error:
-            self._break_off(error)
+            self.break_off(error)
 
 
 class Reader(_Direction):
@@ -121,7 +121,7 @@ class Reader(_Direction):
                 header = pickle.loads(long_header.data)
             return tag, header
         except BaseException as error:
-            self._break_off(error)
+            self.break_off(error)
 
     def read_body(self, header: Header, into: np.ndarray | None) -> Any:
         """The array, the tensor or a pickle's bytes. That is `into`, if it can be filled directly."""
@@ -139,4 +139,4 @@ class Reader(_Direction):
             self._awaited += 1
             return value
         except BaseException as error:
-            self._break_off(error)
+            self.break_off(error)

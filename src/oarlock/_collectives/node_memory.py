@@ -39,6 +39,8 @@ from oarlock._protocol.health import Wait
 MAPPED_SUBGROUPS, SLOT_PAIRS = 64, 16
 """The most subgroups that a worker keeps mapped for a stream, and the pairs of slots that it has for them."""
 _RETRY_S = 50e-6
+_MARK_MASK = (1 << 64) - 1
+"""A mark is never zero. It keeps a tag's low bits, in which a group's consecutive collectives differ."""
 _MOST_POPULATING = 32
 """With more workers to a core, touching all their slots at once would starve the heartbeats."""
 
@@ -145,7 +147,7 @@ class NodeMemory:
             self._users[pair] = group
             group.use_slots(self._slots_offset(pair))
         mapped[group] = entry, pair
-        self._inside[self._index] = self._marks[pair] = tag | 1
+        self._inside[self._index] = self._marks[pair] = (tag << 1 | 1) & _MARK_MASK
 
     def leave(self) -> None:
         self._inside[self._index] = 0

@@ -19,6 +19,7 @@ import time
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
@@ -89,7 +90,7 @@ class PointToPoint:
         os.register_at_fork(after_in_child=lambda: setattr(self, "_is_forked", True))
 
     def send(self, value: Any, rank: int, tag: int) -> None:
-        health, peer = self._health, self._peer(rank, tag, "send to")
+        health, peer, tag = self._health, self._peer(rank, "send to"), _checked(tag)
         kind: Kind = "array"
         if not is_plain(value):
             kind, value = "pickle", Serialized(value, on_progress=health.moved)
@@ -107,8 +108,8 @@ class PointToPoint:
         health.leave_exchange("send", entered_ns)
 
     def receive(self, rank: int, tag: int, out: Any) -> Any:
-        into = None if out is None else writable(out)
-        kind, value = self._receive(self._peer(rank, tag, "recv from"), rank, tag, into)
+        into, tag = None if out is None else writable(out), _checked(tag)
+        kind, value = self._receive(self._peer(rank, "recv from"), rank, tag, into)
         if kind == "pickle":  # Only now, when the link is in step again, may rebuilding the value raise.
             value = load(value.data, on_progress=self._health.moved)
         if into is None or value is into:
@@ -138,7 +139,7 @@ class PointToPoint:
 
     def isend(self, array: np.ndarray, rank: int, scope: str, tag: int) -> Transfer:
         """Starts to send a C-contiguous array, which must not change until the transfer is done."""
-        peer = self._peer(rank, tag, "send to")
+        peer, tag = self._peer(rank, "send to"), _checked(tag)
         peer.sends.append(transfer := Transfer(True, (rank,), scope, tag, "array", array))
         self._start(peer.writing)
         return transfer
@@ -148,7 +149,7 @@ class PointToPoint:
 
         That is `into` itself, unless the message was read before this call.
         """
-        peers = [self._peer(rank, tag, "recv from") for rank in ranks]
+        peers, tag = [self._peer(rank, "recv from") for rank in ranks], _checked(tag)
         if not (transfer := self._post_receive(into, ranks, scope, tag)).done:
             for peer in peers:
                 self._start(peer.reading)
@@ -198,11 +199,9 @@ class PointToPoint:
         self._started.add(driver)
         driver.start()
 
-    def _peer(self, rank: int, tag: int, verb: str) -> _Peer:
+    def _peer(self, rank: int, verb: str) -> _Peer:
         """Also checks the call."""
         health = self._health
-        if not 0 <= operator.index(tag) < 1 << 32:
-            raise ValueError(f"tag must be from 0 to 2**32 - 1, not {tag}")
         if self._is_forked:
             raise RuntimeError("a forked child of a worker cannot use a collective, send or recv")
         health.check()
@@ -215,20 +214,32 @@ class PointToPoint:
             Writer(health, self._links, rank),
             Reader(health, self._links, rank),
         )
-        writing = Driver(health, sends.__len__, lambda: self._write(writer, sends.popleft()))
+        writing = Driver(health, sends.__len__, partial(self._write_next, writer, sends))
         posted = self._posted
         reading = Driver(
             health,
             lambda: posted and any(rank in transfer.peers for transfer in posted[:]),
-            lambda: self._dispatch(rank, *reader.read_header()),
+            partial(self._read_next, reader, rank),
         )
         return self._peers.setdefault(rank, _Peer(writer, writing, sends, reader, reading))
 
-    def _write(self, writer: Writer, transfer: Transfer) -> None:
-        writer.write(transfer.scope, transfer.tag, transfer.kind, transfer.buffer)
-        self._health.moved()
-        transfer.buffer = None
-        transfer.complete()
+    # A waiting thread may run these steps. If a signal handler raises in one, its message is lost.
+
+    def _write_next(self, writer: Writer, sends: deque[Transfer]) -> None:
+        try:
+            transfer = sends.popleft()
+            writer.write(transfer.scope, transfer.tag, transfer.kind, transfer.buffer)
+            self._health.moved()
+            transfer.buffer = None
+            transfer.complete()
+        except BaseException as error:
+            writer.break_off(error)
+
+    def _read_next(self, reader: Reader, rank: int) -> None:
+        try:
+            self._dispatch(rank, *reader.read_header())
+        except BaseException as error:
+            reader.break_off(error)
 
     # Matching
 
@@ -282,6 +293,12 @@ class PointToPoint:
 
     def _refuse(self, rank: int, expected: str, sent: str) -> NoReturn:
         self._health.fail(f"expected {expected} in a recv, but rank {rank} sent {sent}", CollectiveMismatch)
+
+
+def _checked(tag: int) -> int:
+    if not 0 <= (tag := operator.index(tag)) < 1 << 32:
+        raise ValueError(f"tag must be from 0 to 2**32 - 1, not {tag}")
+    return tag
 
 
 def _array_in(value: Any) -> np.ndarray | None:

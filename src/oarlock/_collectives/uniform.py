@@ -95,8 +95,9 @@ class UniformCollectives:
         dtype, shape = source.dtype, source.shape
         if not dtype.isnative:
             return self.allreduce(_native(source), op, out=out, _name=_name)
-        plan, dtype, _, _ = self._reduction(_name, op, dtype, shape)
-        result = np.empty(shape, dtype) if out is None else destination(out, dtype, shape, source)
+        plan, result_dtype, _, _ = self._reduction(_name, op, dtype, shape)
+        dtype = _with_metadata(result_dtype, dtype)
+        result = np.empty(shape, dtype) if out is None else destination(out, dtype, shape, source, True)
         self._comm.run(plan, source, result)
         return result if out is None or out is result else deliver(result, out)
 
@@ -129,9 +130,6 @@ class UniformCollectives:
 
     def alltoall(self, x: Any, *, out: Any = None) -> Any:
         """Row `self.rank` of each member's `x`, stacked."""
-        # Rows arrive while others are still leaving, so they cannot share memory.
-        if out is x is not None:
-            return deliver(self._perform(ALLTOALL, None, writable(x), None), out)
         return self._perform(ALLTOALL, None, x, out)
 
     def barrier(self) -> None:
@@ -206,11 +204,11 @@ class UniformCollectives:
         if shape is None:
             self._comm.run(plan, source, _NOTHING)
             return None
-        if pattern is not _REDUCE_SCATTER:
-            dtype = x.dtype  # The plan's is equal, but may have other metadata.
+        dtype = _with_metadata(dtype, x.dtype) if pattern is _REDUCE_SCATTER else x.dtype
         if wants_tensor:
             out = new_tensor(shape, dtype)
-        result = np.empty(shape, dtype) if out is None else destination(out, dtype, shape, source)
+        in_place = pattern is BROADCAST  # In the others, rows arrive while some are still leaving.
+        result = np.empty(shape, dtype) if out is None else destination(out, dtype, shape, source, in_place)
         self._comm.run(plan, source, result)
         return result if out is None or out is result else deliver(result, out)
 
@@ -244,6 +242,11 @@ class UniformCollectives:
         is_root = root == self.ranks[self.rank]
         result = row if pattern.from_root else (self.size, *row) if is_root or not pattern.to_root else None
         return _Call(plan, dtype, result, is_root or not pattern.from_root)
+
+
+def _with_metadata(planned: np.dtype, passed: np.dtype) -> np.dtype:
+    """A plan serves all dtypes that are equal, and equality overlooks metadata."""
+    return passed if passed == planned else planned
 
 
 def _native(array: np.ndarray) -> np.ndarray:

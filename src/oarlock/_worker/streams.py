@@ -1,13 +1,9 @@
-"""A worker's streams. Stream 0 runs on the main thread, and each further one on a thread of its own.
-
-A thread that user code starts belongs to the stream of the thread that started it.
-"""
+"""A worker's streams. Stream 0 runs on the main thread, and each further one on a thread of its own."""
 
 from __future__ import annotations
 
 import contextlib
 import errno
-import functools
 import importlib
 import sys
 import threading
@@ -26,11 +22,11 @@ from oarlock._worker.command_source import ChannelSource, RingSource
 from oarlock._worker.executor import Executor
 from oarlock._worker.receiver import Receiver
 from oarlock._worker.replies import Replier
+from oarlock._worker.stream_threads import pass_streams_on
 from oarlock.errors import ChannelError, SessionEnded
 
 _SWITCH_INTERVAL_S = 0.0002
 """How long a stream waits for the GIL while another runs Python. It waits so after every collective."""
-_this_thread = threading.local()
 
 
 class Streams:
@@ -65,13 +61,15 @@ class Streams:
             raise ValueError(f"there is no stream {hello.body!r}")
         health = self._health.for_stream(hello.body[0])
         if not self._threads:
-            _make_threads_inherit_streams()
+            pass_streams_on()
             # NumPy imports it at the first use, and that can fail when two threads make it together.
             with contextlib.suppress(ImportError, OSError, MemoryError):  # A stream needs less than it does.
                 importlib.import_module("numpy.random")
         sys.setswitchinterval(min(sys.getswitchinterval(), _SWITCH_INTERVAL_S))
         executor = self._connect(health, channel)
-        self._threads.append(start_thread(f"oarlock-stream{health.stream}", _run_stream, health, executor))
+        # Not a daemon, or the threads that its commands start would be daemons too, and die at the exit.
+        name = f"oarlock-stream{health.stream}"
+        self._threads.append(start_thread(name, _run_stream, health, executor, daemon=False))
 
     def join(self, timeout_s: float) -> bool:
         """Once the generation has ended, waits for the further streams. Returns whether all have stopped."""
@@ -88,39 +86,11 @@ def _choose_home(health: StreamHealth) -> None:
     set_home(first, workers.index(health.rank), len(workers), node.cores)
 
 
-def _bind(health: StreamHealth) -> None:
-    _this_thread.health = health
-    bind_stream(health)
-
-
-def _make_threads_inherit_streams() -> None:
-    """Otherwise helper threads of two streams would both use stream 0, and could pair each other's sums.
-
-    Python has no hook that runs in the starting thread, so this wraps `Thread.start`.
-    """
-    original = threading.Thread.start
-
-    @functools.wraps(original)
-    def start(thread: threading.Thread) -> None:
-        if health := getattr(_this_thread, "health", None):
-            run = thread.run
-
-            def bind_and_run() -> None:
-                vars(thread).pop("run", None)  # Or the thread would refer to itself.
-                _bind(health)
-                run()
-
-            vars(thread)["run"] = bind_and_run
-        original(thread)
-
-    threading.Thread.start = start  # type: ignore[method-assign, assignment]
-
-
 def _run_stream(health: StreamHealth, executor: Executor) -> None:
     with contextlib.suppress(SessionEnded):
         try:
             _choose_home(health)
-            _bind(health)
+            bind_stream(health)
             executor.run()
         except SessionEnded:
             raise
