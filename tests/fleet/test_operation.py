@@ -93,7 +93,8 @@ def test_status_shows_who_waits_for_whom_and_the_stack_of_a_worker_that_holds_th
         assert "straggle" in shown["stacks"]["1"]
         assert "straggle" in cli(*arguments).stdout
     finally:
-        session.close(0.1)
+        with pytest.raises(oarlock.SessionClosed, match="gave up"):
+            session.close(0.1)
 
 
 def test_metrics_and_health_follow_the_agent(served):

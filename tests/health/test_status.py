@@ -99,7 +99,8 @@ def test_status_names_a_rank_that_is_20_percent_slow(local):
         local.send(compute_and_sum, [0.2, 0.2, 0.24, 0.2])
     until(lambda: any(each.slowdown for each in local.status()), 15)
     assert [each.rank for each in local.status() if each.slowdown] == [2]
-    local.close(0.1)
+    with pytest.raises(oarlock.SessionClosed, match="gave up"):
+        local.close(0.1)
 
 
 def test_a_trace_has_every_ranks_commands_with_their_collectives_inside(session, tmp_path):

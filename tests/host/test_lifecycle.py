@@ -3,7 +3,6 @@
 import contextlib
 import gc
 import json
-import logging
 import os
 import signal
 import subprocess
@@ -102,12 +101,13 @@ def test_close_kills_what_does_not_finish_in_time(session, queue, caplog):
     filler.start()
     time.sleep(0.3)
     began = time.monotonic()
-    session.close(timeout_s=0.5)
+    with pytest.raises(oarlock.SessionClosed, match="gave up on unfinished commands"):
+        session.close(timeout_s=0.5)
     filler.join(PROMISE_S)
     assert time.monotonic() - began < 5
     assert not any(worker.alive for worker in workers)
     assert isinstance(future.exception(5), oarlock.SessionClosed)
-    assert [record.levelno for record in caplog.records] == [logging.WARNING]
+    assert not caplog.records
 
 
 def test_leaving_through_an_exception_waits_for_nothing_and_keeps_the_exception():

@@ -182,7 +182,8 @@ def test_an_exit_that_hangs_is_cut_off_at_closes_bound_and_says_so(capfd):
     session = oarlock.Session(2)
     session.call(lambda: bool(atexit.register(time.sleep, 600))).gather()
     workers, began = [Process(member.pid) for member in session.members], time.monotonic()
-    session.close(2)
+    with pytest.raises(oarlock.SessionClosed, match="was killed before it had exited"):
+        session.close(2)
     assert time.monotonic() - began < 5
     assert not any(worker.alive for worker in workers)
     assert capfd.readouterr().err.count("give close a longer timeout_s") == 2
@@ -206,7 +207,8 @@ def test_a_thread_that_never_ends_is_named_and_loses_no_data(tmp_path, capfd):
 
     with oarlock.Session(1) as session:
         session.call(start).get()
-        session.close(4)
+        with pytest.raises(oarlock.SessionClosed, match="without waiting for all its threads"):
+            session.close(4)
     assert (tmp_path / "saved").exists()
     assert "prefetcher" in capfd.readouterr().err
 

@@ -61,6 +61,8 @@ class _SessionStore(Store):
         try:
             return super()._call(request)
         except SessionEnded as error:
+            if os.getpid() != self._owner.pid:
+                raise
             self._owner.fail(Cause.behind(error))
 
 
@@ -76,7 +78,7 @@ class Generation:
         self.links = (LocalLink if spec.direct else CommandLinks)(self)
         self.cause: Cause | None = None
         """Written once. `Numbering.post` reads it natively, so it must stay a plain attribute."""
-        self.end_seen, self.pid = False, os.getpid()
+        self.end_seen, self.ended_at, self.pid = False, 0.0, os.getpid()
         self._callbacks: deque[Callable[[], object]] = deque()
         self._wake_lock = interruptible(threading.RLock())
         self._is_reading, self._is_waking = holding(self.results.lock), holding(self._wake_lock)
@@ -87,6 +89,9 @@ class Generation:
             self.health: ControllerHealth = ControllerHealth(self.loop, spec, self.end)
             self._wake_fd = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
             self.loop.on_readable(self._wake_fd, self._run_callbacks)
+            self.loop.every(
+                PING_S, self._run_callbacks
+            )  # `soon` may be interrupted before it wakes the loop.
             self._thread = start_thread("oarlock-io", self._run)
         except Exception:  # After Ctrl-C the thread may be using them.
             self._close_loop()
@@ -168,7 +173,8 @@ class Generation:
                 os.eventfd_write(self._wake_fd, 1)
 
     def _run_callbacks(self) -> None:
-        os.eventfd_read(self._wake_fd)
+        with contextlib.suppress(BlockingIOError):
+            os.eventfd_read(self._wake_fd)
         while self._callbacks:
             self._callbacks.popleft()()
 
@@ -208,7 +214,7 @@ class Generation:
         with self.results.lock:
             if self.cause:
                 return
-            self.cause = cause
+            self.ended_at, self.cause = time.monotonic(), cause
             self.results.end(cause)
         self.soon(lambda: self.health.end(cause))
 

@@ -2,13 +2,18 @@
 
 from __future__ import annotations
 
+import itertools
 import logging
+import threading
+from collections.abc import Callable
 
 from oarlock._compat import log_level_cache
+from oarlock._os.locks import interruptible
+from oarlock._protocol.commands import LevelChanges
 from oarlock._protocol.environment import LogLevels
 
 up_to_date = log_level_cache()
-"""Holds each `LevelTracker` that has seen the present levels. `logging` empties it when any level changes."""
+"""Holds each `StreamLevels` that has sent the present levels. `logging` empties it when any level changes."""
 
 
 def _current() -> LogLevels:
@@ -18,23 +23,52 @@ def _current() -> LogLevels:
 
 
 class LevelTracker:
-    """Remembers the levels that one generation's workers have been given."""
+    """Remembers the levels that one generation's workers started with, and each change since."""
 
     def __init__(self) -> None:
-        self.levels = _current()
+        self.levels = self._latest = _current()
+        self._changes: LevelChanges = {}
+        """Replaced, and never changed."""
+        self._versions = itertools.count(1)
+        self._lock = interruptible(threading.RLock())
+        self._streams: list[StreamLevels] = []
 
-    def take_change(self) -> tuple[dict[str, int], int] | None:
-        """Arguments for `set_log_levels`, if the workers need any. Ask when this is not in `up_to_date`."""
-        up_to_date[self] = True
-        old, new = self.levels, _current()
-        self.levels = new
-        names = old.by_logger.keys() | new.by_logger.keys()
-        changed = {
-            name: level
-            for name in names
-            if (level := new.by_logger.get(name, 0)) != old.by_logger.get(name, 0)
-        }
-        return (changed, new.disabled) if old != new else None
+    def changes(self) -> LevelChanges:
+        with self._lock:
+            old, new = _flat(self._latest), _flat(now := _current())
+            if old != new:
+                version, names = next(self._versions), old.keys() | new.keys()
+                changed = {
+                    name: (version, new.get(name, 0)) for name in names if old.get(name) != new.get(name)
+                }
+                self._changes, self._latest = self._changes | changed, now
+            return self._changes
+
+    def for_stream(self) -> StreamLevels:
+        self._streams.append(stream := StreamLevels(self))
+        return stream
 
     def close(self) -> None:
-        up_to_date.pop(self, None)
+        for stream in self._streams:
+            up_to_date.pop(stream, None)
+
+
+class StreamLevels:
+    """Each stream carries every change itself, since it is not ordered with the others."""
+
+    def __init__(self, tracker: LevelTracker) -> None:
+        self._tracker = tracker
+        self._sent: LevelChanges = {}
+
+    def catch_up(self, send: Callable[[LevelChanges], object]) -> None:
+        """For when this is not in `up_to_date`. If `send` raises, the changes stay due."""
+        if (changes := self._tracker.changes()) != self._sent:
+            send(changes)
+            self._sent = changes
+        up_to_date[self] = True
+        if self._tracker.changes() != changes:  # Meanwhile, so the mark has missed it.
+            up_to_date.pop(self, None)
+
+
+def _flat(levels: LogLevels) -> dict[str | None, int]:
+    return {name: int(level) for name, level in (*levels.by_logger.items(), (None, levels.disabled))}

@@ -7,7 +7,6 @@ from __future__ import annotations
 
 import atexit
 import contextlib
-import logging
 import math
 import numbers
 import operator
@@ -15,26 +14,29 @@ import os
 import secrets
 import threading
 import time
-from collections.abc import Iterable, Iterator, Mapping
+import traceback
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
+from functools import partial
 from types import TracebackType
 from typing import TYPE_CHECKING, Self, get_args
 
-from oarlock._controller import environment, trace
+from oarlock._controller import environment, trace, worker_exits
 from oarlock._controller.commands.api import SessionCommands
 from oarlock._controller.commands.api import Workers as Workers
 from oarlock._controller.exhaustion import naming_limits
 from oarlock._controller.log_levels import LevelTracker
+from oarlock._controller.owner import Owner, is_runtime_thread
 from oarlock._controller.placement.host_list import Hosts
 from oarlock._controller.placement.placement import FleetPlacement, LocalPlacement, Placement
 from oarlock._io.handshake import PeerExhausted
+from oarlock._native import fail_at_exit
 from oarlock._os.locks import interruptible
-from oarlock._os.threads import start_thread
 from oarlock._protocol.environment import Environment
 from oarlock._protocol.health import MemberStatus
 from oarlock._protocol.spec import Spec, Transport
-from oarlock._protocol.timing import DEFAULT_STALL_S, KILL_AFTER_S, PING_S
-from oarlock.errors import SessionEnded
+from oarlock._protocol.timing import DEFAULT_STALL_S, KILL_AFTER_S
+from oarlock.errors import ChannelError, FleetFull, SessionClosed, SessionEnded
 
 if TYPE_CHECKING:
     from oarlock._controller.commands.fetches import ErrorHandler
@@ -42,7 +44,9 @@ if TYPE_CHECKING:
 MAX_WORKERS = 512
 CLOSE_TIMEOUT_S = 7.0
 MAX_NAME_CHARS = 200
-_log = logging.getLogger("oarlock")
+_START_ATTEMPTS = 5
+_LONGEST_S = 1e6
+"""Stands for no limit, and fits every timer on the way."""
 
 
 @dataclass(frozen=True)
@@ -125,9 +129,36 @@ class Session(SessionCommands):
         self._begin(placement, settings, 1)
 
     def _begin(self, placement: Placement, settings: _Settings, count: int) -> None:
+        """Hosts give up on a controller that is held while it starts, through no fault of theirs."""
+        for attempts_left in reversed(range(_START_ATTEMPTS)):
+            with naming_limits(), contextlib.ExitStack() as undo:
+                undo.callback(placement.release)
+                self._owner = owner = Owner()
+                undo.pop_all()
+            suspected = set(placement.suspected)
+            try:
+                self._start(placement, settings, count)
+                owner.is_starting = False
+                atexit.register(self._close_at_exit)
+                return
+            except BaseException as error:
+                was_held = owner.was_held and isinstance(error, SessionEnded | ChannelError | FleetFull)
+                if owner.is_starting:
+                    owner.ask(bool)
+                    owner.wait()
+                else:
+                    self._end("the controller gave up starting the session", keep_slots=False, grace_s=0)
+                if was_held:
+                    placement.suspected.intersection_update(suspected)
+                if not (was_held and attempts_left):
+                    raise
+
+    def _start(self, placement: Placement, settings: _Settings, count: int) -> None:
         self._placement, self._settings, self._count, self.name = placement, settings, count, settings.name
         self._closing = interruptible(threading.RLock())
-        self._closed = self._replaced = False
+        self._replaced = False
+        self._verdicts: list[SessionEnded | None] = []
+        """Once `close` has run, and until a caller has taken it: what work was lost, if any."""
         self._log_levels = LevelTracker()
         self._killed_ranks: set[int] = set()
         """The first rank of each host whose agent has confirmed that this generation's workers have gone."""
@@ -159,9 +190,8 @@ class Session(SessionCommands):
             with self._doubting_lost_hosts():
                 self.store, self.members = generation.start()
             self.generation = spec.generation
-            self._start_commands(generation, settings.on_error)
+            self._start_commands(generation, settings.on_error, self._log_levels)
             undo.pop_all()
-        atexit.register(self._close_at_exit)
 
     @contextlib.contextmanager
     def _doubting_lost_hosts(self) -> Iterator[None]:
@@ -208,43 +238,67 @@ class Session(SessionCommands):
     def close(self, timeout_s: float = CLOSE_TIMEOUT_S) -> None:
         """Gives earlier commands, and then the workers' exit, `timeout_s`. Then kills what is left.
 
-        Raises the first error that nobody has seen, including an ending that left commands unfinished.
-        In a signal handler or a finalizer, it may return at once and finish on another thread.
+        Raises `SessionEnded` if a command was left unfinished, or a worker did not exit cleanly. Otherwise
+        it raises the first error that nobody has seen. In a signal handler or a finalizer it may return at
+        once, and the next call then waits and raises. `timeout_s` may be `math.inf`.
         """
-        if os.getpid() != self._generation.pid:
+        if not isinstance(timeout_s, numbers.Real) or math.isnan(timeout_s):
+            raise ValueError(f"close needs a number of seconds, or math.inf, not {timeout_s!r}")
+        if not self._ask_owner(partial(self._close, min(max(float(timeout_s), 0), _LONGEST_S))):
             return
-        if self._generation.is_interrupted() or self._is_pushing():
-            start_thread("oarlock-close", self.close, timeout_s, daemon=False)
-            return
-        with self._closing:
-            if self._closed:
-                return
-            generation, left_unfinished = self._generation, self._unfinished_check()
-            ending: SessionEnded | None = None
-            overdue, grace_s = time.monotonic() + timeout_s, 0.0
-            try:
-                if not generation.end_seen:
-                    self._finish(timeout_s)
-                    grace_s = overdue - time.monotonic()
-            except SessionEnded as error:
-                ending = error if left_unfinished() else None
-            finally:
-                self._shut_down("the controller closed the session", grace_s=max(grace_s, KILL_AFTER_S))
-            if ending:
-                raise ending
-            self._raise_unseen()
-
-    def _finish(self, timeout_s: float) -> None:
-        # On a timer, because even asking for the sync can block behind a full queue.
-        text = f"close gave up on unfinished commands after {timeout_s:g} s"
-        generation = self._generation
-        generation.soon(lambda: generation.loop.after(timeout_s, lambda: generation.leave(text)))
         try:
-            self._drain_commands()
-        except SessionEnded as error:
-            if error.cause != text:
-                raise
-            _log.warning("%s, and killed their workers", text)
+            loss = self._verdicts.pop()
+        except IndexError:  # Another caller has it, or this was not the request that ended the session.
+            return
+        atexit.unregister(self._close_at_exit)
+        try:
+            self._raise_unseen()
+        finally:
+            if loss:
+                raise loss
+
+    def _ask_owner(self, shutdown: Callable[[], object]) -> bool:
+        """Asks for a shutdown, unless one has begun. Waits for it if the caller can, and says whether."""
+        if os.getpid() != self._generation.pid:
+            return False
+        if not self._may_wait():
+            self._owner.ask(shutdown)
+            return False
+        try:
+            self._owner.ask(shutdown)
+            self._owner.wait()
+        except BaseException:  # Such as Ctrl-C.
+            self._owner.ask(shutdown)
+            self._hurry("close was interrupted, and gave up on unfinished commands")
+            self._owner.wait()
+            raise
+        finally:
+            self._streams.fetches.callbacks.join(KILL_AFTER_S)
+        return True
+
+    def _may_wait(self) -> bool:
+        return not (self._is_interrupted() or is_runtime_thread())
+
+    def _hurry(self, why: str) -> None:
+        """Has the shutdown that is under way wait for no command, and only briefly for the workers' exit."""
+        self._owner.hurried_at = min(self._owner.hurried_at, time.monotonic())
+        self._generation.soon(partial(self._generation.leave, why))
+
+    def _close(self, timeout_s: float) -> None:
+        generation, overdue = self._generation, time.monotonic() + timeout_s
+        was_told, loss = generation.end_seen, None
+        try:
+            if not was_told:
+                text = f"close gave up on unfinished commands after {timeout_s:g} s: {worker_exits.REMEDY}"
+                generation.soon(lambda: generation.loop.after(timeout_s, lambda: generation.leave(text)))
+                self._drain_commands()
+                loss = self.ending if generation.cause and self._has_unfinished_commands() else None
+        finally:
+            grace_s = max(overdue - time.monotonic(), KILL_AFTER_S)
+            self._shut_down("the controller closed the session", grace_s=grace_s, is_judged=True)
+        if not was_told and (loss := loss or worker_exits.unclean(generation)):
+            generation.end_seen = True
+        self._verdicts.append(loss)
 
     def restart(self) -> Session:
         """Kills this generation at once and returns the next: the same layout, with new processes.
@@ -254,17 +308,23 @@ class Session(SessionCommands):
         holds no slots, and can be called again.
         """
         self._generation.refuse_if_forked()
+        if not self._may_wait():
+            raise RuntimeError("a signal handler or a finalizer cannot restart a session: use a thread")
         with self._closing:
             if self._replaced:
                 raise RuntimeError("this session was restarted already: use the session that that returned")
             with contextlib.ExitStack() as undo:
                 undo.callback(self._placement.release)
-                self._shut_down("the controller restarted the session", keep_slots=True)
+                why = "the controller restarted the session"
+                self._owner.ask(shutdown := partial(self._shut_down, why, keep_slots=True))
+                self._hurry(why)
+                self._ask_owner(shutdown)
                 undo.pop_all()
             successor = object.__new__(type(self))
             successor._begin(self._placement, self._settings, self._count + 1)
             with contextlib.ExitStack() as undo:
-                undo.callback(successor._shut_down, "the controller gave up restarting the session")
+                why = "the controller gave up restarting the session"
+                undo.callback(successor._end, why, keep_slots=False, grace_s=0)
                 stopped = self._killed_ranks | self._generation.output.stopped_ranks
                 if any(node.first not in stopped for node in self._spec.nodes):
                     self._generation.health.await_fence()
@@ -272,39 +332,49 @@ class Session(SessionCommands):
             self._replaced = True
             return successor
 
-    def _shut_down(self, why: str, *, grace_s: float = 0, keep_slots: bool = False) -> None:
-        """Workers get `grace_s` to exit by themselves."""
-        if self._closed:
-            return
-        self._closed, generation = True, self._generation
-        atexit.unregister(self._close_at_exit)
+    def _shut_down(
+        self, why: str, *, grace_s: float = 0, keep_slots: bool = False, is_judged: bool = False
+    ) -> None:
+        """Runs once, on the owner's thread. Workers get `grace_s` to exit by themselves.
+
+        With `is_judged` a verdict follows, which the program's exit must take if nobody else does.
+        """
+        generation = self._generation
+        if not is_judged:
+            atexit.unregister(self._close_at_exit)
         self._log_levels.close()
         with contextlib.ExitStack() as steps:
-            steps.callback(self._stop_callbacks, KILL_AFTER_S)
+            steps.callback(self._streams.fetches.close)
             steps.callback(generation.clean_up)
             if not keep_slots:
                 steps.callback(self._placement.release)
             steps.callback(self._kill_workers)
-            steps.callback(self._stop_pushes)
+            steps.callback(self._streams.pusher.close)
             steps.callback(generation.disconnect)
-            after_fault = bool(generation.cause)
             self._leave(why, grace_s)
-            if grace_s and (cause := generation.cause):
-                generation.output.wait_for_exit(max(cause.exit_grace_s, KILL_AFTER_S) + PING_S)
+            cause = generation.cause
+            assert cause
+            if grace_s:
+                worker_exits.await_all(generation, cause, self._owner)
             else:
-                generation.output.wait_for_stop(KILL_AFTER_S, after_fault)
+                generation.output.wait_for_stop(
+                    KILL_AFTER_S, is_fault := cause.kind != SessionClosed.__name__
+                )
+                if is_fault:
+                    worker_exits.await_survivors(generation, cause, self._ranks_in_commands())
 
     def _kill_workers(self) -> None:
         self._placement.stop()
         hosts = zip(self._spec.nodes, self._placement.reservations, strict=False)
         self._killed_ranks = {node.first for node, reservation in hosts if reservation.open}
 
-    def _end(self, why: str, *, keep_slots: bool) -> None:
-        """For the supervisor. Lets workers exit cleanly, but waits for no command and raises nothing."""
+    def _end(self, why: str, *, keep_slots: bool, grace_s: float | None = None) -> None:
+        """Lets workers exit cleanly, by default in their usual time. Waits for no command."""
+        grace_s = self._usual_grace_s() if grace_s is None else min(grace_s, _LONGEST_S)
         with self._closing:
-            self._shut_down(why, grace_s=self._usual_grace_s(), keep_slots=True)
-            if not keep_slots and not self._replaced:
-                self._placement.release()
+            has_ended = self._ask_owner(partial(self._shut_down, why, grace_s=grace_s, keep_slots=keep_slots))
+            if has_ended and not keep_slots and not self._replaced:
+                self._placement.release()  # An earlier request may have kept them.
 
     def _usual_grace_s(self) -> float:
         """A worker in a command cannot exit, so only idle workers are worth a long wait."""
@@ -314,18 +384,25 @@ class Session(SessionCommands):
         return self._generation.health.is_suspect
 
     def _close_at_exit(self) -> None:
-        self.close()
+        """Python would only print what this raises, and exit with status 0."""
+        try:
+            self.close()
+        except BaseException as error:
+            fail_at_exit()
+            error.add_note("Oarlock closed the session as the program exited, and has failed the program.")
+            traceback.print_exception(error)
 
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, kind: object, error: BaseException | None, traceback: TracebackType | None) -> None:
-        """Closes the session. When an exception is on its way out, no command is waited for or raises."""
-        if error is None:
-            self.close()
-        elif os.getpid() == self._generation.pid:
-            with self._closing:
-                why = f"the controller left the session because of {type(error).__name__}"
-                is_urgent = isinstance(error, KeyboardInterrupt)
-                grace_s = KILL_AFTER_S * self._is_idle() if is_urgent else self._usual_grace_s()
-                self._shut_down(why, grace_s=grace_s)
+    def __exit__(self, kind: object, error: BaseException | None, _: TracebackType | None) -> None:
+        """Closes the session. When an error is on its way out, no command is waited for or raises.
+
+        A `sys.exit` that reports success is no error.
+        """
+        if error is None or (isinstance(error, SystemExit) and error.code in (None, 0)):
+            return self.close()
+        why = f"the controller left the session because of {type(error).__name__}"
+        is_urgent = isinstance(error, KeyboardInterrupt)
+        grace_s = KILL_AFTER_S * self._is_idle() if is_urgent else self._usual_grace_s()
+        self._ask_owner(partial(self._shut_down, why, grace_s=grace_s))

@@ -16,7 +16,7 @@ from oarlock._protocol.health import Ended
 from oarlock._protocol.spec import Spec
 
 # Commands. The frame's number is the command's. SUBSET and BUSY wrap another command.
-# CONFIGURE is a SEND of the runtime's own.
+# CONFIGURE carries `LevelChanges`.
 SEND, CALL, DEFINE, SCATTER, FETCH, FREE, DISCARD, SYNC, AFTER, SUBSET, BUSY, CONFIGURE = range(1, 13)
 BATCH = 15
 """To a relay: an empty frame which says that the next `number` bytes are commands of the stream `detail`."""
@@ -30,6 +30,8 @@ PREFETCH = 0x200
 PREFETCH_BYTES = 1024
 BUSY_PREFIX = struct.Struct("<dB")
 """The seconds that a command may take, and its kind."""
+LevelChanges = dict[str | None, tuple[int, int]]
+"""By a logger's name, a version and a level. None stands for `logging.disable`."""
 
 MAX_STREAMS = 16
 """Of one session. Stream 0 is the session itself."""

@@ -3,8 +3,11 @@
 from __future__ import annotations
 
 import functools
+import inspect
+import logging
 import marshal
 import threading
+import traceback
 from collections import Counter
 from collections.abc import Callable
 from types import CoroutineType
@@ -43,6 +46,8 @@ _EAGER_COMMANDS = 4
 _frees = Counter[int]()
 """How many streams have freed each result that several used."""
 _frees_lock = threading.Lock()
+_level_versions: dict[str | None, int] = {}
+_levels_lock = threading.Lock()
 
 
 class Executor:
@@ -50,7 +55,11 @@ class Executor:
         self, health: StreamHealth, source: ChannelSource, replier: Replier, receiver: Receiver
     ) -> None:
         self._health, self._source, self._replier, self._receiver = health, source, replier, receiver
-        self._decoder, self._first_key = Decoder(resolve, health.moved), key_of(health.stream, 0)
+        # The lease is checked again after decoding, which can take any time.
+        self._decoder, self._first_key = (
+            Decoder(resolve, health.moved, health.check),
+            key_of(health.stream, 0),
+        )
         self._eager_until, self._mask_bytes = 0, (health.size + 7) // 8
         self._shares_cores, self._last_collective_in = health.table.node.count > health.table.node.cores, 0
         self._event_loop: Any = None
@@ -59,7 +68,7 @@ class Executor:
         self._handlers: dict[int, Callable[[int, int, Payload], None]] = {
             SEND: self._send,
             CALL: self._call,
-            commands.CONFIGURE: self._send,
+            commands.CONFIGURE: lambda _detail, _number, payload: _change_levels(marshal.loads(payload)),
             commands.DEFINE: self._define,
             commands.SCATTER: self._scatter,
             commands.FETCH: self._fetch,
@@ -115,7 +124,7 @@ class Executor:
             import asyncio  # Slow to import.
 
             self._event_loop = self._event_loop or asyncio.new_event_loop()
-            result = self._event_loop.run_until_complete(result)
+            result = _run_to_its_end(self._event_loop, result)
         if self._health.pending:
             self._health.pending()
         return result
@@ -172,7 +181,10 @@ class Executor:
             failed[self._first_key + number] = self._report(number, error)
 
     def _define(self, detail: int, number: int, payload: Payload) -> None:
-        self._decoder.define(self._take_staged(marshal.loads(payload)) if detail & STAGED else payload)
+        try:
+            self._decoder.define(self._take_staged(marshal.loads(payload)) if detail & STAGED else payload)
+        except BaseException as error:
+            self._report_unnamed(number, error)
 
     def _free(self, detail: int, number: int, payload: Payload) -> None:
         for key in marshal.loads(payload):
@@ -256,6 +268,33 @@ class Executor:
     def _report_unnamed(self, number: int, error: BaseException) -> None:
         self._report(number, error)
         self._replier.release(self._first_key + number)
+
+
+def _run_to_its_end(loop: Any, command: Any) -> Any:
+    """`run_until_complete` can return with the task unfinished, which would go on inside a later command."""
+    task, stray = loop.create_task(command), None
+    task.add_done_callback(lambda _: loop.stop())
+    while not task.done():
+        try:
+            loop.run_forever()
+        except BaseException as error:
+            # A task's `SystemExit` also stays in the task, for whoever awaits it. A handler's does not.
+            frames = traceback.walk_tb(error.__traceback__)
+            if not any(frame.f_code.co_flags & inspect.CO_COROUTINE for frame, _ in frames):
+                stray = stray or error
+                task.cancel()
+    if stray:
+        raise stray
+    return task.result()
+
+
+def _change_levels(changes: commands.LevelChanges) -> None:
+    """Streams bring changes in any order, so only a newer one counts."""
+    with _levels_lock:
+        for name, (version, level) in changes.items():
+            if version > _level_versions.get(name, 0):
+                _level_versions[name] = version
+                (logging.disable if name is None else logging.getLogger(name).setLevel)(level)
 
 
 def _is_last_to_free(key: int, streams: int) -> bool:

@@ -1,7 +1,8 @@
 """The calls of `Workers`, `Stream` and `Session` as coroutines that never block the event loop.
 
 Each returns when its namesake would: `call` gives a `Ref` once the command is issued. A stream's calls are
-issued in the order in which they were first awaited. One that is cancelled may or may not have been issued.
+issued in the order in which they were first awaited. One that is cancelled has either been issued by then, or
+never will be.
 """
 
 from __future__ import annotations
@@ -15,19 +16,7 @@ if TYPE_CHECKING:
     from oarlock._controller.commands.queue import CommandQueue
     from oarlock._controller.commands.refs import Ref
 
-_FEW_ITEMS = 1000
 _TURN_S = 0.001
-
-
-def _is_small(*values: Any) -> bool:
-    """Whether serializing is probably quicker than handing over to a thread. Arrays are not copied for it."""
-    pending = list(values)
-    for value in pending:
-        if isinstance(value, list | tuple | set | frozenset | dict):
-            if len(pending) + len(value) > _FEW_ITEMS:
-                return False
-            pending += value.values() if isinstance(value, dict) else value
-    return True
 
 
 class AsyncWorkers:
@@ -38,10 +27,10 @@ class AsyncWorkers:
         return await self._run(call, is_quick)
 
     async def call(self, fn: Callable[..., Any] | Ref, /, *args: Any, **kwargs: Any) -> Ref:
-        return await self._ref(partial(self._target.call, fn, *args, **kwargs), _is_small(args, kwargs))
+        return await self._ref(partial(self._target.call, fn, *args, **kwargs))
 
     async def send(self, fn: Callable[..., Any] | Ref, /, *args: Any, **kwargs: Any) -> None:
-        await self._run(partial(self._target.send, fn, *args, **kwargs), _is_small(args, kwargs))
+        await self._run(partial(self._target.send, fn, *args, **kwargs))
 
     async def put(self, value: Any, *, keep: bool = False) -> Ref:
         return await self._ref(partial(self._target.put, value, keep=keep), False)
@@ -64,11 +53,15 @@ class AsyncStream(AsyncWorkers):
         await self._sync([self._queue], self._queue.index)
 
     async def _sync(self, queues: list[CommandQueue], stream: int | None) -> None:
-        fetches = self._queue.fetches
+        fetches, sequencers = self._queue.fetches, [queue.sequencer for queue in queues]
         for queue in queues:
             await queue.bridge.run(bool)  # Behind the calls that wait to be issued.
-        await (await self._run(partial(fetches.start_sync, [queue.sequencer for queue in queues])))
-        fetches.raise_unseen(stream)
+        start = partial(fetches.start_sync, sequencers, fetches.sync_needs(sequencers))
+        while True:
+            request, settled = await self._run(start)
+            await settled
+            if fetches.has_synced(request, stream):
+                return
 
 
 class AsyncSession(AsyncStream):

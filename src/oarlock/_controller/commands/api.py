@@ -34,7 +34,7 @@ class Workers:
     def __init__(self, queue: CommandQueue, order: list[int]) -> None:
         self._queue, self._order, self._ranks = queue, order, queue.sets.of(order)
         self._sequencer, self._positional = queue.sequencer, partial(queue.positional, self._ranks)
-        self._log_levels: LevelTracker = queue.log_levels
+        self._stream_levels = queue.log_levels
 
     def __reduce__(self) -> NoReturn:
         raise TypeError(
@@ -49,14 +49,14 @@ class Workers:
         """
         # The commonest commands skip the encoder's Python. Their form is 0.
         encode, ranks = self._positional, self._ranks
-        if not kwargs and self._log_levels in up_to_date and (payload := encode(fn, args)):
+        if not kwargs and self._stream_levels in up_to_date and (payload := encode(fn, args)):
             return self._queue.plain_ref(self._sequencer.issue(CALL, 0, payload, ranks), ranks)
         return self._queue.command(CALL, ranks, fn, args, kwargs)  # type: ignore[no-any-return]
 
     def send(self, fn: Callable[..., Any] | Ref, /, *args: Any, **kwargs: Any) -> None:
         """Like `call`, but keeps no result."""
         encode = self._positional
-        if not kwargs and self._log_levels in up_to_date and (payload := encode(fn, args)):
+        if not kwargs and self._stream_levels in up_to_date and (payload := encode(fn, args)):
             self._sequencer.issue(SEND, 0, payload, self._ranks)
         else:
             self._queue.command(SEND, self._ranks, fn, args, kwargs)
@@ -131,8 +131,7 @@ class Stream(Workers):
 
     def sync(self, timeout_s: float | None = None) -> None:
         """Blocks until this stream's earlier commands have finished. Raises their first unseen error."""
-        self._queue.fetches.sync([self._queue.sequencer], timeout_s, early=True)
-        self._queue.fetches.raise_unseen(self._queue.index)
+        self._queue.fetches.sync([self._queue.sequencer], self._queue.index, timeout_s)
 
     @property
     def aio(self) -> AsyncStream:
@@ -168,8 +167,7 @@ class SessionCommands(Stream):
 
     def sync(self, timeout_s: float | None = None) -> None:
         """Blocks until the earlier commands of all streams have finished. Raises the first unseen error."""
-        self._streams.fetches.sync(self._streams.sequencers(), timeout_s, early=True)
-        self._raise_unseen()
+        self._streams.fetches.sync(self._streams.sequencers(), None, timeout_s)
 
     @property
     def aio(self) -> AsyncSession:
@@ -181,10 +179,12 @@ class SessionCommands(Stream):
         import oarlock._collectives.api
         import oarlock._controller.transfer.put_and_scatter  # noqa: F401
 
-    def _start_commands(self, generation: Generation, on_error: ErrorHandler | None) -> None:
+    def _start_commands(
+        self, generation: Generation, on_error: ErrorHandler | None, levels: LevelTracker
+    ) -> None:
         from oarlock._controller.commands.queue import Streams
 
-        self._streams = Streams(generation, on_error, self._log_levels)
+        self._streams = Streams(generation, on_error, levels)
         Stream.__init__(self, self._streams.queues[0])
 
     def _latest_commands(self) -> list[list[int]]:
@@ -200,6 +200,11 @@ class SessionCommands(Stream):
             if finished < command
         }
 
+    def _ranks_in_commands(self) -> set[int]:
+        """Those that are not known to have finished all of theirs."""
+        pairs = zip(self._latest_commands(), self._streams.generation.results.done, strict=False)
+        return {rank for latest, done in pairs for rank, number in enumerate(latest) if done[rank] < number}
+
     def _commands_issued(self) -> int:
         """A number that changes whenever the user issues or fetches anything, on any stream."""
         return sum(map(max, self._latest_commands())) + self._streams.fetches.count
@@ -209,30 +214,22 @@ class SessionCommands(Stream):
         streams = self._streams
         return not (streams.open_transfers or self._unfinished_keys() or streams.generation.results.requests)
 
-    def _unfinished_check(self) -> Callable[[], bool]:
-        """Returns a function that tells whether any command is still unfinished.
-
-        One whose error ended the generation does not count, once that error has been seen.
-        """
-        is_explained = self._streams.fetches.is_seen_cause_of_ending
-        return lambda: not all(map(is_explained, self._unfinished_keys()))
+    def _has_unfinished_commands(self) -> bool:
+        """One whose error ended the generation does not count, once that error has been seen."""
+        return not all(map(self._streams.fetches.is_seen_cause_of_ending, self._unfinished_keys()))
 
     def _drain_commands(self) -> None:
-        """Takes no more commands, and waits for those of every stream. Raises only `SessionEnded`."""
+        """Takes no more commands, and waits for those of every stream, or for the end."""
         self._streams.exclusive.shut()
-        self._streams.fetches.sync(self._streams.sequencers(), None, early=False)
+        self._streams.fetches.drain(self._streams.sequencers())
 
     def _raise_unseen(self) -> None:
         """Raises the first command error that nobody has seen, if there is one."""
         self._streams.fetches.raise_unseen()
 
-    def _is_pushing(self) -> bool:
-        """Whether this thread was interrupted in a push."""
-        return self._streams.pusher.is_pushing()
-
-    def _stop_pushes(self) -> None:
-        self._streams.pusher.close()
-
-    def _stop_callbacks(self, timeout_s: float) -> None:
-        """Once the generation has ended: settles every future, and reports the errors that remain."""
-        self._streams.fetches.close(timeout_s)
+    def _is_interrupted(self) -> bool:
+        """Whether this thread was interrupted while it holds something that a shutdown needs."""
+        streams = self._streams
+        return (
+            streams.generation.is_interrupted() or streams.exclusive.is_held() or streams.pusher.is_pushing()
+        )

@@ -9,14 +9,15 @@ from __future__ import annotations
 import contextlib
 import contextvars
 import threading
+import weakref
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future
 from functools import partial
 from typing import Any, TypeVar
 
-from oarlock._controller.commands.exclusive_and_busy import Exclusive
-from oarlock._controller.commands.sequencer import WouldBlock, may_block
+from oarlock._controller.commands.exclusive_and_busy import Block, Exclusive
+from oarlock._controller.commands.sequencer import Ticket, WouldBlock, may_block, ticket
 from oarlock._os.threads import start_thread
 
 _T = TypeVar("_T")
@@ -56,21 +57,32 @@ class _Backlog:
 
 
 class AsyncBridge:
-    def __init__(self, exclusive: Exclusive, is_encoder_held: Callable[[], object]) -> None:
-        self._exclusive, self._is_encoder_held = exclusive, is_encoder_held
-        self._outside, self._inside = _Backlog(), _Backlog()
+    def __init__(self, exclusive: Exclusive) -> None:
+        self._exclusive, self._outside = exclusive, _Backlog()
+        self._inside: weakref.WeakKeyDictionary[Block, _Backlog] = weakref.WeakKeyDictionary()
         """Calls from inside an `exclusive` block must not queue behind those that wait for it to end."""
 
     async def run(self, call: Callable[[], _T], is_quick: bool = True) -> _T:
-        """`call` issues one command. If it raises `WouldBlock` it is called again, so it must allow that."""
+        """`call` issues one command. If it raises `WouldBlock` it is called again, so it must allow that.
+
+        By the time that this raises `CancelledError`, the command has been issued or never will be.
+        """
         import asyncio  # Slow to import, and already loaded wherever something is awaited.
 
-        backlog = self._inside if self._exclusive.is_inside else self._outside
-        if is_quick and not backlog.calls and not self._is_encoder_held():
+        block = self._exclusive.blocks and self._exclusive.callers_block
+        backlog = self._inside.setdefault(block, _Backlog()) if block else self._outside
+        if is_quick and not backlog.calls:
             token = may_block.set(False)
             try:
                 with contextlib.suppress(WouldBlock):
                     return call()
             finally:
                 may_block.reset(token)
-        return await asyncio.wrap_future(backlog.add(partial(contextvars.copy_context().run, call)))
+        context, own = contextvars.copy_context(), Ticket()
+        context.run(ticket.set, own)
+        try:
+            return await asyncio.wrap_future(backlog.add(partial(context.run, call)))
+        except BaseException:
+            with self._exclusive.lock:
+                own.is_cancelled = True
+            raise

@@ -13,12 +13,19 @@ import time
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 
+from oarlock._compat import holding
 from oarlock._native import Numbering
+from oarlock._os.latch import Latch
 from oarlock._os.locks import interruptible
 
 _LOOK_S = 0.01
-_inside: ContextVar[tuple[object, ...]] = ContextVar("oarlock_exclusive", default=())
+_inside: ContextVar[tuple[Block, ...]] = ContextVar("oarlock_exclusive", default=())
 _busy_s: ContextVar[dict[object, float]] = ContextVar("oarlock_busy")
+
+
+class Block:
+    def __init__(self, thread: threading.Thread | None) -> None:
+        self.thread, self.ended = thread, Latch()
 
 
 class Exclusive:
@@ -27,79 +34,80 @@ class Exclusive:
     While a block is open, other callers wait to issue. At each end of it, a *barrier* notes every stream's
     last command, and each stream's next command waits on the workers for those. Since a command only ever
     waits for commands that were issued before it, there is no deadlock.
+
+    A caller inside a block may open another. That is a block like any: it keeps the outer one's other tasks
+    out, and lasts until its own end, even if the outer one ends first.
     """
 
     def __init__(self, while_waiting: Callable[[], None]) -> None:
         self._while_waiting = while_waiting
         self.lock = interruptible(threading.RLock())
-        """Held to change `block` or `barrier`, or to raise a stream's limit. Its holder never waits."""
+        """Held to change `blocks` or `barrier`, or to raise a stream's limit. Its holder never waits."""
+        self.is_held = holding(self.lock)
         self.numberings: list[Numbering] = []
-        self.block: threading.Event | None = None
-        """The open block, which is set when it ends."""
+        self.blocks: tuple[Block, ...] = ()
+        """Those that are open. Only callers inside the last may issue."""
         self.barrier: dict[int, int] = {}
         """Replaced, and never changed."""
-        self._thread = 0
         self._held_back: set[object] = set()
 
     @property
-    def is_inside(self) -> bool:
-        return self.block in _inside.get()
+    def callers_block(self) -> Block | None:
+        """The innermost open block that the caller is in."""
+        return next((block for block in reversed(self.blocks) if block in _inside.get()), None)
 
     @property
-    def keeps_caller_out(self) -> bool:
-        return self.block is not None and not self.is_inside
+    def in_the_way(self) -> Block | None:
+        """The block that keeps the caller out, if any."""
+        return blocks[-1] if (blocks := self.blocks) and blocks[-1] not in _inside.get() else None
 
     def wait(self, expiry_s: float, check: Callable[[], None]) -> bool:
         """Waits until the caller may issue, and returns True, or until `expiry_s`. `check` may raise."""
         caller = object()
         try:
-            while (block := self.block) and self.keeps_caller_out:
+            while block := self.in_the_way:
                 if (left_s := expiry_s - time.monotonic()) <= 0:
                     return False
-                if self._thread == threading.get_ident():
+                check()
+                own = _inside.get()
+                if any(each.thread is threading.current_thread() and each not in own for each in self.blocks):
                     raise RuntimeError(
                         "another task on this thread is inside exclusive: use session.aio here"
                     )
                 self._held_back.add(caller)
-                check()
                 self._while_waiting()
-                block.wait(min(left_s, _LOOK_S))
+                block.ended.wait(min(left_s, _LOOK_S))
         finally:
             self._held_back.discard(caller)
         return True
 
-    def _set_barrier(self) -> None:
+    def _set_blocks(self, blocks: tuple[Block, ...]) -> None:
         for numbering in self.numberings:
             numbering.limit = -1  # First, so that no command slips in behind the barrier.
         self.barrier = {stream: numbering.number for stream, numbering in enumerate(self.numberings)}
+        self.blocks = blocks
 
     def shut(self) -> None:
         """Opens a block that nobody is inside, and that lasts until the generation ends."""
         with self.lock:
-            self.block, self._thread = threading.Event(), 0
-            self._set_barrier()
+            self._set_blocks((*self.blocks, Block(None)))
 
     @contextlib.contextmanager
     def attempt(self) -> Iterator[bool]:
-        """Opens a block, unless it is another's turn, and gives whether the caller is inside one."""
-        if self.is_inside:
-            yield True
-            return
-        block, outer = threading.Event(), _inside.get()
+        """Opens a block, unless it is another's turn, and gives whether it did."""
+        block, outer = Block(threading.current_thread()), _inside.get()
         try:
             with self.lock:
                 # Those whom the last block held back go first, so that blocks cannot starve them.
-                if self.block is None and not self._held_back:
-                    self.block, self._thread = block, threading.get_ident()
-                    self._set_barrier()
-            _inside.set((*outer, block))
-            yield self.block is block
+                if not (self.in_the_way if self.blocks else self._held_back):
+                    self._set_blocks((*self.blocks, block))
+            _inside.set((*(each for each in outer if not each.ended.is_set), block))
+            yield block in self.blocks
         finally:
             with self.lock:
-                if self.block is block:
-                    self._set_barrier()
-                    self.block = None
-            block.set()
+                if block in self.blocks:
+                    self._set_blocks(tuple(each for each in self.blocks if each is not block))
+            block.ended.set()
             _inside.set(outer)
 
 

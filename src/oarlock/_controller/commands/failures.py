@@ -3,13 +3,19 @@
 An error is *unseen* until the user's code has had it from a fetch, `sync` or `close`. It is *unreported*
 until a fetch claims it or `on_error` gets it. A command has one error, however many ranks raised. So has a
 chain of commands that used a failed result, until that error is seen.
+
+Memory is bounded without losing one: old errors give up their text, and a stream's old unseen ones are
+folded into one, which lasts until it is raised or each of them has been seen.
 """
 
 from __future__ import annotations
 
 import contextlib
+import copy
 from collections import deque
 from collections.abc import Callable
+
+from msgspec.structs import replace
 
 from oarlock._codec.values import load
 from oarlock._protocol.commands import Raised, split_key
@@ -23,13 +29,14 @@ in a collective, the generation ends within this time, and the caller gets that 
 
 
 class Failure:
-    __slots__ = ("host", "is_reported", "raised", "ripe_at_s", "streams")
+    __slots__ = ("folded_into", "host", "is_reported", "raised", "ripe_at_s", "streams")
 
     def __init__(self, raised: Raised, host: str, now_s: float) -> None:
         self.raised, self.host, self.ripe_at_s = raised, host, now_s + GRACE_S
         self.is_reported = False
         self.streams: set[int] = set()
         """Those on which it has failed a command."""
+        self.folded_into: _Fold | None = None
 
     def error(self) -> CommandError:
         """A new one each time, since a traceback on a kept one would keep the caller's refs and arrays.
@@ -37,7 +44,7 @@ class Failure:
         This runs user code, so the thread that reads replies must not call it.
         """
         raised = self.raised
-        stream, command = split_key(raised.root) if raised.rank >= 0 else (0, -1)
+        stream, command = split_key(raised.root)
         error = CommandError(raised.rank, self.host, command, raised.traceback, raised.type_name, stream)
         if raised.exception:
             with contextlib.suppress(Exception):  # Its class may exist only on the workers.
@@ -45,20 +52,30 @@ class Failure:
         return error
 
 
-_FORGOTTEN = Failure(Raised(-1, -1, f"It failed more than {KEPT_ERRORS} errors ago.", "", b""), "?", -GRACE_S)
+class _Fold:
+    """Old errors that nobody has seen, of commands on the same streams."""
+
+    def __init__(self, first: Failure) -> None:
+        self.first, self.count = first, 0
+
+    def summary(self) -> Failure:
+        text = f"Nobody has seen {self.count} errors that are over {KEPT_ERRORS} errors old. One that old:\n"
+        raised = self.first.raised
+        return Failure(replace(raised, traceback=text + raised.traceback), self.first.host, 0)
 
 
 class Failures:
     def __init__(self) -> None:
         self.by_key: dict[int, Failure] = {}
         self.unseen: dict[int, Failure] = {}
-        """By the key of the command that raised."""
+        """By the key of the command that raised. Older ones are in `_folds`."""
+        self._folds: dict[frozenset[int], _Fold] = {}
         self.unreported: dict[Failure, None] = {}
         self.abandoned: deque[Failure] = deque()
         """Claimed by futures that nobody will read. Appending takes no lock, so a finalizer may do it."""
         self.released: set[int] = set()
         """Keys of failed commands that no ref names any longer."""
-        self._detailed: deque[int] = deque()
+        self._detailed: deque[Failure] = deque()
 
     def add(self, key: int, failure: Failure) -> None:
         if key in self.by_key:
@@ -67,13 +84,24 @@ class Failures:
             failure = earlier
         else:
             self.unreported[failure] = None
-            if len(self.unseen) < KEPT_ERRORS:
-                self.unseen[root] = failure
+            self.unseen[root] = failure
+            self._detailed.append(failure)
         self.by_key[key] = failure
         failure.streams.add(split_key(key)[0])
-        self._detailed.append(key)
-        if len(self._detailed) > KEPT_ERRORS and (oldest := self._detailed.popleft()) in self.by_key:
-            self.by_key[oldest] = _FORGOTTEN
+
+    def age(self, now_s: float) -> None:
+        """Only errors that are ripe, since those who wait for them or report them have had them whole."""
+        detailed = self._detailed
+        while len(detailed) > KEPT_ERRORS and detailed[0].ripe_at_s <= now_s:
+            old = detailed.popleft()
+            if self.unseen.get(old.raised.root) is old:
+                streams = frozenset(old.streams)
+                if not (fold := self._folds.get(streams)) or not fold.count:
+                    fold = self._folds[streams] = _Fold(copy.copy(old))
+                old.folded_into, fold.count = fold, fold.count + 1
+                del self.unseen[old.raised.root]
+            text = f"It raised {old.raised.type_name}, more than {KEPT_ERRORS} errors ago."
+            old.raised = replace(old.raised, traceback=text, exception=b"")
 
     def forget(self, key: int) -> None:
         self.released.remove(key)
@@ -81,13 +109,25 @@ class Failures:
 
     def mark_seen(self, failure: Failure) -> None:
         failure.is_reported = True
-        self.unseen.pop(failure.raised.root, None)
+        if fold := failure.folded_into:
+            failure.folded_into, fold.count = None, fold.count - 1
+        else:
+            self.unseen.pop(failure.raised.root, None)
+
+    def take_unseen(self, stream: int | None, is_shown: Callable[[int], bool]) -> Failure | None:
+        """The first, on one stream or on any, but for those whose key `is_shown`."""
+        for streams, fold in self._folds.items():
+            if fold.count and (stream is None or stream in streams):
+                return self._folds.pop(streams).summary()
+        keys = [key for key, each in self.unseen.items() if stream is None or stream in each.streams]
+        return next((self.unseen.pop(key) for key in sorted(keys) if not is_shown(key)), None)
 
     def take_unreported(self, is_due: Callable[[Failure], bool]) -> list[Failure]:
+        """Copies, which keep their text however long they wait for `on_error`."""
         while self.abandoned:
             self.unreported[self.abandoned.popleft()] = None
         due = [failure for failure in self.unreported if is_due(failure)]
-        fresh = [failure for failure in due if not failure.is_reported]
+        fresh = [copy.copy(failure) for failure in due if not failure.is_reported]
         for failure in due:
             del self.unreported[failure]
             failure.is_reported = True

@@ -5,7 +5,6 @@ from __future__ import annotations
 import logging
 import marshal
 import math
-import threading
 import time
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -15,12 +14,14 @@ from oarlock._codec.flat import unflatten
 from oarlock._codec.values import load
 from oarlock._controller.commands.failures import Failure
 from oarlock._controller.commands.futures import CallbackThread, Fetch
+from oarlock._controller.commands.polls import Poll, Polls, Value
 from oarlock._controller.commands.ranks import Ranks
-from oarlock._controller.commands.results import Error, Request
+from oarlock._controller.commands.results import Error, Need, Request
 from oarlock._controller.commands.sequencer import Sequencer, WouldBlock
 from oarlock._controller.exhaustion import named
 from oarlock._controller.generation import Generation
-from oarlock._protocol.commands import FETCH, FLAT_VALUE, PREFETCH, SYNC, split_key
+from oarlock._os.latch import Latch
+from oarlock._protocol.commands import FETCH, FLAT_VALUE, PREFETCH, split_key
 from oarlock._protocol.timing import PING_S
 from oarlock.errors import Cause, CollectiveMismatch, CommandError, SessionEnded
 
@@ -32,9 +33,14 @@ _log = logging.getLogger("oarlock")
 class Fetches:
     """One serves all of a session's streams."""
 
-    def __init__(self, generation: Generation, on_error: ErrorHandler | None) -> None:
+    def __init__(
+        self,
+        generation: Generation,
+        on_error: ErrorHandler | None,
+        sequencers: Callable[[], Sequence[Sequencer]],
+    ) -> None:
         self._generation, self._results, self._links = generation, generation.results, generation.links
-        self._failures = generation.results.failures
+        self._failures, self._polls = generation.results.failures, Polls(generation.results, sequencers)
         self._on_error = on_error or (lambda error: _log.error("%s", error))
         self._syncs: dict[Request, None] = {}
         """Those that end early for an error."""
@@ -59,62 +65,117 @@ class Fetches:
         with self._results.lock:
             self._results.register(request)
         for sequencer in sequencers:
-            number = sequencer.issue(SYNC, 0, b"", sequencer.everyone, expiry_s)
+            number = sequencer.sync(expiry_s)
         if len(sequencers) > 1:
             self._links.flush()
         return number
 
-    def _wait(
-        self, request: Request, ask: Callable[[float], int], ranks: Ranks, timeout_s: float | None
-    ) -> None:
-        """`ask` takes the time at which to give up, registers `request` and issues a command to `ranks`.
+    def _wait(self, request: Request, ask: Callable[[float], int], ranks: Ranks, expiry_s: float) -> bool:
+        """Whether `request` is settled in time. If it is not, or this raises, the caller must withdraw it.
 
+        `ask` takes the time at which to give up, registers `request` and issues a command to `ranks`.
         Nothing is made ready for a sleep until the command has left, and its answer is still not here.
         """
+        try:
+            self._links.hurry(ask(expiry_s), ranks)
+        except WouldBlock:
+            if expiry_s == math.inf:
+                raise
+            return False
+        with self._results.lock:
+            self._results.advance(request)
+        return not request.on_settled or self._sleep(request, expiry_s)
+
+    def _sleep(self, request: Request, expiry_s: float) -> bool:
+        with self._results.lock:
+            if not request.on_settled:
+                return True
+            request.on_settled = (settled := Latch()).set
+        return settled.wait(expiry_s - time.monotonic())
+
+    def _expiry_s(self, timeout_s: float | None) -> float:
+        """When to give up a wait that begins now."""
         if self._generation.is_interrupted():
             raise RuntimeError(
                 "a signal handler or a finalizer cannot wait for a session that it interrupted"
             )
-        expiry_s = math.inf if timeout_s is None else time.monotonic() + max(0, min(timeout_s, 1e9))
-        try:
-            try:
-                self._links.hurry(ask(expiry_s), ranks)
-            except WouldBlock:
-                if timeout_s is None:
-                    raise
-            else:
-                with self._results.lock:
-                    self._results.advance(request)
-                    if not request.on_settled:
-                        return
-                    (settled := threading.Lock()).acquire()
-                    request.on_settled = settled.release
-                # In slices, because a signal that comes just before a sleep, or to another thread, ends none.
-                while not settled.acquire(True, max(0, min(expiry_s - time.monotonic(), PING_S))):
-                    if time.monotonic() >= expiry_s:
-                        break
-                else:
-                    return
-            raise TimeoutError(f"command {request.needs[0][0]} did not finish within {timeout_s:g} s")
-        except BaseException:
-            self._withdraw(request)
-            raise
+        return math.inf if timeout_s is None else time.monotonic() + max(0, min(timeout_s, 1e9))
 
     def _withdraw(self, request: Request) -> None:
         with self._results.lock:
             self._results.requests.pop(request.id, None)
             request.on_settled = None
-            if isinstance(request.error, Failure):
-                self._failures.abandoned.append(request.error)
+            self._abandon(request)
+
+    def _abandon(self, request: Request) -> None:
+        """Leaves the error that a fetch has claimed to `on_error`."""
+        if request.count and isinstance(request.error, Failure):
+            self._failures.abandoned.append(request.error)
 
     def get(
         self, request: Request, sequencer: Sequencer, ranks: Ranks, rank: int | None, timeout_s: float | None
     ) -> list[Any]:
         """The value of `rank`, or with None, of every holder. `ranks` are all whose outcome matters."""
-        self._wait(request, partial(self._ask, request, sequencer, ranks, rank), ranks, timeout_s)
+        expiry_s, (command, holders) = self._expiry_s(timeout_s), request.needs[0]
+        value = holders.first_key + command, rank
+        if self._polls.waiting and (earlier := self._resume(value, expiry_s, timeout_s)):
+            request = earlier
+        else:
+            poll = None if timeout_s is None else self._polls.begin(request, holders.stream)
+
+            def ask(expiry_s: float) -> int:
+                number = self._ask(request, sequencer, ranks, rank, expiry_s)
+                if poll:
+                    poll.number = number
+                return number
+
+            try:
+                is_settled = self._wait(request, ask, ranks, expiry_s)
+            except BaseException:
+                self._withdraw(request)
+                raise
+            if poll and not is_settled:
+                self._time_out(value, poll, timeout_s, is_usable=True)
         if request.error:
             self._raise(request.error)
         return _values(request)
+
+    def _resume(self, value: Value, expiry_s: float, timeout_s: float | None) -> Request | None:
+        """Waits for the fetch that a timed-out `get` left. Returns it, if it can stand for a new one."""
+        self._generation.refuse_if_forked()
+        self._generation.check()
+        with self._results.lock:
+            if not (poll := self._polls.take(value)):
+                return None
+            is_usable = timeout_s is not None and self._polls.is_usable(poll)
+        self.count += 1
+        try:
+            is_settled = self._sleep(poll.request, expiry_s)
+        except BaseException:
+            self._withdraw(poll.request)
+            raise
+        if not is_settled:
+            self._time_out(value, poll, timeout_s, is_usable)
+        if not is_usable:
+            self._abandon(poll.request)
+        return poll.request if is_usable else None
+
+    def _time_out(self, value: Value, poll: Poll, timeout_s: float | None, is_usable: bool) -> NoReturn:
+        request = poll.request
+        with self._results.lock:
+            if not poll.number:
+                self._withdraw(request)
+            else:
+                self._polls.keep(value, poll, is_usable)
+                request.on_settled = request.on_settled and partial(self._abandon, request)
+                self._abandon(request)
+        command, holders = request.needs[0]
+        if holders.lowest(self._results.done) < command:
+            raise TimeoutError(f"command {command} did not finish within {timeout_s:g} s")
+        raise TimeoutError(
+            f"command {command} has finished, but its value did not arrive within {timeout_s:g} s: "
+            "a fetch waits for all earlier commands of its stream"
+        )
 
     def prefetched(self, key: int, sequencer: Sequencer, ranks: Ranks) -> bytes | None:
         """Watches a stream's last command briefly. Returns its value, if that came and `ranks` succeeded.
@@ -165,6 +226,8 @@ class Fetches:
         return future
 
     def _deliver(self, request: Request, future: Fetch, is_single: bool) -> None:
+        if future.done():  # `Results.settle` was interrupted, and has run again.
+            return
         if (error := request.error) and (request.count or isinstance(error, Cause)):
             abandon = partial(self._failures.abandoned.append, error) if isinstance(error, Failure) else bool
             return future.fail(self._exception(error), partial(self._mark_seen, error), abandon)
@@ -175,32 +238,56 @@ class Fetches:
         else:
             future.set_result(values[0] if is_single else values)
 
-    def sync(self, sequencers: Sequence[Sequencer], timeout_s: float | None, *, early: bool) -> None:
-        """Waits for these streams' earlier commands. Their errors are left to `raise_unseen`.
+    def sync(self, sequencers: Sequence[Sequencer], stream: int | None, timeout_s: float | None) -> None:
+        """Waits for these streams' earlier commands, or raises an unseen error of `stream`, or of any.
 
-        With `early` it also returns once an unseen error is ripe, if other ranks are still in that command.
+        An error is raised once it is ripe, even if other ranks are still in its command. If somebody else
+        sees it first, the wait goes on.
         """
-        request = self._sync_request(sequencers, early)
-        ask = partial(self._ask_to_sync, request, sequencers)
-        try:
-            self._wait(request, ask, sequencers[-1].everyone, timeout_s)
-        finally:
-            self._syncs.pop(request, None)
+        needs, expiry_s = self.sync_needs(sequencers), self._expiry_s(timeout_s)
+        while True:
+            request = Request(needs, ignores_failures=True)
+            ask = partial(self._ask_to_sync, request, sequencers)
+            try:
+                self._syncs[request] = None
+                if not self._wait(request, ask, sequencers[-1].everyone, expiry_s):
+                    raise TimeoutError(f"earlier commands did not finish within {timeout_s:g} s")
+            finally:
+                self._syncs.pop(request, None)
+                self._withdraw(request)
+            if self.has_synced(request, stream):
+                return
+
+    @staticmethod
+    def sync_needs(sequencers: Sequence[Sequencer]) -> list[Need]:
+        return [(each.number, each.everyone) for each in sequencers]
+
+    def start_sync(self, sequencers: Sequence[Sequencer], needs: list[Need]) -> tuple[Request, Fetch]:
+        """One round of `sync`, with a future. `has_synced` then tells whether it was the last."""
+        request = Request(needs, ignores_failures=True)
+        future = self._future(request, partial(self._ask_to_sync, request, sequencers), False)
+        self._syncs[request] = None
+        future.add_done_callback(lambda _: self._syncs.pop(request, None))
+        return request, future
+
+    def has_synced(self, request: Request, stream: int | None) -> bool:
         if isinstance(request.error, Cause):
             self._raise(request.error)
+        self.raise_unseen(stream)
+        return not request.error
 
-    def start_sync(self, sequencers: Sequence[Sequencer]) -> Fetch:
-        """Like `sync` with `early`, but returns a future."""
-        request = self._sync_request(sequencers, True)
-        future = self._future(request, partial(self._ask_to_sync, request, sequencers), False)
-        future.add_done_callback(lambda _: self._syncs.pop(request, None))
-        return future
+    def drain(self, sequencers: Sequence[Sequencer]) -> None:
+        """Waits for all earlier commands, or for the end. It needs no room, and no lock of a sequencer's."""
+        request = Request(self.sync_needs(sequencers), ignores_failures=True)
 
-    def _sync_request(self, sequencers: Sequence[Sequencer], early: bool) -> Request:
-        request = Request([(each.number, each.everyone) for each in sequencers], ignores_failures=True)
-        if early:
-            self._syncs[request] = None
-        return request
+        def ask(_: float) -> int:
+            with self._results.lock:
+                self._results.register(request)
+            numbers = [sequencer.force_sync() for sequencer in sequencers]
+            self._links.flush()
+            return numbers[-1]
+
+        self._wait(request, ask, sequencers[-1].everyone, math.inf)
 
     def _exception(self, error: Error) -> BaseException:
         if isinstance(error, BaseException):
@@ -221,6 +308,9 @@ class Fetches:
     def _deliver_ripe_errors(self) -> None:
         """To those who wait for them, and then the rest to `on_error`."""
         results, failures, now_s = self._results, self._failures, time.monotonic()
+        if self._polls.waiting:
+            with results.lock:
+                self._polls.drop_old(now_s)
         if not (failures.by_key or failures.unreported or failures.abandoned):
             return
         with results.lock:
@@ -233,6 +323,7 @@ class Fetches:
                     if is_awaited and not results.is_finished_everywhere(key):
                         results.settle(request, failure)
             ripe = failures.take_unreported(lambda failure: failure.ripe_at_s <= now_s)
+            failures.age(now_s)
         self._report_later(ripe)
 
     def _report_later(self, failures: list[Failure]) -> None:
@@ -263,21 +354,23 @@ class Fetches:
         def is_ours(failure: Failure) -> bool:
             return stream is None or stream in failure.streams
 
+        def is_shown(key: int) -> bool:
+            """By an ending that quotes it."""
+            return self._generation.end_seen and self._is_cause_of_ending(key)
+
         with self._results.lock:
-            unreported, unseen = self._failures.take_unreported(is_ours), self._failures.unseen
-            # An ending that quotes an error has shown it.
-            shown = filter(self._is_cause_of_ending, unseen) if self._generation.end_seen else ()
-            keys = {key for key, failure in unseen.items() if is_ours(failure)}.difference(shown)
-            first = unseen.pop(min(keys)) if keys else None
+            unreported = self._failures.take_unreported(is_ours)
+            first = self._failures.take_unseen(stream, is_shown)
         self._report(unreported)
         if first:
             raise first.error()
 
-    def close(self, timeout_s: float) -> None:
+    def close(self) -> None:
+        """Once the generation has ended: the callbacks' thread reports what is left, and then stops."""
         with self._results.lock:
             unreported = self._failures.take_unreported(bool)
         self._report_later(unreported)
-        self.callbacks.close(timeout_s)
+        self.callbacks.stop()
 
 
 def _values(request: Request) -> list[Any]:

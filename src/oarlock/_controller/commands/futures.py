@@ -10,13 +10,15 @@ import contextlib
 import logging
 import queue
 import threading
-import weakref
 from collections import deque
 from collections.abc import Callable, Generator
 from concurrent.futures import Future
 from functools import partial
 from typing import Any, TypeAlias
 
+from oarlock._compat import Finalizer, asyncio_copy_made_by, is_awaited_in_vain, native_method
+from oarlock._os.latch import Latch
+from oarlock._os.locks import interruptible
 from oarlock._os.threads import start_thread
 
 Job: TypeAlias = Callable[[], object]
@@ -27,7 +29,7 @@ class CallbackThread:
     def __init__(self) -> None:
         self._jobs: queue.SimpleQueue[Job] = queue.SimpleQueue()
         self._postponed: deque[Job] = deque()
-        self._is_blocked = self._is_closing = self._has_stopped = False
+        self._is_blocked = self._is_closing = self._has_stopped = self._is_given_up = False
         self._thread = start_thread("oarlock-callbacks", self._run)
 
     def submit(self, job: Job) -> None:
@@ -66,13 +68,17 @@ class CallbackThread:
             finally:
                 self._is_blocked = False
 
-    def close(self, timeout_s: float) -> None:
+    def stop(self) -> None:
+        """Never blocks."""
         self._is_closing = True
-        self.submit(bool)
+        self._jobs.put(bool)
+
+    def join(self, timeout_s: float) -> None:
+        """After `stop`. Once this returns, every future is settled."""
         if threading.current_thread() is not self._thread:
-            self._thread.join(timeout_s)
+            self._thread.join(0 if self._is_given_up else timeout_s)
         if self._thread.is_alive():  # It is in a callback, which must not hold the other futures up.
-            self._has_stopped = True
+            self._has_stopped = self._is_given_up = True
             self._run_queued()
 
 
@@ -83,12 +89,26 @@ def _run_job(job: Job) -> None:
         _log.exception("a future's callback raised")
 
 
+class _StateLock:
+    """In place of a future's `Condition`, whose Python an interrupt can leave with the lock held."""
+
+    __slots__ = ("_enter", "_exit", "acquire", "notify_all", "release")
+
+    def __init__(self, settled: Latch) -> None:
+        lock = interruptible(threading.RLock())
+        self._enter, self._exit, self.notify_all = lock.__enter__, lock.__exit__, settled.set
+        self.acquire, self.release = lock.acquire, lock.release
+
+    __enter__, __exit__ = native_method("_enter"), native_method("_exit")
+
+
 class Fetch(Future[Any]):
     """A value on its way. It can be awaited, but not cancelled, because its command has been issued."""
 
     def __init__(self, callbacks: CallbackThread) -> None:
         super().__init__()
-        self._callbacks = callbacks
+        self._callbacks, self._settled = callbacks, Latch()
+        self._condition = _StateLock(self._settled)  # type: ignore[assignment]
         self._on_seen: Job = bool
         self._on_abandoned: Job = bool
         self._is_abandoned = False
@@ -96,7 +116,7 @@ class Fetch(Future[Any]):
 
     def fail(self, error: BaseException, on_seen: Job, on_abandoned: Job) -> None:
         """Like `set_exception`. `on_abandoned` is called if this is cancelled or dropped."""
-        self._on_seen, self._on_abandoned = on_seen, weakref.finalize(self, on_abandoned)
+        self._on_seen, self._on_abandoned = on_seen, Finalizer(self, on_abandoned)
         if self._is_abandoned:
             self._on_abandoned()
         self.set_exception(error)
@@ -108,22 +128,41 @@ class Fetch(Future[Any]):
         return False
 
     def add_done_callback(self, fn: Callable[[Future[Any]], object]) -> None:
-        call_user = self._callbacks.call_user
-        super().add_done_callback(lambda future: call_user(partial(fn, future)))
+        if copy := asyncio_copy_made_by(fn):
+            # Making the copy is not seeing the error, since its task may yet be cancelled.
+            copy.add_done_callback(self._note_copy_done)
+            super().add_done_callback(lambda _: fn(self._plain()))
+        else:
+            call_user = self._callbacks.call_user
+            super().add_done_callback(lambda future: call_user(partial(fn, future)))
+
+    def _plain(self) -> Future[Any]:
+        plain: Future[Any] = Future()
+        if error := super().exception():
+            plain.set_exception(error)
+        else:
+            plain.set_result(super().result())
+        return plain
+
+    def _note_copy_done(self, copy: Any) -> None:
+        """Runs just before the tasks that await the copy."""
+        if copy.cancelled() or not super().exception():
+            return
+        if is_awaited_in_vain(copy):
+            self.cancel()
+        else:
+            self._on_seen()
 
     def exception(self, timeout: float | None = None) -> BaseException | None:
-        error = super().exception(timeout)
+        if not self._settled.wait(timeout):
+            raise TimeoutError
+        error = super().exception()
         self._on_seen()
         return error
 
     def result(self, timeout: float | None = None) -> Any:
         self.exception(timeout)
         return super().result()
-
-    def _get_snapshot(self) -> Any:
-        """How `asyncio.wrap_future` reads a future from Python 3.15 on, in place of `exception`."""
-        self.exception()
-        return super()._get_snapshot()  # type: ignore[misc]
 
     def __await__(self) -> Generator[Any, None, Any]:
         """Reads the outcome only in the awaiting task, so that a cancelled task has not seen an error."""

@@ -119,9 +119,13 @@ class CommandLinks:
         self._owner.soon(lambda: self._owner.loop.on_readable(fd, reader))
 
     def start_batching(self) -> None:
-        self.batching = True
-        self.flush()
-        self._owner.soon(lambda: self._owner.loop.after(self._batch_s, self._flush_batch))
+        try:
+            self.batching = True
+            self.flush()
+            self._owner.soon(lambda: self._owner.loop.after(self._batch_s, self._flush_batch))
+        except BaseException:  # Such as Ctrl-C, after which there may be no timer.
+            self.batching = False
+            raise
 
     def _flush_batch(self) -> None:
         # Cleared first: a writer then either sees it clear and flushes, or has its frame seen here.
@@ -224,6 +228,7 @@ class CommandLinks:
 
     def tick(self) -> None:
         """Due at every ping, once all hosts have started. Lets the monitor notice a silent link."""
+        self.flush()  # A writer may have been interrupted before it could.
         self._batch_s = _CROWDED_BATCH_S if any(host.is_crowded for host in self._hosts) else _BATCH_S
         for host in self._hosts:
             host.owes_bytes.start()

@@ -122,6 +122,7 @@ class LocalLink(CommandLinks):
                     raise
 
     def tick(self) -> None:
+        self.flush()
         self._collect()
 
     def close(self) -> None:

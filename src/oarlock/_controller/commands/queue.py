@@ -14,7 +14,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
 from typing import Any
 
-from oarlock._codec.encoder import Encoder
+from oarlock._codec.encoder import Encoder, NotQuick
 from oarlock._codec.values import Serialized
 from oarlock._collectives.links import is_far
 from oarlock._controller.commands.async_bridge import AsyncBridge
@@ -32,7 +32,6 @@ from oarlock._native import MAX_PARTS
 from oarlock._os.locks import interruptible
 from oarlock._protocol import commands
 from oarlock._protocol.commands import INLINE_BYTES, MAX_STREAMS, NEAR_INLINE_BYTES, SEND, STAGED_WINDOW_BYTES
-from oarlock._protocol.environment import set_log_levels
 from oarlock._protocol.timing import KILL_AFTER_S
 from oarlock.errors import Refused, SessionEnded
 
@@ -42,7 +41,7 @@ class Streams:
 
     def __init__(self, generation: Generation, on_error: ErrorHandler | None, levels: LevelTracker) -> None:
         self.generation, self.log_levels = generation, levels
-        self.pusher, self.fetches = Pusher(generation), Fetches(generation, on_error)
+        self.pusher, self.fetches = Pusher(generation), Fetches(generation, on_error, self.sequencers)
         self.exclusive, self.busy = Exclusive(self.fetches.callbacks.settle_while_blocked), Busy()
         self.queues: list[CommandQueue] = []
         self.open_transfers: set[int] = set()
@@ -51,7 +50,8 @@ class Streams:
         try:
             self.open()
         except BaseException:
-            self.fetches.close(KILL_AFTER_S)
+            self.fetches.close()
+            self.fetches.callbacks.join(KILL_AFTER_S)
             raise
 
     def open(self) -> CommandQueue:
@@ -75,12 +75,11 @@ class CommandQueue:
         self.streams, self.index, self.fetches = streams, index, streams.fetches
         self._generation, self._results = streams.generation, streams.generation.results
         self.sequencer: Sequencer = Sequencer(streams.generation, index, streams.exclusive, streams.busy)
-        self.log_levels = streams.log_levels
+        self.log_levels = streams.log_levels.for_stream()
         self.sets = self.sequencer.sets
         self.plain_ref = partial(Ref, self)
         """Takes the number and the ranks of a command that used no refs."""
-        self._defining: list[Serialized] = []
-        self.bridge: AsyncBridge = AsyncBridge(streams.exclusive, self._defining.__len__)
+        self.bridge: AsyncBridge = AsyncBridge(streams.exclusive)
         self.encoder = Encoder(self._define, INLINE_BYTES)
         self.positional = partial(self.encoder.positional, Ref)
         spec = streams.generation.spec
@@ -100,7 +99,7 @@ class CommandQueue:
         try:  # Not `naming_limits`, which would cost every command a microsecond.
             # The code that the payload names stays defined for as long as `_pins` lives.
             form, payload, refs, _pins = self.encoder.encode(
-                fn, args, kwargs, not ranks.mask, self._room(ranks)
+                fn, args, kwargs, not ranks.mask, self._room(ranks), not may_block.get()
             )
             remote = self.admit(refs, ranks) if refs else None
             if isinstance(payload, Serialized):
@@ -109,24 +108,27 @@ class CommandQueue:
                 number = self.sequencer.issue(kind, form, payload, ranks)
         except (MemoryError, OSError) as error:
             raise named(error)  # noqa: B904
+        except NotQuick:
+            raise WouldBlock from None
         if kind == SEND:
             return None
         return self.ref(number, ranks, remote) if remote else Ref(self, number, ranks)
 
     def _send_log_levels(self) -> None:
-        if not may_block.get():
-            raise WouldBlock  # A change can be taken only once.
-        if change := self.log_levels.take_change():
-            form, payload, _, _ = self.encoder.encode(set_log_levels, change, {}, True, INLINE_BYTES)
-            whole = payload.whole() if isinstance(payload, Serialized) else payload
-            self.sequencer.issue(commands.CONFIGURE, form, whole, self.sets.everyone)
+        self.log_levels.catch_up(
+            lambda changes: self.sequencer.issue(
+                commands.CONFIGURE, 0, marshal.dumps(changes), self.sets.everyone
+            )
+        )
 
     def _define(self, payload: Serialized) -> None:
-        self._defining.append(payload)
-        try:
-            self._issue_serialized(commands.DEFINE, 0, payload, self.sets.everyone)
-        finally:
-            self._defining.remove(payload)
+        """Workers resolve its refs at once, so it waits for them. A rank need not hold them all."""
+        for ref in payload.handles:
+            self._check_owner(ref)
+        for ref in payload.handles:
+            if ref.queue is not self:
+                self._order_after(ref, self.sets.everyone)
+        self._issue_serialized(commands.DEFINE, 0, payload, self.sets.everyone)
 
     def _room(self, ranks: Ranks) -> int:
         """The most bytes that travel in a command itself."""
@@ -188,12 +190,11 @@ class CommandQueue:
         remote = []
         for ref in refs:
             if ref.holders is not ranks:
-                if ref.queue.fetches is not self.fetches:
-                    raise ValueError(f"{ref!r} belongs to another session or an earlier generation")
+                self._check_owner(ref)
                 if ref.holders.mask and (lacking := sorted(ranks.members - ref.holders.members)):
                     raise ValueError(f"ranks {lacking} do not hold the result of command {ref.command}")
                 if ref.queue is not self:
-                    self._order_after(ref)
+                    self._order_after(ref, ranks)
                 if len(ref.holders.order) > len(ranks.order):
                     remote.append(ref)
                     continue
@@ -201,15 +202,22 @@ class CommandQueue:
                 remote.append(ref)
         return remote
 
-    def _order_after(self, ref: Ref) -> None:
-        """Makes this stream wait for another's command, and keeps the result until this one is past it."""
+    def _check_owner(self, ref: Ref) -> None:
+        if ref.queue.fetches is not self.fetches:
+            raise ValueError(f"{ref!r} belongs to another session or an earlier generation")
+
+    def _order_after(self, ref: Ref, ranks: Ranks) -> None:
+        """Has `ranks` wait for another stream's command. Keeps the result until this stream is past it."""
         ref.queue.sequencer.shared.setdefault(ref.key, set()).add(self.sequencer)
-        stream, involved = ref.holders.stream, ref.involved
+        stream, waiters = ref.holders.stream, self.sets.of(ref.involved.members & ranks.members)
         if ref.command > self._passed[stream]:
-            if involved.lowest(self._results.done) < ref.command:
-                payload = marshal.dumps([(stream, ref.command)])
-                self.sequencer.issue(commands.AFTER, 0, payload, self.sets.of(involved.members))
-            if not involved.mask:
+            done = self._results.done
+            if min(done[stream][rank] for rank in waiters.order) < ref.command:
+                self.sequencer.issue(commands.AFTER, 0, marshal.dumps([(stream, ref.command)]), waiters)
+            if len(waiters.order) < len(ref.involved.order) and ref.holders.lowest(done) < ref.command:
+                with contextlib.suppress(WouldBlock):  # The others' outcome counts too, and should come soon.
+                    ref.queue.sequencer.sync(0)
+            if not waiters.mask:
                 self._passed[stream] = ref.command
 
     def ref(self, number: int, ranks: Ranks, remote: Sequence[Ref]) -> Ref:

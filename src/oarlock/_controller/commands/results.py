@@ -106,7 +106,7 @@ class Results:
         self._cause = cause
         self._arriving.clear()
         for request in list(self.requests.values()):
-            request.values.clear()
+            request.values = {}  # Not cleared: after an interrupted `settle`, somebody may be reading them.
             self.settle(request, cause)
 
     def acknowledge(self, stream: int, first: int, done: list[int]) -> None:
@@ -158,15 +158,17 @@ class Results:
         return None
 
     def settle(self, request: Request, error: Error | None) -> None:
-        if not self.requests.pop(request.id, None):
+        """`request` is removed last. If Ctrl-C lands in here, the ending that follows then settles it."""
+        if request.id not in self.requests:
             return
         # A settled request lets go of its inputs, so that a chain of refs keeps no chain of requests.
         request.error, request.inputs, request.dependents = error, (), []
         if request.count and type(error) is Failure:
             self.failures.unreported.pop(error, None)  # A fetch has it, so it need not be reported as well.
-        on_settled, request.on_settled = request.on_settled, None
-        if on_settled:
-            on_settled()
+        if request.on_settled:
+            request.on_settled()
+        request.on_settled = None
+        self.requests.pop(request.id, None)
 
     def fail_early(self, now_s: float) -> None:
         """Fails the requests whose errors are ripe, although other ranks are still in those commands."""

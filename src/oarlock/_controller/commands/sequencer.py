@@ -27,6 +27,7 @@ from oarlock._controller.commands.ranks import Ranks, RankSets
 from oarlock._controller.commands.results import Request
 from oarlock._controller.generation import Generation
 from oarlock._native import Numbering
+from oarlock._os.latch import Latch
 from oarlock._os.locks import interruptible
 from oarlock._protocol import commands
 from oarlock._protocol.commands import CALL, FETCH, FREE, MIN_COST_BYTES, SCATTER, SEND, WINDOW_BYTES
@@ -42,8 +43,8 @@ _UNLIMITED = 1 << 62
 _LOCK_GRACE_S = 0.05
 """A caller with no time left still waits this long for a thread that is only passing through."""
 _FREE_AT_ONCE = 10_000
-_USERS_KINDS = frozenset({SEND, CALL, SCATTER, FETCH})
-"""The others are the runtime's own. They run during an `exclusive` block, and are nobody's backlog."""
+_USERS_KINDS = frozenset({SEND, CALL, SCATTER, FETCH, commands.DEFINE, commands.CONFIGURE})
+"""The others are the runtime's own. Neither an `exclusive` block nor a cancellation holds them back."""
 _INTERRUPTED = "a signal handler or a finalizer cannot wait for a queue that it interrupted"
 
 may_block: ContextVar[bool] = ContextVar("oarlock_may_block", default=True)
@@ -53,6 +54,13 @@ class WouldBlock(Exception):
     """A command was not issued, because its caller could not wait any longer."""
 
 
+class Ticket:
+    """That of a call which a thread makes for a coroutine. It is cancelled under `Exclusive.lock`."""
+
+    is_cancelled = False
+
+
+ticket: ContextVar[Ticket | None] = ContextVar("oarlock_ticket", default=None)
 _sequencers: weakref.WeakSet[Sequencer] = weakref.WeakSet()
 
 
@@ -87,7 +95,7 @@ class Sequencer:
         self.prefetching = 0
         """The latest command that had that bit."""
         self._barrier: dict[int, int] = {}
-        self._checkpointed = self._repaid = 0
+        self._checkpointed = self._repaid = self._last_sync = 0
         self._checkpoints: deque[tuple[int, int]] = deque()
         self._backlog: contextlib.ExitStack | None = None
         _sequencers.add(self)
@@ -119,13 +127,28 @@ class Sequencer:
         outer, noted = kind, ranks if kind <= CALL or kind == SCATTER else None
         if ranks.mask or self._busy_blocks:
             outer, payload = self._wrap(kind, payload, ranks)
-        if (number := self.numbering.post(self.write, outer, detail, payload, noted, None)) < 0:
+        # A call that can be cancelled must be numbered under the lock.
+        if (
+            ticket.get()
+            or (number := self.numbering.post(self.write, outer, detail, payload, noted, None)) < 0
+        ):
             number = self._post_slowly(outer, detail, payload, noted, kind in _USERS_KINDS, expiry_s)
         if is_prefetch:
             self.prefetching = number
         if not self._links.batching:
             self._links.start_batching()
         return number
+
+    def sync(self, expiry_s: float) -> int:
+        """Has the workers acknowledge all commands so far. Asking again, as a poll does, adds nothing."""
+        number = self._last_sync
+        if number != self.number or self.everyone.lowest(self._generation.results.done) >= number:
+            self._last_sync = number = self.issue(commands.SYNC, 0, b"", self.everyone, expiry_s)
+        return number
+
+    def force_sync(self) -> int:
+        """Like `sync`, but takes no lock, and needs no room. After the end it does nothing."""
+        return max(self.numbering.post(self.write, commands.SYNC, 0, b"", None, _UNLIMITED), 0)
 
     def _wrap(self, kind: int, payload: bytes | list[Any], ranks: Ranks) -> tuple[int, bytes | list[Any]]:
         prefix = b""
@@ -140,15 +163,16 @@ class Sequencer:
     ) -> int:
         generation, exclusive = self._generation, self._exclusive
         generation.refuse_if_forked()
-        if threading.get_ident() == self.numbering.barred:
+        generation.check()
+        if threading.get_ident() == generation.loop_ident:
             # The collector ran a finalizer on the one thread that can reopen a full window.
             raise RuntimeError("a finalizer cannot issue commands: hand the call to a thread, or drop a Ref")
-        generation.check()
         expiry_s, grace_s = (expiry_s, _LOCK_GRACE_S) if may_block.get() else (0, 0)
         if is_interrupted := generation.is_interrupted():
             expiry_s = 0  # Whatever it would wait for may need a lock that this thread holds.
         cost = -self.numbering.post(self.write, kind, detail, payload, None, -1)
-        while not is_users or exclusive.wait(expiry_s, generation.check):
+        check = self._check_ticket if is_users else generation.check
+        while not is_users or exclusive.wait(expiry_s, check):
             patience_s = -1 if expiry_s == math.inf else max(expiry_s - time.monotonic(), 0) + grace_s
             # Ctrl-C can land just after a call, which would leave the lock held, but not after unpacking.
             (taken,) = map(self._lock.acquire, [True], [patience_s])
@@ -158,12 +182,13 @@ class Sequencer:
                 if (limit := self._make_room(cost, expiry_s)) is None:
                     break
                 with exclusive.lock:
-                    if is_users and exclusive.keeps_caller_out:
+                    check()
+                    if is_users and exclusive.in_the_way:
                         continue
                     self._pass_barrier()
                     if (number := self.numbering.post(self.write, kind, detail, payload, noted, limit)) < 0:
                         continue
-                    if not exclusive.block:
+                    if not exclusive.blocks:
                         self.numbering.limit = limit
                     return number
             finally:
@@ -171,6 +196,11 @@ class Sequencer:
         if is_interrupted:
             raise RuntimeError(_INTERRUPTED)
         raise WouldBlock
+
+    def _check_ticket(self) -> None:
+        self._generation.check()
+        if (own := ticket.get()) and own.is_cancelled:
+            raise WouldBlock
 
     def _pass_barrier(self) -> None:
         if (barrier := self._exclusive.barrier) is not self._barrier:
@@ -188,7 +218,7 @@ class Sequencer:
         if spent + cost > self._checkpointed + _CHECKPOINT_BYTES and spent > self._checkpointed:
             # While the queue is short, the acknowledgements of fetches and pings are enough.
             if spent - self._repaid > 2 * _CHECKPOINT_BYTES:
-                self.numbering.post(self.write, commands.SYNC, 0, b"", None, _UNLIMITED)
+                self.force_sync()
                 self._links.flush()
             self._checkpointed = numbering.spent
             self._checkpoints.append((numbering.number, self._checkpointed))
@@ -209,7 +239,7 @@ class Sequencer:
 
     def await_command(self, number: int, ranks: Ranks, expiry_s: float = math.inf) -> bool:
         """Whether `ranks` finish a command by `expiry_s`. The monitor hears who holds the caller up."""
-        generation, reached = self._generation, threading.Event()
+        generation, reached = self._generation, Latch()
         if expiry_s <= time.monotonic():
             return False
         if generation.is_interrupted():
@@ -219,10 +249,10 @@ class Sequencer:
             generation.results.add(request)
         self._links.flush()
         with generation.health.blocked(self._stream, lambda: self._backed_up(number, ranks)):
-            # In slices, because a signal that comes just before a sleep, or to another thread, ends none.
-            while not reached.wait(min(expiry_s - time.monotonic(), PING_S)):
-                if time.monotonic() >= expiry_s:
-                    return False
+            if not reached.wait(expiry_s - time.monotonic()):
+                with generation.results.lock:
+                    generation.results.requests.pop(request.id, None)
+                return False
         generation.check()
         return True
 

@@ -1,0 +1,21 @@
+# `restart()` killed survivors before they had the error
+
+Found by the project's history check, and reproduced by an independent check of the store, fencing and failure detection, run
+by a model.
+
+## How it showed
+
+With `restart()` straight after `WorkerLost`, 0 to 5 of 63 survivors saw an error.
+
+## Cause
+
+It waited only until each relay had stopped its workers' commands.
+
+## Fix
+
+After a fault it waits until the workers that were in a command have exited, for what is left of their 1 s. It does not wait
+for the frozen or stuck rank, or for a silent host. Recovery takes that much longer.
+
+## Test
+
+`test_a_restart_straight_after_a_fault_lets_every_survivor_have_the_error` in tests/commands/test_closing.py.

@@ -1,0 +1,24 @@
+# A program that never closed its session exited with 0 over lost work
+
+Found by an independent check of suspected wrong answers, run by a model.
+
+## How it showed
+
+A command raised, killed its worker or was killed unfinished. Python printed "Exception ignored", and the status was 0.
+
+## Cause
+
+Python fixes the status before it runs `atexit` functions, and ignores what they raise.
+
+## Fix
+
+The handler prints the error, and registers a C exit handler that turns a status of 0 into 1.
+
+## Test
+
+`test_a_program_that_never_closes_does_not_succeed_over_lost_work` in tests/commands/test_closing.py.
+
+## What was rejected, and what remains
+
+`os._exit` in the handler would skip later handlers and unflushed files. A `multiprocessing` child that is forked runs no
+`atexit` functions, so it must close its own sessions.

@@ -1,0 +1,62 @@
+"""Waits for the workers of a generation that has ended, and says whether they exited cleanly."""
+
+from __future__ import annotations
+
+import os
+import signal
+import time
+from typing import TYPE_CHECKING
+
+from oarlock._controller.owner import Owner
+from oarlock._protocol.timing import KILL_AFTER_S, PING_S
+from oarlock.errors import Cause, HostLost, SessionClosed, SessionEnded, StoreLost, WorkerFrozen, WorkerStuck
+
+if TYPE_CHECKING:
+    from oarlock._controller.generation import Generation
+
+REMEDY = "wait for the work first, or give close a longer timeout_s"
+_UNCLEAN: dict[int | None, str] = {
+    None: "was not heard to exit in time",
+    os.EX_TEMPFAIL: f"exited without waiting for all its threads: {REMEDY}",
+    -signal.SIGKILL: f"was killed before it had exited: {REMEDY}",
+}
+_LOOK_S = 0.002
+
+
+def await_all(generation: Generation, cause: Cause, owner: Owner) -> None:
+    """For as long as `cause` allows them, unless somebody hurries the owner."""
+    output, until = generation.output, time.monotonic() + max(cause.exit_grace_s, KILL_AFTER_S)
+    while True:
+        left_s = min(until, owner.hurried_at + KILL_AFTER_S) + PING_S - time.monotonic()
+        if left_s <= PING_S or output.is_finished:
+            return output.wait_for_exit(max(left_s, 0))
+        output.wait_for_exit(PING_S)
+
+
+def await_survivors(generation: Generation, cause: Cause, ranks: set[int]) -> None:
+    """After a fault, lets those of `ranks` that can still run have its error and exit, in the usual time."""
+    output = generation.output
+    if cause.kind in (WorkerFrozen.__name__, WorkerStuck.__name__):
+        ranks -= {cause.rank}
+    elif cause.kind in (HostLost.__name__, StoreLost.__name__):
+        for node in generation.spec.nodes:
+            if node.host == cause.host and node.first not in output.stopped_ranks:
+                ranks -= {*node.ranks}
+    while time.monotonic() < generation.ended_at + KILL_AFTER_S and not output.is_finished:
+        if ranks.issubset(output.exit_codes.copy()):
+            return
+        time.sleep(_LOOK_S)
+
+
+def unclean(generation: Generation) -> SessionEnded | None:
+    """What `close` raises, though every command has finished, if a worker's exit was cut short."""
+    codes, spec, cause = generation.output.exit_codes.copy(), generation.spec, generation.cause
+    if cause and cause.kind != SessionClosed.__name__:
+        return cause.error(spec.generation) if os.EX_TEMPFAIL in codes.values() else None
+    if not (ranks := [rank for rank in range(spec.size) if codes.get(rank) != 0]):
+        return None
+    code = codes.get(rank := ranks[0])
+    what = _UNCLEAN.get(code, f"exited with status {code}")
+    others = f" {len(ranks) - 1} more did not exit cleanly either." * (len(ranks) > 1)
+    text = f"at close, {spec.name(rank)} {what}. What it was writing may be incomplete.{others}"
+    return SessionClosed(spec.generation, text, rank, spec.node_of(rank).host)

@@ -1,0 +1,187 @@
+"""A close that succeeds has lost nothing, and nothing can leave one half done."""
+
+import atexit
+import contextlib
+import math
+import os
+import sys
+import threading
+import time
+
+import numpy as np
+import pytest
+
+import oarlock
+from tests.support import sessions as rig
+from tests.support import work
+from tests.support.processes import Process, until
+
+
+def test_a_close_that_kills_a_command_raises_once(session, gate):
+    with session.busy(600):
+        session.stream().on(3).send(gate.wait)
+    with pytest.raises(oarlock.SessionClosed, match=r"unfinished commands.*longer timeout_s"):
+        session.close(0.2)
+    session.close()
+
+
+def test_a_close_raises_if_a_worker_does_not_exit_cleanly(session):
+    session.on(3).call(lambda: bool(atexit.register(os._exit, 9))).get()
+    with pytest.raises(oarlock.SessionClosed, match="exited with status 9") as caught:
+        session.close(60)
+    assert (caught.value.rank, caught.value.host) == (3, session.members[3].host)
+
+
+@pytest.mark.parametrize("timeout_s", [math.inf, 1e300])
+def test_a_close_may_have_no_limit(session, tmp_path, timeout_s):
+    session.on(3).send(atexit.register, (tmp_path / "saved").touch)
+    session.close(timeout_s)
+    assert (tmp_path / "saved").exists()
+
+
+@pytest.mark.parametrize("timeout_s", [None, math.nan, "7"])
+def test_a_close_with_a_bad_limit_leaves_the_session_open(local, timeout_s):
+    with pytest.raises(ValueError, match="number of seconds"):
+        local.close(timeout_s)
+    rig.works(local)
+
+
+@pytest.mark.parametrize(
+    ("command", "leave", "status", "said"),
+    [
+        ("int", "", 0, ""),
+        ("int, 'bad'", "", 1, "CommandError"),
+        ("os._exit, 1", "", 1, "WorkerLost"),
+        ("time.sleep, 600", "", 1, "unfinished commands"),
+        ("int, 'bad'", "sys.exit(3)", 3, "CommandError"),
+    ],
+)
+def test_a_program_that_never_closes_does_not_succeed_over_lost_work(command, leave, status, said):
+    source = f"""
+        import atexit, os, sys, time, oarlock
+        atexit.register(print, "later handlers ran")
+        oarlock.Session(1).send({command})
+        {leave}
+    """
+    with rig.python(source) as program:
+        code, out, err = program.finish()
+    assert (code, out) == (status, "later handlers ran\n")
+    assert said in err
+
+
+def test_an_exit_that_reports_success_from_inside_the_block_waits_for_commands(tmp_path):
+    with pytest.raises(SystemExit), oarlock.Session(1) as session:
+        session.send(time.sleep, 1.5)
+        session.send((tmp_path / "saved").touch)
+        sys.exit()
+    assert (tmp_path / "saved").exists()
+
+
+def test_a_close_by_a_handler_leaves_its_verdict_to_the_next():
+    session = oarlock.Session(1)
+    session.send(work.fail_on, [0])
+    with session._generation.results.lock:
+        session.close()
+    until(lambda: session.ending)
+    with pytest.raises(oarlock.CommandError, match="planned failure"):
+        session.close()
+
+
+def test_a_handler_can_close_a_session_whose_full_queue_it_interrupted():
+    source = """
+        import signal, time, oarlock
+        def close(*_):
+            try:
+                session.close(0.2)
+            except oarlock.SessionClosed:
+                print("closed")
+        session = oarlock.Session(1)
+        session.send(time.sleep, 600)
+        signal.signal(signal.SIGALRM, close)
+        signal.setitimer(signal.ITIMER_REAL, 1)
+        try:
+            while True:
+                session.send(len, bytes(900_000))
+        except oarlock.SessionClosed:
+            close()
+    """
+    assert rig.run(source) == "closed\n"
+
+
+def test_ctrl_c_cuts_a_long_close_short():
+    source = """
+        import atexit, math, os, signal, sys, time, oarlock
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        for command in ([time.sleep, 600], [atexit.register, time.sleep, 600]):
+            session = oarlock.Session(1)
+            session.send(*command)
+            try:
+                signal.setitimer(signal.ITIMER_REAL, 0.5)
+                session.close(math.inf)
+            except KeyboardInterrupt:
+                print(os.path.exists(f"/proc/{session.members[0].pid}"))
+            try:
+                session.close()
+            except oarlock.SessionClosed:
+                print("lost")
+    """
+    with rig.python(source) as program:
+        assert program.finish(60)[:2] == (0, "False\nlost\n" * 2)
+
+
+@pytest.mark.parametrize("name", ["output", "leases", "push"])
+def test_a_finalizer_on_a_runtime_thread_can_close(name, monkeypatch):
+    from oarlock._controller.output import Output
+    from oarlock._controller.placement.reservation import Reservation
+    from oarlock._io.task_group import TaskGroup
+
+    owner, method = {
+        "output": (Output, "_hear"),
+        "leases": (Reservation, "poll"),
+        "push": (TaskGroup, "_run"),
+    }[name]
+    session, outcomes, original = oarlock.Session(2), [], getattr(owner, method)
+
+    def close_first(*arguments):
+        if threading.current_thread().name == f"oarlock-{name}" and not outcomes:
+            try:
+                outcomes.append(session.close())
+            except BaseException as error:
+                outcomes.append(error)
+        return original(*arguments)
+
+    monkeypatch.setattr(owner, method, close_first)
+    with contextlib.suppress(oarlock.SessionClosed):
+        session.put(np.ones(8 << 20)) if name == "push" else session.call(print).get()
+    until(lambda: outcomes and session.ending)
+    session.close()
+    assert outcomes == [None]
+    assert not any(os.path.exists(f"/proc/{member.pid}") for member in session.members)
+
+
+def test_a_thread_that_has_the_loops_old_id_gets_the_ending(local):
+    local.close()
+    local._queue.sequencer.numbering.barred = threading.get_ident()
+    with pytest.raises(oarlock.SessionClosed):
+        local.send(int)
+
+
+@pytest.mark.parametrize("layout", ["auto", "hosts"])
+def test_a_restart_straight_after_a_fault_lets_every_survivor_have_the_error(layout, tmp_path):
+    def serve():
+        try:
+            while True:
+                oarlock.allreduce(1)
+                (tmp_path / "serving").touch()
+        except oarlock.SessionEnded:
+            time.sleep(0.1)  # As if the cores were crowded.
+            raise
+
+    with rig.open_session(4, layout) as session:
+        ref = session.call(work.witness_together, tmp_path, range(4), serve)
+        until((tmp_path / "serving").exists)
+        Process(session.members[1].pid).kill()
+        with pytest.raises(oarlock.WorkerLost):
+            ref.get()
+        session.restart().close()
+    assert [b"WorkerLost" in (tmp_path / f"saw{rank}").read_bytes() for rank in (0, 2, 3)] == [True] * 3
