@@ -1,5 +1,6 @@
 """A rank that hangs, raises or differs in a `torch.distributed` call is named to everybody within 10 s."""
 
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -30,6 +31,10 @@ def wait_for_future():
     dist.all_reduce(torch.ones(4), async_op=True).get_future().wait()
 
 
+def backward():
+    sys.model(torch.ones(2)).sum().backward()
+
+
 def sum_in_group(index):
     dist.all_reduce(torch.ones(4), group=[dist.new_group(), dist.new_group()][index])
 
@@ -47,6 +52,7 @@ CASES = {
     "hang, with a future": (hang, wait_for_future, oarlock.WorkerStuck),
     "hang, in a recv": (hang, lambda: dist.recv(torch.ones(1), BAD_RANK), oarlock.WorkerStuck),
     "raise": (fail, all_reduce, oarlock.CollectiveMismatch),
+    "raise, in DDP": (fail, backward, oarlock.CollectiveMismatch),
     "raise, functional": (fail, functional_all_reduce, oarlock.CollectiveMismatch),
     "another size": (lambda: dist.all_reduce(torch.ones(5)), all_reduce, oarlock.CollectiveMismatch),
     "another group": (lambda: sum_in_group(1), lambda: sum_in_group(0), oarlock.CollectiveMismatch),
@@ -54,9 +60,13 @@ CASES = {
 }
 
 
-def warm_up():
+def warm_up(name):
     dist.init_process_group("oarlock")
     functional_all_reduce()  # Its first call imports for seconds.
+    if "DDP" in name:
+        sys.model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(2, 1))
+        backward()
+        backward()  # From the third step on, only the reducer has a collective.
 
 
 def step(name, folder):
@@ -72,7 +82,7 @@ def step(name, folder):
 def outcome(name, folder):
     with pytest.raises(oarlock.OarlockError), oarlock.Session(WORKERS, preload=["torch"]) as session:
         with session.busy(120):
-            session.call(warm_up).gather()
+            session.call(warm_up, name).gather()
         start = time.monotonic()
         session.send(step, name, folder)
         while not session.ending and time.monotonic() < start + 30:

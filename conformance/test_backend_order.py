@@ -1,7 +1,10 @@
 """An operation meets only its own counterpart, whatever the ranks' timing and the groups that came before."""
 
 import gc
+import time
 import weakref
+from datetime import timedelta
+from unittest import mock
 
 import pytest
 import torch
@@ -61,6 +64,56 @@ def test_a_callbacks_error_reaches_its_future(torch_session):
     torch_session.call(fail_in_a_callback).gather()
 
 
+def wait_in_a_callback(how):
+    dist.get_rank() and oarlock.store().wait([how], 60)
+    first, second = (dist.all_reduce(x := torch.ones(1), async_op=True) for _ in range(2))
+    awaited = second if how == "work" else second.get_future()
+    result = first.get_future().then(lambda _: awaited.wait() and x.item())
+    oarlock.store().set(how, b"")
+    return result.wait()
+
+
+@pytest.mark.parametrize("how", ["work", "future"])
+def test_a_callback_may_wait_for_a_later_collective(torch_session, how):
+    assert torch_session.call(wait_in_a_callback, how).gather(60) == [4] * 4
+
+
+def wait_during_a_callback():
+    dist.get_rank() and oarlock.store().wait(["chained"], 60)
+    work, stages = dist.all_reduce(torch.ones(1), async_op=True), []
+    work.get_future().then(lambda _: (stages.append("begun"), time.sleep(0.3), stages.append("over")))
+    oarlock.store().set("chained", b"")
+    while not stages:
+        time.sleep(0.001)
+    work.wait()
+    return list(stages)
+
+
+def test_a_wait_covers_the_callbacks(torch_session):
+    assert torch_session.call(wait_during_a_callback).gather() == [["begun", "over"]] * 4
+
+
+def start_a_sum():
+    dist.all_reduce(torch.ones(2, 2).T, async_op=True)
+
+
+def test_an_asynchronous_collective_needs_every_member(torch_session):
+    with pytest.raises(oarlock.CommandError, match=r"needs ranks \[2, 3\]"):
+        torch_session.on([0, 1]).call(start_a_sum).gather()
+
+
+def ask_as_newer_torch_does():
+    world, gathered = dist.group.WORLD, torch.zeros(4, 2)
+    world.set_timeout(timedelta(seconds=1))
+    world.gather_single(gathered, torch.full((2,), dist.get_rank() + 1.0), 2).wait()
+    return world._get_backend(torch.device("cpu")).supports_coalescing, gathered[:, 0].tolist()
+
+
+def test_the_group_has_what_newer_torch_asks_for(torch_session):
+    nothing, everything = (False, [0] * 4), (False, [1, 2, 3, 4])
+    assert torch_session.call(ask_as_newer_torch_does).gather() == [nothing, nothing, everything, nothing]
+
+
 def wait_as_a_graph_does():
     rank, x, received = dist.get_rank(), torch.ones(2), torch.zeros(2)
     rank and oarlock.store().wait(["started"], 60)
@@ -88,6 +141,17 @@ def session():
     with oarlock.Session(2, preload=["torch"], stall_timeout_s=120) as session:
         session.call(dist.init_process_group, "oarlock").gather()
         yield session
+
+
+def fail_unseen():
+    with mock.patch("oarlock._torch.operations.distribute", side_effect=ZeroDivisionError):
+        start_a_sum()
+        oarlock.barrier()
+
+
+def test_an_asynchronous_error_that_nobody_sees_ends_the_generation(session):
+    with pytest.raises(oarlock.CollectiveMismatch, match="ZeroDivisionError"):
+        session.call(fail_unseen).gather()
 
 
 def start_again():

@@ -11,7 +11,7 @@ from collections import Counter
 
 import pytest
 import torch
-from transformers import AutoConfig, AutoModelForCausalLM, TopPLogitsWarper
+from transformers import AutoConfig, AutoModelForCausalLM, LlamaTokenizer, TopPLogitsWarper
 
 from examples.chat import model
 from examples.chat.checkpoint import Checkpoint
@@ -157,6 +157,20 @@ def test_text_comes_in_whole_characters_and_ends_before_a_stop_string(smol, stop
     for token in smol.tokenizer.encode("東京 a rowing boat"):
         text += "" if decoder.has_stopped else decoder.add(token)
     assert text + decoder.held == expected
+
+
+@pytest.mark.parametrize(
+    ("tokens", "expected"),
+    [
+        ("▁b <0x0A> <0xFF> ▁a b", "b\n\ufffd ab"),
+        ("<0xC3> <0xA9> <0xE6> <0x9D> b <0x41> <0x80> ▁b", "é\ufffd\ufffdbA\ufffd b"),
+    ],
+)
+def test_a_stray_byte_becomes_a_replacement_character(tokens, expected):
+    names = ["<unk>", "<s>", "</s>", *(f"<0x{byte:02X}>" for byte in range(256)), "▁", "a", "b", "▁a", "▁b"]
+    vocabulary = {name: index for index, name in enumerate(names)}
+    decoder = Codec(LlamaTokenizer(vocab=vocabulary, merges=[("▁", "a"), ("▁", "b")])).decoder([])
+    assert "".join(decoder.add(vocabulary[name]) for name in tokens.split()) == expected
 
 
 @pytest.mark.parametrize(

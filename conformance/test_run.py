@@ -248,3 +248,30 @@ def test_a_script_may_set_its_own_rank_and_world_size(run, size, options, sums):
 def test_a_world_of_some_ranks_is_refused_with_the_remedy(run):
     done = run(WORLDS, "--workers", "4", "--preload", "torch", arguments=["2"])
     assert (done.returncode, done.stdout) == (1, "") and "keep gloo with --gloo" in done.stderr
+
+
+def test_a_later_group_does_not_shorten_the_stall_limit(run):
+    source = """
+        from datetime import timedelta
+        from oarlock._collectives.context import current
+        dist.new_group(timeout=timedelta(hours=2))
+        dist.new_group()
+        print(current().health.row.report(0).stall_ns // 10**9)
+    """
+    done = run(GROUPS + textwrap.dedent(source))
+    assert (done.returncode, done.stdout.count("7200")) == (0, 2), done.stderr
+
+
+def test_a_monitored_barrier_that_times_out_names_the_rank(run):
+    source = """
+        import datetime, oarlock
+        if rank:
+            oarlock.store().wait(["timed out"], 60)
+        try:
+            dist.monitored_barrier(timeout=datetime.timedelta(seconds=60 if rank else 3))
+        except RuntimeError as error:
+            print(error)
+            oarlock.store().set("timed out", b"")
+    """
+    done = run(GROUPS + textwrap.dedent(source))
+    assert done.returncode == 0 and "waited for ranks [1]" in done.stdout, done.stdout + done.stderr

@@ -61,13 +61,14 @@ class Decoder:
     def __init__(self, tokenizer: Tokenizer, stops: Sequence[str]) -> None:
         self._tokenizer, self._stops = tokenizer, stops
         self._stream = DecodeStream(skip_special_tokens=True)
+        self._unreleased: list[int] = []
         self.held = ""
         """What may be the start of a stop string. It belongs to the answer if no more tokens come."""
         self.has_stopped = False
 
     def add(self, token: int) -> str:
         """The text that this token releases, which may be none."""
-        text = self.held + (self._stream.step(self._tokenizer, token) or "")
+        text = self.held + self._decode(token)
         if found := [text.index(stop) for stop in self._stops if stop in text]:
             self.held, self.has_stopped = "", True
             return text[: min(found)]
@@ -77,3 +78,17 @@ class Decoder:
         )
         self.held = text[cut:]
         return text[:cut]
+
+    def _decode(self, token: int) -> str:
+        self._unreleased.append(token)
+        try:
+            text = self._stream.step(self._tokenizer, token)
+        except Exception:  # tokenizers raises no narrower type.
+            # One stray byte makes U+FFFD of a whole run of byte tokens, even of those that were released.
+            # A new stream must follow a word, or it would drop a leading space.
+            word = self._tokenizer.encode("a", add_special_tokens=False).ids
+            self._stream = DecodeStream(word, skip_special_tokens=True)
+            text = self._stream.step(self._tokenizer, self._unreleased)
+        if text:
+            self._unreleased = []
+        return text or ""

@@ -357,18 +357,37 @@ def replace_all_reduce(body: Callable[..., Any]) -> tuple[Callable[..., Any], di
     return original, c10d._world.pg_coalesce_state
 
 
-def wrap_future_callbacks(attach: Callable[..., Any]) -> Callable[..., Any]:
+def wrap_futures(attach: Callable[..., Any], wait: Callable[[Any], Any]) -> list[Callable[..., Any]]:
     """Has every future's `then` and `add_done_callback` call `attach(torchs_own, future, callback)`.
 
-    Returns torch's own `add_done_callback`. A subclass would not do, since `then` returns the native class.
+    `wait` replaces that method. Returns torch's own three. A subclass would not do, since `then` returns the
+    native class.
     """
     import torch
 
     cls = torch._C.Future
-    then, add_done_callback = cls.then, cls.add_done_callback
-    cls.then = lambda future, callback: attach(then, future, callback)
-    cls.add_done_callback = lambda future, callback: attach(add_done_callback, future, callback)
-    return add_done_callback  # type: ignore[no-any-return]
+    own = [cls.then, cls.add_done_callback, cls.wait]
+    cls.then = lambda future, callback: attach(own[0], future, callback)
+    cls.add_done_callback = lambda future, callback: attach(own[1], future, callback)
+    cls.wait = wait
+    hide_from_compiler(cls.then, cls.add_done_callback)
+    return own
+
+
+def hide_from_compiler(*functions_and_classes: Any) -> None:
+    """`torch.compile` breaks its graph at a call of these, and compiles neither them nor what they call.
+
+    As `torch.compiler.disable` does, but with no wrapper, and without importing the compiler.
+    """
+    import torch
+
+    native = torch._C._dynamo.eval_frame
+    strategy = native._FrameExecStrategy(native._FrameAction.SKIP, native._FrameAction.SKIP)
+    for each in functions_and_classes:
+        for function in vars(each).values() if isinstance(each, type) else [each]:
+            if isinstance(function, types.FunctionType):
+                native.set_code_exec_strategy(function.__code__, strategy)
+                vars(function)["_torchdynamo_disable"] = True
 
 
 def work_registry() -> tuple[Callable[[], bool], Callable[[Any, Any], None], Callable[[Any], Any]]:

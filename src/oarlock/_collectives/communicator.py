@@ -67,9 +67,7 @@ def break_off(health: StreamHealth, what: str, error: BaseException) -> NoReturn
     try:
         health.fail(f"broke off {what}:\n{''.join(traceback.format_exception(error))}", CollectiveMismatch)
     except SessionEnded:
-        if isinstance(
-            error, KeyboardInterrupt | SystemExit
-        ):  # A signal, for which a script may save its work.
+        if isinstance(error, KeyboardInterrupt | SystemExit):  # A script may save its work on these.
             raise error from None
         raise
 
@@ -141,11 +139,14 @@ class Communicator(Runner):
         )
         return schedule
 
+    def check_targets(self, what: str) -> None:
+        health = self.health
+        if health.targets is not None and (absent := sorted(set(self.ranks) - health.targets)):
+            raise RuntimeError(f"{what} needs ranks {absent}, which did not get command {health.command}")
+
     def _first_in_command(self) -> None:
         health, resources, command = self.health, self._resources, self.health.command
-        if health.targets is not None and (absent := sorted(set(self.ranks) - health.targets)):
-            what = self.running.what
-            raise RuntimeError(f"{what} needs ranks {absent}, which did not get command {command}")
+        self.check_targets(self.running.what)
         if resources.command != command:
             resources.command, resources.used = command, []
         resources.used.append(cursor := self._cursor)

@@ -17,7 +17,9 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable
+from typing import NamedTuple
 
+from oarlock._collectives.communicator import break_off
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.byte_stream import SLICE_S
 from oarlock._os.threads import start_thread
@@ -142,48 +144,94 @@ class Driver:
                     pass
 
 
+class _Running(threading.local):
+    queue: CollectiveQueue | None = None
+
+
+_running = _Running()
+
+
+def running_queue() -> CollectiveQueue | None:
+    """That of the task, or the task's callback, which the calling thread entered last."""
+    return _running.queue
+
+
+class _Callback(NamedTuple):
+    number: int
+    """Callbacks are numbered in the order in which the program added them."""
+    behind: int
+    """How many tasks had been submitted by then."""
+    action: Callable[[], object]
+
+
 class CollectiveQueue:
     """One stream's nonblocking collectives. They run in the order of submission, whatever their groups.
 
     While any may be unfinished, `health.pending` is `drain`. Blocking collectives call that first, and so
     does the end of a command, because a collective's tag includes its command's number.
+
+    A task may call back into user code, which may start collectives. Their place in the order is where the
+    callback was added: behind the tasks that had been submitted, and the collectives of earlier callbacks.
     """
 
     def __init__(self, health: StreamHealth) -> None:
         self._health = health
         self._tasks: deque[tuple[Callable[[], None], Request]] = deque()
         self._last: Request | None = None
-        self._after: dict[Request, list[tuple[int, Callable[[], object]]]] = {}
-        self.driver = Driver(health, self._tasks.__len__, self._run_next)
+        self.submitted = 0
+        self._begun = 0
+        self._in_step: list[Request] = []
+        """The tasks that have begun since the driver's step did. They complete after all its callbacks."""
+        self._calling: list[_Callback] = []
+        """Each of these is running the tasks that led to the next."""
+        self._behind = 0
+        """That of the callback whose own code is running. Zero in a task."""
+        self._due: list[_Callback] = []
+        """A heap."""
+        self.driver = Driver(health, self._tasks.__len__, self._step)
+
+    @property
+    def is_running_here(self) -> bool:
+        """Whether the caller is a task, or a callback of one."""
+        return self.driver.owner == threading.get_ident()
 
     def submit(self, task: Callable[[], None]) -> Request:
-        """`task` must not raise. One that another task submits runs at once, ahead of the queue."""
+        """`task` must not raise. One that a callback submits has run when this returns."""
         request = Request()
-        if self.driver.owner == threading.get_ident():
+        if self.is_running_here:
+            self.drain()
             task()
             request.complete()
         else:
             self._last, self._health.pending = request, self.drain
+            self.submitted += 1
             self._tasks.append((task, request))
             self.driver.start()
         return request
 
-    def last_unfinished(self) -> Request | None:
-        """What a task that the calling thread submitted now would run behind."""
-        last = None if self.driver.owner == threading.get_ident() else self._last
-        return None if last is None or last.done else last
+    def call_back(self, number: int, behind: int, action: Callable[[], object]) -> None:
+        """For a task. Calls `action`, which must not raise, as soon as no earlier callback is running."""
+        calling, due = self._calling, self._due
+        heapq.heappush(due, _Callback(number, behind, action))
+        while due and (not calling or due[0].number < calling[-1].number):
+            calling.append(callback := heapq.heappop(due))
+            outer, self._behind = self._behind, callback.behind
+            try:
+                callback.action()
+            finally:
+                self._behind = outer
+                calling.pop()
 
-    def call_after(self, request: Request, number: int, action: Callable[[], object]) -> bool:
-        """Makes `action` the end of that request's task, in the order of `number`. It must not raise.
-
-        Returns False, and does nothing, unless the caller is that task or an earlier one.
-        """
-        if is_in_time := self.driver.owner == threading.get_ident() and not request.done:
-            heapq.heappush(self._after.setdefault(request, []), (number, action))
-        return is_in_time
+    def _run_until(self, is_done: Callable[[], object]) -> None:
+        """For a callback, which would otherwise wait for a task that is queued behind its own."""
+        while self._tasks and not is_done():
+            self._run_next()
 
     def wait(self, request: Request, timeout_s: float = math.inf) -> bool:
-        """Returns whether `request` finished in time."""
+        """Returns whether `request` finished in time. For a callback, its task has."""
+        if self.is_running_here:
+            self._run_until(lambda: request.done or request in self._in_step)
+            return True
         if timeout_s < math.inf:
             self.driver.wake()
             request.sleep(timeout_s)
@@ -195,17 +243,33 @@ class CollectiveQueue:
         return True
 
     def drain(self) -> None:
-        if self.driver.owner != threading.get_ident():
+        """Finishes the tasks that come before a collective which the caller is about to start."""
+        if not self.is_running_here:
             while (last := self._last) is not None and not last.done:
                 self.wait(last)
             self._health.pending = None
+        else:
+            behind = self._behind
+            self._run_until(lambda: self._begun >= behind)
+
+    def _step(self) -> None:
+        outer = _running.queue
+        try:
+            _running.queue = self
+            self._run_next()
+        except BaseException as error:  # From a signal handler, and a task may have been skipped.
+            break_off(self._health, "an asynchronous collective", error)
+        finally:
+            _running.queue = outer
+            while self._in_step:
+                self._in_step.pop(0).complete()
 
     def _run_next(self) -> None:
         task, request = self._tasks.popleft()
+        self._begun += 1
+        self._in_step.append(request)
+        outer, self._behind = self._behind, 0
         try:
             task()
-            while actions := self._after.get(request):
-                heapq.heappop(actions)[1]()
         finally:
-            self._after.pop(request, None)
-            request.complete()
+            self._behind = outer

@@ -1,8 +1,8 @@
-"""Gives a future's callback the same place in every rank's order of collectives.
+"""Torch's futures, as far as a queue of collectives completes them.
 
 A callback may start collectives. If its future is done, torch calls it at once, and they queue behind those
-that have been started. Otherwise the thread that runs the queue completes the future, and they would run
-ahead. So such a callback is held back until the collectives that were started before it was added have run.
+that have been started. Otherwise the thread that runs the queue calls it, and they must not run ahead. So
+each callback is given its place when it is added, and `CollectiveQueue` keeps to that.
 
 This holds for all of torch's futures, since a collective's may complete any other.
 """
@@ -17,33 +17,50 @@ from typing import Any
 import torch
 
 from oarlock import _compat
-from oarlock._collectives.nonblocking import CollectiveQueue
+from oarlock._collectives.nonblocking import CollectiveQueue, running_queue
 
 _queues: set[CollectiveQueue] = set()
 _numbers = itertools.count()
 
 
-def new_future(queue: CollectiveQueue) -> Any:
-    """A future that one of the queue's tasks will complete."""
+def new_future(queue: CollectiveQueue) -> tuple[Any, Any]:
+    """A future for one of the queue's tasks to complete, and one for the caller, which follows it.
+
+    `set_exception` only makes the error a future's value. Native code, such as DDP's, would crash on that.
+    """
     _queues.add(queue)
-    return torch.futures.Future()
+    return (inner := torch.futures.Future()), _then(inner, _wait)
 
 
 def _attach(native: Callable[..., Any], future: Any, callback: Callable[[Any], Any]) -> Any:
     """`native` is torch's `then` or `add_done_callback`."""
-    ahead = [(queue, last) for queue in list(_queues) if (last := queue.last_unfinished())]
-    if not ahead or future.done():
+    _catch_up(future)
+    if future.done() or not _queues:
         return native(future, callback)
+    ahead = {queue: queue.submitted for queue in list(_queues) if not queue.is_running_here}
     turn, number = torch.futures.Future(), next(_numbers)
 
     def take_turn(_: Any) -> None:
-        call = partial(turn.set_result, None)
-        if not any(queue.call_after(last, number, call) for queue, last in ahead):
-            call()
+        if (queue := running_queue()) and queue in ahead:
+            queue.call_back(number, ahead[queue], partial(turn.set_result, None))
+        else:
+            turn.set_result(None)
 
     result = native(turn, lambda _: callback(future))
     _add_done_callback(future, take_turn)
     return result
 
 
-_add_done_callback = _compat.wrap_future_callbacks(_attach)
+def _wait_for(future: Any) -> Any:
+    _catch_up(future)
+    return _wait(future)
+
+
+def _catch_up(future: Any) -> None:
+    """A callback holds its queue up, and may need a collective that was started before it was added."""
+    if (queue := running_queue()) and not future.done():
+        queue.drain()
+
+
+_then, _add_done_callback, _wait = _compat.wrap_futures(_attach, _wait_for)
+_compat.hide_from_compiler(_attach, _wait_for)

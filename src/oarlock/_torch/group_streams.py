@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import threading
 from collections import Counter
+from datetime import timedelta
 from typing import TYPE_CHECKING, Any
 
 from oarlock._collectives import context
@@ -19,12 +20,17 @@ if TYPE_CHECKING:
 
 
 class GroupStreams:
-    def __init__(self) -> None:
-        self._first = context.current()
+    def __init__(self, follows_timeouts: bool) -> None:
+        self._first, self._follows_timeouts = context.current(), follows_timeouts
         self._contexts: dict[int, context.Context] = {}
         self._groups = Counter[int]()
         """How many live groups use each stream."""
         self._lock = threading.Lock()
+
+    def allow_stall(self, timeout: timedelta) -> None:
+        """A group's timeout may lengthen the stall limit."""
+        if self._follows_timeouts:
+            self._first.health.allow_stall(timeout.total_seconds())
 
     def take(self, store: Any, label: str, members: Members, is_default: bool) -> context.Context:
         """Waits for the members, and returns the stream that they use least, or 0 for a default group."""

@@ -128,6 +128,15 @@ def gather(members: Members, outputs: list[Any], input: Any, root: int) -> Colle
     return lambda group: distribute(group.gather(source, root), parts)
 
 
+def gather_single(members: Members, output: Any, input: Any, root: int) -> Collective:
+    source = readable(input)
+    if root != members.me:
+        return lambda group: group.gather(source, root)
+    check_alike("gather", [array := target(output)], source.dtype, source.size * members.size)
+    positions = [sorted(members.ranks).index(rank) for rank in members.ranks]
+    return lambda group: distribute(group.gather(source, root)[positions], [array])
+
+
 def scatter(members: Members, output: Any, inputs: list[Any], root: int) -> Collective:
     array = target(output)
     if root != members.me:

@@ -95,7 +95,16 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
     def get_group_store(self) -> Any:
         return self._store
 
-    _get_backend_name = getBackendName
+    def get_backend(self, device: Any) -> ProcessGroup:
+        """Torch's own groups have one for each type of device, and it asks that for what it supports."""
+        return self
+
+    def set_timeout(self, timeout: timedelta) -> None:
+        if self._streams:
+            self._streams.allow_stall(timeout)
+
+    _get_backend_name, _get_backend = getBackendName, get_backend
+    supports_coalescing = supports_splitting = False
     _device_types = (torch.device("cpu"),)
 
     def _group(self, context: Context) -> Group:
@@ -114,7 +123,8 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
                 collective(group)
 
         if getattr(options, "asyncOp", True):
-            return show_to_graphs(CollectiveWork(context.queue, run, results), results)
+            group._comm.check_targets("an asynchronous collective")
+            return show_to_graphs(CollectiveWork(context, run, results), results)
         run()
         return _FINISHED
 
@@ -202,6 +212,10 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         tensors, root = _parts(outputs), self._root(opts)
         return self._launch(opts, tensors, operations.gather(self._members, tensors, _only(inputs), root))
 
+    def gather_single(self, output: Any, input: Any, opts: Any = 0) -> Any:
+        collective = operations.gather_single(self._members, output, input, self._root(opts))
+        return self._launch(opts, [output], collective)
+
     def scatter(self, outputs: Any, inputs: list[Any], opts: Any = 0) -> Any:
         output, root = _only(outputs), self._root(opts)
         return self._launch(opts, [output], operations.scatter(self._members, output, _parts(inputs), root))
@@ -220,7 +234,13 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
 
     def monitored_barrier(self, timeout: timedelta | None = None, wait_all_ranks: bool = False) -> None:
         """Every barrier is monitored: the session names a rank that does not come."""
-        self.barrier().wait(timeout)
+        work, health = self.barrier(), (self._context or current()).health
+        try:
+            work.wait(timeout)
+        except RuntimeError as error:
+            if late := sorted({peer for wait in health.row.report(0).waits for peer in wait.peers}):
+                raise RuntimeError(f"monitored_barrier still waited for ranks {late}. {error}") from None
+            raise
 
     def _start_coalescing(self, device: Any) -> None:
         """Nothing is held back, since operations start in order anyway."""
@@ -251,6 +271,7 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
     # Torch's older names for the same methods.
     _allgather_base = all_gather_single
     allgather_into_tensor_coalesced = all_gather_single_coalesced
+    gather_into_tensor = gather_single
     _reduce_scatter_base = reduce_scatter_single
     reduce_scatter_tensor_coalesced = reduce_scatter_single_coalesced
     alltoall_base = all_to_all_single
@@ -282,6 +303,7 @@ def _all_reduce(tensor: Any, op: Any = _SUM, group: Any = None, async_op: bool =
 
 
 _has_torch_function = torch.overrides.has_torch_function_unary
+_compat.hide_from_compiler(ProcessGroup, _all_reduce)
 _torch_all_reduce, _coalescing = _compat.replace_all_reduce(_all_reduce)
 
 

@@ -11,17 +11,19 @@ import os
 import sys
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
-from datetime import timedelta
 from importlib.machinery import ModuleSpec
 from types import ModuleType
 from typing import Any
 
 from oarlock import _compat
+from oarlock._collectives import api
 from oarlock._collectives.context import current
+from oarlock._collectives.handles import GroupHandle
+from oarlock._health.worker_store import WorkerStore
+from oarlock._store.client import Store
 from oarlock._torch.group_streams import GroupStreams
 
 BACKEND = "oarlock"
-_timeout_listeners: list[Callable[[timedelta], None]] = []
 _streams: GroupStreams | None = None
 _made = Counter[tuple[str, ...]]()
 """How many groups this worker has made with the same name and members."""
@@ -51,16 +53,11 @@ def replace_gloo(on_first_use: Callable[[], None]) -> None:
     when_imported(lambda _: _compat.override_device_backends(choose))
 
 
-def separate_groups() -> GroupStreams:
+def separate_groups(follows_timeouts: bool) -> GroupStreams:
     """From now on, each new process group has a stream of its own. Only for a command that runs alone."""
     global _streams
-    _streams = GroupStreams()
+    _streams = GroupStreams(follows_timeouts)
     return _streams
-
-
-def on_new_group(action: Callable[[timedelta], None]) -> None:
-    """Calls `action` with the `timeout` of each process group that is made from now on."""
-    _timeout_listeners.append(action)
 
 
 def when_imported(action: Callable[[Any], None]) -> None:
@@ -101,6 +98,13 @@ class _ImportHook:
 
 def _register(c10d: Any) -> None:
     c10d.Backend.register_backend(BACKEND, _create_group, extended_api=True, devices=["cpu"])
+    # `rank` and `size` are plain reads, which a graph may hold.
+    calls = [
+        each
+        for name, each in vars(api).items()
+        if getattr(each, "__module__", None) == api.__name__ and name not in ("rank", "size")
+    ]
+    _compat.hide_from_compiler(*calls, GroupHandle, Store, WorkerStore)
     from_environment = _compat.rendezvous_handlers()["env"]
 
     def rendezvous(url: str, **options: Any) -> Iterator[tuple[Any, int, int]]:
@@ -132,8 +136,8 @@ def _create_group(options: Any, backend_options: Any) -> Any:
             + ", or keep gloo with --gloo"
             * bool(_streams)
         )
-    for listener in _timeout_listeners:
-        listener(options.timeout)
+    if _streams:
+        _streams.allow_stall(options.timeout)
     members, name = Members(ranks, options.group_rank), options.group_id
     return ProcessGroup(options.store, members, name, _label(name, ranks, is_default), is_default, _streams)
 

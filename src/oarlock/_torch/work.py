@@ -13,7 +13,8 @@ import torch
 import torch.distributed as dist
 
 from oarlock import _compat
-from oarlock._collectives.nonblocking import CollectiveQueue
+from oarlock._collectives.communicator import break_off
+from oarlock._collectives.context import Context
 from oarlock._collectives.p2p import PointToPoint, Transfer
 from oarlock._torch.futures import new_future
 
@@ -60,21 +61,25 @@ class Finished(dist.Work):  # type: ignore[misc]
 class CollectiveWork(dist.Work):  # type: ignore[misc]
     """A collective in its stream's queue. `results` are the tensors that it fills."""
 
-    def __init__(self, queue: CollectiveQueue, collective: Callable[[], object], results: list[Any]) -> None:
+    def __init__(self, context: Context, collective: Callable[[], object], results: list[Any]) -> None:
         super().__init__()
-        self._queue, self._results = queue, results
+        self._queue, self._health, self._results = context.queue, context.health, results
         self._finished, self._finishing = False, threading.Lock()
         self._error: BaseException | None = None
+        self._settled_by_task: Any = None
         self._future: Any = None
-        self._request = queue.submit(lambda: self._run(collective))
+        self._request = self._queue.submit(lambda: self._run(collective))
 
     def _run(self, collective: Callable[[], object]) -> None:
         try:
-            collective()
+            try:
+                collective()
+            except BaseException as error:  # Nobody may ever look, and the next one must not take its place.
+                break_off(self._health, "an asynchronous collective", error)
         except BaseException as error:
             self._error = error
         with self._finishing:
-            self._finished, future = True, self._future
+            self._finished, future = True, self._settled_by_task
         if future:
             self._settle(future)
 
@@ -87,18 +92,23 @@ class CollectiveWork(dist.Work):  # type: ignore[misc]
             )
 
     def wait(self, timeout: timedelta | None = None) -> bool:
+        """As with gloo, the callbacks of its future have then run too."""
         self._queue.driver.note_wait(self._request)
-        if not self._finished and not self._queue.wait(self._request, _seconds(timeout)):
+        if not self._request.done and not self._queue.wait(self._request, _seconds(timeout)):
             raise _timed_out(timeout)
         if self._error is not None:
             raise self._error
+        if not self._finished:  # It was broken off before it began.
+            self._health.check()
         if _graph_inputs:
             _hide_from_graphs(self)
         return True
 
     def is_completed(self) -> bool:
+        if self._queue.is_running_here:
+            return self._finished
         self._queue.driver.wake()
-        return self._finished
+        return self._request.done
 
     def is_success(self) -> bool:
         return self._error is None
@@ -112,9 +122,9 @@ class CollectiveWork(dist.Work):  # type: ignore[misc]
     def get_future(self) -> Any:
         with self._finishing:
             if self._future is None:
-                self._future = new_future(self._queue)
+                self._settled_by_task, self._future = new_future(self._queue)
                 if self._finished:
-                    self._settle(self._future)
+                    self._settle(self._settled_by_task)
         self._queue.driver.wake()  # Whoever waits for a future does so without calling us.
         return self._future
 
@@ -148,6 +158,9 @@ class TransferWork(dist.Work):  # type: ignore[misc]
         return self._ranks.index(self._transfer.peers[0])
 
     source_rank = _source_rank
+
+
+_compat.hide_from_compiler(Finished, CollectiveWork, TransferWork)
 
 
 def _seconds(timeout: timedelta | None) -> float:

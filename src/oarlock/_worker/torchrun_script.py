@@ -50,10 +50,8 @@ def run_script(script: Script, restart_count: int) -> None:
     health = current().health
     os.environ.update(_torchrun_variables(script, restart_count))
     health.run_alone()
-    streams = registration.separate_groups()
+    streams = registration.separate_groups(script.follow_timeouts)
     registration.ignore_master_address()
-    if script.follow_timeouts:
-        registration.on_new_group(lambda timeout: health.allow_stall(timeout.total_seconds()))
     if not script.keep_gloo:
         registration.replace_gloo(on_first_use=_announce)
     os._exit = functools.partial(_exit, health)
