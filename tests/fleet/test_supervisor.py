@@ -129,7 +129,7 @@ def test_a_silent_host_gives_way_to_the_standby_before_the_verdict():
             assert served_weights(sup) == 1
             assert isinstance(in_flight.exception(15), oarlock.SessionEnded)
             assert hosts_of(await_standby(sup)) == [fleet.hosts[2]] * 2
-        assert failures[0].generation == serving.generation
+        assert until(lambda: failures)[0].generation == serving.generation
 
 
 def test_close_does_not_raise_the_fault_that_a_standby_has_covered(caplog):
@@ -144,7 +144,7 @@ def test_close_does_not_raise_the_fault_that_a_standby_has_covered(caplog):
 def test_a_command_on_a_suspect_session_still_finishes_if_the_host_wakes():
     with (
         oarlock.local_fleet(2, 2) as fleet,
-        oarlock.Supervisor(Model(), 2, hosts=fleet.hosts, standby=1) as sup,
+        oarlock.Supervisor(Model(), 2, hosts=fleet.hosts, standby=1, retire_timeout_s=20) as sup,
     ):
         (serving, weights, _), standby = sup.current(), await_standby(sup)
         with host_paused(fleet.pids[fleet.hosts.index(hosts_of(serving)[0])]):
@@ -155,7 +155,7 @@ def test_a_command_on_a_suspect_session_still_finishes_if_the_host_wakes():
 
 
 def test_a_standby_never_brings_back_old_weights():
-    with oarlock.Supervisor(model := Model(), 2, standby=1) as supervisor:
+    with oarlock.Supervisor(model := Model(), 2, standby=1, retire_timeout_s=10) as supervisor:
         with traffic(supervisor):
             await_standby(supervisor)
             model.weights = 2
@@ -210,7 +210,7 @@ def test_replace_does_not_raise_the_error_of_a_standby_that_was_loading_the_old_
     def set_up(session):
         if (attempt := next(attempts)) == 1:
             loading.set()
-            until(lambda: supervisor._awaited, 30)
+            until(lambda: supervisor._roster.replacements, 30)
             raise FileNotFoundError("the old weights have been removed")
         return attempt
 
@@ -237,7 +237,7 @@ def test_set_up_does_not_begin_after_close():
     supervisor = oarlock.Supervisor(model := Model(), 2)
     with concurrent.futures.ThreadPoolExecutor() as pool:
         waiting = pool.submit(supervisor.current)
-        until(lambda: supervisor._awaited)
+        until(lambda: supervisor._scheduler.waiters)
         supervisor.close()
         assert "closed" in str(waiting.exception())
     assert not model.sessions
@@ -312,7 +312,8 @@ def test_two_small_hosts_stand_in_for_a_large_one(caplog):
 def test_a_drain_moves_a_session_to_hosts_that_were_added_to_the_file(tmp_path, added):
     with oarlock.local_fleet(2 + added, 2) as fleet:
         (path := tmp_path / "hosts").write_text("\n".join(fleet.hosts[:2]))
-        with oarlock.Supervisor(Model(), 4, hosts=path, placement_timeout_s=0.5) as supervisor:
+        options = {"placement_timeout_s": 0.5, "retire_timeout_s": 10}
+        with oarlock.Supervisor(Model(), 4, hosts=path, **options) as supervisor:
             with traffic(supervisor) as generations:
                 path.write_text("\n".join(fleet.hosts))
                 drain(fleet.hosts[0])
@@ -338,7 +339,7 @@ def test_the_maintenance_runbook_fails_no_step(tmp_path):
         addresses = [stack.enter_context(kept_address()) for _ in range(2)]
         agents = [stack.enter_context(agent("--slots", "4", listen=each)) for each in addresses]
         path.write_text("\n".join(each.host for each in agents))
-        old = stack.enter_context(oarlock.Supervisor(Model(), 2, hosts=path, standby=1))
+        old = stack.enter_context(oarlock.Supervisor(Model(), 2, hosts=path, standby=1, retire_timeout_s=10))
         with traffic(old):
             await_standby(old)
             agents.append(stack.enter_context(agent("--slots", "4")))

@@ -137,7 +137,7 @@ class Agent:
                 self._reservations.end(reservation)
 
     def _admit(self, hello: Hello) -> Admission:
-        if self._quitting and hello.route in ("reserve", "prepare", "launch"):
+        if self._quitting and hello.route in ("prepare", "launch"):
             return Answer(refusal="the agent is shutting down"), None
         if admit := self._routes.get(hello.route):
             return admit(hello)
@@ -160,6 +160,8 @@ class Agent:
         return self._admit(hello)
 
     def _admit_reservation(self, hello: Hello) -> Admission:
+        if self._quitting:  # Not a refusal, which would tell the controller that waiting is of no use.
+            self._reservations.problem = "is shutting down"
         return Answer(), partial(self._reservations.open, hello.body[:300].decode(errors="replace"))
 
     def _admit_operator(self, hello: Hello) -> Admission:

@@ -20,6 +20,7 @@ from collections.abc import Collection, Iterable, Iterator
 from oarlock._controller.placement.connectors import Connector, last_agents
 from oarlock._controller.placement.host_list import CappedHost
 from oarlock._controller.placement.reservation import ANSWER_S, Reservation, ask_all
+from oarlock._controller.placement.suspects import blame_of
 from oarlock._io.byte_stream import deadline
 from oarlock._io.handshake import PeerExhausted
 from oarlock._os.limits import exhaustion
@@ -120,6 +121,11 @@ class HostProbe:
         while self.hear(0 if self.pending.isdisjoint(hosts) else quiet_s):
             pass
 
+    def give_up_on_pending(self) -> None:
+        """They still count if they answer."""
+        for host in self.pending:
+            self.problems.setdefault(host, ChannelError(f"{host} did not answer"))
+
     def close(self) -> None:
         with self._lock:
             self._closed = True
@@ -150,7 +156,8 @@ def fewest_hosts(rooms: dict[str, int], slots: int) -> dict[str, int]:
 class SlotSearch:
     """One search for `slots`. With `replacing` they must be on one host, and that host is the best.
 
-    Hosts in `suspected` are not waited for, and are used only when the others will not do.
+    Hosts in `suspected` are not waited for, and are used only when the others will not do. Slots that
+    are held on a draining host come last of all.
     `beside` are the session's other reservations, which count against a host's cap.
     The agents in `left_out` are not used under any other name either.
     """
@@ -175,7 +182,7 @@ class SlotSearch:
             self._order[FIRST_BATCH:] = _shuffled(self._order[FIRST_BATCH:])
 
     @property
-    def fleet_too_small(self) -> bool:
+    def _is_too_small(self) -> bool:
         """Whether the hosts that have answered would not do even if all their slots were free."""
         capacities = self._capacities().values()
         return (max(capacities, default=0) if self._replacing else sum(capacities)) < self._slots
@@ -214,6 +221,8 @@ class SlotSearch:
         with contextlib.closing(probe):
             for reservation in held:
                 probe.adopt(reservation)
+            # What they last said is free may have been held by another of this session's reservations.
+            ask_all((each, Take(each.slots)) for each in probe.offers.values())
             while True:
                 for seen in self._batches(overdue):
                     if shares := self._take(seen):
@@ -239,6 +248,11 @@ class SlotSearch:
                 # When most are late the network is slow, and more questions would only slow it further.
                 if 2 * len(awaited & probe.pending) <= len(awaited) or time.monotonic() >= patience:
                     break
+        # A draining host does not give its slots out again, so hear everybody before letting go of them.
+        if probe.pending and any(each.draining for each in probe.offers.values()):
+            probe.settle(set(probe.pending), ANSWER_S)
+            probe.give_up_on_pending()
+            yield seen
 
     def _plan(self, seen: int, preference: list[str]) -> dict[str, int]:
         offers = self._probe.offers
@@ -249,13 +263,18 @@ class SlotSearch:
         rooms = {host: rooms[host] for host in held_first if rooms.get(host)}
         if self._replacing:
             rooms = {host: room for host, room in rooms.items() if room >= self._slots}
-        trusted = {host: room for host, room in rooms.items() if host not in self._suspected}
+        doubts = {host: (offers[host].draining, blame_of(host, self._suspected)) for host in rooms}
+        trusted = {host: room for host, room in rooms.items() if not any(doubts[host])}
         if self._replacing in trusted:
             return {self._replacing: self._slots}
         shares = fewest_hosts(trusted, self._slots)
         if seen >= len(self._hosts):
-            unheard = self._probe.pending - {*self._suspected, *self._probe.problems, *self._probe.capacities}
-            return shares if shares or unheard else fewest_hosts(rooms, self._slots)
+            unheard = self._probe.pending - {*self._probe.problems, *self._probe.capacities}
+            for worst in () if shares or unheard.difference(self._suspected) else sorted({*doubts.values()}):
+                allowed = {host: room for host, room in rooms.items() if doubts[host] <= worst}
+                if not (unheard and worst[0]) and (shares := fewest_hosts(allowed, self._slots)):
+                    break
+            return shares
         ideal = math.ceil(self._slots / max([1, *self._capacities().values()]))
         return shares if len(shares) <= ideal or seen >= _ENOUGH_SEEN else {}
 
@@ -280,8 +299,8 @@ class SlotSearch:
                 raise error
         refusals = [error for error in probe.problems.values() if isinstance(error, Refused)]
         capacities = probe.capacities.values()
-        too_small = self.fleet_too_small
-        hopeless = too_small and len(capacities) + len(refusals) >= len(self._hosts)
+        # A host that is down, or cannot start workers for now, may come back with any number of slots.
+        hopeless = self._is_too_small and len(capacities) + len(refusals) >= len(self._hosts)
         all_tried = len(capacities) + len(probe.problems) >= len(self._hosts)
         if not hopeless and time.monotonic() < overdue + (0 if all_tried else 2 * ANSWER_S):
             return
@@ -299,7 +318,7 @@ class SlotSearch:
         details = "".join(f"\n  {problem}" for problem in problems[:_MAX_PROBLEMS_SHOWN])
         if len(problems) > _MAX_PROBLEMS_SHOWN:
             details += f"\n  and {len(problems) - _MAX_PROBLEMS_SHOWN} more"
-        if refusals and too_small:
+        if refusals and hopeless:
             raise Refused(f"{len(refusals)} of {len(self._hosts)} hosts refused this controller:{details}")
         found = f"{sum(self._rooms().values())} of {sum(usable.values())} are free"
         where = f" on one host, to replace {self._replacing}" if self._replacing else ""

@@ -16,16 +16,17 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
 from oarlock._controller.placement.connectors import Connector, LocalAgent, LocalConnector, local_secret
-from oarlock._controller.placement.host_list import HostList, Hosts
+from oarlock._controller.placement.host_list import CappedHost, HostList, Hosts
 from oarlock._controller.placement.host_selection import HostProbe, SlotSearch
 from oarlock._controller.placement.reservation import HostUnfit, Renewer, Reservation, ask_all
+from oarlock._controller.placement.suspects import Suspects
 from oarlock._io.byte_stream import deadline
 from oarlock._io.handshake import join_address, split_address
 from oarlock._io.secret import load_secret
 from oarlock._protocol.agent import Stop, Take
 from oarlock._protocol.spec import Node, Transport
 from oarlock._protocol.timing import now_s
-from oarlock.errors import Cause, ChannelError, FleetFull, Refused, ResourceExhausted
+from oarlock.errors import Cause, ChannelError, FleetFull, HostLost, Refused, ResourceExhausted
 
 _LOCAL_START_S = 60
 _RECLAIM_S = 1.0
@@ -40,7 +41,7 @@ class Placement(ABC):
         self.nodes: list[Node] = []
         self.hosts: list[str] = []
         """The whole host list, as it was at the last `acquire`. Empty for a local session."""
-        self.suspected: set[str] = set()
+        self.suspected = Suspects()
         """Hosts that went silent or could not start workers. They are used again only if no other will do."""
         self.ending: Cause | None = None
         """That of the last generation, which `stop` passes on to the agents."""
@@ -106,10 +107,10 @@ class LocalPlacement(Placement):
             with contextlib.suppress(ChannelError):
                 if (message := agent.control.receive()) and message[0].route == "exhausted":
                     raise ResourceExhausted(message[0].body.decode()) from None
-            raise ChannelError(f"the local agent did not start ({error}): see its standard error") from None
+            raise _lost_locally(f"did not start ({error}): see its standard error") from None
         ask_all([(self.reservations[0], Take(self._workers))])
         if not self.reservations[0].open:
-            raise ChannelError("the local agent died or froze as it started")
+            raise _lost_locally("died or froze as it started")
         if not self.reservations[0].slots:
             raise ResourceExhausted(f"{connector.host} {self.reservations[0].problem}")
         self.nodes = [Node(connector.host, connector.address, 0, self._workers, self.reservations[0].cores)]
@@ -126,19 +127,26 @@ class LocalPlacement(Placement):
             self._stop_agent(overdue)
 
 
+def _lost_locally(how: str) -> Exception:
+    return Cause.of(HostLost, f"the local agent {how}", rank=0, host="localhost").error("(not started)")
+
+
 @dataclass
 class SupervisedHosts:
     """What a supervisor gives its sessions as `hosts`. It updates the fields before it places one."""
 
     host_list: HostList
     avoid: frozenset[str] = frozenset()
-    """Used only if the other hosts are too few."""
+    """Used only if the other hosts have no room, and `may_share`."""
+    may_share: bool = True
     layout: Sequence[Node] = ()
     """That of the session that serves, which a new one keeps if it can."""
-    may_wait: bool = True
-    """For a full fleet. Not while a session serves, since its restart would have to wait as well."""
-    suspected: set[str] = field(default_factory=set)
+    is_outage: bool = True
+    """No session serves. Only then does it wait for a full fleet, or stay on a host that is draining."""
+    suspected: Suspects = field(default_factory=Suspects)
     """Shared by all its placements, so that each attempt learns from the last."""
+    placed: Sequence[str] = ()
+    """The host of each node in the latest placement."""
 
 
 class FleetPlacement(Placement):
@@ -150,53 +158,70 @@ class FleetPlacement(Placement):
         if self._supervised:
             self.suspected = self._supervised.suspected
 
-    def reserve_room_to_move(self) -> None:
-        """Holds as many more slots as are on draining hosts, until `acquire`. Raises `FleetFull`."""
-        slots = sum(each.slots for each in self.reservations if each.draining)
-        search = SlotSearch(
-            self._host_list.read(), self.secret, slots, self.suspected, beside=self.reservations
-        )
-        self.reservations += search.run(time.monotonic())
+    def reserve_room_to_move(self) -> list[Reservation]:
+        """Holds as many more slots as a restart would give up, for `acquire` to use. Raises `Refused`."""
+        hosts = self._host_list.read()
+        staying = [each for each in self._held(hosts).values() if not each.draining]
+        slots = self._workers - sum(each.slots for each in staying)
+        search = SlotSearch(hosts, self.secret, slots, self.suspected, beside=staying)
+        room = search.run(time.monotonic()) if slots else []
+        self.reservations += room
+        return room
 
     def _fill(self) -> None:
         self.hosts, overdue = self._host_list.read(), time.monotonic() + self._timeout_s
-        if self._supervised:
-            self._fill_supervised(
-                self._supervised, overdue if self._supervised.may_wait else time.monotonic()
-            )
-        elif self.nodes:
-            self._keep_layout(self.hosts, self._held(), overdue)
+        if not any(each.open for each in self.reservations):  # An agent that runs on keeps its secret.
+            self.secret = load_secret()
+        if supervised := self._supervised:
+            self._fill_supervised(supervised, overdue if supervised.is_outage else time.monotonic())
+            supervised.placed = [node.host for node in self.nodes]
+            return
+        if self.nodes:
+            self._keep_only((held := self._held(self.hosts)).values())
+            self._keep_layout(self.hosts, held, overdue)
         else:
             self._take_any_layout(SlotSearch(self.hosts, self.secret, self._workers, self.suspected), overdue)
         if self.suspected.intersection(node.host for node in self.nodes):
             # No others would do. Whichever fails now is the only suspect, so the rest get their turn.
             self.suspected.clear()
 
-    def _held(self) -> dict[Node, Reservation]:
-        return {node: each for node, each in zip(self.nodes, self.reservations, strict=False) if each.open}
+    def _allowed(self, hosts: list[str]) -> list[Node]:
+        """The nodes that may be where they were, by the host list as it is now."""
+        room = {host: host.slots if isinstance(host, CappedHost) else self._workers for host in hosts}
+        allowed = []
+        for node in self.nodes:
+            if node.count <= room.get(node.host, 0):
+                room[node.host] -= node.count
+                allowed.append(node)
+        return allowed
+
+    def _held(self, hosts: list[str]) -> dict[Node, Reservation]:
+        pairs, allowed = zip(self.nodes, self.reservations, strict=False), self._allowed(hosts)
+        return {node: each for node, each in pairs if each.open and node in allowed}
 
     def _fill_supervised(self, supervised: SupervisedHosts, overdue: float) -> None:
         """Tries the old layout, then any layout, and last the hosts that it should keep away from."""
-        held = self._held()
-        self._keep_only(held.values())
-        draining = {node.host for node, each in held.items() if each.draining}
+        room, held = self.reservations[len(self.nodes) :], self._held(self.hosts)
+        self._keep_only([each for each in held.values() if supervised.is_outage or not each.draining] + room)
         others = [host for host in self.hosts if host not in supervised.avoid]
         if supervised.layout:
             if [node.count for node in supervised.layout] != [node.count for node in self.nodes]:
                 self.nodes, held = list(supervised.layout), {}
-            shunned = draining | supervised.avoid | self.suspected
-            held = {node: each for node, each in held.items() if node.host not in shunned}
-            with contextlib.suppress(FleetFull, Refused):
-                trusted = [host for host in others if host not in self.suspected]
+            trusted = [host for host in others if host not in self.suspected]
+            held = {n: each for n, each in held.items() if n.host in trusted and not each.draining}
+            for node in self.nodes:
+                if node not in held and (fitting := [each for each in room if each.slots == node.count]):
+                    room.remove(held.setdefault(node, fitting[0]))
+            with contextlib.suppress(Refused):
                 return self._keep_layout(trusted, held, time.monotonic())
-        search = SlotSearch(
-            others, self.secret, self._workers, self.suspected | draining, left_out=supervised.avoid
-        )
+        search = SlotSearch(others, self.secret, self._workers, self.suspected, left_out=supervised.avoid)
         try:
             self._take_any_layout(search, overdue)
-        except FleetFull:
-            if not (supervised.avoid and search.fleet_too_small):
+        except Refused as error:
+            if not supervised.avoid:
                 raise
+            if not supervised.may_share:
+                raise FleetFull(str(error)) from None
             last_resort = self.suspected | supervised.avoid
             self._take_any_layout(SlotSearch(self.hosts, self.secret, self._workers, last_resort), overdue)
 
@@ -207,7 +232,7 @@ class FleetPlacement(Placement):
 
     def _keep_layout(self, hosts: list[str], held: dict[Node, Reservation], overdue: float) -> None:
         """Finds one of `hosts` for each node that is not in `held`."""
-        self._reclaim([node for node in self.nodes if node not in held and node.host in hosts], held)
+        self._reclaim([node for node in self._allowed(hosts) if node not in held], held)
         for node in sorted(self.nodes, key=lambda node: -node.count):
             if node not in held:
                 others = held.values(), {*self.hosts} - {*hosts}

@@ -1,22 +1,27 @@
-"""Starts and sets up a supervisor's sessions, one at a time, and spaces out attempts that fail."""
+"""The work that a supervisor does on threads of its own, because it blocks or runs the program's code."""
 
 from __future__ import annotations
 
+import contextlib
 import logging
-import random
+import math
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
 from oarlock._controller.placement.host_list import HostList
-from oarlock._controller.placement.placement import SupervisedHosts
+from oarlock._controller.placement.placement import FleetPlacement, SupervisedHosts
+from oarlock._controller.placement.suspects import Suspects
 from oarlock._controller.session import Session
+from oarlock._controller.supervision.blame import Blame
+from oarlock._controller.supervision.roster import Replica
 from oarlock._protocol.spec import Node
-from oarlock.errors import OutOfResources, Refused
+from oarlock.errors import ChannelError, FleetFull, OarlockError, Refused, ResourceExhausted, SessionEnded
 
 _T = TypeVar("_T")
-_FIRST_BACKOFF_S, _MAX_BACKOFF_S = 0.1, 5.0
+RETRIED = SessionEnded, FleetFull, ChannelError, ResourceExhausted
 _MAX_REFUSALS = 3
 _log = logging.getLogger("oarlock")
 
@@ -27,91 +32,158 @@ def discard(session: Session | None) -> None:
         session._end("the supervisor no longer needs the session", keep_slots=False)
 
 
+@dataclass(eq=False)
+class Job:
+    """A thread that calls `set_up` or `on_failure`, either of which may never return."""
+
+    thread: threading.Thread | None = None
+    in_users_code_since: float = math.inf
+
+    @contextlib.contextmanager
+    def in_users_code(self) -> Iterator[None]:
+        self.in_users_code_since = time.monotonic()
+        try:
+            yield
+        finally:
+            self.in_users_code_since = math.inf
+
+
+@dataclass(eq=False, kw_only=True)
+class Attempt(Job, Generic[_T]):
+    """One try at another session. The scheduler reads the last four fields once it is over."""
+
+    version: int
+    session: Session | None
+    """At first a spent one to restart, if there is any, and then the one that is being set up."""
+    avoid: frozenset[str]
+    is_outage: bool
+    is_beside_retiring: bool
+    """Slots will soon be free, so it settles for nothing less than what it wants."""
+    draining: Replica[_T] | None
+    """The replica to find room for, should a second session not fit."""
+    is_abandoned: bool = False
+    replica: Replica[_T] | None = None
+    has_room_to_move: bool = False
+    error: BaseException | None = None
+    gave_up: BaseException | None = None
+    """What `on_failure` raised."""
+
+
 class Builder(Generic[_T]):
-    def __init__(self, set_up: Callable[[Session], _T], workers: int, options: dict[str, Any]) -> None:
-        self._set_up, self._workers, self._options = set_up, workers, options
+    """Only one thread at a time may be outside the program's code."""
+
+    def __init__(
+        self,
+        set_up: Callable[[Session], _T],
+        on_failure: Callable[[OarlockError], object],
+        workers: int,
+        options: dict[str, Any],
+    ) -> None:
+        self._set_up, self._on_failure, self._workers, self._options = set_up, on_failure, workers, options
         self._hosts: SupervisedHosts | None = None
-        self._closed = threading.Event()
-        self.session: Session | None = None
-        """The one being set up. After a failure it stays, and the next attempt restarts it."""
+        self._suspected = Suspects()
+        self.blame, self.is_local = Blame(self._suspected), options.get("hosts") is None
+        self.is_closed = False
+        """No other `set_up` may begin."""
+        self.longest_set_up_s: float | None = None
 
-    def reuse(self, session: Session | None) -> None:
-        """Makes `session` the one that the next attempt restarts."""
-        discard(self.session)
-        self.session = session
+    def report(self, job: Job, endings: Sequence[SessionEnded]) -> None:
+        for ending in endings:
+            try:
+                with job.in_users_code():
+                    self._on_failure(ending)
+            except BaseException:  # Even `sys.exit`.
+                _log.exception("on_failure raised")
 
-    def close(self) -> None:
-        """For any thread. Ends the session that is being set up, and lets no other `set_up` begin."""
-        self._closed.set()
-        discard(self.session)
+    def attempt(self, attempt: Attempt[_T]) -> None:
+        """Blocks until there is a session that is set up, room to move one, or an error."""
+        try:
+            try:
+                attempt.replica = self._build(attempt)
+            except FleetFull:
+                if attempt.is_beside_retiring and not attempt.is_outage and attempt.avoid:
+                    return
+                if attempt.is_beside_retiring or not self._reserve_room(attempt.draining):
+                    raise
+                attempt.has_room_to_move = True
+        except BaseException as error:
+            attempt.error = error
+        if isinstance(attempt.error, RETRIED) and not (self.is_closed or attempt.is_abandoned):
+            try:
+                with attempt.in_users_code():
+                    self._on_failure(attempt.error)
+            except BaseException as raised:
+                attempt.gave_up = raised
 
-    def build(self, avoid: frozenset[str], may_wait: bool) -> tuple[Session, _T]:
-        """Restarts `session`, or else starts one, away from `avoid`. Blocks until it is set up."""
-        if not self._hosts and (hosts := self._options.get("hosts")) is not None:
-            self._hosts = self._options["hosts"] = SupervisedHosts(HostList(hosts))
-        if self._hosts:
-            self._hosts.avoid, self._hosts.may_wait = avoid, may_wait
-        session = self.session = self._start_somewhere()
-        if self._closed.is_set():
+    def _build(self, attempt: Attempt[_T]) -> Replica[_T]:
+        if not self._hosts and not self.is_local:
+            host_list = HostList(self._options["hosts"])
+            self._hosts = self._options["hosts"] = SupervisedHosts(host_list, suspected=self._suspected)
+        if hosts := self._hosts:
+            hosts.avoid, hosts.is_outage = attempt.avoid, attempt.is_outage
+            hosts.may_share = not attempt.is_beside_retiring
+        session = attempt.session = self._start_somewhere(attempt.session)
+        if self.is_closed:
             raise RuntimeError("the supervisor is closed")
-        if self._hosts:
-            self._note_placement(self._hosts, session._placement.nodes)
-        value = self._set_up(session)
-        session.sync()
-        self.session = None
-        return session, value
+        if hosts:
+            _note_placement(hosts, session._placement.nodes)
+        began, used = time.monotonic(), [member.host for member in session.members]
+        try:
+            with attempt.in_users_code():
+                value = self._set_up(session)
+                session.sync()
+        except BaseException:
+            if ending := session.ending:
+                self.blame.set_up_failed(ending, used)
+            raise
+        self.blame.set_up_succeeded(used)
+        self.longest_set_up_s = max(self.longest_set_up_s or 0, time.monotonic() - began)
+        return Replica(session, value, attempt.version, time.monotonic())
 
-    def _start_somewhere(self) -> Session:
+    def _start_somewhere(self, old: Session | None) -> Session:
         """A refusal may be one host's fault, such as a broken installation. If others agree, it is final."""
         refusing: set[str] = set()
         while True:
             try:
-                return self._start()
+                return self._start(old)
+            except SessionEnded as error:
+                self.blame.start_failed(error, self._hosts.placed if self._hosts else ())
+                raise
             except Refused as error:
                 host = getattr(error, "host", None)
-                if not (self._hosts and host) or host in refusing or len(refusing) >= _MAX_REFUSALS:
+                if not (self._hosts and host):
+                    raise
+                self._suspected.add(host)
+                if host in refusing or len(refusing) >= _MAX_REFUSALS:
                     raise
                 refusing.add(host)
-                self._hosts.suspected |= refusing
 
-    def _start(self) -> Session:
-        if not (old := self.session) or old._replaced:  # The program may have restarted it.
+    def _start(self, old: Session | None) -> Session:
+        if not old or old._replaced:  # The program may have restarted it.
             return Session(self._workers, **self._options)
-        ending = old.ending
-        if not ending:  # A restart would kill its workers, and lose what they have not flushed.
+        if not old.ending:  # A restart would kill its workers, and lose what they have not flushed.
             old._end("the supervisor no longer needs the session", keep_slots=True)
-        elif self._hosts and isinstance(ending, OutOfResources) and ending.host:
-            self._hosts.suspected.add(ending.host)
         return old.restart()
 
-    @staticmethod
-    def _note_placement(hosts: SupervisedHosts, nodes: Sequence[Node]) -> None:
-        old, new = ([node.count for node in each] for each in (hosts.layout, nodes))
-        if old and old != new:
-            _log.warning(
-                "the layout %s cannot be had, so the workers are now divided among hosts as %s: "
-                "the last bits of floating-point sums may change",
-                old,
-                new,
-            )
-        hosts.layout = list(nodes)
-        if shared := hosts.avoid.intersection(node.host for node in nodes):
-            _log.warning("the fleet is too small for a standby on other hosts: it shares %s", sorted(shared))
+    def _reserve_room(self, replica: Replica[_T] | None) -> bool:
+        """Where a second session does not fit, one leaves a draining host by a restart."""
+        if not (replica and isinstance(placement := replica.session._placement, FleetPlacement)):
+            return False
+        room = placement.reserve_room_to_move()
+        for reservation in room if self.is_closed else ():
+            reservation.close()
+        return True
 
 
-class Backoff:
-    """No wait after the first failure. Jittered, so that sessions that lost one host do not move in step."""
-
-    def __init__(self) -> None:
-        self.reset()
-
-    def reset(self) -> None:
-        self._next_s = self._until = 0.0
-
-    def fail(self) -> None:
-        self._until = time.monotonic() + self._next_s * random.SystemRandom().uniform(0.5, 1)
-        self._next_s = min(max(2 * self._next_s, _FIRST_BACKOFF_S), _MAX_BACKOFF_S)
-
-    @property
-    def is_over(self) -> bool:
-        return time.monotonic() >= self._until
+def _note_placement(hosts: SupervisedHosts, nodes: Sequence[Node]) -> None:
+    old, new = ([node.count for node in each] for each in (hosts.layout, nodes))
+    if old and old != new:
+        _log.warning(
+            "the layout %s cannot be had, so the workers are now divided among hosts as %s: "
+            "the last bits of floating-point sums may change",
+            old,
+            new,
+        )
+    hosts.layout = list(nodes)
+    if shared := hosts.avoid.intersection(node.host for node in nodes):
+        _log.warning("the fleet is too small for a standby on other hosts: it shares %s", sorted(shared))

@@ -1,6 +1,6 @@
 """Which of a supervisor's sessions serves, which stand by, and whether another is needed.
 
-Nothing here blocks, and callers hold the supervisor's lock. A session only moves down this list: standby,
+Nothing here blocks, and only the scheduler's thread changes it. A session only moves down this list: standby,
 serving, retiring, spent. It may skip steps. One that was set up before the latest `replace` never
 starts to serve.
 """
@@ -24,10 +24,16 @@ class Replica(Generic[_T]):
     value: _T
     version: int
     ready_at: float
+    is_hurried: bool = False
+    """Somebody waits for its slots, so it retires as soon as it is idle."""
 
     @property
     def is_draining(self) -> bool:
         return self.session._placement.is_draining
+
+    @property
+    def hosts(self) -> list[str]:
+        return [member.host for member in self.session.members]
 
     @property
     def is_sound(self) -> bool:
@@ -46,7 +52,7 @@ class Roster(Generic[_T]):
         self.retiring: list[Replica[_T]] = []
         """No longer handed out, but their commands may still be running."""
         self.spent: list[Session] = []
-        """Of no more use, except that `restart` reuses their slots, templates and kept shards."""
+        """Of no more use, except that `restart` reuses their slots and kept shards."""
         self.endings: list[tuple[SessionEnded, Replica[_T]]] = []
         """Not yet reported."""
 
@@ -92,10 +98,10 @@ class Roster(Generic[_T]):
         return self._must_move and not self.standbys
 
     @property
-    def needs_standby(self) -> bool:
-        """Not while a session is retiring, because the standby is likely to need its slots."""
-        return len(self.standbys) < self._standbys_wanted and not self.retiring
+    def missing(self) -> int:
+        """How many more sessions are needed."""
+        return max(0, self._standbys_wanted + self._must_move - len(self.standbys))
 
     def hosts_in_use(self) -> frozenset[str]:
         replicas = filter(None, [self.serving, *self.standbys])
-        return frozenset(member.host for each in replicas for member in each.session.members)
+        return frozenset(host for each in replicas for host in each.hosts)

@@ -1,8 +1,7 @@
 """Keeps a session set up and serving. It repeats the set-up, and never a command.
 
-One background thread builds sessions and calls user code. Each session that is being retired has a thread
-that waits for its commands. The lock is never held while either blocks, so `current` can switch to a
-standby at once, whatever they are doing.
+This is the side that the program's threads run. They take no lock and change nothing: they read which session
+serves, or else send the scheduler one message and wait on a bare lock.
 """
 
 from __future__ import annotations
@@ -12,38 +11,25 @@ import contextlib
 import logging
 import math
 import operator
+import os
 import threading
 import time
-from collections.abc import Callable
-from concurrent.futures import Future
+from collections.abc import Callable, Iterator
 from types import TracebackType
-from typing import Any, Generic, Self, TypeAlias, TypeVar
+from typing import Any, Generic, Self, TypeVar
 
-from oarlock._controller.placement.placement import FleetPlacement
-from oarlock._controller.session import Session
-from oarlock._controller.supervision.builder import Backoff, Builder, discard
+from oarlock._controller.session import CLOSE_TIMEOUT_S, Session
+from oarlock._controller.supervision.builder import Builder
 from oarlock._controller.supervision.roster import Replica, Roster
-from oarlock._os.locks import interruptible
+from oarlock._controller.supervision.scheduler import POLL_S, Scheduler, Waiter
 from oarlock._os.threads import start_thread
-from oarlock.errors import (
-    ChannelError,
-    FleetFull,
-    OarlockError,
-    ResourceExhausted,
-    SessionClosed,
-    SessionEnded,
-)
+from oarlock.errors import OarlockError, SessionClosed, SessionEnded
 
 _T = TypeVar("_T")
-_Outcome: TypeAlias = tuple[int, BaseException | None]
-"""The version that an attempt was to build, and its error."""
-_Attempt: TypeAlias = "Future[_Outcome]"
-_RETRIED = SessionEnded, FleetFull, ChannelError, ResourceExhausted
-_POLL_S = 0.05
-_STABLE_S = 10.0
-"""A session that was ready for this long resets the back-off."""
-_QUIET_S = 1.0
-"""A retiring session is closed once it has had nothing to do for this long."""
+_LEAST_WAIT_S = 10.0
+"""However little patience there is for failures, an attempt that is under way gets this long."""
+_JOIN_S = 30.0
+"""How long `close` waits for the sessions that nobody was given. They end in the background if need be."""
 _log = logging.getLogger("oarlock")
 
 
@@ -56,7 +42,8 @@ class Supervisor(Generic[_T]):
 
     Nothing starts until `current` is called. From then on it restarts what ends, leaves draining hosts, and
     keeps `standby` more sessions set up. `on_failure` gets the error that ended each generation, and that of
-    each attempt to start one that will be retried. It and `set_up` run on the supervisor's thread.
+    each attempt to start one that will be retried. It and `set_up` run on the supervisor's threads, one at a
+    time unless one seems to have hung.
     """
 
     def __init__(
@@ -75,250 +62,149 @@ class Supervisor(Generic[_T]):
                 raise ValueError(f"{name} must be a finite number of seconds, not {seconds!r}")
         if operator.index(standby) < 0:
             raise ValueError(f"standby must be a number of sessions, not {standby!r}")
-        self._patience_s, self._retire_timeout_s, self._on_failure = patience_s, retire_timeout_s, on_failure
-        self._roster, self._builder = Roster[_T](standby), Builder(set_up, workers, options)
-        self._lock = interruptible(threading.RLock())
-        self._outage_backoff, self._spare_backoff = Backoff(), Backoff()
-        self._closed, self._wake = threading.Event(), threading.Event()
-        self._thread: threading.Thread | None = None
-        self._retirements: dict[Replica[_T], threading.Thread] = {}
-        self._awaited: _Attempt | None = None
-        """Gets the outcome of the next attempt that ends. None while nobody waits for that."""
-        self._suspended = False
-        """After something that retrying would not mend, nothing is built until `current` is called."""
-
-    @property
-    def _backoff(self) -> Backoff:
-        """Failures to build a further session must not delay the restart of the only one."""
-        return self._spare_backoff if self._roster.serving else self._outage_backoff
+        self._patience_s, self._longest_wait_s = patience_s, max(patience_s, _LEAST_WAIT_S)
+        self._roster, self._builder = Roster[_T](standby), Builder(set_up, on_failure, workers, options)
+        self._scheduler = Scheduler(self._roster, self._builder, self._longest_wait_s, retire_timeout_s)
 
     def current(self) -> _T:
         """What `set_up` returned for the session that serves. If there is none, blocks until there is.
 
-        Waits through endings and a full fleet for `patience_s`, then raises the last error. Any other error
-        is raised at once. After either, the next call tries again.
+        Waits through endings and a full fleet for `patience_s`, then raises the last error, or `TimeoutError`
+        if a `set_up` is still running. Any other error is raised at once. The next call tries again.
         """
-        return self._wait_for(0)
+        return (self._serving() or self._wait(replaces=False)).value
 
     async def current_async(self) -> _T:
         """`current`, without blocking the event loop."""
-        overdue = time.monotonic() + self._patience_s
-        while isinstance(found := self._find(0), Future):
-            _raise_if_final(await asyncio.wrap_future(found), 0, overdue)
-        return found.value
+        if serving := self._serving():
+            return serving.value
+        loop, woken = asyncio.get_running_loop(), asyncio.Event()
+
+        def wake() -> None:
+            with contextlib.suppress(RuntimeError):  # The loop has closed.
+                loop.call_soon_threadsafe(woken.set)
+
+        with self._asking(wake, replaces=False) as waiter, contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(self._longest_wait_s):
+                await woken.wait()
+        return self._outcome(waiter).value
 
     def replace(self) -> _T:
         """Discards the standbys, runs `set_up` on a new session, and switches to it. Returns as `current`.
 
         The old session serves until then, and goes on serving if this raises.
         """
-        roster, version = self._roster, 0
-        try:
-            with self._lock:
-                version = roster.version = roster.version + 1
-                roster.replacements.add(version)
-                self._backoff.reset()
-            return self._wait_for(version)
-        finally:
-            with self._lock:
-                roster.replacements.discard(version)
+        return self._wait(replaces=True).value
 
-    def _wait_for(self, version: int) -> _T:
-        overdue = time.monotonic() + self._patience_s
-        while isinstance(found := self._find(version), Future):
-            _raise_if_final(found.result(), version, overdue)
-        return found.value
+    def _serving(self) -> Replica[_T] | None:
+        """The replica that serves, unless the scheduler may have something to do about it."""
+        self._check_open()
+        serving = self._roster.serving
+        if not serving or serving.session.ending or self._scheduler.is_suspended:
+            return None
+        return None if self._roster.standbys and not serving.is_sound else serving
 
-    def _find(self, version: int) -> Replica[_T] | _Attempt:
-        """The replica that serves, if it is new enough, or else the attempt to wait for."""
-        with self._lock:
-            if self._closed.is_set():
-                raise RuntimeError("the supervisor is closed")
-            self._suspended = False
-            self._review()
-            if (serving := self._roster.serving) and serving.version >= version:
-                return serving
-            if threading.current_thread() is self._thread:
+    def _check_open(self) -> None:
+        if self._builder.is_closed:
+            raise RuntimeError("the supervisor is closed")
+
+    def _wait(self, *, replaces: bool) -> Replica[_T]:
+        (woken := threading.Lock()).acquire()
+        with self._asking(woken.release, replaces=replaces) as waiter:
+            woken.acquire(timeout=min(self._longest_wait_s, threading.TIMEOUT_MAX))
+        return self._outcome(waiter)
+
+    @contextlib.contextmanager
+    def _asking(self, wake: Callable[[], object], *, replaces: bool) -> Iterator[Waiter[_T]]:
+        self._check_open()
+        if self._is_forked():
+            raise RuntimeError("a supervisor cannot be used in a process that was forked after it started")
+        if any(job.thread is threading.current_thread() for job in list(self._scheduler.jobs)):
+            serving = self._roster.serving
+            if replaces or not ((serving and not serving.session.ending) or self._roster.standbys):
                 raise RuntimeError("set_up and on_failure cannot wait for the session that they hold up")
-            self._thread = self._thread or start_thread("oarlock-supervisor", self._run)
-            if not self._awaited:
-                self._awaited = Future()
-                self._awaited.set_running_or_notify_cancel()  # So that one waiter cannot cancel it for all.
-            self._wake.set()
-            return self._awaited
-
-    def _review(self) -> None:
-        self._roster.review()
-        for replica in self._roster.retiring:
-            if replica not in self._retirements:
-                with contextlib.suppress(ResourceExhausted):  # The next review tries again.
-                    self._retirements[replica] = start_thread("oarlock-retire", self._retire, replica)
-
-    def _run(self) -> None:
-        roster = self._roster
-        with self._lock:
-            if threading.current_thread() is not self._thread:  # Its start was interrupted.
-                return
-        while not self._closed.is_set():
-            self._wake.clear()
-            with self._lock:
-                self._review()
-                endings, roster.endings = roster.endings, []
-                for ending, replica in endings:
-                    if time.monotonic() - replica.ready_at >= _STABLE_S:
-                        self._outage_backoff.reset()
-                        self._spare_backoff.reset()
-                    self._note_failure(ending)
-                is_needed = roster.needs_successor or roster.needs_standby
-                surplus = roster.spent.pop() if roster.spent and not is_needed else None
-            for ending, _ in endings:
-                self._report(ending)
-            if not is_needed:
-                discard(surplus)
-                self._builder.reuse(None)
-            if is_needed and self._backoff.is_over and not self._suspended:
-                self._attempt()
-            else:
-                self._wake.wait(_POLL_S)
-        discard(self._builder.session)
-
-    def _attempt(self) -> None:
-        error: BaseException | None = None
-        version = self._roster.version
+        waiter = Waiter[_T](wake, time.monotonic() + self._patience_s, replaces)
         try:
-            try:
-                self._build(version)
-            except FleetFull:
-                if not self._make_room_to_move():
-                    raise
-        except BaseException as caught:
-            error = caught
-        with self._lock:
-            if error:
-                self._note_failure(error)
-            awaited, self._awaited = self._awaited, None
-        if error and not self._closed.is_set():
-            if isinstance(error, _RETRIED):
-                self._report(error, awaited)
-            elif not awaited:
-                _log.error("the supervisor could not set up a session", exc_info=error)
-        if awaited and not awaited.done():
-            awaited.set_result((version, error))
+            self._scheduler.ask(waiter)
+            self._check_open()
+            yield waiter
+        finally:
+            waiter.has_left = True
 
-    def _build(self, version: int) -> None:
-        roster = self._roster
-        with self._lock:
-            avoid = frozenset() if roster.needs_successor else roster.hosts_in_use()
-            spent = roster.spent.pop() if roster.spent else None
-        if spent:
-            self._builder.reuse(spent)
-        session, value = self._builder.build(avoid, may_wait=not roster.serving)
-        replica = Replica(session, value, version, time.monotonic())
-        with self._lock:
-            if not self._closed.is_set() and not (replica.is_draining and roster.serving):
-                roster.standbys.append(replica)
-                return self._review()
-        discard(session)
-        raise FleetFull("there is no room for the session but on hosts that are draining")
+    def _outcome(self, waiter: Waiter[_T]) -> Replica[_T]:
+        if waiter.replica:
+            return waiter.replica
+        self._check_open()
+        raise waiter.error or TimeoutError(
+            f"no session was set up within {self._longest_wait_s:g} s: if set_up or the start needs longer, "
+            "give the supervisor more patience_s"
+        )
 
-    def _make_room_to_move(self) -> bool:
-        """Where a second session does not fit, one leaves a draining host by a restart. Callers wait."""
-        replica = self._roster.serving
-        placement = replica.session._placement if replica else None
-        if not (replica and replica.is_draining and isinstance(placement, FleetPlacement)):
-            return False
-        placement.reserve_room_to_move()
-        with self._lock:
-            if self._closed.is_set() or self._roster.serving is not replica:
-                return False
-            self._roster.serving = None
-            self._roster.retiring.append(replica)
-            self._review()
-            retirement = self._retirements.get(replica)
-        if retirement:
-            retirement.join()
-        return True
-
-    def _retire(self, replica: Replica[_T]) -> None:
-        """Lets those who still hold the session finish with it, and then ends it."""
-        session, overdue = replica.session, time.monotonic() + self._retire_timeout_s
-        issued, active_at = -1, 0.0
-        while not session.ending and (now := time.monotonic()) < overdue:
-            if not session._is_idle() or issued != session._commands_issued():
-                issued, active_at = session._commands_issued(), now
-            if now - active_at >= _QUIET_S and not session._is_suspect():
-                break
-            if self._closed.wait(_POLL_S):
-                return
-        with self._lock:
-            had_ended = self._roster.discard_if_ended(replica)
-        if not had_ended:
-            session._end("the supervisor moved on to another session", keep_slots=True)
-        with self._lock:
-            self._roster.spent += [] if had_ended else [session]
-            self._roster.retiring.remove(replica)
-            del self._retirements[replica]
-        self._wake.set()
-
-    def _note_failure(self, error: BaseException) -> None:
-        self._backoff.fail()
-        # Whoever closed a session, such as the interpreter at its exit, may not want another.
-        if isinstance(error, SessionClosed):
-            self._suspended = not self._awaited
-        elif not isinstance(error, _RETRIED):
-            self._suspended = not self._roster.serving
-
-    def _report(self, error: OarlockError, awaited: _Attempt | None = None) -> None:
-        """By raising, `on_failure` gives up for those who waited for this attempt."""
-        try:
-            self._on_failure(error)
-        except BaseException as raised:  # Even `sys.exit` must not end the thread that callers wait for.
-            if not awaited:
-                return _log.exception("on_failure raised")
-            with self._lock:
-                self._suspended = not (self._roster.serving or self._awaited)
-            awaited.set_exception(raised)
+    def _is_forked(self) -> bool:
+        return self._scheduler.pid not in (0, os.getpid())
 
     def close(self) -> None:
-        """Closes the session that serves as `Session.close` does, and all the others."""
+        """Closes the session that serves as `Session.close` does, and all the others.
+
+        A `set_up` that is running loses its session, and gets 7 s to return.
+        """
         self.__exit__(None, None, None)
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, kind: object, error: BaseException | None, traceback: TracebackType | None) -> None:
-        roster = self._roster
-        with self._lock:
-            self._closed.set()
-            awaited, self._awaited = self._awaited, None
-            retirements = list(self._retirements.values())
-        self._wake.set()
-        if awaited:
-            awaited.set_result((0, None))
-        self._builder.close()
-        if error is None and self._thread and threading.current_thread() is not self._thread:
-            self._thread.join()
-        for thread in retirements:
-            thread.join()
-        with contextlib.ExitStack() as steps, self._lock:
-            for session in (*roster.spent, *(each.session for each in roster.standbys)):
-                steps.callback(discard, session)
-            for replica in roster.retiring:
+        scheduler = self._scheduler
+        if self._is_forked():
+            return
+        if threading.current_thread() is scheduler.thread:  # A finalizer, in the middle of its work.
+            start_thread("oarlock-close", self.close, daemon=False)
+            return
+        try:
+            self._stop_scheduler()
+        except BaseException as interrupt:  # Such as Ctrl-C.
+            self._stop_scheduler()
+            self._close_sessions(type(interrupt), interrupt, None)
+            raise
+        self._close_sessions(kind, error, traceback)
+
+    def _stop_scheduler(self) -> None:
+        self._builder.is_closed = True
+        self._scheduler.wake()
+        # It may need a lock of `logging` or `threading` that a signal handler's own thread holds.
+        overdue = time.monotonic() + CLOSE_TIMEOUT_S
+        while self._scheduler.thread and not self._scheduler.has_stopped and time.monotonic() < overdue:
+            time.sleep(POLL_S / 50)
+
+    def _close_sessions(self, kind: object, error: BaseException | None, traceback: Any) -> None:
+        """The scheduler ends those that nobody was given."""
+        with contextlib.ExitStack() as steps:
+            steps.callback(self._await_threads, with_jobs=error is None)
+            for replica in self._roster.retiring:
                 steps.callback(_close_retiring, replica.session, kind, error, traceback)
-            if roster.serving:
-                steps.callback(roster.serving.session.__exit__, kind, error, traceback)
+            if serving := self._roster.serving:
+                steps.callback(serving.session.__exit__, kind, error, traceback)
+
+    def _await_threads(self, *, with_jobs: bool) -> None:
+        """By polling, because Ctrl-C in `Thread.join` makes a running thread look finished."""
+        scheduler, began = self._scheduler, time.monotonic()
+        while (waited_s := time.monotonic() - began) < _JOIN_S:
+            threads = [scheduler.thread, *scheduler.enders.values()]
+            for job in scheduler.jobs if with_jobs else ():
+                if waited_s < CLOSE_TIMEOUT_S or job.in_users_code_since == math.inf:
+                    threads.append(job.thread)
+            if not any(
+                each and each.is_alive() for each in threads if each is not threading.current_thread()
+            ):
+                return
+            time.sleep(POLL_S / 10)
 
 
 def _close_retiring(session: Session, *exit_arguments: Any) -> None:
-    """Its ending is no error of the program's: the supervisor has already moved on, often for that reason."""
+    """A fault is no error of the program's: the supervisor has already moved on, often for that reason."""
     try:
         session.__exit__(*exit_arguments)
+    except SessionClosed:  # Work was killed by this very call.
+        raise
     except SessionEnded as ending:
         _log_failure(ending)
-
-
-def _raise_if_final(outcome: _Outcome, version: int, overdue: float) -> None:
-    """An attempt that began before a call of `replace` says nothing about that call."""
-    attempted, error = outcome
-    if error and attempted >= version and (not isinstance(error, _RETRIED) or time.monotonic() >= overdue):
-        raise error

@@ -1,0 +1,331 @@
+"""The thread that owns a supervisor's sessions, and decides what is built, switched to and ended.
+
+It never blocks and runs none of the program's code. Everybody else, the program's threads included, only
+reads what it has published and sends it messages. So no set-up, signal handler or Ctrl-C can hold it up.
+
+`set_up` and `on_failure` run one at a time, unless one takes so long that it may never return.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import logging
+import os
+import queue
+import threading
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from typing import Generic, TypeVar
+
+from oarlock._controller.session import Session
+from oarlock._controller.supervision.backoff import Backoff
+from oarlock._controller.supervision.builder import RETRIED, Attempt, Builder, Job, discard
+from oarlock._controller.supervision.roster import Replica, Roster
+from oarlock._os.threads import start_thread
+from oarlock.errors import FleetFull, ResourceExhausted, SessionClosed, SessionEnded
+
+_T = TypeVar("_T")
+POLL_S = 0.05
+_STABLE_S = 10.0
+"""A session that was ready for this long resets the back-off."""
+_QUIET_S = 1.0
+"""A retiring session whose slots are needed is closed once it has had nothing to do for this long."""
+_HUNG_S = 5.0
+"""The program's code may have hung after this, and twice the time of the longest set-up that succeeded.
+Set-ups that run side by side each get as many times longer."""
+_MAX_JOBS = 8
+_log = logging.getLogger("oarlock")
+
+
+@dataclass(eq=False)
+class Waiter(Generic[_T]):
+    """A call of `current` or `replace`. `wake` is called once it has a `replica`, or `is_final`."""
+
+    wake: Callable[[], object]
+    overdue: float
+    replaces: bool = False
+    has_left: bool = False
+    version: int = 0
+    replica: Replica[_T] | None = None
+    error: BaseException | None = None
+    """That of the last attempt that failed while it waited."""
+    is_final: bool = False
+
+
+class Scheduler(Generic[_T]):
+    def __init__(
+        self, roster: Roster[_T], builder: Builder[_T], first_set_up_s: float, retire_timeout_s: float
+    ) -> None:
+        self._roster, self._builder = roster, builder
+        self._first_set_up_s, self._retire_timeout_s = first_set_up_s, retire_timeout_s
+        self._inbox: queue.SimpleQueue[Callable[[], object]] = queue.SimpleQueue()
+        self._owning = threading.Lock()
+        self._outage_backoff, self._spare_backoff = Backoff(), Backoff()
+        self._unreported: list[SessionEnded] = []
+        self._moving: Replica[_T] | None = None
+        """It has room to leave a draining host, and the next attempt is its restart."""
+        self.thread: threading.Thread | None = None
+        self.pid, self.has_stopped = 0, False
+        self.waiters: list[Waiter[_T]] = []
+        self.jobs: list[Job] = []
+        self.enders: dict[Session, threading.Thread] = {}
+        """The threads that retire or discard a session."""
+        self.is_suspended = False
+        """After something that retrying would not mend, nothing is built until `current` is called."""
+
+    def ask(self, waiter: Waiter[_T]) -> None:
+        """For any thread. The waiter is woken for certain only if the builder is still open afterwards."""
+        self._inbox.put(partial(self._admit, waiter))
+        if not self.thread:
+            start_thread("oarlock-supervisor", self._run)
+
+    def wake(self) -> None:
+        self._inbox.put(bool)
+
+    @property
+    def _backoff(self) -> Backoff:
+        """Failures to build a further session must not delay the restart of the only one."""
+        return self._spare_backoff if self._roster.serving else self._outage_backoff
+
+    @property
+    def _attempts(self) -> list[Attempt[_T]]:
+        return [job for job in self.jobs if isinstance(job, Attempt) and not job.is_abandoned]
+
+    def _run(self) -> None:
+        if not self._owning.acquire(blocking=False):  # Several callers may have started a thread at once.
+            return
+        self.pid, self.thread = os.getpid(), threading.current_thread()
+        while not self._builder.is_closed:
+            try:
+                self._read_inbox(POLL_S)
+                if not self._builder.is_closed:
+                    self._turn()
+            except Exception:  # Such as `MemoryError`. Callers wait for this thread.
+                _log.exception("the supervisor could not review its sessions")
+        self._read_inbox(0)
+        self.has_stopped = True
+        for waiter in self.waiters:
+            if not waiter.is_final:
+                waiter.wake()
+        with contextlib.ExitStack() as steps:
+            for session in (*self._roster.spent, *(each.session for each in self._roster.standbys)):
+                steps.callback(discard, session)
+            for attempt in self._attempts:
+                steps.callback(discard, attempt.session)
+
+    def _read_inbox(self, timeout_s: float) -> None:
+        with contextlib.suppress(queue.Empty):
+            self._inbox.get(timeout=timeout_s)()
+        for _ in range(self._inbox.qsize()):
+            self._inbox.get()()
+
+    def _admit(self, waiter: Waiter[_T]) -> None:
+        self.is_suspended = False
+        self.waiters.append(waiter)
+        if waiter.replaces:
+            waiter.version = self._roster.version = self._roster.version + 1
+            self._backoff.reset()
+            if self._builder.is_local:  # No slots limit how many sessions would pile up.
+                self._hurry_retiring()
+
+    def _hurry_retiring(self) -> None:
+        for replica in self._roster.retiring:
+            replica.is_hurried = True
+
+    def _turn(self) -> None:
+        roster = self._roster
+        self.waiters = [each for each in self.waiters if not (each.has_left or each.is_final)]
+        roster.replacements = {each.version for each in self.waiters if each.replaces}
+        roster.review()
+        endings, roster.endings = roster.endings, []
+        for ending, replica in endings:
+            self._unreported.append(ending)
+            if time.monotonic() - replica.ready_at >= _STABLE_S:
+                self._outage_backoff.reset()
+                self._spare_backoff.reset()
+            self._builder.blame.ended(ending, replica.hosts)
+            self._note_failure(ending)
+        for waiter in self.waiters:
+            if roster.serving and roster.serving.version >= waiter.version:
+                waiter.replica, waiter.is_final = roster.serving, True
+                waiter.wake()
+        with contextlib.suppress(ResourceExhausted):  # The next turn tries again.
+            self._end_sessions()
+        if self._is_free():
+            self._start_job()
+
+    def _note_failure(self, error: BaseException) -> None:
+        self._backoff.fail()
+        # Whoever closed a session, such as the interpreter at its exit, may not want another.
+        if isinstance(error, SessionClosed):
+            self.is_suspended = all(each.is_final for each in self.waiters)
+        elif not isinstance(error, RETRIED):
+            self.is_suspended = not self._roster.serving
+
+    def _end_sessions(self) -> None:
+        roster = self._roster
+        for replica in roster.retiring:
+            self._end(replica.session, partial(self._retire, replica))
+        spare = len(roster.spent) - roster.missing
+        may_stay = not (roster.serving or self.is_suspended)  # Its slots may be the only ones to be had.
+        for index, session in enumerate(list(roster.spent)):
+            if index < spare or (session._placement.is_draining and not may_stay and not session._replaced):
+                self._end(session, partial(self._discard, session))
+                roster.spent.remove(session)
+        for attempt in filter(self._seems_hung, self._attempts):
+            if (held := attempt.session) and not self._is_of_use(attempt, held):
+                self._end(held, partial(self._discard, held))
+                attempt.is_abandoned = True
+
+    def _is_of_use(self, attempt: Attempt[_T], session: Session) -> bool:
+        is_in_the_way = session._placement.is_draining and self._roster.serving
+        return attempt.version == self._roster.version and not session.ending and not is_in_the_way
+
+    def _end(self, session: Session, end: Callable[[], object]) -> None:
+        if session not in self.enders:
+            self.enders[session] = start_thread("oarlock-retire", end)
+
+    def _discard(self, session: Session) -> None:
+        try:
+            discard(session)
+        finally:
+            self._inbox.put(partial(self.enders.pop, session))
+
+    def _retire(self, replica: Replica[_T]) -> None:
+        """On its own thread. Lets those who still hold the session finish with it, and then ends it."""
+        session, overdue = replica.session, time.monotonic() + self._retire_timeout_s
+        issued, active_at = -1, 0.0
+        while not session.ending and (now := time.monotonic()) < overdue:
+            if not session._is_idle() or issued != session._commands_issued():
+                issued, active_at = session._commands_issued(), now
+            if replica.is_hurried and now - active_at >= _QUIET_S and not session._is_suspect():
+                break
+            time.sleep(POLL_S)
+            if self._builder.is_closed:
+                return
+        had_ended, was_idle = bool(session.ending), session._is_idle()
+        try:
+            if not had_ended:
+                session._end("the supervisor moved on to another session", keep_slots=True)
+        finally:
+            self._inbox.put(partial(self._retired, replica, had_ended, was_idle))
+            if self._builder.is_closed:  # The message may have come too late.
+                discard(session)
+
+    def _retired(self, replica: Replica[_T], had_ended: bool, was_idle: bool) -> None:
+        del self.enders[replica.session]
+        self._roster.retiring.remove(replica)
+        if not (had_ended and self._roster.discard_if_ended(replica)):
+            self._roster.spent.append(replica.session)
+            if not was_idle and (ending := replica.session.ending):
+                self._unreported.append(ending)
+        if not replica.is_hurried:
+            self._spare_backoff.reset()
+
+    def _seems_hung(self, job: Job) -> bool:
+        longest_s = self._builder.longest_set_up_s
+        limit_s = self._first_set_up_s if longest_s is None else _HUNG_S + 2 * longest_s
+        return time.monotonic() - job.in_users_code_since > limit_s * len(self.jobs)
+
+    def _is_free(self) -> bool:
+        """Whether a job may start. New weights may well take longer than any did before."""
+        roster = self._roster
+        is_replacing = any(each.version in roster.replacements for each in self._attempts)
+        if roster.serving and is_replacing and not self._unreported:
+            return False
+        return len(self.jobs) < _MAX_JOBS and all(map(self._seems_hung, self.jobs))
+
+    def _start_job(self) -> None:
+        roster = self._roster
+        if self._unreported:
+            self._start(job := Job(), partial(self._builder.report, job, self._unreported))
+            self._unreported = []
+        elif self._wants_attempt():
+            serving = roster.serving
+            attempt = Attempt[_T](
+                version=roster.version,
+                session=roster.spent.pop() if roster.spent else None,
+                avoid=frozenset() if roster.needs_successor else roster.hosts_in_use(),
+                is_outage=not serving,
+                is_beside_retiring=bool(roster.retiring),
+                draining=serving if serving and serving.is_draining else None,
+            )
+            self._start(attempt, partial(self._builder.attempt, attempt))
+
+    def _wants_attempt(self) -> bool:
+        roster = self._roster
+        if self.is_suspended or not self._backoff.is_over or self._moving in roster.retiring:
+            return False
+        if not roster.serving:
+            return True
+        if len(self.enders) > len(roster.retiring):  # A discarded session's slots are about to be free.
+            return False
+        return roster.needs_successor or (
+            roster.missing > 0 and not (roster.retiring and self._builder.is_local)
+        )
+
+    def _start(self, job: Job, work: Callable[[], object]) -> None:
+        """If no thread can start, an attempt has failed, and endings are only logged."""
+
+        def run() -> None:
+            job.thread = threading.current_thread()
+            try:
+                work()
+            finally:
+                if self._builder.is_closed and isinstance(job, Attempt):
+                    discard(job.session)  # It may have started since the scheduler stopped.
+                self._inbox.put(partial(self._finish, job))
+
+        self.jobs.append(job)
+        try:
+            job.thread = start_thread("oarlock-set-up", run)
+        except ResourceExhausted as error:
+            if isinstance(job, Attempt):
+                job.error = error
+            _log.warning("%s", "; ".join(map(str, [error, *self._unreported])))
+            self._finish(job)
+
+    def _finish(self, job: Job) -> None:
+        roster = self._roster
+        self.jobs.remove(job)
+        if not isinstance(job, Attempt) or job.is_abandoned:
+            return
+        if job.replica:
+            roster.standbys.append(job.replica)
+            if job.replica.is_draining:  # It will try to move again.
+                self._spare_backoff.fail()
+            return
+        if job.session:
+            roster.spent.insert(0, job.session)
+        if job.error:
+            self._fail(job, job.error)
+        elif job.has_room_to_move and (replica := job.draining) and roster.serving in [replica]:
+            replica.is_hurried, self._moving, roster.serving = True, replica, None
+            roster.retiring.append(replica)
+        else:
+            self._backoff.fail()
+
+    def _fail(self, attempt: Attempt[_T], error: BaseException) -> None:
+        """An attempt that began before a call of `replace` says nothing about that call."""
+        if self._builder.is_closed:
+            return
+        waiting = [each for each in self.waiters if not (each.has_left or each.is_final)]
+        concerned = [each for each in waiting if each.version <= attempt.version]
+        self._note_failure(error)
+        if isinstance(error, FleetFull) and (attempt.is_outage or any(each.replaces for each in concerned)):
+            self._hurry_retiring()
+        if attempt.gave_up and concerned:
+            self.is_suspended = not self._roster.serving
+        elif attempt.gave_up:
+            _log.error("on_failure raised", exc_info=attempt.gave_up)
+        elif not concerned and not isinstance(error, RETRIED):
+            _log.error("the supervisor could not set up a session", exc_info=error)
+        for waiter in concerned:
+            waiter.error = attempt.gave_up or error
+            if attempt.gave_up or not isinstance(error, RETRIED) or time.monotonic() >= waiter.overdue:
+                waiter.is_final = True
+                waiter.wake()
+        if not all(each.is_final for each in waiting):
+            self.is_suspended = False

@@ -1,0 +1,228 @@
+"""A supervisor gets back to serving whenever enough healthy hosts exist, and on the hosts that it may use."""
+
+import contextlib
+import os
+import secrets
+import signal
+from collections import Counter
+
+import numpy as np
+import pytest
+
+import oarlock
+from tests.support import sessions as rig
+from tests.support.fleet import (
+    agent,
+    check_serves,
+    cli,
+    dead_host,
+    hosts_of,
+    kept_address,
+    leased,
+    paused,
+    silent_hosts,
+    status_of,
+)
+from tests.support.processes import descendants, part_of, until
+
+pytestmark = pytest.mark.usefixtures("patient_placement")
+
+
+class SetUps(list):
+    """A `set_up` that remembers its sessions."""
+
+    def __call__(self, session):
+        self.append(session)
+        return session
+
+
+def drain(host):
+    assert cli("drain", host).returncode == 0
+
+
+def moved_off(supervisor, host):
+    until(lambda: leased([host]) == [0], 30, "the host to empty")
+    check_serves(session := supervisor.current())
+    return hosts_of(session)
+
+
+def test_a_drain_moves_ranks_to_a_host_that_the_session_already_uses(tmp_path):
+    with rig.fleet_of(3, 3, 1) as hosts:
+        (path := tmp_path / "hosts").write_text("\n".join(hosts[:2]))
+        with oarlock.Supervisor(set_ups := SetUps(), 4, hosts=path) as supervisor:
+            (full, _), (other, _) = Counter(hosts_of(supervisor.current())).most_common()
+            path.write_text("\n".join(hosts))
+            drain(full)
+            assert moved_off(supervisor, full) == [other] * 3 + [hosts[2]]
+            assert len(set_ups) == 2
+
+
+def test_a_drain_moves_ranks_to_a_host_that_was_once_silent():
+    with (
+        oarlock.local_fleet(3, 1) as fleet,
+        oarlock.Supervisor(set_ups := SetUps(), 2, hosts=fleet.hosts) as supervisor,
+    ):
+        first = supervisor.current()
+        with paused(fleet.pids[1]):
+            os.kill(first.members[0].pid, signal.SIGKILL)
+            until(lambda: first.ending)
+            assert hosts_of(supervisor.current()) == fleet.hosts[::2]
+        until(lambda: leased(fleet.hosts) == [1, 0, 1])
+        drain(fleet.hosts[2])
+        assert moved_off(supervisor, fleet.hosts[2]) == fleet.hosts[:2]
+        assert len(set_ups) == 3
+
+
+def test_a_session_with_nowhere_else_to_go_restarts_on_its_draining_host():
+    with rig.fleet_of(1) as hosts, silent_hosts(1) as silent:  # noqa: SIM117
+        with oarlock.Supervisor(SetUps(), 1, hosts=hosts + silent, on_failure=(failures := []).append) as sup:
+            first = sup.current()
+            drain(hosts[0])
+            until(lambda: failures)
+            os.kill(first.members[0].pid, signal.SIGKILL)
+            until(lambda: first.ending)
+            check_serves(sup.current())
+
+
+@pytest.mark.parametrize("failing", ["first", "standby"])
+def test_a_set_up_that_fails_does_not_block_a_drain(failing):
+    def set_up(session):
+        set_ups.append(hosts_of(session)[0])
+        if failing == "first" or len(set_ups) > 1:
+            raise FileNotFoundError("no checkpoint")
+
+    set_ups = []
+    with rig.fleet_of(1, 1) as hosts, oarlock.Supervisor(set_up, 1, hosts=hosts, standby=1) as supervisor:
+        with pytest.raises(FileNotFoundError) if failing == "first" else contextlib.nullcontext():
+            supervisor.current()
+        until(lambda: len(set_ups) > (failing == "standby"))
+        drain(host := set_ups[-1])
+        until(lambda: leased([host]) == [0], 30, "the host to empty")
+
+
+@pytest.mark.parametrize("other", ["drained", "full", "refusing"])
+def test_a_standby_shares_the_serving_host_when_the_other_is_of_no_use(other):
+    token = {"OARLOCK_TOKEN": "another"} if other == "refusing" else {}
+    with contextlib.ExitStack() as stack:
+        (good,) = stack.enter_context(rig.fleet_of(2))
+        host = stack.enter_context(agent("--slots", "1", env=os.environ | token)).host
+        if other == "drained":
+            drain(host)
+        elif other == "full":
+            stack.enter_context(oarlock.Session(1, hosts=[host]))
+        stack.enter_context(
+            oarlock.Supervisor(set_ups := SetUps(), 1, hosts=[good, host], standby=1)
+        ).current()
+        until(lambda: len(set_ups) == 2, 30, "a standby")
+        assert hosts_of(set_ups[1]) == [good]
+
+
+def test_a_refusing_host_is_no_reason_to_stop_waiting_for_one_that_is_down():
+    with agent("--slots", "1", env=os.environ | {"OARLOCK_TOKEN": "another"}) as other, dead_host() as down:  # noqa: SIM117
+        with pytest.raises(oarlock.FleetFull, match="different secrets"):
+            oarlock.Session(1, hosts=[other.host, down], placement_timeout_s=0.5)
+
+
+def test_an_agent_that_is_shutting_down_is_waited_for_like_one_that_is_down():
+    with agent("--slots", "1") as quitting:
+        session = oarlock.Session(1, hosts=[quitting.host])
+        with paused(part_of(session, "relay").pid):  # The agent stays until its relay has gone.
+            quitting.terminate()
+            until(lambda: status_of(quitting.host).problem)
+            with pytest.raises(oarlock.FleetFull, match="shutting down"):
+                oarlock.Session(1, hosts=[quitting.host], placement_timeout_s=0.1)
+        until(lambda: session.ending)
+        with contextlib.suppress(oarlock.SessionEnded):
+            session.close()
+
+
+def test_a_supervisor_follows_a_change_of_the_secret(monkeypatch):
+    with kept_address() as address, oarlock.Supervisor(SetUps(), 1, hosts=[address]) as supervisor:
+        for _ in range(2):
+            monkeypatch.setenv("OARLOCK_TOKEN", secrets.token_hex(16))
+            with agent("--slots", "1", listen=address) as process:
+                check_serves(session := supervisor.current())
+                process.terminate()
+                process.wait()
+                until(lambda session=session: session.ending)
+                monkeypatch.setenv("OARLOCK_TOKEN", secrets.token_hex(16))
+
+
+@pytest.mark.parametrize("how", ["replace", "fault"])
+@pytest.mark.parametrize(("text", "counts"), [("{0} slots=1\n{1} slots=1", [1, 1]), ("{1}", [0, 2])])
+def test_a_supervisors_next_session_obeys_the_hosts_file_as_it_is_now(how, text, counts, tmp_path):
+    with rig.fleet_of(4, 4) as hosts:
+        (path := tmp_path / "hosts").write_text(hosts[0])
+        with oarlock.Supervisor(SetUps(), 2, hosts=path) as supervisor:
+            first = supervisor.current()
+            path.write_text(text.format(*hosts))
+            if how == "fault":
+                os.kill(first.members[0].pid, signal.SIGKILL)
+                until(lambda: first.ending)
+            second = supervisor.replace() if how == "replace" else supervisor.current()
+            assert [hosts_of(second).count(host) for host in hosts] == counts
+
+
+def test_a_restart_leaves_a_host_that_is_no_longer_listed(tmp_path):
+    with rig.fleet_of(1, 1) as hosts:
+        (path := tmp_path / "hosts").write_text(hosts[0])
+        with oarlock.Session(1, hosts=path) as first:
+            path.write_text(hosts[1])
+            with first.restart() as second:
+                assert (hosts_of(second), leased(hosts)) == (hosts[1:], [0, 1])
+
+
+def test_a_host_whose_workers_keep_dying_in_set_up_is_left():
+    def set_up(session):
+        session.call(lambda: "SICK" in os.environ and os._exit(1)).get()
+        return session
+
+    with agent("--slots", "1", env=os.environ | {"SICK": "1"}) as sick, rig.fleet_of(1) as healthy:  # noqa: SIM117
+        with oarlock.Supervisor(set_up, 1, hosts=[sick.host, *healthy], patience_s=30) as supervisor:
+            assert hosts_of(supervisor.current()) == healthy
+
+
+_CUT = """
+import os, socket
+
+def connect_ex(sock, target, real=socket.socket.connect_ex):
+    if target[0] in os.environ["CUT_FROM"].split():
+        target = "127.0.0.1", int(os.environ["SILENT_PORT"])
+    return real(sock, target)
+
+socket.socket.connect_ex = connect_ex
+"""
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(
+    ("workers", "cuts"), [(2, ["2 3 4", "1", "1", "1"]), (3, ["", "3", "2", ""])], ids=["first host", "pair"]
+)
+def test_hosts_that_cannot_reach_each_other_give_way_to_spare_ones(workers, cuts, tmp_path, monkeypatch):
+    """Host n is 127.0.1.n, and what it dials of its `cuts` is never answered."""
+
+    def serves():
+        with contextlib.suppress(oarlock.SessionEnded):
+            total = supervisor.current().call(lambda: oarlock.allreduce(np.ones(1 << 20))[0])
+            return total.gather() == [workers] * workers
+
+    (tmp_path / "cut.py").write_text(_CUT)
+    monkeypatch.syspath_prepend(tmp_path)
+    with contextlib.ExitStack() as stack:
+        hosts, port = [], stack.enter_context(silent_hosts(1))[0].split(":")[1]
+        for number, cut in enumerate(cuts, 1):
+            env = {"CUT_FROM": " ".join(f"127.0.1.{each}" for each in cut.split()), "SILENT_PORT": port}
+            process = agent("--slots", "1", listen=f"127.0.1.{number}:0", env=os.environ | env)
+            hosts.append(stack.enter_context(process).host)
+        supervisor = oarlock.Supervisor(SetUps(), workers, hosts=hosts, preload=["cut"], patience_s=90)
+        with supervisor:
+            assert any(serves() for _ in range(6))
+
+
+def test_a_local_agent_that_dies_as_it_loads_is_a_lost_host(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text("import os; os.kill(os.getpid(), 9)")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    before = {each.pid for each in descendants()}
+    with pytest.raises(oarlock.HostLost, match="local agent"):
+        oarlock.Session(1)
+    assert {each.pid for each in descendants()} <= before

@@ -1,0 +1,198 @@
+"""Neither a `set_up` that hangs nor a signal handler holds a supervisor up, and no request is cut short."""
+
+import asyncio
+import itertools
+import os
+import signal
+import sys
+import threading
+import time
+
+import pytest
+
+import oarlock
+from tests.support import sessions as rig
+from tests.support.fleet import check_serves, cli, hosts_of, leased
+from tests.support.processes import until
+
+
+class Hanging:
+    """A `set_up` whose call with this index does not return until the block ends."""
+
+    def __init__(self, index):
+        self._calls, self._index = itertools.count(), index
+        self.has_begun, self._released = threading.Event(), threading.Event()
+
+    def __call__(self, session):
+        if next(self._calls) == self._index:
+            self.has_begun.set()
+            self._released.wait(90)
+            self.has_returned = True
+        return session
+
+    def __enter__(self):
+        self.has_returned = False
+        return self
+
+    def __exit__(self, *_):
+        self._released.set()
+
+
+@pytest.mark.long
+def test_a_standbys_set_up_that_hangs_stops_neither_recovery_nor_close():
+    failures = []
+    with rig.fleet_of(1, 1) as hosts, Hanging(1) as set_up:
+        with oarlock.Supervisor(set_up, 1, hosts=hosts, standby=1, on_failure=failures.append) as supervisor:
+            first = supervisor.current()
+            assert set_up.has_begun.wait(60)
+            os.kill(first.members[0].pid, signal.SIGKILL)
+            until(lambda: first.ending)
+            check_serves(supervisor.current())
+            assert isinstance(failures[0], oarlock.WorkerLost)
+        assert not set_up.has_returned
+        assert leased(hosts) == [0, 0]
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("call", ["current", "current_async", "replace"])
+def test_patience_holds_while_set_up_hangs_and_the_next_call_tries_again(call):
+    def ask():
+        found = getattr(supervisor, call)()
+        return asyncio.run(found) if call == "current_async" else found
+
+    with Hanging(call == "replace") as set_up, oarlock.Supervisor(set_up, 1, patience_s=15) as supervisor:
+        if call == "replace":
+            supervisor.current()
+        with pytest.raises(TimeoutError, match="patience_s"):
+            ask()
+        check_serves(ask())
+        assert not set_up.has_returned
+        set_up.__exit__()
+
+
+@pytest.mark.parametrize("switch", ["replace", "drain"])
+def test_a_request_may_pause_after_a_switch(switch):
+    with (
+        rig.fleet_of(1, 1) as hosts,
+        oarlock.Supervisor(lambda session: session, 1, hosts=hosts) as supervisor,
+    ):
+        old = supervisor.current()
+        supervisor.replace() if switch == "replace" else cli("drain", hosts_of(old)[0])
+        until(lambda: supervisor.current() is not old)
+        time.sleep(2.5)
+        check_serves(old)
+
+
+@pytest.mark.parametrize("where", ["auto", (2,)], ids=["local", "fleet"])
+def test_an_idle_retiring_session_makes_way_for_the_next_replacement(where):
+    with (
+        rig.settings_for(1, where) as settings,
+        oarlock.Supervisor(lambda session: session, 1, retire_timeout_s=600, **settings) as supervisor,
+    ):
+        first, _, third = supervisor.current(), supervisor.replace(), supervisor.replace()
+        assert isinstance(until(lambda: first.ending), oarlock.SessionClosed)
+        check_serves(third)
+
+
+def test_a_standby_is_set_up_while_the_old_session_retires():
+    sessions = []
+    with (
+        rig.fleet_of(1, 1, 1) as hosts,
+        oarlock.Supervisor(sessions.append, 1, hosts=hosts, standby=1, retire_timeout_s=600) as supervisor,
+    ):
+        supervisor.current()
+        until(lambda: supervisor._roster.standbys)
+        supervisor.replace()
+        until(lambda: len(sessions) == 4)
+        assert not sessions[0].ending
+
+
+@pytest.mark.long
+def test_work_that_is_killed_on_a_retiring_session_is_reported():
+    failures = []
+    with oarlock.Supervisor(
+        lambda session: session, 1, retire_timeout_s=0, on_failure=failures.append
+    ) as sup:
+        (old := sup.current()).send(time.sleep, 600)
+        sup.replace()
+        assert until(lambda: failures, 30)[0].generation == old.generation
+    with pytest.raises(oarlock.SessionClosed), oarlock.Supervisor(lambda session: session, 1) as sup:
+        sup.current().send(time.sleep, 600)
+        sup.replace()
+
+
+def at_step(number, action, function):
+    """Calls `function`, and runs `action` where a signal handler could: at that call or return within it."""
+    steps, frame = itertools.count(), sys._getframe()
+
+    def profile(where, event, _):
+        is_ours = "supervision" in where.f_code.co_filename and where is not frame
+        if is_ours and event in ("call", "return", "c_return") and next(steps) == number:
+            sys.setprofile(None)
+            action()
+
+    sys.setprofile(profile)
+    try:
+        function()
+    finally:
+        sys.setprofile(None)
+    return next(steps) > number
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("call", ["current", "replace"])
+def test_a_signal_handler_may_close_the_supervisor_at_any_step(call):
+    source = """
+        import itertools, sys, oarlock
+        from tests.fleet.test_supervisor_waits import at_step, leased
+
+        for number in itertools.count():
+            with oarlock.Supervisor(id, 1, hosts=sys.argv[2:]) as supervisor:
+                supervisor.current()
+                try:
+                    if not at_step(number, supervisor.close, getattr(supervisor, sys.argv[1])):
+                        break
+                except RuntimeError as error:
+                    assert "closed" in str(error)
+            assert leased(sys.argv[2:]) == [0]
+        print(number)
+    """
+    with rig.fleet_of(2) as hosts:
+        assert int(rig.run(source, call, *hosts)) > 3
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("call", ["current", "replace"])
+def test_ctrl_c_at_any_step_of_a_wait_leaves_the_supervisor_working(call):
+    def interrupt():
+        raise KeyboardInterrupt
+
+    with rig.fleet_of(3) as hosts:
+        for number in itertools.count():
+            with oarlock.Supervisor(lambda session: session, 1, hosts=hosts) as supervisor:
+                try:
+                    if not at_step(number, interrupt, getattr(supervisor, call)):
+                        break
+                except KeyboardInterrupt:
+                    check_serves(supervisor.replace())
+            assert leased(hosts) == [0]
+    assert number > 3
+
+
+def test_a_forked_child_neither_closes_nor_waits_for_its_parents_supervisor():
+    source = """
+        import os, sys, warnings, oarlock
+        warnings.simplefilter("ignore", DeprecationWarning)
+        with oarlock.Supervisor(lambda session: session, 1, standby=1) as supervisor:
+            session = supervisor.current()
+            if not os.fork():
+                try:
+                    supervisor.replace()
+                except RuntimeError as error:
+                    print("forked" in str(error))
+                sys.exit()
+            os.wait()
+            print(supervisor.current() is session, session.call(oarlock.size).get())
+    """
+    with rig.python(source) as program:
+        assert program.output(60) == "True\nTrue 1\n"
