@@ -19,5 +19,6 @@ settled again. Futures use the runtime's own finalizers.
 
 ## Test
 
-`test_futures_still_settle_after_an_interrupted_wait_for_one` and the test after it, in
+`test_futures_still_settle_after_an_interrupted_wait_for_one` and `test_an_interrupt_among_replies_loses_no_value_and_no_error`,
+ in
 tests/commands/test_interrupt_sweeps.py.

@@ -41,12 +41,72 @@ def test_sends_still_run_after_an_interrupted_send():
                 until(lambda: not session._generation.links.batching)
                 if not interrupted(nth, lambda: session.send(abs, 1)):
                     break
-                with contextlib.suppress(oarlock.SessionEnded):
-                    session.send(os.mkdir, mark := f"{folder}/{nth}")
-                    until(lambda: os.path.exists(mark) or session.ending, 20)
-                if session.ending:
-                    session = session.restart()
+                session.send(os.mkdir, mark := f"{folder}/{nth}")
+                until(lambda: os.path.exists(mark), 20)
         session.close()
+        print(nth)
+    """)
+
+
+@pytest.mark.parametrize("layout", ["auto", "tcp", "hosts"])
+@pytest.mark.parametrize("size_bytes", [10, 900_000])
+def test_an_interrupted_call_is_issued_or_not_and_the_session_lives(layout, size_bytes):
+    source = """
+        from tests.support import sessions, work
+        def add_and_echo(log, nth, array):
+            log.add(nth)
+            return array
+        size_bytes, issued = int(sys.argv[2]), []
+        with sessions.open_session(2, sys.argv[1]) as session:
+            log, array = session.call(work.Log), work.pattern(size_bytes)
+            for nth in itertools.count(1):
+                def use():
+                    assert (session.call(add_and_echo, log, nth, array).get(1) == array).all()
+                if not interrupted(nth, use):
+                    break
+                logs = session.call(work.Log.read, log).gather(20)
+                assert logs in ([issued] * 2, [[*issued, nth]] * 2), nth
+                issued = logs[0]
+        print(nth)
+    """
+    sweep(source, layout, size_bytes)
+
+
+def test_an_interrupt_among_replies_loses_no_value_and_no_error():
+    sweep("""
+        from tests.support import work
+        session, array = oarlock.Session(1, on_error=id), work.pattern(600_000)
+        links, stored = session._generation.links, session.put(array)
+        for nth in itertools.count(1):
+            # While the loop is held, this thread reads the replies for the futures too.
+            with (paused := threading.Lock()):
+                session._generation.soon(lambda paused=paused: paused.acquire(True, 2))
+                until(lambda: not session._generation._callbacks)
+                failed, large = session.call(int, "bad").fetch(), stored.fetch()
+                until(lambda: links._streams[0].done.values()[0] == session._sequencer.number)
+                was_reached = interrupted(nth, links._collect)
+            assert (large.result(20) == array).all()
+            assert isinstance(failed.exception(20), oarlock.CommandError)
+            if not was_reached:
+                break
+        session.close()
+        print(nth)
+    """)
+
+
+def test_an_interrupt_among_frees_frees_each_shared_result_once():
+    sweep("""
+        from tests.support.work import Tracked
+        with oarlock.Session(1) as session:
+            other = session.stream()
+            for nth in itertools.count(1):
+                ref = session.call(Tracked)
+                other.call(id, ref).get()
+                del ref
+                was_reached = interrupted(nth, lambda: session.send(int))
+                until(lambda: other.call(Tracked.count).get() + session.call(Tracked.count).get() == 0, 10)
+                if not was_reached:
+                    break
         print(nth)
     """)
 
@@ -59,31 +119,6 @@ def test_futures_still_settle_after_an_interrupted_wait_for_one():
             if not interrupted(nth, lambda: (future.done(), future.add_done_callback(id), future.result())):
                 break
             assert session.call(abs, -2).fetch().result(20) == 2
-        session.close()
-        print(nth)
-    """)
-
-
-def test_an_interrupted_get_leaves_no_other_future_pending():
-    sweep("""
-        session = oarlock.Session(1)
-        for nth in itertools.count(1):
-            ref, results, paused = session.call(list), session._generation.results, threading.Lock()
-            # While the loop is held, this thread reads the replies for the futures too.
-            with paused:
-                session._generation.soon(lambda paused=paused: paused.acquire(True, 0.3))
-                until(lambda: not session._generation._callbacks)
-                futures = [ref.fetch() for _ in range(2)]
-                done = session._generation.links._streams[0].done
-                until(lambda: done.values()[0] == session._sequencer.number)
-                was_reached = interrupted(nth, lambda: session._generation.links.hurry(1, ref.holders))
-            assert not concurrent.futures.wait(futures, 20).not_done
-            if not was_reached:
-                break
-            try:
-                assert ref.get(timeout_s=20) == []
-            except oarlock.SessionEnded:
-                session = session.restart()
         session.close()
         print(nth)
     """)

@@ -152,6 +152,8 @@ def test_a_large_object_is_not_pickled_on_the_event_loop(local):
             threads.append(threading.current_thread())
             return int, ()
 
+    local.send(id, Last())  # A first use always goes to a thread.
+    threads.clear()
     request = Log()
     request.entries = [*range(300_000), Last()]
     asyncio.run(local.aio.send(id, request))

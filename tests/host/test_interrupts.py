@@ -6,7 +6,7 @@ from tests.support import sessions as rig
 
 
 @pytest.mark.parametrize("transport", rig.TRANSPORTS)
-def test_a_session_that_catches_ctrl_c_goes_on_correctly_or_has_ended(transport):
+def test_a_session_that_catches_ctrl_c_goes_on_correctly(transport):
     """As in a notebook. The interrupts land anywhere: in a command, a push, a fetch or a store request."""
     source = """
         import random, signal, sys, time, numpy, oarlock, tests.support.work as work
@@ -29,14 +29,10 @@ def test_a_session_that_catches_ctrl_c_goes_on_correctly_or_has_ended(transport)
                     session.store.add("count", 1)
             except KeyboardInterrupt:
                 pass
-            try:
-                seen = session.call(work.Log.read, log).gather(20)
-                assert seen == [list(range(len(seen[0])))] * 2, seen
-                assert (session.put(array).get(1, 20) == array).all()
-                session.store.add("count", 1)
-            except oarlock.SessionEnded as error:
-                assert "KeyboardInterrupt" in error.cause, error
-                session = session.restart()
+            seen = session.call(work.Log.read, log).gather(20)
+            assert seen == [list(range(len(seen[0])))] * 2, seen
+            assert (session.put(array).get(1, 20) == array).all()
+            session.store.add("count", 1)
         session.close()
     """
     assert rig.run(source, transport) == ""

@@ -7,6 +7,8 @@ from __future__ import annotations
 
 import contextlib
 import os
+import socket
+import struct
 import threading
 import time
 from collections import deque
@@ -20,6 +22,7 @@ from oarlock._controller.commands.links import CommandLinks
 from oarlock._controller.commands.local_link import LocalLink
 from oarlock._controller.commands.results import Results
 from oarlock._controller.exhaustion import ending_for, naming_limits
+from oarlock._controller.forks import close_in_children
 from oarlock._controller.health import ControllerHealth
 from oarlock._controller.output import Output
 from oarlock._controller.placement.connectors import Connector, LocalConnector
@@ -151,7 +154,7 @@ class Generation:
 
     def _connect_to_monitor(self) -> None:
         self.health.start_heartbeat(self._dial_store("heartbeat"))
-        stream, connected = self._dial_store("controller"), threading.Event()
+        stream, connected = close_in_children(self._dial_store("controller")), threading.Event()
         self.soon(lambda: self.health.connect(stream))
         self.soon(connected.set)
         connected.wait(LINK_SILENCE_S)
@@ -242,12 +245,27 @@ class Generation:
         raise self.cause.error(self.spec.generation) from None
 
     def status(self) -> list[MemberStatus]:
+        """Only looks, so a connection that fails ends nothing. The lease judges the store."""
+        watch = deadline(END_S + 2 * PING_S, "asking the store for a status", self.check)
         self.check()
-        with naming_limits(), contextlib.closing(Channel(self._dial_store("status"))) as channel:
+        while True:
             try:
-                status: list[MemberStatus] = unpack(channel.next(self._bounded("a status"))[3], STATUS)
-            except ChannelError as error:
-                self.fail(self.spec.store_lost(f"gave no status: {error}"))
+                with naming_limits():
+                    return self._ask_status(watch)
+            except (ChannelError, Refused) as error:
+                time.sleep(SLICE_S)
+                try:
+                    watch()
+                except ChannelError:
+                    raise ChannelError(f"the store gave no status, though it lives: {error}") from None
+
+    def _ask_status(self, watch: Watch) -> list[MemberStatus]:
+        stream = dial(self.spec.store, self.secret, Hello("status", self.spec.generation), watch)[0]
+        with contextlib.closing(Channel(stream)) as channel:
+            status: list[MemberStatus] = unpack(channel.next(watch)[3], STATUS)
+            # A reset leaves no port in TIME_WAIT, so a tight loop cannot use them all up.
+            with socket.socket(fileno=os.dup(stream.read_fd)) as sock:
+                sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         return status
 
     def disconnect(self) -> None:

@@ -35,7 +35,7 @@ from oarlock._os.locks import interruptible
 from oarlock._protocol.environment import Environment
 from oarlock._protocol.health import MemberStatus
 from oarlock._protocol.spec import Spec, Transport
-from oarlock._protocol.timing import DEFAULT_STALL_S, KILL_AFTER_S
+from oarlock._protocol.timing import DEFAULT_STALL_S, KILL_AFTER_S, PING_S, now_s
 from oarlock.errors import ChannelError, FleetFull, SessionClosed, SessionEnded
 
 if TYPE_CHECKING:
@@ -181,10 +181,11 @@ class Session(SessionCommands):
                 hosts = list(zip(spec.nodes, placement.reservations, strict=True))
                 environment.prepare(wanted, spec.generation, hosts, spec.command_timeout_s)
             self._generation = generation = Generation(spec, placement)
+            health = generation.health
             undo.pop_all()
             undo.callback(generation.clean_up)
             # The caller gets its error only after this, which a frozen agent must not hold past the bound.
-            undo.callback(lambda: placement.release(generation.health.lease.ends_at_ns / 1e9))
+            undo.callback(lambda: placement.release(max(health.lease.ends_at_ns / 1e9, now_s() + 2 * PING_S)))
             undo.callback(generation.disconnect)
             undo.callback(self._leave, "the controller gave up starting the session")
             with self._doubting_lost_hosts():

@@ -99,7 +99,9 @@ class ByteStream:
     def write(self, buffers: Sequence[bytes | bytearray | memoryview]) -> int:
         """Returns how many bytes were taken, which may be none."""
         try:
-            return write_buffers(self.write_fd, tuple(buffers))
+            # Ctrl-C can land just after a call, which would lose the count, but not after unpacking.
+            (count,) = map(write_buffers, [self.write_fd], [tuple(buffers)])
+            return count
         except OSError as error:
             raise broken(error) from None
 

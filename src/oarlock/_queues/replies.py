@@ -24,7 +24,9 @@ class RingReplies:
     def collect(self) -> tuple[list[Frame], list[int]]:
         """Returns new replies and each worker's last finished command. Raises `ChannelError`."""
         done = self._done.values()
-        return self._rings[0].gather(self._rings), done
+        # Ctrl-C can land just after a call, which would lose the replies, but not after unpacking.
+        (frames,) = map(self._rings[0].gather, [self._rings])
+        return frames, done
 
     def peek(self) -> tuple[Sequence[bytes | memoryview], list[int]]:
         """Like `collect`, but the replies are still encoded, and may be used only until `release`."""

@@ -86,8 +86,8 @@ class Failures:
             self.unreported[failure] = None
             self.unseen[root] = failure
             self._detailed.append(failure)
-        self.by_key[key] = failure
         failure.streams.add(split_key(key)[0])
+        self.by_key[key] = failure
 
     def age(self, now_s: float) -> None:
         """Only errors that are ripe, since those who wait for them or report them have had them whole."""

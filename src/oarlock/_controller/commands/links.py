@@ -1,14 +1,15 @@
 """How commands reach a generation's hosts and replies come back: one link to each relay.
 
 All streams share the links. A batch is one stream's commands, behind a header that says whose they are.
+
+Ctrl-C may land in a flush: as a Python function starts, after a native call, or as a loop turns. So each step
+that changes anything is a run of statements with none of those between, and the next flush goes on from it.
 """
 
 from __future__ import annotations
 
 import threading
-from collections import deque
 from collections.abc import Callable
-from itertools import repeat, starmap
 from typing import Protocol
 
 from oarlock._codec.values import allocate
@@ -67,6 +68,8 @@ class _Host:
         self.node, self.channel = node, channel
         self.open, self.is_crowded = True, False
         self.posted_bytes = self.acknowledged_bytes = 0
+        self.written_bytes: int | None = None
+        """Of the batches in hand, between writing what fits and queueing the rest."""
         silent = _lost_link(node, f"no bytes got through for {LINK_SILENCE_S:g} s")
         self.owes_bytes, self.owes_ack = health.expect(silent), health.expect(silent)
         """The first always runs, and the second while posted bytes are not acknowledged."""
@@ -79,8 +82,11 @@ class CommandLinks:
         self._owner = owner
         self._hosts: list[_Host] = []
         self._scratch = allocate(REPLY_CHUNK_BYTES)
-        self._pending: dict[int, deque[bytes]] = {}
+        self._pending: dict[int, list[bytes]] = {}
         """By stream. Replaced, and never changed."""
+        self._in_hand: list[bytes] = []
+        """Batches that have been taken, and that some host may not have been posted yet."""
+        self._taken_bytes = 0
         self._lock = interruptible(threading.RLock())
         self.is_writing = holding(self._lock)
         self._batch_s = _BATCH_S
@@ -97,14 +103,18 @@ class CommandLinks:
 
     def open_stream(self, index: int) -> Callable[[bytes], object]:
         """Returns the native function that takes the stream's frames."""
-        self._pending = {**self._pending, index: deque()}
+        self._pending = {**self._pending, index: []}
         self._announce(index)
         return self._pending[index].append
 
     def _announce(self, stream: int) -> None:
         with self._lock:
-            for host in self._hosts:
-                self._post(host, [encode(BATCH, stream, 0, b"")], HEADER_BYTES)
+            self._post_batches()
+            self._in_hand, self._taken_bytes = (
+                [encode(BATCH, stream, 0, b"")],
+                self._taken_bytes + HEADER_BYTES,
+            )
+            self._post_batches()
 
     def hurry(self, command: int, ranks: Ranks) -> None:
         """Sends what is held back, for a caller who is about to wait for `command` on `ranks`."""
@@ -142,40 +152,60 @@ class CommandLinks:
             return self._owner.soon(self.flush)
         with self._lock:
             try:
-                parts, size_bytes = self._take_batches()
-                for host in self._hosts if size_bytes else ():
-                    self._post(host, parts, size_bytes)
-            except BaseException as error:
-                # Such as Ctrl-C. Nobody knows how much was written, so nothing more may follow it.
+                if self._in_hand:
+                    self._post_batches()
+                self._take_batches()
+                self._post_batches()
+            except MemoryError as error:
                 for host in self._hosts:
                     host.open = False
-                self._owner.fault(ending_for(error, "sending commands was interrupted", LinkFailed))
-                if not isinstance(error, MemoryError):
-                    raise
+                self._owner.fault(ending_for(error, "the controller could not send commands", LinkFailed))
+            except BaseException:
+                self._owner.soon(self._go_on)
+                raise
 
-    def _take_batches(self) -> tuple[list[bytes], int]:
-        """All that is pending, in parts, and its size."""
-        parts: list[bytes] = []
-        total_bytes = 0
+    def _go_on(self) -> None:
+        """Does whatever a writer that was interrupted has left undone."""
+        self.flush()
+        for host in self._hosts:
+            if host.open and host.channel.unsent:
+                self._drain_when_writable(host)
+
+    def _take_batches(self) -> None:
         for stream, pending in self._pending.items():
-            if pending:
-                frames = list(starmap(pending.popleft, repeat((), len(pending))))
-                if len(frames) > _JOIN_FRAMES:
+            if count := len(frames := pending[:]):
+                if count > _JOIN_FRAMES:
                     frames = [b"".join(frames)]
                 size_bytes = sum(map(len, frames))
-                parts += encode(BATCH, stream, size_bytes, b""), *frames
-                total_bytes += HEADER_BYTES + size_bytes
-        return parts if total_bytes > _JOIN_BYTES else [b"".join(parts)], total_bytes
+                self._in_hand += encode(BATCH, stream, size_bytes, b""), *frames
+                self._taken_bytes += HEADER_BYTES + size_bytes
+                del pending[:count]
+
+    def _post_batches(self) -> None:
+        if parts := self._in_hand:
+            if (size_bytes := sum(map(len, parts))) <= _JOIN_BYTES or len(parts) > _JOIN_FRAMES:
+                parts = [b"".join(parts)]
+            for host in self._hosts:
+                if host.open and host.posted_bytes < self._taken_bytes:
+                    self._post(host, parts, size_bytes)
+            self._in_hand = []
 
     def _post(self, host: _Host, parts: list[bytes], size_bytes: int) -> None:
+        channel, was_clear = host.channel, not host.channel.unsent
         try:
-            was_clear = not host.channel.unsent
-            host.posted_bytes += size_bytes
-            if host.open and not host.channel.post(parts) and was_clear:
-                loop, fd = self._owner.loop, host.channel.stream.write_fd
-                self._owner.soon(lambda: loop.on_writable(fd, lambda: self._drain(host)))
+            if host.written_bytes is None:
+                host.written_bytes = channel.stream.write(parts) if channel.flush() else 0
+            if host.written_bytes < size_bytes:
+                channel.unsent += memoryview(b"".join(parts))[host.written_bytes :]
+            host.posted_bytes, host.written_bytes = self._taken_bytes, None
         except ChannelError as error:
-            self._blame(host, str(error))
+            host.posted_bytes = self._taken_bytes
+            return self._blame(host, str(error))
+        if channel.unsent and was_clear:
+            self._owner.soon(lambda: self._drain_when_writable(host))
+
+    def _drain_when_writable(self, host: _Host) -> None:
+        self._owner.loop.on_writable(host.channel.stream.write_fd, lambda: self._drain(host))
 
     def _drain(self, host: _Host) -> None:
         with self._lock:
@@ -228,7 +258,7 @@ class CommandLinks:
 
     def tick(self) -> None:
         """Due at every ping, once all hosts have started. Lets the monitor notice a silent link."""
-        self.flush()  # A writer may have been interrupted before it could.
+        self._go_on()
         self._batch_s = _CROWDED_BATCH_S if any(host.is_crowded for host in self._hosts) else _BATCH_S
         for host in self._hosts:
             host.owes_bytes.start()

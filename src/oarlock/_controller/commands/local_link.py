@@ -7,6 +7,7 @@ import errno
 import os
 import socket
 import threading
+from collections import deque
 from collections.abc import Callable
 
 from oarlock._controller.commands.links import CommandLinks, Owner, store_port_in
@@ -14,7 +15,7 @@ from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.exhaustion import ending_for
 from oarlock._health.status_table import StatusTable
 from oarlock._io.byte_stream import ByteStream, Watch
-from oarlock._io.frames import first_frame
+from oarlock._io.frames import Frame, first_frame
 from oarlock._os.threads import start_thread
 from oarlock._queues.memory import QueueMemory
 from oarlock._queues.replies import RingReplies
@@ -36,6 +37,7 @@ class _SharedStream:
         self.index, self.commands, self.watched = index, memory.command_ring().ring, memory.watched
         self.done = table.done(0, index)
         self.replies = RingReplies(memory, self.done)
+        self.unheard: deque[Frame] = deque()
         self.watching = threading.Lock()
 
 
@@ -47,6 +49,7 @@ class LocalLink(CommandLinks):
         self._table: StatusTable | None = None
         self._streams: dict[int, _SharedStream] = {}
         """Replaced, and never changed. Empty once replies can no longer be read."""
+        self._was_interrupted = False
 
     def greet(self, stream: ByteStream, watch: Watch) -> int:
         stream.wait_readable(watch)
@@ -106,23 +109,31 @@ class LocalLink(CommandLinks):
         self._collect()
 
     def _collect(self) -> None:
+        """Ctrl-C may land anywhere in here. The next call then hears the reply that was in hand again."""
         results = self._owner.results
         with results.lock:
             try:
                 for stream in self._streams.values():
+                    unheard = stream.unheard
                     frames, done = stream.replies.collect()
-                    for frame in frames:
-                        results.hear(frame)
+                    unheard += frames
+                    while unheard:
+                        results.hear(unheard[0])
+                        del unheard[0]
                     results.acknowledge(stream.index, 0, done)
-            except BaseException as error:
-                # Even Ctrl-C: an error that was read and dropped here would let a failed command pass.
+                if self._was_interrupted:
+                    results.advance_all()
+                    self._was_interrupted = False
+            except (ChannelError, MemoryError) as error:
                 self._streams, self._table = {}, None
                 self._owner.fault(ending_for(error, "the controller could not read replies", LinkFailed))
-                if not isinstance(error, ChannelError | MemoryError):
-                    raise
+            except BaseException:
+                self._was_interrupted = True
+                self._owner.soon(self._collect)
+                raise
 
     def tick(self) -> None:
-        self.flush()
+        self._go_on()
         self._collect()
 
     def close(self) -> None:

@@ -5,6 +5,8 @@ command without error. Errors always arrive before the acknowledgement that cove
 they have all finished, or sooner if a failure has waited out its grace.
 
 A failure is remembered for as long as a ref or a request depends on it, or another rank may yet report it.
+
+Ctrl-C may land anywhere here. Hearing the same reply again, and then `advance_all`, makes up for it.
 """
 
 from __future__ import annotations
@@ -86,8 +88,8 @@ class Results:
         self._ids = itertools.count(1)
         self._waiting: list[dict[Ranks, list[tuple[int, int]]]] = [{} for _ in range(MAX_STREAMS)]
         """By stream, heaps of a command's number and the id of a request that waits for it."""
-        self._arriving: dict[tuple[int, int], tuple[memoryview, int]] = {}
-        """Values that come in chunks, and how much has come, by request and rank."""
+        self._arriving: dict[tuple[int, int], tuple[memoryview, int, Payload | None]] = {}
+        """Values that come in chunks, how much has come, and the last chunk, by request and rank."""
         self._sweep_at = KEPT_ERRORS
         self._cause: Cause | None = None
 
@@ -117,7 +119,6 @@ class Results:
             reached = ranks.lowest(self.done)
             while heap and heap[0][0] <= reached:
                 if request := self.requests.get(heapq.heappop(heap)[1]):
-                    request.met += 1
                     self.advance(request)
             if not heap:
                 del waiting[ranks]
@@ -132,6 +133,10 @@ class Results:
                 if error or len(request.values) == request.count:
                     ready += request.dependents
                     self.settle(request, error)
+
+    def advance_all(self) -> None:
+        for request in list(self.requests.values()):
+            self.advance(request)
 
     def _has_all_it_needs(self, request: Request) -> bool:
         needs = request.needs
@@ -158,7 +163,7 @@ class Results:
         return None
 
     def settle(self, request: Request, error: Error | None) -> None:
-        """`request` is removed last. If Ctrl-C lands in here, the ending that follows then settles it."""
+        """`request` is removed last. So after Ctrl-C it is settled again, which `on_settled` must allow."""
         if request.id not in self.requests:
             return
         # A settled request lets go of its inputs, so that a chain of refs keeps no chain of requests.
@@ -198,7 +203,7 @@ class Results:
             self._add_chunk(request, rank, payload)
         elif kind == commands.VALUE_SIZE:
             try:
-                self._arriving[number, rank] = _room(int.from_bytes(payload, "little")), 0
+                self._arriving[number, rank] = _room(int.from_bytes(payload, "little")), 0, None
             except MemoryError as error:  # The chunks that follow find no request, and are dropped.
                 request.values.clear()
                 return self.settle(request, named(error))
@@ -210,16 +215,19 @@ class Results:
 
     def _add_chunk(self, request: Request, rank: int, chunk: Payload) -> None:
         """A chunk that no size came before is a whole value."""
-        if not (arriving := self._arriving.pop((request.id, rank), None)):
-            request.values[rank] = VALUE_CHUNK, chunk
+        if not (arriving := self._arriving.get(key := (request.id, rank))):
+            request.values.setdefault(rank, (VALUE_CHUNK, chunk))
             return
-        block, start = arriving
+        block, start, last = arriving
+        if chunk is last:
+            return
         stop = start + len(chunk)
         block[start:stop] = chunk
         if stop < len(block):
-            self._arriving[request.id, rank] = block, stop
+            self._arriving[key] = block, stop, chunk
         else:
             request.values[rank] = VALUE_CHUNK, block
+            del self._arriving[key]
 
     def _failure(self, payload: Payload) -> Failure:
         raised = unpack(payload, commands.RAISED)

@@ -20,6 +20,8 @@ import time
 import weakref
 from collections import deque
 from contextvars import ContextVar
+from itertools import repeat, starmap
+from types import SimpleNamespace
 from typing import Any
 
 from oarlock._controller.commands.exclusive_and_busy import Busy, Exclusive
@@ -159,7 +161,7 @@ class Sequencer:
         return kind, [prefix, *payload] if isinstance(payload, list) else prefix + payload
 
     def _post_slowly(
-        self, kind: int, detail: int, payload: Any, noted: Ranks | None, is_users: bool, expiry_s: float
+        self, kind: int, detail: int, payload: Any, noted: Any, is_users: bool, expiry_s: float
     ) -> int:
         generation, exclusive = self._generation, self._exclusive
         generation.refuse_if_forked()
@@ -262,32 +264,29 @@ class Sequencer:
         return [rank for rank in ranks.order if done[rank] < number and latest[rank] > done[rank] + 1]
 
     def _free(self, expiry_s: float, limit: int | None) -> None:
-        freed = self.freed
         keys: list[int | tuple[int, int]] = []
+        receipt = SimpleNamespace(last=0)
         try:
-            while freed and len(keys) < _FREE_AT_ONCE:
-                keys.append(freed.popleft())
-        except IndexError:  # Another thread took the last.
-            pass
-        if self.shared:
-            keys = list(map(self._share_out, keys))
-        try:
+            with contextlib.suppress(IndexError):  # Another thread took the last.
+                keys += starmap(self.freed.popleft, repeat((), min(len(self.freed), _FREE_AT_ONCE)))
+            for index in range(len(keys)) if self.shared else ():
+                self._share_out(keys, index)
             payload = marshal.dumps(keys)
-            if self.numbering.post(self.write, FREE, 0, payload, None, limit) < 0 and limit is None:
-                self._post_slowly(FREE, 0, payload, None, False, expiry_s)
-        except (WouldBlock, RuntimeError):  # Nothing was issued.
-            self.freed += keys
-            raise
-        except BaseException:  # Such as Ctrl-C. Freeing twice is harmless, unless streams count the frees.
-            self.freed += [key for key in keys if isinstance(key, int)]
+            if self.numbering.post(self.write, FREE, 0, payload, receipt, limit) < 0 and limit is None:
+                self._post_slowly(FREE, 0, payload, receipt, False, expiry_s)
+        except BaseException:  # Such as Ctrl-C. Streams count the frees, so each must be issued just once.
+            if not receipt.last:
+                self.freed += keys
             raise
 
-    def _share_out(self, key: int | tuple[int, int]) -> int | tuple[int, int]:
-        if isinstance(key, tuple) or not (others := self.shared.pop(key, None)):
-            return key
-        for other in others:
-            other.freed.append((key, 1 + len(others)))
-        return key, 1 + len(others)
+    def _share_out(self, keys: list[int | tuple[int, int]], index: int) -> None:
+        if not isinstance(key := keys[index], tuple) and (others := self.shared.get(key)):
+            counted = key, 1 + len(others)
+            hand_overs = map(deque.append, [other.freed for other in others], repeat(counted))
+            # With no call between them, Ctrl-C cannot part these three.
+            del self.shared[key]
+            keys[index] = counted
+            _ = [*hand_overs]
 
     def _tick(self) -> None:
         self._free_when_idle()

@@ -15,6 +15,7 @@ from typing import TypeVar
 
 import msgspec
 
+from oarlock._controller.forks import close_in_children
 from oarlock._io import tls
 from oarlock._io.addresses import join_address, listen_on_loopback, split_address
 from oarlock._io.byte_stream import ByteStream, Watch, deadline, pipe_pair, socket_pair
@@ -52,7 +53,7 @@ class Connector:
         is_bulk = hello.route == "transfer"  # Importing its `ROUTE` would load NumPy before the agent starts.
         stream, answer = dial(self._target, self.secret, hello, watch, is_bulk=is_bulk)
         self.agent = last_agents[self.host] = answer.listener
-        return stream
+        return close_in_children(stream)
 
     def ends(self, stream: ByteStream) -> tuple[str, str]:
         """This end's IP address and the agent's, on a stream that `open` gave."""
@@ -78,7 +79,7 @@ class LocalConnector(Connector):
         except BaseException:
             stream.close()
             raise
-        return stream
+        return close_in_children(stream)
 
     def ends(self, stream: ByteStream) -> tuple[str, str]:
         ip = split_address(self.address)[0]
@@ -127,6 +128,7 @@ class LocalAgent:
         tls.check_files()
         self._owner_pid = os.getpid()
         self.control, theirs = FdSocket.pair()
+        close_in_children(self.control)
         with contextlib.closing(theirs), contextlib.ExitStack() as on_error:
             on_error.callback(self.control.close)
             with listen_on_loopback() as listener:
