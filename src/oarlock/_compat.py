@@ -179,10 +179,20 @@ class _Started(threading.Event):
 
     function: Callable[[], object]
 
+    def __init__(self) -> None:
+        super().__init__()
+        # Bare, because Ctrl-C can leave an event's own lock held, or become a `RuntimeError` in it.
+        self._gate, self._flag = threading.Lock(), False
+        self._gate.acquire()
+
+    def set(self) -> None:
+        self._flag = True
+        self._gate.release()
+
     def wait(self, timeout: float | None = None) -> bool:
-        while not super().wait(0.01) and self.function():
+        while not (self._flag or self._gate.acquire(True, 0.01)) and self.function():
             pass
-        return self.is_set()
+        return self._flag
 
 
 class CheckedThread(threading.Thread):
@@ -227,7 +237,13 @@ def native_method(attribute: str) -> Any:
 
     No Python frame starts, so no signal handler can run first and raise.
     """
-    return property(operator.attrgetter(attribute))
+    return _NativeMethod(operator.attrgetter(attribute))
+
+
+class _NativeMethod(property):
+    def __call__(self, owner: object, *arguments: object) -> Any:
+        """For those who take the method from the class, as `ExitStack` does."""
+        return self.__get__(owner)(*arguments)
 
 
 class Finalizer(weakref.finalize):  # type: ignore[type-arg]

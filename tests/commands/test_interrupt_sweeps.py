@@ -10,8 +10,14 @@ SWEEP = """
 import concurrent.futures, contextlib, itertools, os, sys, tempfile, threading, time, oarlock
 from tests.support.processes import until
 
-def interrupted(nth, call):
-    '''Whether `call` got as far as its nth place.'''
+nth = misses = 0
+
+def rounds():
+    '''Counts rounds. The first only warms up. A call's length varies, so the last place is tried thrice.'''
+    return itertools.takewhile(lambda _: misses < 3, itertools.count())
+
+def interrupted(call):
+    global nth, misses
     places = itertools.count(1)
     def interrupt(frame, event, _):
         if event in ("call", "c_return") and frame is not here and next(places) == nth:
@@ -24,27 +30,25 @@ def interrupted(nth, call):
         pass
     finally:
         sys.setprofile(None)
-    return next(places) > nth
+    nth, misses = (nth + 1, 0) if next(places) > nth else (nth, misses + 1)
 """
 
 
 def sweep(source, *arguments):
-    assert int(rig.run(SWEEP + textwrap.dedent(source), *arguments)) > 3
+    assert int(rig.run(SWEEP + textwrap.dedent(source) + "print(nth)", *arguments)) > 10
 
 
 def test_sends_still_run_after_an_interrupted_send():
     sweep("""
         session = oarlock.Session(1, transport="tcp")
         with tempfile.TemporaryDirectory() as folder:
-            for nth in itertools.count(1):
+            for turn in rounds():
                 session.call(abs, 1).get()
                 until(lambda: not session._generation.links.batching)
-                if not interrupted(nth, lambda: session.send(abs, 1)):
-                    break
-                session.send(os.mkdir, mark := f"{folder}/{nth}")
+                interrupted(lambda: session.send(abs, 1))
+                session.send(os.mkdir, mark := f"{folder}/{turn}")
                 until(lambda: os.path.exists(mark), 20)
         session.close()
-        print(nth)
     """)
 
 
@@ -53,21 +57,19 @@ def test_sends_still_run_after_an_interrupted_send():
 def test_an_interrupted_call_is_issued_or_not_and_the_session_lives(layout, size_bytes):
     source = """
         from tests.support import sessions, work
-        def add_and_echo(log, nth, array):
-            log.add(nth)
+        def add_and_echo(log, turn, array):
+            log.add(turn)
             return array
         size_bytes, issued = int(sys.argv[2]), []
         with sessions.open_session(2, sys.argv[1]) as session:
             log, array = session.call(work.Log), work.pattern(size_bytes)
-            for nth in itertools.count(1):
+            for turn in rounds():
                 def use():
-                    assert (session.call(add_and_echo, log, nth, array).get(1) == array).all()
-                if not interrupted(nth, use):
-                    break
+                    assert (session.call(add_and_echo, log, turn, array).get(1) == array).all()
+                interrupted(use)
                 logs = session.call(work.Log.read, log).gather(20)
-                assert logs in ([issued] * 2, [[*issued, nth]] * 2), nth
+                assert logs in ([issued] * 2, [[*issued, turn]] * 2), turn
                 issued = logs[0]
-        print(nth)
     """
     sweep(source, layout, size_bytes)
 
@@ -77,20 +79,17 @@ def test_an_interrupt_among_replies_loses_no_value_and_no_error():
         from tests.support import work
         session, array = oarlock.Session(1, on_error=id), work.pattern(600_000)
         links, stored = session._generation.links, session.put(array)
-        for nth in itertools.count(1):
+        for turn in rounds():
             # While the loop is held, this thread reads the replies for the futures too.
             with (paused := threading.Lock()):
                 session._generation.soon(lambda paused=paused: paused.acquire(True, 2))
                 until(lambda: not session._generation._callbacks)
                 failed, large = session.call(int, "bad").fetch(), stored.fetch()
                 until(lambda: links._streams[0].done.values()[0] == session._sequencer.number)
-                was_reached = interrupted(nth, links._collect)
+                interrupted(links._collect)
             assert (large.result(20) == array).all()
             assert isinstance(failed.exception(20), oarlock.CommandError)
-            if not was_reached:
-                break
         session.close()
-        print(nth)
     """)
 
 
@@ -99,28 +98,56 @@ def test_an_interrupt_among_frees_frees_each_shared_result_once():
         from tests.support.work import Tracked
         with oarlock.Session(1) as session:
             other = session.stream()
-            for nth in itertools.count(1):
+            for turn in rounds():
                 ref = session.call(Tracked)
                 other.call(id, ref).get()
                 del ref
-                was_reached = interrupted(nth, lambda: session.send(int))
+                interrupted(lambda: session.send(int))
                 until(lambda: other.call(Tracked.count).get() + session.call(Tracked.count).get() == 0, 10)
-                if not was_reached:
-                    break
-        print(nth)
     """)
+
+
+@pytest.mark.parametrize("call", ["block", "stream", "fetch", "chain"])
+def test_an_interrupted_call_holds_up_no_other_thread_and_leaves_no_request(call):
+    source = """
+        def block():
+            with session.exclusive():
+                session.send(int)
+        def stream():
+            session.stream()
+        def fetch():
+            session.call(int).fetch()
+        def chain():
+            session.on(0).call(abs, other.call(int))
+        def check():
+            with session.exclusive():
+                session.send(int)
+            assert [oarlock.Stream(queue).call(int).get(timeout_s=20) for queue in session._streams.queues]
+            until(session._is_idle, 20)
+
+        session, thread = None, concurrent.futures.ThreadPoolExecutor(1)
+        for turn in rounds():
+            if not session or len(session._streams.queues) > 8:
+                session = session.restart() if session else oarlock.Session(2)
+                other = session.stream()
+            interrupted(globals()[sys.argv[1]])
+            checked = thread.submit(check)
+            if not concurrent.futures.wait([checked], 60).done:
+                session.close()
+            checked.result()
+        session.close()
+    """
+    sweep(source, call)
 
 
 def test_futures_still_settle_after_an_interrupted_wait_for_one():
     sweep("""
         session = oarlock.Session(1)
-        for nth in itertools.count(1):
+        for turn in rounds():
             future = session.call(time.sleep, 0.02).fetch()
-            if not interrupted(nth, lambda: (future.done(), future.add_done_callback(id), future.result())):
-                break
+            interrupted(lambda: (future.done(), future.add_done_callback(id), future.result()))
             assert session.call(abs, -2).fetch().result(20) == 2
         session.close()
-        print(nth)
     """)
 
 
@@ -128,12 +155,9 @@ def test_futures_still_settle_after_an_interrupted_wait_for_one():
 def test_an_interrupted_close_is_finished_by_the_next(call):
     sweep(f"""
         with oarlock.local_fleet(1, 1) as fleet:
-            for nth in itertools.count(1):
+            for turn in rounds():
                 session = oarlock.Session(1, hosts=fleet.hosts, placement_timeout_s=1)
-                was_reached = interrupted(nth, lambda: session.{call})
+                interrupted(lambda: session.{call})
                 session.close()
-                assert session.ending and not os.path.exists("/proc/%d" % session.members[0].pid), nth
-                if not was_reached:
-                    break
-        print(nth)
+                assert session.ending and not os.path.exists("/proc/%d" % session.members[0].pid), turn
     """)

@@ -1,10 +1,12 @@
 """Nothing escapes its place in the order: not a block, a cancelled call, a definition or a coroutine."""
 
 import asyncio
+import contextlib
 import logging
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -31,6 +33,14 @@ def test_a_nested_block_orders_its_own_commands(local, gate):
     time.sleep(0.3)
     gate.open()
     assert local.call(Log.read, log).gather() == [["before", "inside", "after"]] * 4
+
+
+def test_a_block_works_on_an_exit_stack_and_lets_an_error_through(local):
+    with pytest.raises(KeyError), contextlib.ExitStack() as stack:
+        stack.enter_context(local.exclusive())
+        raise KeyError
+    with ThreadPoolExecutor(1) as thread:
+        thread.submit(rig.works, local).result(60)
 
 
 def test_a_tasks_block_outlasts_the_block_that_started_the_task(local):

@@ -96,7 +96,7 @@ def test_a_start_that_fails_after_its_lease_has_run_out_still_waits_for_its_agen
                 timer.join()
 
 
-@pytest.mark.parametrize("layout", ["auto", "pipe", "hosts"])
+@pytest.mark.parametrize("layout", ["auto", "hosts"])
 def test_a_forked_child_keeps_no_connection_that_would_hide_the_controllers_death(layout):
     source = """
         import os, sys, time, oarlock

@@ -40,6 +40,9 @@ class Owner:
         self.hurried_at = math.inf
         """When somebody lost patience with the shutdown."""
         self.is_starting, self._was_held, self._ran_at = True, False, time.monotonic()
+        self._thread: threading.Thread | None = None
+
+    def start(self) -> None:
         self._thread = start_thread("oarlock-owner", self._run)
 
     @property
@@ -65,7 +68,8 @@ class Owner:
 
     def wait(self) -> None:
         """Blocks until the request has been carried out. One caller gets what it raised."""
-        self._done.wait()
-        self._thread.join()
+        if self._thread:
+            self._done.wait()
+            self._thread.join()
         if self._errors:
             raise self._errors.pop()

@@ -131,12 +131,11 @@ class Session(SessionCommands):
     def _begin(self, placement: Placement, settings: _Settings, count: int) -> None:
         """Hosts give up on a controller that is held while it starts, through no fault of theirs."""
         for attempts_left in reversed(range(_START_ATTEMPTS)):
-            with naming_limits(), contextlib.ExitStack() as undo:
-                undo.callback(placement.release)
-                self._owner = owner = Owner()
-                undo.pop_all()
+            self._owner = owner = Owner()
             suspected = set(placement.suspected)
             try:
+                with naming_limits():
+                    owner.start()
                 self._start(placement, settings, count)
                 owner.is_starting = False
                 atexit.register(self._close_at_exit)
@@ -145,6 +144,7 @@ class Session(SessionCommands):
                 was_held = owner.was_held and isinstance(error, SessionEnded | ChannelError | FleetFull)
                 if owner.is_starting:
                     owner.ask(bool)
+                    placement.release()  # Ctrl-C may have come between two steps that would have undone it.
                     owner.wait()
                 else:
                     self._end("the controller gave up starting the session", keep_slots=False, grace_s=0)

@@ -73,13 +73,14 @@ class AsyncSession(AsyncStream):
         """Covers this task and those that it starts. Other tasks must use `aio` meanwhile."""
         import asyncio  # Slow to import, and already loaded wherever something is awaited.
 
+        from oarlock._controller.commands.exclusive_and_busy import Block
+
         streams = self._queue.streams
         for queue in list(streams.queues):
             await queue.bridge.run(bool)  # Behind the calls that wait to be issued.
-        while True:
+        with (block := Block()):
             streams.generation.check()
-            with streams.exclusive.attempt() as is_inside:
-                if is_inside:
-                    yield
-                    return
-            await asyncio.sleep(_TURN_S)
+            while not streams.exclusive.attempt(block):
+                await asyncio.sleep(_TURN_S)
+                streams.generation.check()
+            yield

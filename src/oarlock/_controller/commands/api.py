@@ -5,11 +5,10 @@ Whatever needs NumPy is imported late, so that it loads while a local session's 
 
 from __future__ import annotations
 
-import contextlib
 import operator
 import os
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from contextlib import AbstractContextManager
 from functools import partial
 from typing import TYPE_CHECKING, Any, NoReturn
@@ -145,21 +144,21 @@ class SessionCommands(Stream):
         """Another queue to the same workers, with a thread of its own in each. Raises `Refused` past 16."""
         return Stream(self._streams.open())
 
-    @contextlib.contextmanager
-    def exclusive(self) -> Iterator[None]:
+    def exclusive(self) -> AbstractContextManager[None]:
         """Commands issued inside run after all earlier commands of all streams, and before all later ones.
 
         Other threads wait to issue commands until the block ends. The block itself waits for no worker.
         """
+        from oarlock._controller.commands.exclusive_and_busy import Block
+
         exclusive, generation = self._streams.exclusive, self._streams.generation
-        generation.refuse_if_forked()
-        while True:
-            exclusive.wait(float("inf"), generation.check)
-            with exclusive.attempt() as is_inside:
-                if is_inside:
-                    yield
-                    return
-            time.sleep(0.0001)
+
+        def enter(block: Block) -> None:
+            generation.refuse_if_forked()
+            while exclusive.wait(float("inf"), generation.check) and not exclusive.attempt(block):
+                time.sleep(0.0001)
+
+        return Block(enter)
 
     def busy(self, timeout_s: float) -> AbstractContextManager[None]:
         """Commands that this thread issues inside may each take that long, as with `oarlock.busy`."""

@@ -13,19 +13,38 @@ import time
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 
-from oarlock._compat import holding
+from oarlock._compat import holding, native_method
 from oarlock._native import Numbering
-from oarlock._os.latch import Latch
 from oarlock._os.locks import interruptible
 
-_LOOK_S = 0.01
+_FIRST_LOOK_S, _LOOK_S = 0.0001, 0.002
 _inside: ContextVar[tuple[Block, ...]] = ContextVar("oarlock_exclusive", default=())
 _busy_s: ContextVar[dict[object, float]] = ContextVar("oarlock_busy")
 
 
 class Block:
-    def __init__(self, thread: threading.Thread | None) -> None:
-        self.thread, self.ended = thread, Latch()
+    """One `with` statement's. Leaving it is one native call, so Ctrl-C cannot leave it open.
+
+    Whoever next wants to issue a command then takes it away, and sets its barrier.
+    """
+
+    def __init__(self, enter: Callable[[Block], object] = bool) -> None:
+        self.thread: threading.Thread | None = None
+        self._enter, self._gate = enter, threading.Lock()
+        self._gate.acquire()
+        self._exit, self.is_open = self._gate.__exit__, self._gate.locked
+
+    def __enter__(self) -> None:
+        if self.thread:
+            raise RuntimeError("each `with` needs its own call of exclusive()")
+        try:
+            self.thread = threading.current_thread()
+            self._enter(self)
+        except BaseException:
+            self._gate.release()
+            raise
+
+    __exit__ = native_method("_exit")
 
 
 class Exclusive:
@@ -46,7 +65,7 @@ class Exclusive:
         self.is_held = holding(self.lock)
         self.numberings: list[Numbering] = []
         self.blocks: tuple[Block, ...] = ()
-        """Those that are open. Only callers inside the last may issue."""
+        """Those that have not been taken away. Only callers inside the last may issue."""
         self.barrier: dict[int, int] = {}
         """Replaced, and never changed."""
         self._held_back: set[object] = set()
@@ -54,29 +73,35 @@ class Exclusive:
     @property
     def callers_block(self) -> Block | None:
         """The innermost open block that the caller is in."""
-        return next((block for block in reversed(self.blocks) if block in _inside.get()), None)
+        own = _inside.get()
+        return next((block for block in reversed(self.blocks) if block in own and block.is_open()), None)
 
-    @property
-    def in_the_way(self) -> Block | None:
-        """The block that keeps the caller out, if any."""
-        return blocks[-1] if (blocks := self.blocks) and blocks[-1] not in _inside.get() else None
+    def keeps_caller_out(self) -> bool:
+        if not all(block.is_open() for block in self.blocks):
+            with self.lock:
+                if len(still_open := tuple(each for each in self.blocks if each.is_open())) < len(
+                    self.blocks
+                ):
+                    self._set_blocks(still_open)
+        return bool(blocks := self.blocks) and blocks[-1] not in _inside.get()
 
     def wait(self, expiry_s: float, check: Callable[[], None]) -> bool:
         """Waits until the caller may issue, and returns True, or until `expiry_s`. `check` may raise."""
-        caller = object()
+        caller, look_s = object(), _FIRST_LOOK_S
         try:
-            while block := self.in_the_way:
+            while self.keeps_caller_out():
                 if (left_s := expiry_s - time.monotonic()) <= 0:
                     return False
                 check()
-                own = _inside.get()
-                if any(each.thread is threading.current_thread() and each not in own for each in self.blocks):
+                own, thread = _inside.get(), threading.current_thread()
+                if any(each.thread is thread and each not in own and each.is_open() for each in self.blocks):
                     raise RuntimeError(
                         "another task on this thread is inside exclusive: use session.aio here"
                     )
                 self._held_back.add(caller)
                 self._while_waiting()
-                block.ended.wait(min(left_s, _LOOK_S))
+                time.sleep(min(left_s, look_s))
+                look_s = min(2 * look_s, _LOOK_S)
         finally:
             self._held_back.discard(caller)
         return True
@@ -90,25 +115,17 @@ class Exclusive:
     def shut(self) -> None:
         """Opens a block that nobody is inside, and that lasts until the generation ends."""
         with self.lock:
-            self._set_blocks((*self.blocks, Block(None)))
+            self._set_blocks((*self.blocks, Block()))
 
-    @contextlib.contextmanager
-    def attempt(self) -> Iterator[bool]:
-        """Opens a block, unless it is another's turn, and gives whether it did."""
-        block, outer = Block(threading.current_thread()), _inside.get()
-        try:
-            with self.lock:
-                # Those whom the last block held back go first, so that blocks cannot starve them.
-                if not (self.in_the_way if self.blocks else self._held_back):
-                    self._set_blocks((*self.blocks, block))
-            _inside.set((*(each for each in outer if not each.ended.is_set), block))
-            yield block in self.blocks
-        finally:
-            with self.lock:
-                if block in self.blocks:
-                    self._set_blocks(tuple(each for each in self.blocks if each is not block))
-            block.ended.set()
-            _inside.set(outer)
+    def attempt(self, block: Block) -> bool:
+        """Puts the caller inside `block`, unless it is another's turn."""
+        with self.lock:
+            # Those whom the last block held back go first, so that blocks cannot starve them.
+            if self.keeps_caller_out() or (self._held_back and not self.blocks):
+                return False
+            _inside.set((*(each for each in _inside.get() if each.is_open()), block))
+            self._set_blocks((*self.blocks, block))
+        return True
 
 
 class Busy:

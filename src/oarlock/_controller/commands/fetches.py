@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import logging
 import marshal
 import math
@@ -205,24 +206,23 @@ class Fetches:
     def _future(self, request: Request, ask: Callable[[float], int], is_single: bool) -> Fetch:
         self._generation.check()
         try:
-            ask(math.inf)
-        except SessionEnded:  # The future will have it.
-            pass
+            with contextlib.suppress(SessionEnded):  # The future will have it.
+                ask(math.inf)
+            # Behind many others, this one can wait for the next batch.
+            if len(self._results.requests) < _MANY_REQUESTS:
+                self._links.flush()
+            # Only now, while the command is on its way, since making a future takes a while.
+            future = Fetch(self.callbacks)
+            deliver = partial(self.callbacks.submit, partial(self._deliver, request, future, is_single))
+            with self._results.lock:
+                self._results.advance(request)
+                if is_pending := request.on_settled is not None:
+                    request.on_settled = deliver
+            if not is_pending:
+                deliver()
         except BaseException:
             self._withdraw(request)
             raise
-        # Behind many others, this one can wait for the next batch.
-        if len(self._results.requests) < _MANY_REQUESTS:
-            self._links.flush()
-        # Only now, while the command is on its way, since making a future takes a while.
-        future = Fetch(self.callbacks)
-        deliver = partial(self.callbacks.submit, partial(self._deliver, request, future, is_single))
-        with self._results.lock:
-            self._results.advance(request)
-            if is_pending := request.on_settled is not None:
-                request.on_settled = deliver
-        if not is_pending:
-            deliver()
         return future
 
     def _deliver(self, request: Request, future: Fetch, is_single: bool) -> None:

@@ -62,8 +62,9 @@ class Streams:
                 raise Refused(f"a session has at most {MAX_STREAMS} streams, itself included: reuse them")
             queue = CommandQueue(self, len(self.queues))
             with self.exclusive.lock:
-                self.exclusive.numberings.append(queue.sequencer.numbering)
-            self.queues.append(queue)
+                # With no call between them, Ctrl-C cannot part these two.
+                self.exclusive.numberings += [queue.sequencer.numbering]
+                self.queues += [queue]
         return queue
 
     def sequencers(self) -> list[Sequencer]:

@@ -94,8 +94,12 @@ class Results:
         self._cause: Cause | None = None
 
     def add(self, request: Request) -> None:
-        self.register(request)
-        self.advance(request)
+        try:
+            self.register(request)
+            self.advance(request)
+        except BaseException:  # Or it would wait for nothing, for ever.
+            self.requests.pop(request.id, None)
+            raise
 
     def register(self, request: Request) -> None:
         """Lets `request` receive values and errors. It succeeds only after one call of `advance`."""

@@ -185,7 +185,7 @@ class Sequencer:
                     break
                 with exclusive.lock:
                     check()
-                    if is_users and exclusive.in_the_way:
+                    if is_users and exclusive.keeps_caller_out():
                         continue
                     self._pass_barrier()
                     if (number := self.numbering.post(self.write, kind, detail, payload, noted, limit)) < 0:
