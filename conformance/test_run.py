@@ -275,3 +275,32 @@ def test_a_monitored_barrier_that_times_out_names_the_rank(run):
     """
     done = run(GROUPS + textwrap.dedent(source))
     assert done.returncode == 0 and "waited for ranks [1]" in done.stdout, done.stdout + done.stderr
+
+
+@pytest.mark.parametrize(
+    ("statement", "shown"),
+    [
+        ("[dist.all_reduce(x, group=group) for group in groups[:: 1 if rank else -1]]", "cycle of waits"),
+        ("dist.barrier() if rank else dist.new_group()", "cycle of waits"),
+        ("rank or dist.new_group()", "finished its script while rank 0 waited for it in the start of"),
+        ("rank or dist.recv(x)", "finished its script while rank 0 waited"),
+    ],
+)
+def test_groups_that_wait_for_each_other_are_found(run, statement, shown):
+    done = run(f"{GROUPS}groups = dist.new_group(), dist.new_group()\n{statement}", "--preload", "torch")
+    assert done.returncode == 1 and shown in done.stderr, done.stderr
+
+
+def test_a_wait_with_a_timeout_is_no_hang(run):
+    source = """
+        import datetime
+        work = dist.irecv(x, 1 - rank)
+        try:
+            work.wait(datetime.timedelta(seconds=11))
+        except RuntimeError:
+            pass
+        dist.send(torch.ones(3), 1 - rank)
+        work.wait()
+    """
+    done = run(GROUPS + textwrap.dedent(source), "--preload", "torch")
+    assert done.returncode == 0, done.stderr

@@ -264,6 +264,14 @@ def join_threads() -> None:
     join()
 
 
+def waits_for_a_thread(innermost: types.FrameType) -> bool:
+    """Whether the thread with that frame waits, with no timeout, for a thread, an event or a pool's work."""
+    place = innermost.f_globals.get("__name__"), innermost.f_code.co_name
+    if place[0] == "threading" and place[1] in ("wait", "join", "_wait_for_tstate_lock", "_shutdown"):
+        return innermost.f_locals.get("timeout") in (None, -1)
+    return place == ("concurrent.futures.thread", "_worker")
+
+
 run_exit_functions = atexit._run_exitfuncs
 
 

@@ -29,11 +29,13 @@ from oarlock.errors import SessionEnded
 _PROMPT_S = 0.001
 """A wait that begins this soon after its operation started is prompt."""
 _AT_ONCE_NS, _DEFERRED_NS = 1, 5_000_000
-_HELPER_NAME = "oarlock-nonblocking"
+HELPER_NAME = "oarlock-nonblocking"
+waiting_with_timeout: set[int] = set()
+"""The threads that will go on, whether or not their requests complete."""
 
 
 def on_helper_thread() -> bool:
-    return threading.current_thread().name == _HELPER_NAME
+    return threading.current_thread().name == HELPER_NAME
 
 
 class Request:
@@ -93,7 +95,7 @@ class Driver:
     def _start_helper(self) -> Timer:
         """The work is queued already, and peers may count on it, so a failure ends the generation."""
         try:
-            start_thread(_HELPER_NAME, self._help, timer := Timer())
+            start_thread(HELPER_NAME, self._help, timer := Timer())
         except Exception as error:
             self._health.worker.end_if_exhausted(error, "start a nonblocking operation")
             raise

@@ -37,6 +37,8 @@ AWAKE_NS, BLOCKED_NS = 14, 15
 """Stopwatches in one word each: the total, less the time of the start while one is running."""
 BEAT_NS, BEATS, PYTHON_BEAT_NS, PID, JOINED, STREAMS = range(16, 22)
 """Of the process. `STREAMS` has a bit for each stream in use."""
+MAIN_WAIT_NS, ALL_BLOCKED_NS = 22, 23
+"""Of a script: `StreamReport.main_wait_ns` and `blocked_ns`."""
 HAS_LINKS, HAS_SENT, THREAD, RUNS_ALONE, STALL_NS = range(24, 29)
 _EXCUSED_TO_NS, _BUSY_FROM_NS, _QUIET_BEFORE_BUSY_NS, _BUSY_UNTIL_NS = range(29, 33)
 SCHEDSTAT_FD, _QUEUED_NS, _PROBES, _PROBE_SPEEDS, _LAP_FROM_NS = range(33, 38)
@@ -163,6 +165,9 @@ class Row:
             blocked_ns,
             words[STALL_NS],
             (words[_QUEUED_NS], lap_ns, words[_PROBES], words[_PROBE_SPEEDS]),
+            runs_alone=bool(words[RUNS_ALONE]),
+            main_wait_ns=words[MAIN_WAIT_NS],
+            blocked_ns=words[ALL_BLOCKED_NS],
         )
 
 

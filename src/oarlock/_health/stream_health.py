@@ -215,6 +215,13 @@ class StreamHealth:
             self._show_waits()
         self.check()
 
+    def wait_of(self, thread: int) -> Wait | None:
+        return self._waits.get(thread)
+
+    def is_waiting(self) -> bool:
+        """Whether any thread shows a wait, on any of this worker's streams."""
+        return any(health._waits for health in list(self._streams.values()))
+
     def behind(self, stream: int) -> None:
         """Like `stall`, while another stream of this worker must get further first."""
         self.stall(Wait(self.command, f"stream {stream}", streams=[stream]))

@@ -17,6 +17,7 @@ from oarlock._health import causes
 from oarlock._health.causes import Step
 from oarlock._health.mismatch import MismatchFinder, note_failure
 from oarlock._health.obligations import Obligation, PeerClock, deadline
+from oarlock._health.script_hangs import script_hangs
 from oarlock._health.stream_history import UNUSED, StreamHistory
 from oarlock._protocol.health import LONG_BACKLOG, HostReport, StreamReport, Wait
 from oarlock._protocol.spec import Node, Spec
@@ -94,7 +95,7 @@ class WaitGraph:
         awaited = self._awaited(vertices)
         self._known_until = known_until
         found = [*self._links(vertices), *self._stalls(awaited), *self._dead_ends(vertices, steps)]
-        return found + list(self._timeouts(now))
+        return [*found, *script_hangs(self._spec, self.streams), *self._timeouts(now)]
 
     def _steps(self, vertex: StreamHistory) -> Iterator[Step]:
         members = self.streams[vertex.stream]

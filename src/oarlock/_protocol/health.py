@@ -103,6 +103,12 @@ class StreamReport(Struct, array_like=True):
     core: tuple[int, int, int, int] = (0, 0, 0, 0)
     """Of `computing_ns`, how much it was queued for a core, and how much is too recent for that to be known.
     Then the number of probes of its core's speed, and the sum of those speeds."""
+    runs_alone: bool = False
+    """Its one command is a script of `oarlock run`. The next two are zero otherwise."""
+    main_wait_ns: int = 0
+    """The `since_ns` of the wait in which the script's main thread is, with no timeout."""
+    blocked_ns: int = 0
+    """Since when all the script's threads have waited, with no timeout, for other ranks or for each other."""
 
     @property
     def command(self) -> int:

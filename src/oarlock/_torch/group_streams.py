@@ -7,13 +7,19 @@ one. Members must agree on a group's stream, so making a group waits for them, a
 
 from __future__ import annotations
 
+import contextlib
 import threading
 from collections import Counter
 from datetime import timedelta
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING
+
+from xxhash import xxh3_64_hexdigest
 
 from oarlock._collectives import context
 from oarlock._protocol.commands import MAX_STREAMS
+from oarlock._protocol.health import Wait
+from oarlock._protocol.timing import PING_S
+from oarlock._store.client import Store
 
 if TYPE_CHECKING:
     from oarlock._torch.operations import Members
@@ -32,21 +38,41 @@ class GroupStreams:
         if self._follows_timeouts:
             self._first.health.allow_stall(timeout.total_seconds())
 
-    def take(self, store: Any, label: str, members: Members, is_default: bool) -> context.Context:
+    def take(self, label: str, members: Members, is_default: bool) -> context.Context:
         """Waits for the members, and returns the stream that they use least, or 0 for a default group."""
         if is_default:
             # Not through the store, so that a rank which is still in the previous group gets a mismatch.
             self._first.group(members.ranks, f"the start of {label or 'the default group'}").barrier()
             return self._first
-        keys = [f"streams/{label}/{member}" for member in members.ranks]
-        store.set(keys[members.rank], bytes(min(self._groups[stream], 255) for stream in range(MAX_STREAMS)))
-        uses = store.multi_get(keys)
+        uses = self._swap(label, members, bytes(min(self._groups[each], 255) for each in range(MAX_STREAMS)))
         stream = min(range(1, MAX_STREAMS), key=lambda stream: max(each[stream] for each in uses))
         with self._lock:
             self._groups[stream] += 1
             found = self._contexts[stream] = context.of_stream(stream)
         found.health.command = self._first.health.command
         return found
+
+    def _swap(self, label: str, members: Members, value: bytes) -> list[bytes]:
+        """Through the store, since another thread may be using any stream. Shows whom it waits for."""
+        health, store = self._first.health, self._first.store
+        prefix = f"torch.distributed/{label}/{xxh3_64_hexdigest(str(sorted(members.ranks)).encode())}"
+        missing = {rank: f"{prefix}/{rank}" for rank in members.ranks}
+        keys = list(missing.values())
+        store.set(missing[members.me], value)
+        try:
+            while missing:
+                with contextlib.suppress(TimeoutError):
+                    Store.wait(store, missing.values(), PING_S)  # The worker's own would show another wait.
+                    break
+                for rank in list(missing):
+                    if not store.check([missing[rank]]):
+                        health.stall(Wait(health.command, f"the start of {label}", [rank]))
+                        break
+                    del missing[rank]
+        finally:
+            health.stop_waiting()
+        health.moved()
+        return store.multi_get(keys)
 
     def give_back(self, taken: context.Context) -> None:
         with self._lock:

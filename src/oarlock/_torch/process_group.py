@@ -70,7 +70,7 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         self._name, self._description, self._scope = name, "", label or "the default group"
         self._groups: dict[Context, Group] = {}
         self._streams = streams
-        self._context = streams and streams.take(store, label, members, is_default)
+        self._context = streams and streams.take(label, members, is_default)
 
     def shutdown(self) -> None:
         if self._streams and self._context:

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import math
 import threading
 from collections.abc import Callable
 from datetime import timedelta
@@ -15,6 +14,7 @@ import torch.distributed as dist
 from oarlock import _compat
 from oarlock._collectives.communicator import break_off
 from oarlock._collectives.context import Context
+from oarlock._collectives.nonblocking import Request, waiting_with_timeout
 from oarlock._collectives.p2p import PointToPoint, Transfer
 from oarlock._torch.futures import new_future
 
@@ -94,8 +94,8 @@ class CollectiveWork(dist.Work):  # type: ignore[misc]
     def wait(self, timeout: timedelta | None = None) -> bool:
         """As with gloo, the callbacks of its future have then run too."""
         self._queue.driver.note_wait(self._request)
-        if not self._request.done and not self._queue.wait(self._request, _seconds(timeout)):
-            raise _timed_out(timeout)
+        if not self._request.done:
+            _wait(self._queue.wait, self._request, timeout)
         if self._error is not None:
             raise self._error
         if not self._finished:  # It was broken off before it began.
@@ -139,8 +139,7 @@ class TransferWork(dist.Work):  # type: ignore[misc]
         self._p2p, self._transfer, self._ranks, self._into = p2p, transfer, ranks, into
 
     def wait(self, timeout: timedelta | None = None) -> bool:
-        if not self._p2p.wait(self._transfer, _seconds(timeout)):
-            raise _timed_out(timeout)
+        _wait(self._p2p.wait, self._transfer, timeout)
         if (into := self._into) is not None:
             # NumPy skips a copy onto the very same memory.
             into[...], self._into = self._transfer.buffer.reshape(into.shape), None
@@ -163,10 +162,16 @@ class TransferWork(dist.Work):  # type: ignore[misc]
 _compat.hide_from_compiler(Finished, CollectiveWork, TransferWork)
 
 
-def _seconds(timeout: timedelta | None) -> float:
+def _wait(wait: Callable[..., bool], request: Request, timeout: timedelta | None) -> None:
     """Torch's "no timeout" is zero."""
-    return timeout.total_seconds() if timeout else math.inf
-
-
-def _timed_out(timeout: timedelta | None) -> RuntimeError:
-    return RuntimeError(f"Operation timed out after {timeout}. It goes on, and can be waited for again")
+    if not timeout:
+        wait(request)
+        return
+    try:
+        waiting_with_timeout.add(threading.get_ident())
+        if not wait(request, timeout.total_seconds()):
+            raise RuntimeError(
+                f"Operation timed out after {timeout}. It goes on, and can be waited for again"
+            )
+    finally:
+        waiting_with_timeout.discard(threading.get_ident())

@@ -16,6 +16,7 @@ import pkgutil
 import signal
 import socket
 import sys
+import threading
 import traceback
 import types
 from dataclasses import dataclass
@@ -27,7 +28,9 @@ from oarlock._collectives.context import current
 from oarlock._health.status_table import RUNS_ALONE, STREAMS, ScriptStage
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.handshake import split_address
+from oarlock._os.threads import start_thread
 from oarlock._torch import registration
+from oarlock._worker.script_watch import watch_script
 from oarlock._worker.shutdown import exit_normally, flush_files
 from oarlock.errors import SessionEnded
 
@@ -50,6 +53,7 @@ def run_script(script: Script, restart_count: int) -> None:
     health = current().health
     os.environ.update(_torchrun_variables(script, restart_count))
     health.run_alone()
+    start_thread("oarlock-script", watch_script, health)
     streams = registration.separate_groups(script.follow_timeouts)
     registration.ignore_master_address()
     if not script.keep_gloo:
@@ -69,6 +73,7 @@ def run_script(script: Script, restart_count: int) -> None:
         _enter(ScriptStage.FINISHED, health)
         exit_normally(status)
     streams.finish()
+    threading.excepthook = lambda _: None  # Under Python its daemon threads would be gone, and see no ending.
     _enter(ScriptStage.FINISHED, health)
 
 

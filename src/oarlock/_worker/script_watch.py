@@ -1,0 +1,55 @@
+"""Shows the monitor whether a script's threads can only go on if another rank acts (_health/script_hangs.py).
+
+It looks at their stacks. A thread that it does not understand counts as working.
+"""
+
+from __future__ import annotations
+
+import sys
+import threading
+import time
+import traceback
+from types import FrameType
+
+from oarlock._collectives.nonblocking import HELPER_NAME, waiting_with_timeout
+from oarlock._compat import waits_for_a_thread
+from oarlock._health.status_table import ALL_BLOCKED_NS, MAIN_WAIT_NS
+from oarlock._health.stream_health import StreamHealth
+from oarlock._protocol.timing import PING_S, now_ns
+
+_WAITING_MODULES = "oarlock._collectives.", "oarlock._torch.process_group", "oarlock._torch.group_streams"
+
+
+def watch_script(health: StreamHealth) -> None:
+    words, main = health.words, threading.main_thread().ident or 0
+    while not health.cause:
+        time.sleep(PING_S)
+        blocked = _blocked_threads() if health.is_waiting() else {}
+        wait = health.wait_of(main) if blocked.get(main) else None
+        words[MAIN_WAIT_NS] = wait.since_ns if wait else 0
+        words[ALL_BLOCKED_NS] = (
+            (words[ALL_BLOCKED_NS] or now_ns()) if blocked and all(blocked.values()) else 0
+        )
+
+
+def _blocked_threads() -> dict[int, bool]:
+    """Of those that may run the script's code."""
+    names = {thread.ident: thread.name for thread in threading.enumerate()}
+    return {
+        thread: thread not in waiting_with_timeout and (_waits_for_a_rank(frame) or waits_for_a_thread(frame))
+        for thread, frame in sys._current_frames().items()
+        if (name := names.get(thread, "")) == HELPER_NAME or not name.startswith("oarlock-")
+    }
+
+
+def _waits_for_a_rank(innermost: FrameType) -> bool:
+    """Or, as an idle helper does, for work from another thread."""
+    for frame, _ in traceback.walk_stack(innermost):
+        module = str(frame.f_globals.get("__name__"))
+        if module.startswith(_WAITING_MODULES):
+            return True
+        if (package := module.partition(".")[0]) != "oarlock" and package not in sys.stdlib_module_names:
+            return False
+        if module.startswith(("oarlock._torch.futures", "oarlock._codec")):  # These call the script's code.
+            return False
+    return False

@@ -1,0 +1,78 @@
+"""Under `oarlock run`, a hang that can be told from work is reported within 10 s, and no work is."""
+
+import re
+import select
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.support import sessions as rig
+
+pytestmark = [pytest.mark.long, pytest.mark.xdist_group("script hangs")]
+
+HEAD = """\
+import os, pathlib, threading, time, numpy, oarlock
+from concurrent.futures import ThreadPoolExecutor
+rank, large = oarlock.rank(), numpy.ones(1 << 22)
+def later(function, *arguments):
+    time.sleep(11)
+    function(*arguments)
+def thread(function, *arguments, daemon=False):
+    threading.Thread(target=function, args=arguments, daemon=daemon).start()
+oarlock.barrier()
+rank or pathlib.Path("began").write_text(str(time.monotonic()))
+"""
+FINISHED, CYCLE = "rank 1 .* had finished its script while rank 0 waited", "cycle of waits"
+HANGS = {
+    "recv": ("rank or oarlock.recv(1)", FINISHED),
+    "send": ("rank or oarlock.send(large, 1)", FINISHED),
+    "after os._exit": ("os._exit(0) if rank else oarlock.recv(1)", FINISHED),
+    "beside a thread": ("thread(time.sleep, 600, daemon=True); rank or oarlock.recv(1)", FINISHED),
+    "in a pool": ("rank or ThreadPoolExecutor().submit(oarlock.recv, 1).result()", FINISHED),
+    "two receives": ("time.sleep(600) if rank == 2 else oarlock.recv(1 - rank)", CYCLE),
+    "two sends": ("rank == 2 or oarlock.send(large, 1 - rank)", CYCLE),
+    "a receive and a barrier": ("oarlock.barrier() if rank else oarlock.recv(1)", CYCLE),
+}
+HEALTHY = {
+    "a slow sender": "later(oarlock.send, 1, 0) if rank == 1 else rank or oarlock.recv(1)",
+    "a listener": "rank or (thread(oarlock.recv, 1, daemon=True), time.sleep(11))",
+    "two listeners": "rank == 2 or (thread(oarlock.recv, 1 - rank), later(oarlock.send, 1, 1 - rank))",
+    "a timer": "rank == 2 or (threading.Timer(11, oarlock.send, [1, 1 - rank]).start(), "
+    "oarlock.recv(1 - rank))",
+    "any thread": "rank == 2 or (thread(later, oarlock.send, 1, 1 - rank), oarlock.recv(1 - rank))",
+    "keys": "later(oarlock.store().set, 'go', b'') if rank == 2 else ("
+    "thread(lambda: (oarlock.store().wait(['go'], 60), oarlock.send(1, 1 - rank))), oarlock.recv(1 - rank))",
+}
+
+
+def outcome(folder, source):
+    (folder / "s.py").write_text(HEAD + source)
+    with rig.Program(sys.executable, "-m", "oarlock", "run", "-n", "3", "s.py", cwd=folder) as program:
+        has_spoken = select.select([program.process.stderr], [], [], 60)[0]
+        spoke_at = time.monotonic()
+        assert has_spoken, "it hangs"
+        errors = program.process.communicate(timeout=60)[1].decode()
+    return program.process.returncode, errors, spoke_at - float((folder / "began").read_text())
+
+
+@pytest.fixture(scope="module")
+def outcomes(tmp_path_factory):
+    """The cases mostly sleep, so some run at once."""
+    sources = {name: source for name, (source, _) in HANGS.items()} | HEALTHY
+    with ThreadPoolExecutor(5) as pool:
+        return {
+            name: pool.submit(outcome, tmp_path_factory.mktemp("job"), each) for name, each in sources.items()
+        }
+
+
+@pytest.mark.parametrize("name", HANGS)
+def test_a_hang_that_can_be_known_is_reported(outcomes, name):
+    status, errors, took_s = outcomes[name].result()
+    assert status == 1 and re.search(HANGS[name][1], errors) and took_s < rig.PROMISE_S, (errors, took_s)
+
+
+@pytest.mark.parametrize("name", HEALTHY)
+def test_a_script_that_can_go_on_does(outcomes, name):
+    assert outcomes[name].result()[:2] == (0, "")
