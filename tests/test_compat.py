@@ -84,7 +84,7 @@ def test_an_enums_tables_leave_out_cached_combinations():
     mode = enum.Flag("Mode", {"R": 1, "READ": 1, "W": 2, "X": 4})
     assert ~mode.R == mode.W | mode.X
     assert _compat.enum_members(mode) == dict(mode.__members__)
-    assert list(_compat.enum_attributes(mode)["_value2member_map_"]) == [1, 2, 4]
+    assert mode(-1 & ~6) is mode.R and _compat.enum_value_aliases(mode) == []
     assert not any(isinstance(value, mode) for value in _compat.enum_member_state(mode.R).values())
 
 

@@ -9,9 +9,12 @@ from __future__ import annotations
 
 import abc
 import atexit
+import contextlib
 import dataclasses
 import dis
+import enum
 import functools
+import gc
 import inspect
 import logging
 import operator
@@ -20,7 +23,7 @@ import sys
 import threading
 import types
 import weakref
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
 # Bytecode
@@ -74,6 +77,7 @@ def attributes_of(code: types.CodeType) -> set[tuple[str, str]]:
     return found
 
 
+@functools.lru_cache(256)
 def forwarding_code(code: types.CodeType, keyword: str) -> types.CodeType:
     """Code that can replace `code` in a function, and passes its arguments to the result of `keyword()`.
 
@@ -105,14 +109,35 @@ CLASS_CACHES = frozenset({"__slotnames__", "_abc_impl", "__annotate_func__", "__
 """Entries of a class's `__dict__` that the interpreter makes by itself."""
 CLASS_TABLES = frozenset(
     {"__annotations__", "__dataclass_fields__", "__protocol_attrs__", "__slots__", "_field_defaults"}
-    | {"_member_map_", "_member_names_", "_value2member_map_", "_hashable_values_", "_unhashable_values_"}
-    | {"_unhashable_values_map_"}
 )
 """Entries that the standard library fills as it makes a class. One that is not listed only costs time."""
+CLOSURE_CACHES = frozenset({"repr_running"})
+"""Variables in which the standard library's methods keep what they are doing just now."""
+ENUM_TABLES = frozenset(
+    {"_member_map_", "_member_names_", "_value2member_map_", "_hashable_values_", "_unhashable_values_"}
+    | {
+        "_unhashable_values_map_",
+        "_flag_mask_",
+        "_singles_mask_",
+        "_all_bits_",
+        "_inverted_",
+        "_iter_member_",
+    }
+)
+"""Entries that `enum` works out from the members. They differ even between patch releases."""
 
 
 def is_heap_type(cls: type) -> bool:
     return bool(cls.__flags__ & 1 << 9)
+
+
+def reorder_attributes(cls: type, names: Sequence[str]) -> None:
+    """Puts `names` first in the class's `__dict__`, in one step, so that no thread finds one missing."""
+    (own,) = gc.get_referents(vars(cls))
+    order = [name for name in dict.fromkeys([*names, *own]) if name in own]
+    if order != list(own):
+        with contextlib.suppress(KeyError):  # Another thread has just deleted one.
+            own.update(zip(order, map(own.pop, order), strict=True))
 
 
 def annotations_of(owner: Any) -> dict[str, Any]:
@@ -146,15 +171,48 @@ def enum_members(cls: type) -> dict[str, Any]:
     return members
 
 
-def enum_attributes(cls: type) -> dict[str, Any]:
-    """The enum's table from values to members, without the combinations of flags that it has cached."""
-    named = set(map(id, enum_members(cls).values()))
-    by_value = vars(cls)["_value2member_map_"]
-    return {"_value2member_map_": {value: each for value, each in by_value.items() if id(each) in named}}
+def enum_value_tables(cls: type) -> tuple[dict[Any, Any], dict[str, list[Any]]]:
+    """The enum's table from values to members, and from 3.13 its table from names to unhashable values."""
+    return vars(cls)["_value2member_map_"], vars(cls).get("_unhashable_values_map_", {})
+
+
+def enum_value_aliases(cls: type) -> list[tuple[Any, Any]]:
+    """Further values that name a member, without the combinations of flags that the enum has cached."""
+    members, (by_value, unhashable) = enum_members(cls), enum_value_tables(cls)
+    named = set(map(id, members.values()))
+    pairs = [(value, each) for value, each in list(by_value.items()) if id(each) in named]
+    if issubclass(cls, enum.Flag):
+        pairs = [(value, each) for value, each in pairs if type(value) is not int]
+    pairs += [(value, members[name]) for name, values in unhashable.items() for value in values]
+    return [(value, each) for value, each in pairs if value is not each._value_]
+
+
+def add_enum_value(member: Any, value: Any) -> None:
+    """Has the enum find `member` by `value`."""
+    own, (by_value, unhashable) = vars(type(member)), enum_value_tables(type(member))
+    try:
+        by_value.setdefault(value, member)
+        own.get("_hashable_values_", []).append(value)
+    except TypeError:
+        own["_unhashable_values_"].append(value)
+        unhashable.setdefault(member._name_, []).append(value)
+
+
+def replace_enum_value(member: Any, value: Any) -> None:
+    own, (by_value, unhashable), old = vars(type(member)), enum_value_tables(type(member)), member._value_
+    with contextlib.suppress(TypeError):
+        by_value.pop(old, None)
+    for values in (own.get("_hashable_values_"), own["_unhashable_values_"], unhashable.get(member._name_)):
+        if values:
+            values[:] = [each for each in values if each is not old]
+    vars(member)["_value_"] = value
+    add_enum_value(member, value)
 
 
 def enum_member_state(member: Any) -> dict[str, Any]:
-    return {name: value for name, value in vars(member).items() if name != "_inverted_"}
+    """Without what `enum` sets or caches by itself."""
+    made = "_name_", "__objclass__", "_sort_order_", "_inverted_"
+    return {name: value for name, value in vars(member).items() if name not in made}
 
 
 SINGLETONS: dict[tuple[str, str], tuple[str, ...]] = {
@@ -315,6 +373,11 @@ def seeded_memo(objects: Sequence[object]) -> tuple[Any, bytes]:
     holder = pickle.Pickler(types.SimpleNamespace(write=len), 5)
     holder.memo = {id(each): (index, each) for index, each in enumerate(objects)}
     return holder.memo, (pickle.NEXT_BUFFER + pickle.MEMOIZE) * len(objects)
+
+
+def pickled_ids(pickler: pickle.Pickler) -> Iterable[int]:
+    """The ids of the objects that it has written."""
+    return pickler.memo.copy().keys()
 
 
 def modules_sent_by_value() -> set[str]:

@@ -44,6 +44,13 @@ class Unpickled:
         return self.function, ()
 
 
+def waits(ref):
+    """A stream that opens while the only other is unpickling runs nothing until that is over."""
+    with pytest.raises(TimeoutError):
+        ref.get(timeout_s=0.5)
+    return ref
+
+
 @pytest.fixture(scope="module")
 def session():
     with oarlock.Session(2) as opened:
@@ -181,9 +188,10 @@ def test_a_ref_on_one_stream_never_meets_a_dict_that_another_is_filling(gate, op
         slow = session.call(len, script["TABLE"])
         until(lambda: gate.reached)
         if opens_late:
-            other = session.stream()
-        assert other.call(lambda layer: layer.word(), layer).get() == "old"
+            early = waits((other := session.stream()).call(lambda layer: layer.word(), layer))
+        assert opens_late or other.call(lambda layer: layer.word(), layer).get() == "old"
         gate.open()
+        assert not opens_late or early.get() == "new"
         assert slow.get() == 3
         assert other.call(lambda layer: layer.word(), layer).get() == "new"
 
@@ -201,8 +209,9 @@ def test_a_stream_that_opens_while_a_command_is_unpickled_sees_its_globals_only_
         slow = session.call(script["helper"])
         until(lambda: gate.reached)
         late = session.stream()
-        assert late.call(lambda layer: layer.word(), layer).get() == "old"
+        early = waits(late.call(lambda layer: layer.word(), layer))
         gate.open()
+        assert early.get() == "new"
         assert slow.get()[-1] == "new"
         assert late.call(lambda layer: layer.word(), layer).get() == "new"
 

@@ -6,7 +6,7 @@ import pytest
 
 import oarlock
 from tests.codec.scripts import run
-from tests.codec.test_namespaces import Unpickled
+from tests.codec.test_namespaces import Unpickled, waits
 from tests.support.processes import until
 
 SCRIPT = """
@@ -64,7 +64,7 @@ def words(stream, script):
         methods = layer.word, layer.nested, layer.default, layer.keyword, layer.constant, other.word
         return {layer.wrapped, *(each() for each in methods)}
 
-    return lambda reader: reader.call(read, *refs).get()
+    return lambda reader: reader.call(read, *refs)
 
 
 def open_stream(session):
@@ -85,10 +85,12 @@ def test_another_stream_sees_old_values_until_the_command_is_whole(
     slow = session.call(lambda table: table["classes"][-1](), table)
     until(lambda: gate.reached)
     other = other or session.stream()
-    assert read(other) == {"old"}
+    early = waits(read(other)) if opens_late else read(other)
+    assert opens_late or early.get() == {"old"}
     gate.open()
     assert slow.get() == ("new!" if shares_variables else "")
-    assert read(other) == ({"new", "new!"} if shares_variables else {"new"})
+    assert not opens_late or early.get() <= {"new", "new!"}
+    assert read(other).get() == ({"new", "new!"} if shares_variables else {"new"})
 
 
 @pytest.mark.parametrize("opens", ["never", "early", "late"])
@@ -98,12 +100,11 @@ def test_a_command_that_cannot_be_unpickled_changes_no_variable(session, script,
     script["change"]("new", [Unpickled(gate.wait), Unpickled(len)])
     failing = session.call(len, script["TABLE"])
     until(lambda: gate.reached)
-    if opens == "late":
-        other = open_stream(session)
+    early = waits(read(other := session.stream())) if opens == "late" else read(other)
     gate.open()
     with pytest.raises(oarlock.CommandError, match="takes exactly one argument"):
         failing.get()
-    assert read(other) == read(session) == {"old"}
+    assert early.get() == read(other).get() == read(session).get() == {"old"}
 
 
 @pytest.mark.parametrize("opens_late", [False, True])
@@ -113,8 +114,10 @@ def test_a_method_that_runs_during_unpickling_sees_its_commands_values(session, 
     script["change"]("new")
     restored = session.call(lambda each: each, script["Restored"](gate.wait))
     until(lambda: gate.reached)
-    assert read(other or session.stream()) == {"old"}
+    early = read(other) if other else waits(read(session.stream()))
+    assert opens_late or early.get() == {"old"}
     gate.open()
+    assert not opens_late or early.get() == {"new"}
     assert session.call(getattr, restored, "seen").get() == ["new"] * 5 + ["newnew"]
     script["change"]("later")
     assert session.call(lambda each, _: each.nested(), restored, script["Restored"]).get() == "later"
@@ -129,7 +132,7 @@ def test_a_stream_unpickles_and_commits_while_another_is_still_unpickling(sessio
     until(lambda: gate.reached)
     script["change"]("quick")
     assert second.call(lambda _, cls: cls.word(None), script["TABLE"], layer).get() == "quick"
-    assert read(third) <= {"old", "quick"}  # A closure keeps the cells of the stream that made it.
+    assert read(third).get() == {"quick"}
     gate.open()
     assert slow.get() == "slow"
-    assert read(third) == {"slow"}
+    assert read(third).get() == {"slow"}

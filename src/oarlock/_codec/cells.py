@@ -53,6 +53,11 @@ def name_cells(method: FunctionType, uids: tuple[bytes, ...]) -> None:
         name.indexes[method] = index
 
 
+def methods_sharing(method: FunctionType, index: int) -> list[FunctionType]:
+    """Those that have its cell, itself included."""
+    return [method, *(_names_in.get(method) or [])[index].indexes]
+
+
 def cells_of(function: FunctionType) -> tuple[CellType, ...]:
     return function.__closure__ or ()
 

@@ -10,19 +10,25 @@ No record keeps its class alive.
 
 from __future__ import annotations
 
+import contextlib
 import os
 import threading
 import weakref
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from types import FunctionType
 from typing import Any, NamedTuple
 
 from oarlock import _compat
-from oarlock._codec import skeletons
+from oarlock._codec import enums, skeletons
 from oarlock._codec.blocks import load
 from oarlock._codec.identity import WeakIdentityMap, new_uid
 
-MEMBERS, VIRTUAL_SUBCLASSES = "<members>", "<virtual subclasses>"
+BASES, VIRTUAL_BASES, VIRTUAL_SUBCLASSES, ORDER = (
+    "<bases>",
+    "<virtual bases>",
+    "<virtual subclasses>",
+    "<order>",
+)
 """Parts of a class that are not in its `__dict__`, but are updated as its attributes are."""
 
 
@@ -60,11 +66,20 @@ class ClassRecord:
         self.serial = -1
         self.methods: weakref.WeakValueDictionary[bytes, FunctionType] = weakref.WeakValueDictionary()
         """By uid, the functions that the attributes hold."""
-        self.fingerprints: dict[str, tuple[int, bytes]] = {}
+        self.fingerprints: dict[str, tuple[list[int], bytes]] = {}
         """On the class's owner, what each attribute was like at its latest update."""
+        self.held: list[Any] = []
+        """The objects in `fingerprints` that cannot lead to the class, so that no other gets their ids."""
         self.dependencies: list[ClassRecord] = []
         self.namespaces: set[object] = set()
         """Keeps the uids of its methods' globals."""
+        self.constants: dict[str, tuple[int, list[weakref.ref[Any]]]] = {}
+        """By attribute, its version and the simple objects that came in it."""
+        self.is_used = False
+        """Whether a command has named the class, so that workers may have objects of it."""
+        self.failure = ""
+        """On a worker that has not used the class, why its latest change could not be loaded."""
+        self._order: tuple[str, ...] = ()
         self._applied: dict[str, int] = {}
         self._applied_serial = -1
         self._is_applying = False
@@ -130,18 +145,27 @@ class ClassRecord:
         for update in self.updates[1:]:
             if any(self._is_due(name, version) for name, version in update.versions.items()):
                 load(update.block)  # It calls `assign` for each attribute.
+        if (cls := self.existing()) is not None:
+            _compat.reorder_attributes(cls, self._order)
         self._applied_serial = serial
 
     def _is_due(self, name: str, version: int) -> bool:
         return self._applied.get(name, 0) < version
 
-    def assign(self, name: str, version: int, box: tuple[Any, ...]) -> None:
+    def assign(self, name: str, version: int, box: tuple[Any, ...], constants: list[Any]) -> None:
         if not self._is_due(name, version):
             return
         cls: Any = self.existing()
-        if name == MEMBERS:
-            for member, state in box[0].items() if box else ():
-                vars(_compat.enum_members(cls)[member]).update(state)
+        if name.startswith(enums.PREFIX):
+            enums.assign(cls, name, box)
+        elif name == ORDER:
+            self._order = box[0]
+        elif name == BASES:
+            if list(map(id, cls.__bases__)) != list(map(id, box[0])):
+                skeletons.set_attribute(cls, "__bases__", box[0])
+        elif name == VIRTUAL_BASES:
+            for base in box[0] if box else ():
+                base.register(cls)
         elif name == VIRTUAL_SUBCLASSES:
             for subclass in box[0] if box else ():
                 cls.register(subclass)
@@ -149,7 +173,13 @@ class ClassRecord:
             skeletons.set_attribute(cls, name, box[0])
         else:
             skeletons.delete_attribute(cls, name)
+        self.constants[name] = version, list(map(weakref.ref, constants))
         self._applied[name] = version
+
+    def use(self) -> None:
+        """For a command that brings all of the class's variables itself."""
+        for each in self.family():
+            each.is_used, each.failure = True, ""
 
 
 def _is_copy(cls: type) -> bool:
@@ -176,10 +206,33 @@ def receive(exports: Iterable[Export]) -> list[ClassRecord]:
         return records
 
 
+@contextlib.contextmanager
+def held_back(records: list[ClassRecord]) -> Iterator[None]:
+    """Meanwhile the classes that are already here stay as they are. Call it with the lock held."""
+    live = [each for each in records if each.existing() is not None and not each._is_applying]
+    try:
+        for each in live:
+            each._is_applying = True
+        yield
+    finally:
+        for each in live:
+            each._is_applying = False
+
+
 def class_for(uid: bytes) -> type:
     return registry.by_uid[uid].materialize()
 
 
-def assign(uid: bytes, name: str, version: int, box: tuple[Any, ...]) -> None:
+def class_to_use(uid: bytes) -> type:
+    """For a value that relies on an earlier command to have brought the class's variables."""
+    cls = (record := registry.by_uid[uid]).materialize()
+    if record.failure:
+        raise RuntimeError(f"class {cls.__qualname__} could not be brought up to date here: {record.failure}")
+    if not record.is_used:
+        record.use()
+    return cls
+
+
+def assign(uid: bytes, name: str, version: int, box: tuple[Any, ...], constants: list[Any]) -> None:
     """Sets an attribute to the value in `box`, or deletes it if that is empty."""
-    registry.by_uid[uid].assign(name, version, box)
+    registry.by_uid[uid].assign(name, version, box, constants)

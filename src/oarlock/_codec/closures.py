@@ -1,92 +1,207 @@
 """The cells and mutable defaults of a script's methods. Methods that share a cell do so on workers too.
 
-Python keeps both in the function, so each stream needs a function of its own. A method is an ordinary
-function until it needs a draft or a second stream binds it. From then on it forwards each call to a copy: the
-stream's own if the running command has bound it, and otherwise that of the latest command to be committed.
+Python keeps both in the function, so commands that overlap need a function each. A method is an ordinary
+function until a cell or default of its has to become a `Variable`. From then on it forwards each call to a
+copy with the calling command's cells, and so does every closure that has been made with such a cell.
 """
 
 from __future__ import annotations
 
 import functools
+import gc
 import sys
-import threading
 import weakref
-from collections.abc import Callable
-from types import CellType, FunctionType
+from collections.abc import Callable, Iterable
+from types import AsyncGeneratorType, CellType, CoroutineType, FrameType, FunctionType, GeneratorType
 from typing import Any
 
 from oarlock import _compat
-from oarlock._codec import compiled, functions, namespaces
+from oarlock._codec import compiled, functions, namespaces, transactions
 from oarlock._codec.cells import (
     DEFAULTS,
     Slot,
     cells_of,
-    fill_cell,
     functions_with,
-    new_cell,
+    methods_sharing,
     read,
     replace_cells,
-    set_closure,
     write,
 )
-from oarlock._codec.functions import contents_of
-from oarlock._codec.transactions import Bindings, Empty, bindings, decoders, lock, needs_draft, undo_log
+from oarlock._codec.transactions import Bindings, Empty, lock, needs_draft, undo_log
+from oarlock._codec.variables import Usage, Variable, Watch, by_home, usage_of
+from oarlock._native import young_objects
 
 _KEY = "_oarlock_copies"
-"""The keyword of a forwarding method whose default is its `_Copies`."""
+"""The keyword of a forwarding function whose default is its `_Forwarder`."""
+_OF_A_COPY: dict[str, Any] = {}
+"""The `__dict__` of every copy that is made for a call."""
+_FRAMES = GeneratorType, CoroutineType, AsyncGeneratorType, FrameType
+_templates = weakref.WeakSet[FunctionType]()
 
 
-class _StreamCells:
-    """The first stream uses the method's own cell, and the others start with what it holds."""
+class _Forwarder:
+    def __init__(self, function: FunctionType) -> None:
+        self.template = _copy(function, function.__closure__)
+        """The function as it was, with its variables' homes."""
+        self.cells: list[Variable | CellType] = []
+        self.defaults: dict[str, Variable] = {}
+        self.find_variables()
+        _templates.add(self.template)
+        function.__kwdefaults__ = {**(function.__kwdefaults__ or {}), _KEY: self}
+        function.__code__ = _compat.forwarding_code(function.__code__, _KEY)
+        vars(function).setdefault("__wrapped__", self.template)  # For `inspect.signature`.
 
-    def __init__(self, cell: CellType) -> None:
-        self._cell, self._by_thread = cell, dict[int, CellType]()
-
-    def on(self, thread: int) -> CellType:
-        return self._by_thread.setdefault(thread, new_cell(contents_of(self._cell)))
-
-
-_stream_cells = weakref.WeakValueDictionary[int, _StreamCells]()
-
-
-class _Copies:
-    def __init__(self, method: FunctionType) -> None:
-        self.method, self.latest = method, _copy(method, method.__closure__)
-        self.by_thread = {method.__globals__[namespaces.KEY].first_thread: self.latest}
-        method.__kwdefaults__ = {**(method.__kwdefaults__ or {}), _KEY: self}
-        method.__code__ = _compat.forwarding_code(method.__code__, _KEY)
-        vars(method).setdefault("__wrapped__", self.latest)  # For `inspect.signature`.
-        compiled.forget_all()
-
-    @functools.cached_property
-    def cells(self) -> list[_StreamCells]:
-        return [_stream_cells.setdefault(id(each), _StreamCells(each)) for each in cells_of(self.method)]
+    def find_variables(self) -> None:
+        self.cells = [by_home.get(id(cell)) or cell for cell in cells_of(self.template)]
 
     def __call__(self) -> FunctionType:
-        own = bindings.get() or {}
-        copy = self.by_thread[thread] if (thread := own.get(self.method)) else self.latest
-        return draft.copy_of(copy) if (draft := own.get(_Draft)) else copy
+        own = transactions.reading()
+        if own and (usage := own.get(Usage)) and (copy := usage.copies.get(self)):
+            return copy  # type: ignore[no-any-return]
+        with lock:
+            if (own := transactions.reading()) is None:
+                return self._copy_with(Variable.between_commands)
+            usage = _usage(own)
+            copy = usage.copies[self] = self._copy_with(usage.cell)
+            return copy
+
+    def _copy_with(self, cell_of: Callable[[Variable], CellType]) -> FunctionType:
+        template = self.template
+        closure = (*[cell_of(each) if isinstance(each, Variable) else each for each in self.cells],)
+        copy = FunctionType(
+            template.__code__, template.__globals__, template.__name__, template.__defaults__, closure
+        )
+        copy.__kwdefaults__, copy.__qualname__, copy.__dict__ = (
+            template.__kwdefaults__,
+            template.__qualname__,
+            _OF_A_COPY,
+        )
+        for slot, variable in self.defaults.items():
+            setattr(copy, slot, cell_of(variable).cell_contents)
+        return copy
 
 
-def _copy(function: FunctionType, closure: tuple[CellType, ...] | None) -> FunctionType:
+def _copy(function: FunctionType, closure: tuple[CellType, ...] | None, like: Any = None) -> FunctionType:
     copy = FunctionType(function.__code__, function.__globals__, None, function.__defaults__, closure)
     copy.__kwdefaults__ = function.__kwdefaults__
-    del functools.update_wrapper(copy, function).__wrapped__
-    vars(copy).update(vars(function))
+    functools.update_wrapper(copy, like or function, updated=())
+    copy.__dict__ = {
+        name: value
+        for name, value in vars(like or function).items()
+        if type(value) is not FunctionType or value not in _templates
+    }
     return copy
 
 
-def _copies_of(function: FunctionType) -> _Copies | None:
+def _forwarder_of(function: FunctionType) -> _Forwarder | None:
     return (function.__kwdefaults__ or {}).get(_KEY)
 
 
+def _forward(function: FunctionType) -> _Forwarder:
+    return _forwarder_of(function) or _Forwarder(function)
+
+
+def template_of(function: FunctionType) -> FunctionType:
+    """The function that has its code, and the defaults that are not variables."""
+    return forwarder.template if (forwarder := _forwarder_of(function)) else function
+
+
 def current(function: FunctionType) -> FunctionType:
-    """The function that a call would run now."""
-    return copies() if (copies := _copies_of(function)) else function
+    """An ordinary function that does what a call would do now."""
+    if not (forwarder := _forwarder_of(function)):
+        return function
+    return _copy(running := forwarder(), running.__closure__, function)
 
 
-def every_copy(method: FunctionType) -> list[FunctionType]:
-    return list(copies.by_thread.values()) if (copies := _copies_of(method)) else [method]
+def forward_if_needed(function: FunctionType) -> None:
+    """For a new function, which may have been built with a variable's home. Call it with the lock held."""
+    if by_home and any(id(cell) in by_home for cell in cells_of(function)):
+        _forward(function)
+
+
+def _usage(own: Bindings) -> Usage:
+    (usage := usage_of(transactions.calling_stream(), own)).adopt = _adopt
+    return usage
+
+
+def _move_home(holders: Iterable[FunctionType], homes: dict[int, CellType]) -> None:
+    """`homes` goes by the id of the cell that each replaces."""
+    for function in holders:
+        if not any(id(cell) in homes for cell in cells_of(function)) or function in _templates:
+            continue
+        if vars(function) is _OF_A_COPY:  # A generator holds it, and has its own reference to the cell.
+            continue
+        forwarder = _forward(function)
+        replace_cells([function, forwarder.template], homes)
+        forwarder.find_variables()
+
+
+def _adopt(watches: list[Watch]) -> None:
+    """Has the closures that were made with these cells forward. They are nearly always young."""
+    homes = {id(each.cell): each.variable.home for each in watches}
+    young = young_objects((FunctionType, *_FRAMES))
+    holders = [each for each in young if type(each) is FunctionType and each.__closure__]
+    _move_home(holders, homes)
+    explained = [id(cell) for each in young if type(each) in _FRAMES for cell in gc.get_referents(each)]
+    explained += [id(cell) for each in holders if vars(each) is _OF_A_COPY for cell in cells_of(each)]
+    if held := [each.cell for each in watches if each.gained() > explained.count(id(each.cell))]:
+        _move_home(functions_with(held), homes)
+
+
+def _stream_inside(methods: list[FunctionType]) -> int | None:
+    """Another stream that is in the middle of one of them."""
+    codes = {id(code) for each in methods for code in _compat.nested_code(template_of(each).__code__)}
+    for stream, _ in transactions.others():
+        frame = sys._current_frames().get(transactions.threads[stream])
+        while frame and id(frame.f_code) not in codes:
+            frame = frame.f_back
+        if frame:
+            return stream
+    return None
+
+
+def variable_at(method: FunctionType, slot: Slot) -> Variable:
+    """Makes the cell or default a variable, if it is not yet one. Call it with the lock held."""
+    if found := _existing(method, slot):
+        return found
+    if isinstance(slot, str):
+        variable = _forward(method).defaults[slot] = Variable(getattr(template_of(method), slot))
+    else:
+        variable = _variable_for_cell(method, slot)
+    for stream, own in transactions.others():
+        usage_of(stream, own).copies.clear()
+    compiled.forget_all()
+    return variable
+
+
+def _variable_for_cell(method: FunctionType, index: int) -> Variable:
+    """The cell itself goes to the stream whose frames hold it."""
+    name, methods = method.__code__.co_freevars[index], methods_sharing(method, index)
+    codes = [each for one in methods for each in [*_compat.nested_code(template_of(one).__code__)][1:]]
+    namespace = method.__globals__[namespaces.KEY]
+    variable = Variable(read(method, index), any(name in code.co_freevars for code in codes))
+    variable.is_assigned = name in namespace.assigned
+    watch = Watch(variable, CellType())
+    watch.reset()
+    watch.cell = cells_of(method)[index]
+    variable.latest = namespace.first_stream or 0
+    binders = [(stream, own) for stream, own in transactions.others() if id(watch.cell) in own]
+    inside = None if variable.is_assigned else _stream_inside(methods)
+    variable.by_stream[variable.latest if inside is None else inside] = watch.cell
+    watch.usual += 1
+    _move_home(methods, {id(watch.cell): variable.home})
+    if watch.gained() > 0:
+        _adopt([watch])
+    for stream, own in binders:
+        usage_of(stream, own).use(variable, stream)
+    return variable
+
+
+def _existing(function: FunctionType, slot: Slot) -> Variable | None:
+    if not (forwarder := _forwarder_of(function)):
+        return None
+    found = forwarder.defaults.get(slot) if isinstance(slot, str) else forwarder.cells[slot]
+    return found if isinstance(found, Variable) else None
 
 
 def _needs_draft(slot: Slot, old: Any, new: Any) -> bool:
@@ -95,139 +210,93 @@ def _needs_draft(slot: Slot, old: Any, new: Any) -> bool:
     return needs_draft(old, new)
 
 
-class _Draft:
-    """The cells and defaults of a command that is being unpickled.
-
-    Its stream's own cells will not do: other streams read those through any closure that a method has made.
-    """
-
-    def __init__(self, own: Bindings) -> None:
-        self.own, own[_Draft], own[self] = own, self, None
-        self.cells: dict[int, tuple[CellType, CellType]] = {}
-        """By the id of a cell, that cell and its draft."""
-        self.defaults: dict[tuple[FunctionType, str], Any] = {}
-        self.functions: list[FunctionType] = []
-        """The command's own, if they share cells with methods. They have the drafts until it is committed."""
-        self._copies: dict[FunctionType, FunctionType] = {}
-
-    def takes(self, function: FunctionType, slot: Slot, value: Any) -> bool:
-        is_drafted = isinstance(slot, int) and id(cells_of(function)[slot]) in self.cells
-        return is_drafted or _needs_draft(slot, read(function, slot), value)
-
-    def write(self, function: FunctionType, slot: Slot, value: Any) -> None:
-        self._copies.clear()
-        if isinstance(slot, str):
-            self.defaults[function, slot] = value
-        else:
-            cell = cells_of(function)[slot]
-            fill_cell(self.cells.setdefault(id(cell), (cell, CellType()))[1], value)
-
-    def closure_for(self, function: FunctionType) -> tuple[CellType, ...]:
-        return (*[self.cells.get(id(cell), (cell,))[-1] for cell in cells_of(function)],)
-
-    def copy_of(self, function: FunctionType) -> FunctionType:
-        with lock:
-            if (copy := self._copies.get(function)) is None:
-                copy = self._copies[function] = _copy(function, self.closure_for(function))
-                for slot in DEFAULTS:
-                    setattr(copy, slot, self.defaults.get((function, slot), getattr(function, slot)))
-            return copy
-
-    def commit(self, _: None) -> None:
-        del self.own[_Draft], self.own[self]
-        self._copies.clear()
-        for pair in self.cells.values():
-            fill_cell(pair[0], contents_of(pair[1]))
-        for (function, slot), value in self.defaults.items():
-            setattr(function, slot, value)
-        for method, thread in self.own.items():
-            if type(method) is FunctionType and (copies := _copies_of(method)):
-                copies.latest = copies.by_thread[thread]
-        by_draft = {id(pair[1]): pair[0] for pair in self.cells.values()}
-        replace_cells(self.functions, by_draft)
-        # A closure that was made meanwhile, as by `__setstate__`, must see later changes too.
-        if held := [pair[1] for pair in self.cells.values() if sys.getrefcount(pair[1]) > 2]:
-            replace_cells(functions_with(held), by_draft)
-
-
-_Log = list[tuple[Bindings, FunctionType, Slot, Any]]
-"""For each write: the command, where it wrote, and what was there."""
+_Log = list[tuple[FunctionType, Slot, Any]]
+"""For each write: where it wrote, and what was there."""
 
 
 class _InPlace:
     """Stands in the undo log for all cells and defaults."""
 
     def undo(self, before: _Log) -> None:
-        for _, function, slot, old in reversed(before):
+        for function, slot, old in reversed(before):
             write(function, slot, old)
-
-    def move_to_draft(self, before: _Log) -> None:
-        """A method may be running with the cells that were written, so those become the drafts."""
-        draft, replacements = _Draft(own := before[0][0]), dict[int, CellType]()
-        draft.functions += [function for _, function, _, _ in before if function not in own]
-        for _, function, slot, old in before:
-            is_changed = _needs_draft(slot, old, new := read(current(function), slot))
-            if isinstance(slot, str):
-                if is_changed:
-                    draft.defaults.setdefault((copy := _forward(function).latest, slot), new)
-                    setattr(copy, slot, old)
-                continue
-            if id(cell := cells_of(function)[slot]) not in replacements and is_changed:
-                replacements[id(cell)] = replacement = new_cell(old)
-                draft.cells[id(replacement)] = replacement, cell
-            if id(cell) in replacements and function in own:
-                _forward(function)
-        if replacements:
-            holders = functions_with([cell for _, cell in draft.cells.values()])
-            replace_cells({*holders} - {*draft.functions}, replacements)
 
 
 _IN_PLACE = _InPlace()
 
 
-def _forward(method: FunctionType) -> _Copies:
-    return _copies_of(method) or _Copies(method)
-
-
-def claim(method: FunctionType, own: Bindings) -> FunctionType:
-    """The function that has the cells and defaults of the command's stream. Call it with the lock held."""
-    own[method] = thread = threading.get_ident()
-    if method.__globals__[namespaces.KEY].is_first() and not _copies_of(method):
-        return method
-    if thread not in (copies := _forward(method)).by_thread:
-        copies.by_thread[thread] = _copy(copies.latest, (*[cell.on(thread) for cell in copies.cells],))
-    return copies.by_thread[thread]
-
-
 def bind(slots: list[tuple[bytes, Slot, Any]], method_for: Callable[[bytes], FunctionType | None]) -> None:
-    """Call it with the lock held."""
-    own, thread = bindings.get(), threading.get_ident()
+    """For the command that is being unpickled. Call it with the lock held."""
+    own, is_in_place = transactions.unpickling(), transactions.writes_in_place()
     for uid, slot, value in slots:
         if (method := method_for(uid)) is None:
             continue
-        if own is None:
-            write(current(method), slot, value)
-        elif len(decoders) == 1:
-            own[method] = method.__globals__[namespaces.KEY].first_thread = thread
-            undo_log.setdefault(_IN_PLACE, []).append((own, method, slot, write(method, slot, value)))
-        elif (draft := own.get(_Draft) or _Draft(own)).takes(function := claim(method, own), slot, value):
-            draft.write(_forward(method).by_thread[thread], slot, value)
+        namespace = method.__globals__[namespaces.KEY]
+        is_assigned = type(slot) is int and method.__code__.co_freevars[slot] in namespace.assigned
+        if is_in_place:
+            namespace.first_stream = 0
+            undo_log.setdefault(_IN_PLACE, []).append((method, slot, write(method, slot, value)))
+        elif (
+            _existing(method, slot)
+            or _needs_draft(slot, read(template_of(method), slot), value)
+            or (is_assigned and not namespace.is_first())
+        ):
+            _usage(own).write(variable := variable_at(method, slot), value)
+            variable.is_assigned |= is_assigned
+            continue
         else:
-            write(function, slot, value)
+            write(template_of(method), slot, value)
+        if is_assigned:
+            own[id(cells_of(method)[slot])] = None  # type: ignore[index]
+
+
+def bind_if_missing(method: FunctionType, slot: Slot, value: Any) -> None:
+    """Outside any command's variables. Call it with the lock held."""
+    if variable := _existing(method, slot):
+        variable.fill_if_empty(value)
+    elif read(template := template_of(method), slot) is (None if isinstance(slot, str) else Empty):
+        write(template, slot, value)
+
+
+def fill_method(method: FunctionType, fixed: functions.Captured) -> None:
+    """Sets what is no variable, which no command's failure undoes. Call it with the lock held."""
+    values, cells, attributes, _ = fixed
+    dict.update(method.__globals__, values)
+    functions.fill(template := template_of(method), ({}, cells, attributes, None))
+    if forwarder := _forwarder_of(method):
+        method.__dict__ = {"__wrapped__": template} | vars(template)
+        for slot in DEFAULTS:
+            if slot in (attributes or ()):
+                forwarder.defaults.pop(slot, None)
+
+
+def shared_cell(method: FunctionType, index: int) -> CellType:
+    """For a command's function that assigns the cell, or reads what a method assigns."""
+    with lock:
+        if transactions.writes_in_place():
+            undo_log.setdefault(_IN_PLACE, [])  # It stays in place, whatever stream opens.
+            transactions.unpickling()[id(cells_of(method)[index])] = None
+        else:
+            variable = variable_at(method, index)
+            variable.is_assigned = True
+        method.__globals__[namespaces.KEY].assigned.add(method.__code__.co_freevars[index])
+        return cells_of(method)[index]
 
 
 def fill_sharing(function: FunctionType, captured: functions.Captured) -> None:
     """`functions.fill`, for a command's function that may have been built with a method's cells."""
-    own: Any = bindings.get()
+    values, cells, attributes, also = captured
     with lock:
-        if len(decoders) == 1:
-            written = [(own, function, slot, read(function, slot)) for slot in range(len(captured[1]))]
-            if written:
-                undo_log.setdefault(_IN_PLACE, []).extend(written)
-        elif captured[1]:
-            (draft := own.get(_Draft) or _Draft(own)).functions.append(function)
-            for slot, value in enumerate(captured[1]):
-                if value is not Empty and draft.takes(function, slot, value):
-                    draft.write(function, slot, value)
-            set_closure(function, draft.closure_for(function))
-        functions.fill(function, captured)
+        if transactions.writes_in_place():
+            written = [(function, slot, read(function, slot)) for slot in range(len(cells))]
+            undo_log.setdefault(_IN_PLACE, []).extend(written)
+            return functions.fill(function, captured)
+        variables = [by_home.get(id(cell)) for cell in cells_of(function)]
+        nested = [*_compat.nested_code(function.__code__)][1:]
+        for name, variable, value in zip(function.__code__.co_freevars, variables, cells, strict=True):
+            if variable:
+                variable.may_escape |= any(name in code.co_freevars for code in nested)
+                _usage(transactions.unpickling()).write(variable, value)
+        others = [Empty if variable else value for variable, value in zip(variables, cells, strict=True)]
+        functions.fill(function, (values, others, attributes, also))
+        forward_if_needed(function)

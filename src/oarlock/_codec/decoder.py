@@ -8,19 +8,20 @@ from __future__ import annotations
 import contextlib
 import marshal
 import pickle
-from collections.abc import Callable
-from functools import partial
+import threading
+from collections.abc import Callable, Coroutine
+from functools import cached_property, partial
 from types import CoroutineType
-from typing import Any
+from typing import Any, NoReturn
 
-from oarlock._codec import classes, functions, methods, namespaces, transactions
+from oarlock._codec import classes, functions, methods, transactions
 from oarlock._codec.arrays import view_array
 from oarlock._codec.blocks import Progress, load
 from oarlock._codec.classes import ClassRecord
 from oarlock._codec.flat import unflatten
 from oarlock._codec.names import known_places, look_up
 from oarlock._codec.pickler import enum_member
-from oarlock._codec.transactions import Bindings, bindings
+from oarlock._codec.transactions import DRAFT, Bindings, running
 from oarlock._native import call_in_turn, call_positional
 
 POSITIONAL, FLAT, PICKLE, BLOCK = range(4)
@@ -36,6 +37,9 @@ _IMPORT_REMEDY = (
 _SCRIPT_REMEDY = (
     "That object travels only by name, as a function under functools.cache does, and workers do not run the "
     "controller's script. Move it to a module that they can import.\n"
+)
+_STALE_NOTE = (
+    "This worker could not load the changes to a class that a command for other ranks, or a scatter, names."
 )
 
 
@@ -63,16 +67,34 @@ class _Classes(dict[bytes, type]):
         self.records: dict[bytes, tuple[ClassRecord, type | None]] = {}
 
     def __missing__(self, uid: bytes) -> type:
+        cls = self[uid] = self.refresh(uid)
+        self.records[uid][0].use()
+        return cls
+
+    def refresh(self, uid: bytes) -> type:
+        """The class, for a command that need not be one of this worker's."""
         record, _ = self.records[uid]
         for needed in record.family():
             needed.materialize()
-        cls = self[uid] = record.materialize()
-        self.records[uid] = record, cls
+        self.records[uid] = record, (cls := record.materialize())
         return cls
 
 
 class Unavailable:
-    """In a method's global, stands for a ref to a result that this worker does not hold."""
+    """In a method's variable, stands for a ref to a result that this worker does not hold."""
+
+    def _refuse(self, *_: object) -> NoReturn:
+        raise ValueError(
+            "a method used a Ref whose result this worker does not hold, or whose command failed"
+        )
+
+    __repr__ = __format__ = __bool__ = __eq__ = __call__ = __len__ = __getitem__ = _refuse
+    __hash__ = object.__hash__
+
+    def __getattr__(self, name: str) -> NoReturn:
+        if name.startswith("__"):
+            raise AttributeError(name)
+        self._refuse()
 
 
 def release_classes() -> None:
@@ -98,35 +120,69 @@ class Decoder:
         self._seeds = seeds(self._definitions, self._classes.__getitem__, resolve)
         transactions.add_stream(self)
         tables = known_places, look_up, self._definitions, resolve, before_call
-        self._call_positional, self.call_in_turn = (
+        self._call_positional, self._call_in_turn = (
             partial(each, *tables) for each in (call_positional, call_in_turn)
         )
 
+    @cached_property
+    def _stream(self) -> int:
+        """First read by the thread that runs the stream's commands."""
+        transactions.threads[stream := transactions.calling_stream()] = threading.get_ident()
+        return stream
+
     def define(self, block: Any) -> None:
-        definitions, exports, variables, dropped = load(block)
+        definitions, exports, first_values, variables, dropped = load(block)
         for key in dropped:
             for table in (self._definitions, self._definitions.blocks, self._classes, self._classes.records):
                 table.pop(key, None)
         self._definitions.blocks.update(definitions)
-        records = classes.receive(exports)
-        for record in records:
-            self._classes.records[record.uid] = record, record.existing()
-        if records:
+        if exports:
+            self._update(exports, first_values)
+        for uids, values in variables:
+            self._bind(uids, values)
+
+    def _update(self, exports: list[classes.Export], first_values: list[bytes]) -> None:
+        """Now and not at the first use, because existing objects must see the changes.
+
+        After an error, the command that follows tries again, as `_bind` does where that command does not go.
+        """
+        with classes.registry.lock:
+            records = classes.receive(exports)
+            for record in records:
+                self._classes.records[record.uid] = record, record.existing()
             self._classes.clear()
-        # Now and not at the first use, because existing objects must see the changes.
+            built = []  # Nothing else holds the new methods yet.
+            with classes.held_back(records):
+                for each in first_values:
+                    with contextlib.suppress(Exception):
+                        built.append(load(each, self._on_progress))
+            for record in records:
+                with contextlib.suppress(Exception):
+                    self._classes.refresh(record.uid)
+
+    def _bind(self, uids: dict[bytes, bool], block: bytes) -> None:
+        """`uids` tells which classes have variables. Raises if objects here may be left with an old class.
+
+        A worker need not be able to load a class that it never uses.
+        """
+        records, failure = [self._classes.records[uid][0] for uid in uids], ""
+        own = running[self._stream] = {DRAFT: None}
+        try:
+            load(
+                block,
+                self._on_progress,
+                seeds(self._definitions, self._classes.refresh, self._resolve_if_held),
+            )
+            transactions.commit(own)
+        except BaseException as error:
+            if any(each.is_used for record in records for each in record.family()):
+                error.add_note(_STALE_NOTE)
+                raise
+            failure = f"{type(error).__name__}: {error}"
+        finally:
+            transactions.end(self._stream, own)
         for record in records:
-            with contextlib.suppress(Exception):
-                self._classes[record.uid]
-        for each in variables:
-            own: Bindings = {}
-            token = bindings.set(own)
-            try:
-                load(each, None, seeds(self._definitions, self._classes.__getitem__, self._resolve_if_held))
-                transactions.commit(own)
-            except Exception:
-                transactions.abort()
-            bindings.reset(token)
-            own.clear()
+            record.failure = failure if uids[record.uid] else ""
 
     def _resolve_if_held(self, key: int) -> Any:
         try:
@@ -138,38 +194,55 @@ class Decoder:
         return functions.build(self._definitions, name, {}, 0, ()) if isinstance(name, int) else look_up(name)
 
     def call(self, form: int, payload: Any) -> Any:
+        return self._run(self._call, form, payload)
+
+    def call_in_turn(self, *arguments: Any) -> Any:
+        """Takes those of the native function that follow the bindings."""
+        return self._run(self._call_in_turn, *arguments)
+
+    def _run(self, command: Callable[..., Any], *arguments: Any) -> Any:
+        own: Bindings = {}
+        running[self._stream] = own
+        try:
+            result = command(own, *arguments)
+        except BaseException:
+            transactions.end(self._stream, own)
+            raise
+        if type(result) is CoroutineType:
+            return self._run_to_end(own, result)
+        transactions.end(self._stream, own)
+        return result
+
+    async def _run_to_end(self, own: Bindings, coroutine: Coroutine[Any, Any, Any]) -> Any:
+        try:
+            return await coroutine
+        finally:
+            transactions.end(self._stream, own)
+
+    def _call(self, own: Bindings, form: int, payload: Any) -> Any:
         if form == POSITIONAL:
             return self._call_positional(payload, self.on_call)
         if form == FLAT:
             name, flat, kwargs = marshal.loads(payload)
             function, resolve = self._function(name), self._resolve
             args = [resolve(arg[0]) if type(arg) is tuple else unflatten(arg, payload) for arg in flat]
-            self._before_call()
-            if self.on_call:
-                self.on_call(function)
-            return function(*args, **kwargs)
-        own: Bindings = {}
-        token = bindings.set(own)
-        try:
+        else:
+            own[DRAFT] = None
             if form == PICKLE:
                 function, args, kwargs = pickle.loads(payload, buffers=self._seeds)
             else:
                 function, args, kwargs = load(payload, self._on_progress, self._seeds)
-            if own:
-                transactions.commit(own)
-            self._before_call()
-            if self.on_call:
-                self.on_call(function)
-            result = function(*args, **kwargs)
-            return (
-                namespaces.run_with(own.copy(), result) if own and type(result) is CoroutineType else result
-            )
-        except BaseException:
-            transactions.abort()
-            raise
-        finally:
-            bindings.reset(token)
-            own.clear()
+            transactions.commit(own)
+        self._before_call()
+        if self.on_call:
+            self.on_call(function)
+        return function(*args, **kwargs)
+
+
+_RUNNERS = [
+    each.__code__
+    for each in (Decoder.call, Decoder.call_in_turn, Decoder._run, Decoder._run_to_end, Decoder._call)
+]
 
 
 def remedy_for(error: BaseException) -> str:
@@ -179,10 +252,14 @@ def remedy_for(error: BaseException) -> str:
         frames = frames.tb_next
     if not frames or not _is_codec(frames.tb_frame.f_globals):
         return ""
-    if frames.tb_frame.f_code is Decoder.call.__code__ and frames.tb_next:
-        callee = frames.tb_next.tb_frame
-        if not _is_codec(callee.f_globals) and not callee.f_code.co_filename.startswith("<frozen importlib"):
-            return ""
+    while frames and frames.tb_frame.f_code in _RUNNERS:
+        frames = frames.tb_next
+    if (
+        frames
+        and not _is_codec((callee := frames.tb_frame).f_globals)
+        and not callee.f_code.co_filename.startswith("<frozen importlib")
+    ):
+        return ""
     if isinstance(error, ImportError):
         return _IMPORT_REMEDY
     return _SCRIPT_REMEDY if isinstance(error, AttributeError) and "'__main__'" in str(error) else ""

@@ -3,8 +3,9 @@
 Something counts as sent only once its command has been issued, so no thread can overtake a definition.
 Threads may send the same thing twice, which does no harm.
 
-The tables are bounded. The workers drop a function's definition once no table or call in progress holds it.
-They drop a class only when it has died here, so the state that they keep in it never depends on a cache.
+The tables are bounded, and keep alive no class that may hold refs. The workers drop a function's definition
+once no table or call in progress holds it. They drop a class only when it has died here, so the state that
+they keep in it never depends on a cache.
 """
 
 from __future__ import annotations
@@ -14,7 +15,7 @@ import itertools
 import sys
 import weakref
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from types import FunctionType
 from typing import Any
 
@@ -22,17 +23,16 @@ from oarlock import _compat
 from oarlock._codec import functions, methods
 from oarlock._codec.blocks import Block
 from oarlock._codec.classes import Export, registry
+from oarlock._codec.constants import PICKLE_HOOKS
 from oarlock._codec.identity import WeakIdentityMap
 from oarlock._codec.names import head_of
-from oarlock._codec.pickler import is_ordinary
+from oarlock._codec.pickler import Call, is_ordinary
 from oarlock._codec.snapshots import Snapshot, UidPickler, family_of, joined
 from oarlock._codec.values import Serialized
 from oarlock._native import is_unchanged, make_guard
 
 MAX_ENTRIES, MAX_BYTES = 1024, 16 << 20
 """Of functions and classes together. Beyond either, the tables start afresh."""
-_PICKLE_HOOKS = {"__reduce__", "__reduce_ex__", "__getstate__", "__getnewargs__", "__getnewargs_ex__"}
-_PICKLE_HOOKS |= {"__slots__", "__getattribute__", "__getattr__", "__class__"}
 
 
 class _Pin(bytearray):
@@ -82,22 +82,28 @@ class SentClass:
         self.handles = [handle for each in family for handle in each.handles]
         self.variables = methods.Variables((each.record, one) for each in family for one in each.methods)
         self.guard = joined([each.guard for each in family])
+        self.abc_token = min(each.abc_token for each in family)
         self.with_data = [each for each in family if each.has_data]
         """It is current while the guard holds and these are."""
         self.data_bytes = sum(each.size_bytes for each in self.with_data)
         """About how much it takes to pickle to find that out."""
-        self.is_counted = False
+        self.constants = {key: place for each in family for key, place in each.constants.items()}
+        self.is_used = self.is_confirmed = False
+        """Confirmed: workers that cannot load it have been asked to say so."""
         self.is_ordinary = is_ordinary(self.cls)
         """Whether its instances are left to pickle itself."""
         own = [each.cls for each in family]
         self.is_only_a_dict = self.is_ordinary and all(
-            any(each is one for one in own) and _PICKLE_HOOKS.isdisjoint(vars(each))
+            any(each is one for one in own) and PICKLE_HOOKS.isdisjoint(vars(each))
             for each in self.cls.__mro__[:-1]
         )
         """Whether those rules come down to an instance's class and `__dict__`, while the guard holds."""
         base = getattr(sys.modules.get("torch.nn"), "Module", None)
         self.is_torch_module = any(base in each.cls.__mro__ for each in family)
         """Whether it is or needs a `torch.nn.Module`."""
+        is_local = any("<locals>" in method.__qualname__ for _, method, _ in self.variables.slots)
+        self.cycle = self if is_local or self.handles else None
+        """If the class may hold refs, only this keeps the entry, so that one collection frees both."""
 
 
 class Definitions:
@@ -106,11 +112,10 @@ class Definitions:
         self.functions: dict[tuple[int, int, str], SentFunction] = {}
         self.bare: dict[int, tuple[_Pin, list[Any]]] = {}
         """By the id of the code: the pin and guard of a function that captures nothing."""
-        self.classes: dict[int, SentClass] = {}
-        """By the id of the class."""
-        self.methods: dict[int, tuple[FunctionType, type, str]] = {}
-        """By id, the methods of those classes, and their names there."""
-        self._snapshots: dict[int, Snapshot] = {}
+        self.classes: dict[int, weakref.ref[SentClass]] = {}
+        """By the id of the class. An entry that is not in `_kept` lasts until the collector finds it."""
+        self._kept: dict[int, SentClass] = {}
+        self._snapshots: dict[int, weakref.ref[Snapshot]] = {}
         self.class_changes = 0
         self._serials: WeakIdentityMap[int] = WeakIdentityMap()
         """The latest update that has been sent of each class."""
@@ -149,35 +154,76 @@ class Definitions:
         self.functions[key] = sent
         return sent
 
+    def sent_class(self, cls: type) -> SentClass | None:
+        return entry() if (entry := self.classes.get(id(cls))) else None
+
+    def _snapshot(self, cls: type) -> Snapshot | None:
+        return entry() if (entry := self._snapshots.get(id(cls))) else None
+
+    def _due(self, snapshots: Iterable[Snapshot]) -> dict[Snapshot, int]:
+        """Those that the workers lack, each with the latest update that they have."""
+        sent = [(each, self._serials.get(each.cls) or -1) for each in snapshots]
+        return {each: serial for each, serial in sent if serial < each.serial}
+
     def send_class(self, cls: type) -> SentClass:
         """Sends whatever the workers lack of the class, and of the classes that it needs."""
         with registry.lock:
-            family = family_of(cls, self._snapshots)
-            sent = [(each, self._serials.get(each.cls) or -1) for each in family]
-            due = [(each, serial) for each, serial in sent if serial < each.serial]
-            exports = [each.record.export(serial) for each, serial in due]
+            family = family_of(cls, self._snapshot)
+            due = self._due(family)
+            handles: list[Any] = []
+            first_values = self._first_values(due, handles)
+            exports = [each.record.export(serial) for each, serial in due.items()]
         if new := [each for each in family if id(each.cls) not in self._snapshots]:
             self._make_room(sum(each.size_bytes for each in new))
         if due:
-            self.send(exports=exports, handles=[handle for each, _ in due for handle in each.handles])
-        for each, serial in due:
+            handles += [handle for each in due for handle in each.handles]
+            self.send(exports=exports, first_values=first_values, handles=handles)
+        for each, serial in due.items():
             self._serials.set(each.cls, each.serial)
             if serial < 0:
                 self._drop_with(each.cls, each.record.uid)
-        self._snapshots.update({id(each.cls): each for each in family})
-        for owner in [each.cls for each in reversed(family)]:
-            for name, method in methods.methods_in(owner):
-                self.methods[id(method)] = method, *(methods.known_owner(method) or (owner, name))
+        self._snapshots.update({id(each.cls): weakref.ref(each) for each in family})
         self.bare.clear()  # One of them may now be a method.
-        result = self.classes[id(cls)] = SentClass(family)
+        self.classes[id(cls)] = weakref.ref(result := SentClass(family))
+        self._kept[id(cls)] = result
+        if result.cycle:
+            self._kept.pop(id(cls), None)
         self.class_changes += 1
         return result
+
+    def _first_values(self, due: dict[Snapshot, int], handles: list[Any]) -> list[bytes]:
+        """Another thread may call a new method as soon as it is in its class, so its variables must be there.
+
+        Returns pickles that build such methods and fill in what is missing. It adds what those need to `due`
+        and `handles`.
+        """
+        built = [block for each, serial in due.items() if (block := each.pickled_methods(serial))]
+        values, remaining = list[bytes](), list(due) if built else []
+        while remaining:
+            variables = methods.Variables((each.record, one) for each in remaining for one in each.methods)
+            captured, pickler = variables.capture(), UidPickler()
+            named = [each.cls for each in remaining], captured and Call(methods.bind_missing, captured)
+            values.append(Block(pickler.write(named)).whole())
+            handles += pickler.handles
+            known = {id(each.cls): each for each in due}
+            found = [
+                each
+                for cls in pickler.classes
+                if id(cls) not in known
+                for each in family_of(cls, self._snapshot)
+            ]
+            more = self._due({id(each.cls): each for each in found if id(each.cls) not in known}.values())
+            built += [block for each, serial in more.items() if (block := each.pickled_methods(serial))]
+            due |= more
+            remaining = list(more)
+        return built + values[::-1]
 
     def send(
         self,
         definitions: dict[int, bytes] | None = None,
         exports: Sequence[Export] = (),
-        variables: Sequence[bytes] = (),
+        first_values: Sequence[bytes] = (),
+        variables: Sequence[tuple[dict[bytes, bool], bytes]] = (),
         handles: Sequence[Any] = (),
     ) -> None:
         """`handles` are those that the workers will resolve as they read it."""
@@ -186,19 +232,12 @@ class Definitions:
             while True:
                 dropped.append(self._dropped.popleft())
         try:
-            payload = Serialized((definitions or {}, exports, variables, dropped))
+            payload = Serialized((definitions or {}, exports, first_values, variables, dropped))
             payload.handles = list(handles)
             self._define(payload)
         except BaseException:
             self._dropped += dropped
             raise
-
-    def count_captured(self, classes: list[SentClass], size_bytes: int) -> None:
-        """Counts a call's size against the tables if they now keep alive the closures of its classes."""
-        if new := [each for each in classes if each.variables.slots and not each.is_counted]:
-            for each in new:
-                each.is_counted = True
-            self._make_room(size_bytes)
 
     def _drop_with(self, owner: object, key: int | bytes) -> None:
         dropped, watchers = self._dropped, self._watchers
@@ -211,9 +250,9 @@ class Definitions:
 
     def _make_room(self, size_bytes: int) -> None:
         self._size_bytes += size_bytes
-        entries = len(self.functions) + len(self._snapshots) + len(self.methods) // 16
+        entries = len(self.functions) + len(self._snapshots)
         if entries >= MAX_ENTRIES or self._size_bytes > MAX_BYTES:
-            for table in (self.functions, self.bare, self.classes, self.methods, self._snapshots):
+            for table in (self.functions, self.bare, self.classes, self._kept, self._snapshots):
                 table.clear()
             self._size_bytes = 0
 

@@ -11,16 +11,16 @@ import copyreg
 import enum
 import functools
 import marshal
-import operator
 import pickle
+from abc import get_cache_token
 from collections.abc import Callable, Sequence
 from types import FunctionType, ModuleType
-from typing import Any, ClassVar, NoReturn
+from typing import Any, NoReturn
 
 import numpy as np
 
 from oarlock import _compat
-from oarlock._codec import closures, compiled, functions, methods
+from oarlock._codec import classes, closures, compiled, constants, functions, methods
 from oarlock._codec.arrays import bundled
 from oarlock._codec.blocks import Block, Body, Progress
 from oarlock._codec.decoder import BLOCK, FLAT, PICKLE, POSITIONAL, seeds
@@ -64,6 +64,7 @@ class _CallPickler(Pickler):
     __slots__ = (
         "_sent",
         "classes",
+        "constants",
         "functions",
         "has_variables",
         "methods_alone",
@@ -85,6 +86,8 @@ class _CallPickler(Pickler):
         self.functions: list[FunctionType] = []
         self.classes: list[SentClass] = []
         self.shared: Shared | None = None
+        self.constants: dict[int, tuple[Any, constants.Place]] | None = None
+        """By id, the objects that are also in its classes' data."""
         self.has_variables = self.named_a_method = self.methods_alone = False
         self.text.clear()
         if self.buffers:
@@ -105,7 +108,9 @@ class _CallPickler(Pickler):
         if issubclass(kind, type):
             if value.__module__ == "__main__":
                 return self.reduce_class(value)
-        elif sent := self._sent.classes.get(id(kind)):
+        elif self.constants and (constant := self.constants.get(id(value))):
+            return constants.reduce_constant(*constant)
+        elif (entry := self._sent.classes.get(id(kind))) and (sent := entry()):
             if sent.is_only_a_dict and is_unchanged(sent.guard, None) and kind not in copyreg.dispatch_table:
                 return _NEW, (kind,), value.__dict__ or None  # Pickle takes a microsecond to find that out.
             if sent.is_ordinary:
@@ -120,13 +125,14 @@ class _CallPickler(Pickler):
         return super().reducer_override(value)
 
     def reduce_function(self, function: FunctionType) -> Any:
-        known = self._sent.methods.get(id(function))
-        if known and not self.methods_alone and methods.is_method(*known):
-            return self.reduce_class(known[1], known[2])
+        if (known := methods.known_owner(function)) and self._brings(known[0]):
+            return self.reduce_class(*known)
+        if function.__code__ is functions.DISPATCHING_CODE:
+            return functions.reduce_dispatching(function)
         key = id(function.__code__), id(function.__globals__), function.__qualname__
         sent = self._sent.functions.get(key)
         is_unsure = sent is None or sent.may_be_method
-        if is_unsure and not self.methods_alone and (owner := methods.find_owner(function)):
+        if is_unsure and (owner := methods.find_owner(function)) and self._brings(owner[0]):
             return self.reduce_class(*owner)
         if sent is None or not (is_unchanged(sent.guard, function) or sent.serves(function)):
             sent = self._sent.send_function(function, key)
@@ -138,12 +144,16 @@ class _CallPickler(Pickler):
         fill = closures.fill_sharing if self.shared and self.shared[1] else functions.fill
         return functions.build, arguments, captured, None, None, fill
 
+    def _brings(self, cls: type) -> bool:
+        """Whether a method takes its class along. It must if objects on the workers may rely on that."""
+        return not self.methods_alone or (record := classes.record_of(cls)).is_used or not record.is_original
+
     def reduce_class(self, cls: type, method: str = "") -> Any:
         """The class, or its method of that name."""
         if method:
             self.named_a_method = True
-        sent = self._sent.classes.get(id(cls))
-        if not (sent and is_unchanged(sent.guard, None)) or (
+        sent = self._sent.sent_class(cls)
+        if not (sent and sent.abc_token == get_cache_token() and is_unchanged(sent.guard, None)) or (
             sent.with_data and not all(each.is_current() for each in sent.with_data)
         ):
             sent = self._sent.send_class(cls)
@@ -151,12 +161,16 @@ class _CallPickler(Pickler):
         self.classes.append(sent)
         if sent.handles:
             self.handles += sent.handles
-        find = (methods.method_of, (_CLASS_FOR, sent.uid, method)) if method else (_CLASS_FOR, (sent.uid,))
+        find: Any = (
+            (methods.method_of, (_CLASS_FOR, sent.uid, method)) if method else (_CLASS_FOR, (sent.uid,))
+        )
         if not (variables := sent.variables).namespaces:
             return find
-        self.has_variables = True
+        self.has_variables, captured = True, variables.capture()
+        if method and (attributes := methods.attributes_if_only_held(cls, method)) is not None:
+            return *find, (captured, attributes), None, None, methods.bind_with_attributes
         # As its state, the variables are in place before any instance is unpickled.
-        return find[0], find[1], variables.capture(), None, None, methods.bind
+        return find[0], find[1], captured, None, None, methods.bind
 
     def pickle(self, value: Any) -> None:
         """A function's meaning can depend on the classes beside it. If so, it goes round again."""
@@ -168,17 +182,23 @@ class _CallPickler(Pickler):
         except (TypeError, pickle.PicklingError):
             if not self.named_a_method:
                 raise
-            # Such as a static method of a class that holds the session.
+            # Such as a static method of a class that holds the session, and that no command has used.
             self._again(value, methods_alone := True)
-        if self.classes and self.functions:
-            if class_changes != self._sent.class_changes:
-                self._again(value, methods_alone)
-            if (
-                self.has_variables
-                and self._may_share()
-                and (shared := find_shared(self.functions, self.classes))
-            ):
-                self._again(value, methods_alone, shared)
+        if not self.classes:
+            return
+        if self.functions and class_changes != self._sent.class_changes:
+            self._again(value, methods_alone)
+        may_share = self.functions and self.has_variables and self._may_share()
+        shared = find_shared(self.functions, self.classes) if may_share else None
+        held: dict[int, Any] = {}
+        for sent in self.classes:
+            if not sent.is_used:
+                sent.family[0].record.use()
+                sent.is_used = True
+            if sent.constants:
+                held |= sent.constants
+        if shared or (held and not held.keys().isdisjoint(_compat.pickled_ids(self))):
+            self._again(value, methods_alone, shared, held)
 
     def _may_share(self) -> bool:
         for each in self.classes:
@@ -189,10 +209,10 @@ class _CallPickler(Pickler):
                 return True
         return compiled.is_torch_used()
 
-    def _again(self, value: Any, methods_alone: bool, shared: Shared | None = None) -> None:
+    def _again(self, value: Any, methods_alone: bool, shared: Shared | None = None, held: Any = None) -> None:
         self.reset()
         scope: Any = Call(shared_scope, shared) if shared else {}
-        self.methods_alone, self.shared, self.scope = methods_alone, shared, scope
+        self.methods_alone, self.shared, self.scope, self.constants = methods_alone, shared, scope, held
         self.dump(value)
 
 
@@ -207,13 +227,20 @@ class _QuickCallPickler(_CallPickler):
             raise NotQuick
 
     def reduce_class(self, cls: type, method: str = "") -> Any:
-        sent = self._sent.classes.get(id(cls))
+        sent = self._sent.sent_class(cls)
         if not sent or sent.data_bytes >= _QUICK_BYTES or not is_unchanged(sent.guard, None):
             raise NotQuick
         return super().reduce_class(cls, method)
 
 
-class _CanonicalUidPickler(Canonical, UidPickler):
+class _SharePickler(UidPickler):
+    """For a value whose classes' variables go ahead of it."""
+
+    def reduce_class(self, cls: type) -> Any:
+        return classes.class_to_use, super().reduce_class(cls)[1]
+
+
+class _CanonicalSharePickler(Canonical, _SharePickler):
     pass
 
 
@@ -223,9 +250,6 @@ class Encoder:
     That command must wait for the payload's `handles`, of which some workers may hold nothing.
     """
 
-    _latest_broadcast: ClassVar[list[object]] = [None]
-    """The id of the one encoder whose `_broadcast` holds, since streams overwrite each other's variables."""
-
     def __init__(self, define: Callable[[Serialized], None], inline_bytes: int) -> None:
         self._sent = Definitions(define)
         tables = known_names, self._sent.bare, BY_VALUE_MODULES
@@ -233,8 +257,6 @@ class Encoder:
         """Takes the rest of the arguments of `marshal_positional`."""
         self._idle: tuple[list[_CallPickler], list[_CallPickler]] = [], []
         """Ordinary picklers, and quick ones."""
-        self._broadcast: dict[bytes, list[Any]] = {}
-        """By class, the values of its variables, if they are constants and all workers have them."""
 
     def encode(
         self,
@@ -256,7 +278,7 @@ class Encoder:
         elif is_function:
             # Only a guess, which spares most other calls the closer look.
             if not fn.__closure__ and (not args or isinstance(args[-1], _SIMPLE)):
-                sent = None if id(fn) in self._sent.methods else self._sent.captures_nothing(fn)
+                sent = None if methods.known_owner(fn) else self._sent.captures_nothing(fn)
                 if sent and (encoded := self._flatten(sent.number, args, kwargs, sent, limit_bytes)):
                     return encoded
         elif not callable(fn) and not isinstance(fn, Handle):
@@ -267,17 +289,13 @@ class Encoder:
             pickler = (_QuickCallPickler if is_quick else _CallPickler)(self._sent)
         try:
             pickler.pickle((fn, args, kwargs))
-            if pickler.classes:
-                if not everyone:
-                    also = pickler.shared and shared_globals(pickler.functions, pickler.shared)
-                    self._send_variables(pickler.classes, also)
-                else:
-                    self._latest_broadcast[0] = None
+            if pickler.classes and not everyone:
+                also = pickler.shared and shared_globals(pickler.functions, pickler.shared)
+                self._send_variables(pickler.classes, also)
             text = pickler.text
             if not pickler.buffers and len(text) == 1 and len(whole := _PREFIX + text[0]) <= limit_bytes:
                 return PICKLE, whole, pickler.handles, pickler.pins
             block = Serialized.of(pickler.written(), pickler.handles)
-            self._sent.count_captured(pickler.classes, block.size_bytes)
             return BLOCK, block, pickler.handles, pickler.pins
         finally:
             pickler.reset()
@@ -287,7 +305,7 @@ class Encoder:
         self, name: str | int, args: tuple[Any, ...], kwargs: dict[str, Any], pin: object, limit_bytes: int
     ) -> Encoded | None:
         """For a function that is only a name or a definition. None unless the arguments are simple."""
-        if kwargs and not all(map(is_plain, kwargs.values())):
+        if kwargs and not all(map(is_plain, (*kwargs, *kwargs.values()))):
             return None
         refs = []
         tail: list[Any] = []
@@ -315,7 +333,7 @@ class Encoder:
 
     def serialize(self, value: Any, canonical: bool = False) -> Serialized:
         """A value for `load` on some of the workers, in a command that is issued after this returns."""
-        pickler = _CanonicalUidPickler() if canonical else UidPickler()
+        pickler = _CanonicalSharePickler() if canonical else _SharePickler()
         serialized = Serialized.of(pickler.write(bundled(value)), pickler.handles, canonical)
         if pickler.classes:
             named = _CallPickler(self._sent)
@@ -325,32 +343,16 @@ class Encoder:
             serialized.pins = named.pins
         return serialized
 
-    def _send_variables(self, classes: list[SentClass], also: methods.Values | None = None) -> None:
-        """Gives all workers the variables that a command captures for only some: its classes', and `also`."""
-        constants, due = {}, []
-        known = self._broadcast if self._latest_broadcast[0] == id(self) else {}
-        for sent in classes:
-            if (captured := sent.variables.capture()) is None:
-                continue
-            values = _flat_values(captured)
-            if not sent.variables.assigned and all(map(_is_constant, values)):
-                before, constants[sent.uid] = known.get(sent.uid, []), values
-                if len(before) == len(values) and all(map(operator.is_, before, values)):
-                    continue
-            due.append(sent.cls)
-        if due or also:
+    def _send_variables(self, named: list[SentClass], also: methods.Values | None = None) -> None:
+        """Gives all workers the variables that a command captures for only some: its classes', and `also`.
+
+        They go every time, since a stream that runs late may have replaced those that were sent before.
+        """
+        has_variables = {sent.uid: bool(sent.variables.capture()) for sent in named}
+        if due := [sent for sent in named if also or has_variables[sent.uid] or not sent.is_confirmed]:
             pickler = _CallPickler(self._sent)
-            pickler.pickle(([sent.cls for sent in classes], Call(methods.bind, None, also)) if also else due)
-            self._sent.send(variables=[Block(pickler.written()).whole()], handles=pickler.handles)
-            self._broadcast = constants  # Only these, since classes can share variables.
-            self._latest_broadcast[0] = id(self)
-
-
-def _flat_values(variables: methods.Values) -> list[Any]:
-    by_namespace, by_slot, _ = variables
-    flat = [each for others, values in by_namespace for each in (others, *values.values())]
-    return flat + [value for _, _, value in by_slot]
-
-
-def _is_constant(value: Any) -> bool:
-    return is_plain(value) or isinstance(value, type) or name_of(value) is not None
+            pickler.pickle(([sent.cls for sent in due], also and Call(methods.bind, None, also)))
+            uids = {sent.uid: has_variables[sent.uid] for sent in due}
+            self._sent.send(variables=[(uids, Block(pickler.written()).whole())], handles=pickler.handles)
+        for sent in due:
+            sent.is_confirmed = True

@@ -7,6 +7,7 @@ or a closure's cell still do, through the pickle's *scope*: a dict from the send
 from __future__ import annotations
 
 import builtins
+import functools
 import marshal
 import operator
 import sys
@@ -33,6 +34,7 @@ _MODULE_GLOBALS = ("__name__", "__package__", "__path__", "__file__")
 _LABELS = ("__name__", "__qualname__", "__module__", "__doc__")
 _ATTRIBUTES = ("__defaults__", "__kwdefaults__", "__dict__")
 _MAX_CACHED = 4096
+DISPATCHING_CODE = functools.singledispatch(id).__code__  # type: ignore[attr-defined]
 labels_of = operator.attrgetter(*_LABELS)
 
 
@@ -138,13 +140,24 @@ class Definition:
         namespace = self.library_globals or self.module_globals
         self.parts: list[Any] = [code, namespace, bool(library), imports, load_module, attributes]
         """What `build` reads."""
+        self._holders = -1
+        """How many references the code has while no function does."""
+
+    def _count_holders(self) -> int:
+        return sum(map(sys.getrefcount, self._codes))
 
     def renew_if_compiled(self, own: dict[str, Any]) -> None:
-        """`build` calls it before the code runs with the globals `own`. In a namespace, it stays compiled."""
+        """`build` calls it before the code runs with the globals `own`. In a namespace, it stays compiled.
+
+        A function that an earlier command has left behind may yet be compiled, so it keeps its code too.
+        """
         uid = record.uid if (record := own.get(namespaces.KEY)) else None
-        if (uid is None or uid != self._namespace_uid) and compiled.has_seen(self._codes):
+        if uid is not None and uid == self._namespace_uid:
+            return
+        if self._count_holders() > self._holders or compiled.has_seen(self._codes):
             self.parts[0] = compiled.unseen_copy(self.code)
             self._codes = list(_compat.nested_code(self.parts[0]))
+            self._holders = self._count_holders()
         self._namespace_uid = uid
 
 
@@ -205,6 +218,16 @@ def reduce_method(method: Any) -> tuple[Any, ...]:
     if type(found) is type(method) and found.__func__ is function and found.__self__ is owner:
         return getattr, (owner, name)
     return type(method), (function, owner)
+
+
+def reduce_dispatching(function: Any) -> tuple[Any, ...]:
+    """For `singledispatch`, whose cache cannot be pickled."""
+    return functools.singledispatch, (function.__wrapped__,), dict(function.registry), None, None, _register
+
+
+def _register(function: Any, implementations: dict[type, Any]) -> None:
+    for kind, implementation in implementations.items():
+        function.register(kind, implementation)
 
 
 def reduce_descriptor(value: Any) -> tuple[Any, ...]:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 import threading
 import weakref
+from collections.abc import Callable, Iterator
 from typing import Any, Generic, TypeVar
 
 from oarlock import _compat
@@ -15,6 +16,16 @@ _V = TypeVar("_V")
 def new_uid() -> bytes:
     """Names one object in all processes."""
     return os.urandom(12)
+
+
+def all_classes() -> Iterator[Any]:
+    seen, remaining = set(), [object]
+    while remaining:
+        for cls in type.__subclasses__(remaining.pop()):
+            if id(cls) not in seen:
+                seen.add(id(cls))
+                remaining.append(cls)
+                yield cls
 
 
 class WeakIdentityMap(Generic[_V]):
@@ -37,7 +48,7 @@ class WeakIdentityMap(Generic[_V]):
 
 
 class _Sentinels:
-    """A bare `object()` has nothing but its identity, so it keeps that from one command to the next."""
+    """A bare `object()`, or a type's label, is known by its identity, so it keeps that between commands."""
 
     def __init__(self) -> None:
         self._lock = threading.RLock()
@@ -50,10 +61,10 @@ class _Sentinels:
         with self._lock:
             return self._uids.get(id(value)) or self._add(new_uid(), value)
 
-    def object_for(self, uid: bytes) -> object:
+    def object_for(self, uid: bytes, make: Callable[[], object]) -> object:
         with self._lock:
             if (value := self._objects.get(uid)) is None:
-                self._add(uid, value := object())
+                self._add(uid, value := make())
             return value
 
     def _add(self, uid: bytes, value: object) -> bytes:
@@ -69,9 +80,10 @@ class _Sentinels:
 _sentinels = _Sentinels()
 
 
-def reduce_sentinel(value: object) -> tuple[Any, ...]:
-    return _sentinel, (_sentinels.uid_of(value),)
+def reduce_unique(value: object, make: Callable[..., object] = object, *arguments: Any) -> tuple[Any, ...]:
+    """The receiver makes the object only if it does not have it yet."""
+    return _unique, (_sentinels.uid_of(value), make, *arguments)
 
 
-def _sentinel(uid: bytes) -> object:
-    return _sentinels.object_for(uid)
+def _unique(uid: bytes, make: Callable[..., object], *arguments: Any) -> object:
+    return _sentinels.object_for(uid, lambda: make(*arguments))

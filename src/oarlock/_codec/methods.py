@@ -8,7 +8,6 @@ one *namespace*, which is their dict of globals.
 from __future__ import annotations
 
 import builtins
-import contextvars
 import functools
 import marshal
 import sys
@@ -22,7 +21,7 @@ from oarlock._codec import closures, functions, namespaces
 from oarlock._codec.cells import DEFAULTS, known_cells, name_cells, read
 from oarlock._codec.classes import ClassRecord, registry
 from oarlock._codec.functions import code_info, contents_of
-from oarlock._codec.identity import WeakIdentityMap, new_uid
+from oarlock._codec.identity import WeakIdentityMap, all_classes, new_uid
 from oarlock._codec.names import load_module, name_of
 from oarlock._codec.namespaces import Namespace
 from oarlock._codec.transactions import Empty, lock
@@ -122,21 +121,21 @@ def build(
         record.assigned |= code_info(definition.code).assigned
     for name, value in early_globals.items():
         own.setdefault(name, value)
-    method = functions.build([definition], 0, {0: own, **known_cells(cells)}, 0, cells)
-    name_cells(method, cells)
-    _uids.set(method, uid)
-    # A later update may hold the same function, which must stay one function here.
-    method = registry.by_uid[class_uid].methods[uid] = _method_copies.setdefault(uid, method)
-    for copy in closures.every_copy(method):
-        if copy.__code__ != definition.code:  # As a notebook's `autoreload` replaces it.
-            copy.__code__ = definition.code
+    with lock:
+        method = functions.build([definition], 0, {0: own, **known_cells(cells)}, 0, cells)
+        name_cells(method, cells)
+        _uids.set(method, uid)
+        # A later update may hold the same function, which must stay one function here.
+        method = registry.by_uid[class_uid].methods[uid] = _method_copies.setdefault(uid, method)
+        if (template := closures.template_of(method)).__code__ != definition.code:
+            template.__code__ = definition.code  # As a notebook's `autoreload` replaces it.
+        closures.forward_if_needed(method)
     return method
 
 
 def fill(method: FunctionType, fixed: functions.Captured) -> None:
     with lock:
-        for copy in closures.every_copy(method):
-            contextvars.Context().run(functions.fill, copy, fixed)  # No command's failure undoes this.
+        closures.fill_method(method, fixed)
 
 
 class Variables:
@@ -212,31 +211,29 @@ def bind(_named: object, variables: Values) -> None:
     by_namespace, by_slot, _ = variables
     for others, values in by_namespace:
         uid, imports, undefined = _others_in(others)
-        if (record := _copies.get(uid)) and (namespace := record.copy) is not None:
-            if values:
-                record.bind(values)
-            import_into(namespace, imports, load_module)
+        if record := _copies.get(uid):
+            import_into(values, imports, load_module)
             for name in undefined:
-                namespace.pop(name, None)
+                values[name] = Empty
+            record.bind(values)
     if by_slot:
         with lock:
             closures.bind(by_slot, copy_of)
 
 
 def bind_missing(variables: Values) -> None:
-    """Like `bind`, but leaves alone the variables that other classes here already have."""
+    """Gives a value to each variable that has none here. They are not the command's own."""
     by_namespace, by_slot, _ = variables
     for others, values in by_namespace:
         uid, imports, _ = _others_in(others)
         if (namespace := globals_for(uid)) is not None:
             import_into(values, imports, load_module)
-            namespace.update({name: value for name, value in values.items() if name not in namespace})
-    by_slot = [
-        (uid, slot, value)
-        for uid, slot, value in by_slot
-        if (method := copy_of(uid)) and (isinstance(slot, str) or _read(method, slot) is Empty)
-    ]
-    contextvars.Context().run(bind, None, ([], by_slot, None))  # They are not the command's own.
+            for name, value in values.items():
+                namespace.setdefault(name, value)
+    with lock:
+        for uid, slot, value in by_slot:
+            if method := copy_of(uid):
+                closures.bind_if_missing(method, slot, value)
 
 
 def _unwrapped(attribute: Any) -> Any:
@@ -246,6 +243,21 @@ def _unwrapped(attribute: Any) -> Any:
 def method_of(class_for: Callable[[bytes], type], uid: bytes, name: str) -> Any:
     attribute = class_for(uid).__dict__[name]
     return attribute if type(attribute) is FunctionType else _unwrapped(attribute)
+
+
+def attributes_if_only_held(cls: type, name: str) -> dict[str, Any] | None:
+    """Those of a function that was not written in a class. A call that names it gets a fresh copy of them."""
+    function = _unwrapped(vars(cls)[name])
+    if function.__qualname__.rpartition(".")[0][-1:] not in ">" or is_fixed(function):
+        return None
+    return {key: value for key, value in vars(function).items() if key[:2] != "__"}
+
+
+def bind_with_attributes(function: FunctionType, state: tuple[Values | None, dict[str, Any]]) -> None:
+    variables, attributes = state
+    if variables:
+        bind(function, variables)
+    function.__dict__ = {key: value for key, value in vars(function).items() if key[:2] == "__"} | attributes
 
 
 def is_method(function: FunctionType, cls: type, name: str) -> bool:
@@ -290,11 +302,4 @@ def _possible_owners(function: FunctionType) -> Iterator[type]:
     if isinstance(cls := function.__globals__.get(path), type):
         yield cls
     # A function does not refer to its class, and a local or redefined class has no name to go by.
-    seen, remaining = set(), [object]
-    while remaining:
-        for cls in type.__subclasses__(remaining.pop()):
-            if id(cls) not in seen:
-                seen.add(id(cls))
-                remaining.append(cls)
-                if cls.__qualname__ == path:
-                    yield cls
+    yield from (each for each in all_classes() if each.__qualname__ == path)

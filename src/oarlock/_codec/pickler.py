@@ -16,11 +16,11 @@ from typing import Any, ClassVar
 import numpy as np
 
 from oarlock import _compat
-from oarlock._codec import closures, functions
+from oarlock._codec import closures, functions, hints
 from oarlock._codec.arrays import Bundle, LazyArray, Strided, is_simple, reduce_subclass, unbundle, view_array
 from oarlock._codec.blocks import Body, Progress
 from oarlock._codec.exceptions import reduce_exception
-from oarlock._codec.identity import reduce_sentinel
+from oarlock._codec.identity import reduce_unique
 from oarlock._codec.names import look_up, name_of
 from oarlock._codec.tensors import is_tensor, reduce_tensor
 
@@ -29,7 +29,8 @@ _REDUCERS: dict[type, Callable[[Any], Any]] = _compat.cloudpickle_reducers() | {
     MethodType: functions.reduce_method,
     functools.cached_property: functions.reduce_descriptor,
     functools.partialmethod: functions.reduce_descriptor,
-    object: reduce_sentinel,
+    object: reduce_unique,
+    **hints.REDUCERS,
 }
 _REDUCERS_BY_ID = {id(kind): reducer for kind, reducer in _REDUCERS.items()}
 _LETTERS = {type(np.dtype(letter)): letter for letter in "?bhilqBHILQefdgFDG"}
@@ -109,8 +110,11 @@ class Pickler(pickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
         kind = type(value)
         if kind is FunctionType:
-            name = name_of(value)
-            return self.reduce_name(value, name) if name else self.reduce_function(closures.current(value))
+            if name := name_of(value):
+                return self.reduce_name(value, name)
+            if value.__code__ is functions.DISPATCHING_CODE:
+                return functions.reduce_dispatching(value)
+            return self.reduce_function(closures.current(value))
         if issubclass(kind, type):
             if name := name_of(value):
                 return self.reduce_name(value, name)

@@ -8,18 +8,18 @@ code has those statements, or the compiler may trace from one into the other, th
 
 from __future__ import annotations
 
+import marshal
 from collections.abc import Iterable
 from types import FunctionType
 from typing import Any
 
 from oarlock._codec import closures, compiled, methods, namespaces
 from oarlock._codec.definitions import SentClass
-from oarlock._codec.functions import Scope, code_info
-from oarlock._codec.transactions import bindings, lock
+from oarlock._codec.functions import Imports, Scope, code_info, split_globals
 
-Shared = tuple[dict[int, tuple[bytes, list[str], set[str]]], dict[int, tuple[bytes, int]]]
-"""By their ids on the sender: namespaces, with the names to remove and those that are assigned, and cells,
-by method and index."""
+Shared = tuple[dict[int, tuple[bytes, Imports, list[str], set[str]]], dict[int, tuple[bytes, int]]]
+"""By their ids on the sender: namespaces, with their modules, the names to remove and those that are
+assigned, and cells, by method and index."""
 
 
 def find_shared(functions: Iterable[FunctionType], classes: Iterable[SentClass]) -> Shared | None:
@@ -37,7 +37,13 @@ def find_shared(functions: Iterable[FunctionType], classes: Iterable[SentClass])
         for uid, (namespace, read, expected) in variables.namespaces.items():
             names = {name for each, info in infos if each.__globals__ is namespace for name in info.globals}
             if (names and may_be_traced) or not assigned.isdisjoint(names & read.keys()):
-                globals_[id(namespace)] = uid, [name for name in names if name not in namespace], assigned
+                imports = split_globals(namespace, names, [info for _, info in infos])[1]
+                globals_[id(namespace)] = (
+                    uid,
+                    imports,
+                    [name for name in names if name not in namespace],
+                    assigned,
+                )
                 expected.update(names & namespace.keys())
         for uid, method, slot in variables.slots:
             if isinstance(slot, int) and method.__code__.co_freevars[slot] in assigned:
@@ -60,15 +66,12 @@ def shared_globals(functions: Iterable[FunctionType], shared: Shared) -> methods
 def shared_scope(shared: Shared) -> Scope:
     """On the worker: a scope that starts with the classes' own globals and cells."""
     scope: Scope = {}
-    own: Any = bindings.get()
-    for key, (uid, undefined, assigned) in shared[0].items():
+    for key, (uid, imports, undefined, assigned) in shared[0].items():
         if (namespace := methods.globals_for(uid)) is not None:
             scope[key] = namespace
             namespace[namespaces.KEY].assigned |= assigned
-            for name in undefined:
-                namespace.pop(name, None)
+            methods.bind(None, ([(marshal.dumps((uid, imports, undefined)), {})], [], None))
     for key, (uid, index) in shared[1].items():
         if (method := methods.copy_of(uid)) is not None:
-            with lock:
-                scope[key] = (closures.claim(method, own).__closure__ or ())[index]
+            scope[key] = closures.shared_cell(method, index)
     return scope

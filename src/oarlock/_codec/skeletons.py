@@ -14,12 +14,11 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from oarlock import _compat
+from oarlock._codec import enums
 from oarlock._native import is_plain
 
 _FIXED = ("__module__", "__slots__", "__orig_bases__", "__doc__")
 _HOOK = "__init_subclass__"
-_Members = list[tuple[list[str], type, tuple[Any, ...]]]
-"""For each member of an enum: its names, and a built-in class with the arguments for its `__new__`."""
 
 
 def describe(cls: type) -> tuple[Any, ...]:
@@ -28,22 +27,11 @@ def describe(cls: type) -> tuple[Any, ...]:
     namespace = {name: own[name] for name in _FIXED if name in own} | {"__qualname__": cls.__qualname__}
     if isinstance(own.get("__dict__"), property):
         namespace["__dict__"] = property()
-    if not isinstance(cls, enum.EnumType):
-        # A library's hook may want to read them.
-        namespace |= {name: value for name, value in own.items() if name[:1] != "_" and is_plain(value)}
-        return type(cls), cls.__name__, cls.__bases__, namespace, None
-    names: dict[int, list[str]] = {}
-    for name, member in (by_name := _compat.enum_members(cls)).items():
-        names.setdefault(id(member), []).append(name)
-    base: Any = next(each for each in cls.__mro__ if not _compat.is_heap_type(each))
-    members = [(each, base, _new_arguments(base, by_name[each[0]])) for each in names.values()]
-    return type(cls), cls.__name__, cls.__bases__, namespace, members
-
-
-def _new_arguments(base: Any, member: Any) -> Any:
-    if base is object:
-        return ()
-    return base.__getnewargs__(member) if hasattr(base, "__getnewargs__") else base.__reduce__(member)[1]
+    if isinstance(cls, enum.EnumType):
+        return type(cls), cls.__name__, cls.__bases__, namespace, enums.describe(cls)
+    # A library's hook may want to read them.
+    namespace |= {name: value for name, value in own.items() if name[:1] != "_" and is_plain(value)}
+    return type(cls), cls.__name__, cls.__bases__, namespace, []
 
 
 def build(
@@ -52,27 +40,40 @@ def build(
     name: str,
     bases: tuple[type, ...],
     namespace: dict[str, Any],
-    members: _Members | None,
+    members: enums.Members,
 ) -> type:
     """`is_copy` tells the classes that travelled by value from those that were imported."""
     library: Any = next(each for each in metaclass.__mro__ if issubclass(each, type) and not is_copy(each))
     ancestors = {id(each): each for base in bases for each in base.__mro__}.values()
+    is_flag = id(enum.Flag) in map(id, ancestors)
+
+    def make(maker: Any) -> type:
+        prepared = maker.__prepare__(name, bases)
+        for key, value in (namespace | (enums.body(members, is_flag) if members else {})).items():
+            prepared[key] = value
+        # A flag's own boundary arrives with the attributes.
+        cls: type = maker.__new__(
+            metaclass, name, bases, prepared, **{"boundary": enum.KEEP} if is_flag else {}
+        )
+        maker.__init__(cls, name, bases, prepared)
+        return cls
+
     try:
         with _hooks_replaced([each for each in ancestors if is_copy(each) and _HOOK in vars(each)], None):
-            prepared = library.__prepare__(name, bases)
-            for key, value in namespace.items():
-                prepared[key] = value
-            cls: type = library.__new__(metaclass, name, bases, prepared)
-            library.__init__(cls, name, bases, prepared)
-    except Exception:
+            cls = make(library)
+    except Exception as refusal:
         # The library wants the class's body or keywords. What it made of them arrives with the attributes.
-        plainest: Any = abc.ABCMeta if issubclass(metaclass, abc.ABCMeta) else type
+        plainest = next(each for each in (enum.EnumType, abc.ABCMeta, type) if issubclass(metaclass, each))
         with _hooks_replaced([each for each in ancestors if _HOOK in vars(each)][:-1], classmethod(id)):
-            cls = plainest.__new__(metaclass, name, bases, namespace)
-    for names, base, arguments in members or ():
-        member: Any = base.__new__(cls, *arguments)
-        member._name_ = names[0]
-        _compat.enum_members(cls).update(dict.fromkeys(names, member))
+            try:
+                cls = make(plainest)
+            except Exception:
+                raise TypeError(
+                    f"class {name} cannot be sent, because {library.__name__} needs its class statement "
+                    f"({refusal}). Move the class to a module that workers can import."
+                ) from None
+    for hook in ("__init__", "__new_member__") if members else ():
+        delete_attribute(cls, hook)
     return cls
 
 
@@ -107,9 +108,14 @@ def _native_metaclass(cls: type) -> Any:
 
 
 def set_attribute(cls: type, name: str, value: Any) -> None:
+    """The old value is held until the interpreter has cleared its caches, which do not hold it.
+
+    Otherwise its weak references' callbacks would let another thread run, and call a function that is freed.
+    """
+    _old = vars(cls).get(name)
     _native_metaclass(cls).__setattr__(cls, name, value)
 
 
 def delete_attribute(cls: type, name: str) -> None:
-    if name in vars(cls):
+    if name in (_old := dict(vars(cls))):
         _native_metaclass(cls).__delattr__(cls, name)

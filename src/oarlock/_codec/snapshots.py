@@ -1,7 +1,7 @@
 """Finds what the owner of a class has changed since it was last sent, and writes that as an update.
 
-An attribute has changed if it is another object or pickles differently. Methods, constants and the
-standard library's own tables are compared by identity alone, so they cost a command almost nothing.
+An attribute has changed if it holds other mutable objects or pickles differently. Only those objects are
+pickled for each command. A guard watches the rest by identity, which costs almost nothing.
 """
 
 from __future__ import annotations
@@ -10,40 +10,27 @@ import abc
 import contextlib
 import enum
 import functools
-import logging
 import pickle
-import re
-import sys
-from collections.abc import Mapping
-from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
+from collections.abc import Callable
+from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-import numpy as np
 from xxhash import xxh3_128, xxh3_128_digest
 
 from oarlock import _compat
-from oarlock._codec import cells, classes, functions, methods, skeletons
+from oarlock._codec import cells, classes, constants, enums, functions, methods, skeletons
 from oarlock._codec.blocks import Block
 from oarlock._codec.classes import ClassRecord, Update, record_of, registry
+from oarlock._codec.contents import mutable_parts
+from oarlock._codec.identity import all_classes
 from oarlock._codec.names import name_of
 from oarlock._codec.pickler import Call, Handle, Pickler
+from oarlock._codec.tensors import is_tensor, reduce_tensor
 from oarlock._native import is_plain, is_unchanged, make_guard
 
 _CACHED_FUNCTION = type(functools.cache(id))
-_IMMUTABLE = (
-    type,
-    str,
-    bytes,
-    complex,
-    range,
-    enum.Enum,
-    ModuleType,
-    Handle,
-    re.Pattern,
-    np.number,
-    logging.Logger,
-)
 _HASHED_BYTES = 1 << 20
+_FIRST_VERSION = 2
 
 
 class UidPickler(Pickler):
@@ -117,6 +104,8 @@ class _FingerprintPickler(_AttributePickler):
         return int, (id(handle), handle.key)
 
     def reducer_override(self, value: Any) -> Any:
+        if is_tensor(value):
+            return reduce_tensor(value, with_flags=False)
         return (int, (id(value),)) if type(value) is CodeType else super().reducer_override(value)
 
     def fingerprint(self, value: Any) -> bytes:
@@ -134,41 +123,65 @@ class _FingerprintPickler(_AttributePickler):
             collected.clear()
 
 
-def _is_data(name: str, value: Any) -> bool:
-    """Whether the attribute is one whose contents can change."""
-    kind = type(value)
-    if name in _compat.CLASS_TABLES or name in (classes.MEMBERS, classes.VIRTUAL_SUBCLASSES):
-        return False
-    if name.startswith("__") and name.endswith("__"):
-        return kind in (dict, list, set)
-    if kind in (tuple, frozenset):
-        return any(_is_data("", item) for item in value)
-    if hasattr(kind, "__get__") and kind.__module__.partition(".")[0] in sys.stdlib_module_names:
-        return False
-    if kind is BuiltinFunctionType:
-        return not isinstance(value.__self__, type | ModuleType | None)
-    return not (is_plain(value) or kind is object or isinstance(value, _IMMUTABLE))
+class _InspectingPickler(_FingerprintPickler):
+    def __init__(self, record: ClassRecord) -> None:
+        super().__init__(record)
+        self.constants: list[Any] = []
+
+    def reducer_override(self, value: Any) -> Any:
+        if (reduced := super().reducer_override(value)) is NotImplemented and constants.is_constant(value):
+            self.constants.append(value)
+        return reduced
 
 
 class _Attribute(NamedTuple):
     value: Any
-    fingerprint: tuple[int, bytes]
+    fingerprint: tuple[list[int], bytes]
+    """The ids of its mutable parts, and the digest of it all."""
     methods: list[FunctionType]
     classes: list[type]
     handles: list[Any]
+    constants: list[Any]
+
+    def turn(self, name: str) -> tuple[bool, ...]:
+        """Data is set last, since unpickling it may need the methods and an enum's members."""
+        is_data = bool(self.fingerprint[0])
+        return is_data, not hasattr(type(self.value), "__get__"), not name.startswith(enums.PREFIX)
+
+
+@functools.lru_cache(1)
+def _virtual_bases(_token: object) -> dict[int, list[Any]]:
+    """By a class's id, the importable abstract classes that it has been registered with."""
+    found: dict[int, list[Any]] = {}
+    for base in all_classes():
+        if (
+            issubclass(type(base), abc.ABCMeta)
+            and (registered := _compat.virtual_subclasses(base))
+            and name_of(base)
+        ):
+            for each in registered:
+                found.setdefault(id(each), []).append(base)
+    return found
 
 
 def _attributes_of(cls: type) -> dict[str, Any]:
     own = dict(vars(cls))
     found = {name: value for name, value in own.items() if not skeletons.is_made_with_class(cls, name, value)}
     found["__annotations__"] = _compat.annotations_of(cls)
+    found[classes.BASES] = cls.__bases__
+    found[classes.ORDER] = tuple(name for name in own if name not in _compat.CLASS_CACHES)
+    if bases := _virtual_bases(abc.get_cache_token()).get(id(cls)):
+        found[classes.VIRTUAL_BASES] = tuple(
+            base for base in bases if abc.ABCMeta.__subclasscheck__(base, cls)
+        )
     if isinstance(cls, abc.ABCMeta):
-        found[classes.VIRTUAL_SUBCLASSES] = _compat.virtual_subclasses(cls)
-    if isinstance(cls, enum.EnumType):
-        members = _compat.enum_members(cls)
-        found |= _compat.enum_attributes(cls)
-        found[classes.MEMBERS] = {name: _compat.enum_member_state(each) for name, each in members.items()}
-    return found
+        found[classes.VIRTUAL_SUBCLASSES] = tuple(_compat.virtual_subclasses(cls))
+    return enums.attributes_of(cls, found) if isinstance(cls, enum.EnumType) else found
+
+
+def _guarded(cls: type) -> tuple[Any, ...]:
+    tables = [(each,) for name in _compat.CLASS_TABLES if type(each := vars(cls).get(name)) is dict]
+    return cls, *tables, *(enums.guarded(cls) if isinstance(cls, enum.EnumType) else ())
 
 
 class Snapshot:
@@ -180,21 +193,32 @@ class Snapshot:
     def __init__(self, cls: type, adopt: bool = False) -> None:
         self.cls, self.record = cls, record_of(cls)
         with registry.lock:
-            of_class = make_guard((cls,), None)
+            self.abc_token: Any = abc.get_cache_token()
+            """Changes whenever any class is registered with an abstract one."""
+            of_class = make_guard(_guarded(cls), None)
             values = _attributes_of(cls)
-            self._data = [value for name, value in values.items() if _is_data(name, value)]
+            mutable = {name: mutable_parts(name, value) for name, value in values.items()}
+            self._data = [each for found in mutable.values() for each in found]
             # First, so that a change by another thread meanwhile makes this snapshot stale, and is not lost.
             with contextlib.suppress(Exception):
                 self._data_digest = _FingerprintPickler(self.record).fingerprint(self._data)
-            attributes = {name: self._inspect(name, value) for name, value in values.items()}
+            attributes = {name: self._inspect(name, value, mutable[name]) for name, value in values.items()}
             skeleton = _AttributePickler(self.record)
             bodies = skeleton.write(skeletons.describe(cls))
             if not adopt:
                 if not self.record.updates:
                     self.record.add([_update(0, {}, skeleton, Block(bodies))], is_applied=True)
+                elif self.record.fingerprints.get(classes.BASES) != attributes[classes.BASES].fingerprint:
+                    self.record.updates[0] = _update(0, {}, skeleton, Block(bodies))
                 self._record_changes(attributes)
             self.record.fingerprints = {name: each.fingerprint for name, each in attributes.items()}
+            self.record.held = [
+                mutable[name]
+                for name, each in attributes.items()
+                if not (each.methods or each.classes or each.handles)
+            ]
             self.serial, self.has_data = self.record.serial, bool(self._data)
+            versions = self.record.versions()
             of_record = make_guard(((vars(self.record), "serial", ...),), None)
         methods.note_owner(cls)
         parts: list[Any] = [skeleton, *attributes.values()]
@@ -202,12 +226,29 @@ class Snapshot:
         self.dependencies: list[type] = list(others.values())
         self.handles = [handle for part in parts for handle in part.handles]
         self.methods = list(dict.fromkeys(each for part in parts for each in part.methods))
+        self.constants: dict[int, tuple[Any, constants.Place]] = {
+            id(each): (each, (self.record.uid, name, versions[name], index))
+            for name, attribute in attributes.items()
+            for index, each in enumerate(attribute.constants if name in versions else ())
+        }
+        self.late_methods = {
+            method: versions[name]
+            for name, each in attributes.items()
+            for method in each.methods
+            if versions.get(name, 0) > _FIRST_VERSION
+        }
+        """With their versions, those that may join the class while workers are using it."""
         self.guard = joined([of_class, of_record, make_guard((*self.methods,), None)])
         self.size_bytes = sum(len(update.block) for update in self.record.updates)
         self._idle: list[_FingerprintPickler] = []
 
+    def pickled_methods(self, after_serial: int) -> bytes | None:
+        """Builds the late methods on a worker, without putting them in the class."""
+        late = [method for method, version in self.late_methods.items() if version > after_serial]
+        return Block(_AttributePickler(self.record).write(late)).whole() if late else None
+
     def is_current(self) -> bool:
-        if not is_unchanged(self.guard, None):
+        if self.abc_token != abc.get_cache_token() or not is_unchanged(self.guard, None):
             return False
         if not self._data:
             return True
@@ -224,8 +265,8 @@ class Snapshot:
         self._idle.append(pickler)
         return True
 
-    def _inspect(self, name: str, value: Any) -> _Attribute:
-        pickler, is_data = _FingerprintPickler(self.record), _is_data(name, value)
+    def _inspect(self, name: str, value: Any, mutable: list[Any]) -> _Attribute:
+        pickler = _InspectingPickler(self.record)
         try:
             digest = pickler.fingerprint(value)
         except (TypeError, AttributeError, RecursionError, pickle.PicklingError) as error:
@@ -233,8 +274,10 @@ class Snapshot:
                 f"class {self.cls.__qualname__} cannot be sent, because of its attribute {name!r}: {error}. "
                 "Set that attribute on the workers, or move the class to a module that they can import."
             ) from error
-        fingerprint = id(value) if is_data else 0, digest
-        return _Attribute(value, fingerprint, pickler.methods, pickler.classes, pickler.handles)
+        fingerprint = list(map(id, mutable)), digest
+        return _Attribute(
+            value, fingerprint, pickler.methods, pickler.classes, pickler.handles, pickler.constants
+        )
 
     def _record_changes(self, attributes: dict[str, _Attribute]) -> None:
         record = self.record
@@ -244,13 +287,20 @@ class Snapshot:
         # An update that holds a replaced value is written again without it, for later sessions and streams.
         stale = [update for update in record.updates if not update.versions.keys().isdisjoint(changed)]
         kept = {name: at for update in stale for name, at in update.versions.items() if name not in changed}
+        turns = {name: (each.turn(name), index) for index, (name, each) in enumerate(attributes.items())}
         updates = []
         for versions in filter(None, (kept, dict.fromkeys(changed, serial + 2))):
-            boxes = {name: (attributes[name].value,) if name in attributes else () for name in versions}
-            # Data goes last, since unpickling it may need the methods.
-            order = sorted(boxes, key=lambda name: any(_is_data(name, value) for value in boxes[name]))
+            calls = [
+                Call(classes.assign, record.uid, name, at, (), [])
+                for name, at in versions.items()
+                if name not in attributes
+            ]
+            for name in sorted(versions.keys() & attributes.keys(), key=turns.__getitem__):
+                each = attributes[name]
+                calls.append(
+                    Call(classes.assign, record.uid, name, versions[name], (each.value,), each.constants)
+                )
             pickler = _AttributePickler(record)
-            calls = [Call(classes.assign, record.uid, name, versions[name], boxes[name]) for name in order]
             block = Block(pickler.write(calls))
             updates.append(_update(serial + 1 + (versions is not kept), versions, pickler, block))
         record.add(updates, is_applied=True)
@@ -266,13 +316,13 @@ def _update(serial: int, versions: dict[str, int], pickler: UidPickler, block: B
     return Update(serial, versions, block.whole(), tuple(record_of(cls).uid for cls in pickler.classes))
 
 
-def family_of(cls: type, cached: Mapping[int, Snapshot]) -> list[Snapshot]:
+def family_of(cls: type, cached: Callable[[type], Snapshot | None]) -> list[Snapshot]:
     """Current snapshots of the class and of all that it needs: bases, metaclasses, and those it holds."""
     family: dict[int, Snapshot] = {}
     remaining = [cls]
     while remaining:
         if id(each := remaining.pop()) not in family:
-            snapshot = cached.get(id(each))
+            snapshot = cached(each)
             snapshot = family[id(each)] = snapshot if snapshot and snapshot.is_current() else Snapshot(each)
             remaining += snapshot.dependencies
     return list(family.values())

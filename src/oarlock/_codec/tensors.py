@@ -134,10 +134,11 @@ class _Movable(LazyArray):
         raise BufferError("a tensor was resized while it was being sent")
 
 
-def reduce_tensor(tensor: Any, may_move: bool = False) -> Any:
+def reduce_tensor(tensor: Any, may_move: bool = False, with_flags: bool = True) -> Any:
     """Has pickle carry a tensor's memory as an array. Other kinds are left to their own pickling.
 
-    `may_move` says that other threads may resize it before it has been sent.
+    `may_move` says that other threads may resize it before it has been sent. Without flags, it leaves out
+    whether the tensor is resizable, which merely reading it through NumPy changes.
     """
     import torch
 
@@ -150,7 +151,7 @@ def reduce_tensor(tensor: Any, may_move: bool = False) -> Any:
         order = _memory_order(plain)
         in_order = plain.permute(order)
         strides = plain.stride() if in_order.is_contiguous() else _dense_strides(plain.shape, order)
-        resizable = plain.untyped_storage().resizable()
+        resizable = with_flags and plain.untyped_storage().resizable()
         bits: Any = _bits_of(in_order)
         if may_move and resizable and bits.size:
             bits = _Movable(in_order.resolve_conj().resolve_neg().contiguous())

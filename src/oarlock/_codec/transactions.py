@@ -2,28 +2,39 @@
 
 Pickle hands over a container or a function before it has filled it, and methods that run during unpickling
 need the variables as they come. So with several streams a command writes to a *draft*, which only it reads.
-A worker's only stream writes in place, which keeps its reads fast, and logs how to undo that. If another
-stream opens meanwhile, the log turns those writes into a draft.
+A worker's only stream writes in place, which keeps its reads fast, and logs how to undo that. A stream that
+opens meanwhile waits until that command has been unpickled.
+
+A commit does not disturb the commands that other streams are running: it *pins* for each what it replaces.
 """
 
 from __future__ import annotations
 
+import os
 import threading
 import weakref
-from contextvars import ContextVar
+from collections.abc import Callable
 from types import ModuleType
 from typing import Any, Protocol
 
 from oarlock._native import is_plain
 
 Bindings = dict[Any, Any]
-"""What a command has bound. A key that has a `commit` method is given its value to commit."""
-bindings: ContextVar[Bindings | None] = ContextVar("oarlock_bindings", default=None)
-"""Those of the command that is being unpickled or run. They are emptied when it ends."""
+"""What a command has bound or pinned. A key's `commit` and `end` methods, if it has any, get its value."""
+running: dict[int, Bindings | None] = {}
+"""By stream, those of the command that is being unpickled or run."""
+threads: dict[int, int] = {}
+"""By stream, the thread that runs its commands."""
+DRAFT = "draft"
+"""In a command's bindings until it has been unpickled."""
+_READING = "reading"
+calling_stream: Callable[[], int] = int
+"""The stream that the calling thread works for. A worker replaces it."""
 decoders: list[weakref.ref[Any]] = []
 """One for each stream of this worker."""
 lock = threading.RLock()
 """Held from choosing a variable's place until it has been written, and to change `decoders` or `undo_log`."""
+os.register_at_fork(before=lock.acquire, after_in_parent=lock.release, after_in_child=lock.release)
 
 
 class Empty:
@@ -34,7 +45,6 @@ class Holder(Protocol):
     """Has variables. `before` is what it put in the log."""
 
     def undo(self, before: Any) -> None: ...
-    def move_to_draft(self, before: Any) -> None: ...
 
 
 undo_log: dict[Holder, Any] = {}
@@ -49,28 +59,61 @@ def needs_draft(old: Any, new: Any) -> bool:
 
 
 def add_stream(decoder: object) -> None:
+    """The stream may run nothing until `undo_log` is empty."""
     with lock:
         decoders.append(weakref.ref(decoder))
-        for holder, before in undo_log.items():
-            holder.move_to_draft(before)
-        undo_log.clear()
+
+
+def writes_in_place() -> bool:
+    """Whether no other stream can run before the command is committed. Call it with the lock held."""
+    return len(decoders) == 1 or bool(undo_log)
+
+
+def unpickling() -> Bindings:
+    """Those of the command that this thread is unpickling."""
+    own: Any = running[calling_stream()]
+    return own  # type: ignore[no-any-return]
+
+
+def reading() -> Bindings | None:
+    """Those of the command whose variables the calling thread reads, or None for the latest committed."""
+    own = running.get(stream := calling_stream())
+    if own is None or (DRAFT in own and threads[stream] != threading.get_ident()):
+        return None
+    if _READING not in own:
+        with lock:  # A commit that began before this command did has pinned nothing for it, and must end.
+            own[_READING] = None
+    return own
+
+
+def others() -> list[tuple[int, Bindings]]:
+    """The commands that other streams are running. Call it with the lock held."""
+    mine = calling_stream()
+    return [(stream, own) for stream, own in list(running.items()) if own is not None and stream != mine]
 
 
 def commit(own: Bindings) -> None:
-    if not undo_log and len(decoders) == 1:
-        return
-    with lock:
-        if len(decoders) == 1:
+    if undo_log or len(decoders) > 1:
+        with lock:
+            if writes_in_place():
+                undo_log.clear()
+            else:
+                for holder, bound in list(own.items()):
+                    if hasattr(type(holder), "commit"):
+                        holder.commit(bound)
+    del own[DRAFT]
+
+
+def end(stream: int, own: Bindings) -> None:
+    """Undoes the command if it was not committed. A draft goes with its bindings."""
+    if running[stream] is own:
+        running[stream] = None
+    if len(decoders) > 1 or DRAFT in own:
+        with lock:
+            for holder, before in undo_log.items() if DRAFT in own else ():
+                holder.undo(before)
             undo_log.clear()
-        else:
-            for holder, bound in list(own.items()):
-                if hasattr(type(holder), "commit"):
-                    holder.commit(bound)
-
-
-def abort() -> None:
-    """Does nothing once the command is committed. A draft goes with the command's bindings."""
-    with lock:
-        for holder, before in undo_log.items():
-            holder.undo(before)
-        undo_log.clear()
+            for each, bound in list(own.items()):
+                if hasattr(type(each), "end"):
+                    each.end(bound)
+    own.clear()

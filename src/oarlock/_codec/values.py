@@ -60,7 +60,7 @@ def _package(cls: type) -> bytes:
 
 def _receive_class(uid: bytes, package: bytes) -> type:
     if (record := registry.by_uid.get(uid)) and record.existing() is not None:
-        return record.materialize()
+        return classes.class_to_use(uid)
     with registry.lock:
         new = [each for each in marshal.loads(package) if not _is_here(each[0][0])]
         records = classes.receive(export for export, _ in new)
@@ -69,7 +69,7 @@ def _receive_class(uid: bytes, package: bytes) -> type:
             if variables:
                 methods.bind_missing(load(variables))
             Snapshot(cls, adopt=True)
-        return classes.class_for(uid)
+        return classes.class_to_use(uid)
 
 
 def _is_here(uid: bytes) -> bool:

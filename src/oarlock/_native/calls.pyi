@@ -43,9 +43,9 @@ def call_positional(
     """Makes a POSITIONAL call. `look_up` finds a function by its name, unless its entry in `places` does."""
 
 def call_in_turn(*arguments: Any) -> Any:
-    """Takes the first five of `call_positional`, then `health`, `finish`, a frame and a list of later frames.
+    """Takes the first five of `call_positional`, then bindings, `health`, `finish`, a frame and later frames.
 
     Makes the call in the frame, and then those of its like that it pops from the end of the list. Between two
     it calls `finish` and sets `health.command`. The last is left for the caller to finish: it may have
-    raised, or given the coroutine that is returned, or set `health.pending`.
+    raised, given the coroutine that is returned, set `health.pending`, or left something in the bindings.
     """

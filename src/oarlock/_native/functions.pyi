@@ -5,8 +5,9 @@ from typing import Any
 def make_guard(items: tuple[Any, ...], function: FunctionType | None, /) -> list[Any]:
     """Records how some things are now. An item is one of these:
 
-    - a class: its attributes;
-    - a function: its code and defaults;
+    - a class: its bases and attributes;
+    - a function: its code, defaults and attributes;
+    - `(dict,)`: its entries;
     - `(dict, key)`: whether that is missing, and which module it is, if it is one;
     - `(dict, key, ...)`: which object that is;
     - any other container: its length.
@@ -30,3 +31,6 @@ def build_function(
 
 def set_dict_class(plain: dict[str, Any], cls: type, /) -> None:
     """Assigns a plain dict's `__class__`, which Python refuses to. `cls` is a subclass with no slots."""
+
+def young_objects(kinds: tuple[type, ...], /) -> list[Any]:
+    """Those of exactly these classes in the collector's two younger generations."""

@@ -44,9 +44,15 @@ static bool see_function(Walk *w, PyFunctionObject *f) {
 
 static bool see_item(Walk *w, PyObject *item) {
     PyFunctionObject *f = PyFunction_Check(item) ? (PyFunctionObject *)item : NULL;
-    if (f) return see(w, f->func_code) && see(w, f->func_defaults) && see(w, f->func_kwdefaults);
-    if (PyType_Check(item)) return see_entries(w, ((PyTypeObject *)item)->tp_dict);
-    if (!PyTuple_CheckExact(item) || PyTuple_GET_SIZE(item) < 2) return see_size(w, PyObject_Length(item));
+    PyTypeObject *type = PyType_Check(item) ? (PyTypeObject *)item : NULL;
+    if (f)
+        return see(w, f->func_code) && see(w, f->func_defaults) && see(w, f->func_kwdefaults) &&
+               see_entries(w, f->func_dict);
+    if (type) return see(w, type->tp_bases) && see_entries(w, type->tp_dict);
+    if (!PyTuple_CheckExact(item) || !PyTuple_GET_SIZE(item)) return see_size(w, PyObject_Length(item));
+    if (PyTuple_GET_SIZE(item) == 1)
+        return PyDict_Check(PyTuple_GET_ITEM(item, 0)) ? see_entries(w, PyTuple_GET_ITEM(item, 0))
+                                                       : PyErr_BadArgument();
     PyObject *value = PyDict_GetItem(PyTuple_GET_ITEM(item, 0), PyTuple_GET_ITEM(item, 1));
     return see(w, !value || PyModule_CheckExact(value) || PyTuple_GET_SIZE(item) > 2 ? value : Py_True);
 }
@@ -96,7 +102,7 @@ static PyObject *py_import_into(PyObject *module, ARGUMENTS) {
     return import_into(args[0], args[1], args[2]) ? Py_NewRef(Py_None) : NULL;
 }
 
-static PyObject *parts_name, *renew_name, *compiler_name;
+static PyObject *parts_name, *renew_name, *torch_name, *namespace_name;
 enum { CODE, GLOBALS, IS_LIBRARY, IMPORTS, IMPORT, ATTRIBUTES, PART_COUNT };
 
 /* The scope's value for `key`, which becomes `fresh` if it has none. It takes over `fresh`. */
@@ -113,8 +119,10 @@ PyObject *build_function(PyObject *definitions, PyObject *key, PyObject *scope, 
 #define PART(index) PyList_GET_ITEM(parts, index)
     own = in_scope(scope, namespace,
                    PART(IS_LIBRARY) == Py_True ? Py_NewRef(PART(GLOBALS)) : PyDict_Copy(PART(GLOBALS)));
-    if (!own || !import_into(own, PART(IMPORTS), PART(IMPORT))) goto end;
-    if (PyDict_GetItem(PyImport_GetModuleDict(), compiler_name))
+    if (!own) goto end;
+    /* A class's globals are bound with the command's other variables. */
+    if (!PyDict_GetItem(own, namespace_name) && !import_into(own, PART(IMPORTS), PART(IMPORT))) goto end;
+    if (PyDict_GetItem(PyImport_GetModuleDict(), torch_name))
         Py_XDECREF(PyObject_CallMethodOneArg(definition, renew_name, own));
     Py_ssize_t count = cells ? PyTuple_Size(cells) : 0;
     if (PyErr_Occurred() || (count && !(closure = PyTuple_New(count)))) goto end;
@@ -145,11 +153,36 @@ static PyObject *py_set_dict_class(PyObject *module, ARGUMENTS) {
     Py_RETURN_NONE;
 }
 
-static PyMethodDef functions[] = {EXPORT(make_guard),     EXPORT(is_unchanged),   EXPORT(import_into),
-                                  EXPORT(build_function), EXPORT(set_dict_class), {NULL}};
+/* In one step: a tuple that another thread is still building must have no second reference when it resumes.
+ */
+static PyObject *py_young_objects(PyObject *module, ARGUMENTS) {
+    REQUIRE(arg_count == 1 && PyTuple_CheckExact(args[0]));
+    PyObject *gc = PyImport_ImportModule("gc"), *found = gc ? PyList_New(0) : NULL;
+    for (int generation = 0; found && generation < 2; generation++) {
+        PyObject *all = PyObject_CallMethod(gc, "get_objects", "i", generation);
+        if (!all) Py_CLEAR(found);
+        for (Py_ssize_t i = 0; found && i < PyList_GET_SIZE(all); i++)
+            for (Py_ssize_t k = 0; found && k < PyTuple_GET_SIZE(args[0]); k++) {
+                PyObject *each = PyList_GET_ITEM(all, i);
+                if ((PyObject *)Py_TYPE(each) == PyTuple_GET_ITEM(args[0], k) && PyList_Append(found, each))
+                    Py_CLEAR(found);
+            }
+        Py_XDECREF(all);
+    }
+    return Py_XDECREF(gc), found;
+}
+
+static PyMethodDef functions[] = {EXPORT(young_objects),
+                                  EXPORT(make_guard),
+                                  EXPORT(is_unchanged),
+                                  EXPORT(import_into),
+                                  EXPORT(build_function),
+                                  EXPORT(set_dict_class),
+                                  {NULL}};
 ON_IMPORT(module) {
     return !(parts_name = PyUnicode_InternFromString("parts")) ||
            !(renew_name = PyUnicode_InternFromString("renew_if_compiled")) ||
-           !(compiler_name = PyUnicode_InternFromString("torch._dynamo.convert_frame")) ||
+           !(torch_name = PyUnicode_InternFromString("torch")) ||
+           !(namespace_name = PyUnicode_InternFromString("__oarlock_namespace__")) ||
            PyModule_AddFunctions(module, functions);
 }

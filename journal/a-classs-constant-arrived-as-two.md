@@ -1,0 +1,15 @@
+# A class's constant arrived as two objects
+
+**Found by.** An independent check of commands, values and streams, run by a model.
+
+**How it showed.** With `Mode.TRAIN = Marker()`, `mode is Mode.TRAIN` was false on a worker, and a global table missed that key.
+
+**Cause.** A class's data is pickled apart from the call.
+
+**Fix.** A worker remembers, weakly, the simple objects that came in each attribute. A call that names the class and captures one of them sends its place and its
+state, and gets the class's object if that still has this state (`_codec/constants.py`).
+
+Always taking the class's object was rejected. The worker may have changed it, and then `send(setattr, Stats, "tally", Stats.tally)`, the documented way to reset it, would
+do nothing. A list, a dict or an object that holds one still arrives as two: a global must be a fresh copy, and the class's data must last.
+
+**Tests.** `test_a_classs_constant_is_one_object_with_an_argument_a_global_and_a_default` and the one after it, in tests/codec/test_class_changes.py.

@@ -1,0 +1,18 @@
+# A closure kept the cells of the stream that made it
+
+**Found by.** An independent check of commands, values and streams, run by a model. The project's records already suspected the part about unpickling.
+
+**How it showed.** In one command, a method read 2 from a variable while a lambda that `__init__` had made on another stream read 1. With a second stream open,
+`__setstate__` also read the old value through such a lambda.
+
+**Cause.** Methods forwarded to a copy with their stream's cells, but a closure held one stream's cell itself, which only that stream's commits filled.
+
+**Fix.** A closure that outlives its command now forwards as methods do, so it reads the cells of whichever command calls it. A cell's reference count shows that one was made,
+and it is looked for among the young objects before the whole heap. A commit also fills the cells of idle streams, which generators hold (`_codec/variables.py`).
+
+Filling other streams' cells is not enough by itself: a stream that is busy must keep its old value, and then so would the lambda. One cell for each command was rejected, since a thread
+in the middle of a method would never see a later `nonlocal` assignment. The young objects are listed in C, because a second reference to a tuple that another thread is building makes that thread fail.
+
+A generator's frame cannot forward. One that is resumed on another stream, while its own is running a command, reads that command's value.
+
+**Tests.** tests/codec/test_overlap.py, from `test_a_running_command_keeps_its_variables_in_methods_closures_and_threads` on.

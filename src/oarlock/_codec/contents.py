@@ -1,0 +1,104 @@
+"""Finds the objects in a class's attribute whose contents can change.
+
+Whatever is not known to be a constant, or a fixed wrapper around other objects, counts as one of them.
+"""
+
+from __future__ import annotations
+
+import collections
+import dataclasses
+import enum
+import functools
+import logging
+import re
+import sys
+import types
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+
+from oarlock import _compat
+from oarlock._codec import methods
+from oarlock._codec.functions import DISPATCHING_CODE
+from oarlock._codec.names import name_of
+from oarlock._codec.pickler import Handle
+from oarlock._native import is_plain
+
+_IMMUTABLE = (
+    type,
+    str,
+    bytes,
+    complex,
+    range,
+    enum.Enum,
+    types.ModuleType,
+    types.GenericAlias,
+    types.UnionType,
+    types.EllipsisType,
+    Handle,
+    re.Pattern,
+    np.number,
+    logging.Logger,
+)
+_DESCRIPTORS: tuple[type, ...] = (
+    staticmethod,
+    classmethod,
+    property,
+    functools.cached_property,
+    type(functools.cache(id)),
+    type(vars(collections.namedtuple("Pair", "first"))["first"]),
+    types.DynamicClassAttribute,
+    types.GetSetDescriptorType,
+    types.MemberDescriptorType,
+    types.MethodDescriptorType,
+    types.WrapperDescriptorType,
+)
+"""They hold nothing that travels but their functions."""
+_MODULES_OF_LABELS = frozenset({"typing", "typing_extensions", "annotationlib", "dataclasses"})
+"""Their objects describe types and fields."""
+
+
+def mutable_parts(name: str, value: Any) -> list[Any]:
+    """A guard can watch the rest: the entries of the standard library's tables, and functions' attributes."""
+    remaining = [value]
+    if name in _compat.CLASS_TABLES and type(value) in (dict, list, set):
+        remaining = list(value.values() if type(value) is dict else value)
+    found, seen = [], {}
+    for each in remaining:
+        if id(each) not in seen:
+            seen[id(each)] = each
+            if (parts := _parts_of(each)) is None:
+                found.append(each)
+            else:
+                remaining += parts
+    return found
+
+
+def _parts_of(value: Any) -> Iterable[Any] | None:
+    """None if the value itself can change."""
+    kind = type(value)
+    if kind in (tuple, frozenset):
+        return tuple(value)
+    if is_plain(value) or kind is object or issubclass(kind, _IMMUTABLE) or name_of(value):
+        return ()
+    if kind is types.FunctionType:
+        return None if value.__code__ is DISPATCHING_CODE else _sent_with(value)
+    if kind in (types.MethodType, types.BuiltinFunctionType):
+        return value.__self__, getattr(value, "__func__", None)
+    if kind is dataclasses.Field:
+        return value.default, value.default_factory, value.metadata or None
+    if (module := kind.__module__.partition(".")[0]) in sys.stdlib_module_names and issubclass(
+        kind, _DESCRIPTORS
+    ):
+        return [getattr(value, name, None) for name in ("__wrapped__", "func", "fget", "fset", "fdel")]
+    return () if module in _MODULES_OF_LABELS else None
+
+
+def _sent_with(method: types.FunctionType) -> list[Any]:
+    values, cells, attributes, _ = methods.fixed_part(method)
+    by_name = values | dict(zip(method.__code__.co_freevars, cells, strict=True))
+    parts = [each for name, each in by_name.items() if name not in _compat.CLOSURE_CACHES]
+    for each in (attributes or {}).values():
+        parts += each.values() if isinstance(each, dict) else [each]
+    return parts
