@@ -13,6 +13,7 @@ import time
 import pytest
 
 import oarlock
+from oarlock._os.spool import LIMIT_BYTES
 from oarlock._protocol.output import MAX_WAITING_BYTES, STALL_S
 from tests.support import sessions as rig
 from tests.support.processes import Process, part_of, until
@@ -20,8 +21,9 @@ from tests.support.processes import Process, part_of, until
 _LINE_BYTES = 1000
 _LINES = 5 * MAX_WAITING_BYTES // 2 // _LINE_BYTES
 _FLOOD = """
-    import json, pathlib, sys, oarlock
+    import json, pathlib, sys, oarlock, oarlock._os.spool
     lines, folder = int(sys.argv[2]), pathlib.Path(sys.argv[3])
+    oarlock._os.spool.LIMIT_BYTES = int(sys.argv[4])
 
     def flood():
         if oarlock.rank() == 1:
@@ -38,8 +40,8 @@ _FLOOD = """
 """
 
 
-def flooding(settings, lines, folder):
-    return rig.python(_FLOOD, json.dumps(settings), lines, folder)
+def flooding(settings, lines, folder, spool_bytes=LIMIT_BYTES):
+    return rig.python(_FLOOD, json.dumps(settings), lines, folder, spool_bytes)
 
 
 def numbers_in(out):
@@ -47,13 +49,13 @@ def numbers_in(out):
 
 
 @pytest.mark.parametrize("layout", ["auto", "hosts"])
-def test_a_reader_that_never_reads_holds_up_neither_the_workers_nor_the_exit(layout, tmp_path):
-    with rig.settings_for(2, layout) as settings, flooding(settings, _LINES, tmp_path) as program:
+def test_past_the_spool_a_reader_that_never_reads_holds_up_neither_the_workers_nor_the_exit(layout, tmp_path):
+    with rig.settings_for(2, layout) as settings, flooding(settings, _LINES, tmp_path, 4 << 20) as program:
         assert program.process.wait(120) == 0
         counted = re.findall(r"dropped (\d+) bytes", program.finish()[2])
     dropped_bytes = int((tmp_path / "dropped").read_text())
     assert sum(map(int, counted)) == dropped_bytes
-    assert abs(_LINES * _LINE_BYTES - dropped_bytes - MAX_WAITING_BYTES) < rig.MB
+    assert abs(_LINES * _LINE_BYTES - dropped_bytes - MAX_WAITING_BYTES - (4 << 20)) < rig.MB
 
 
 @pytest.mark.parametrize("layout", ["auto", "hosts"])
@@ -67,11 +69,12 @@ def test_a_reader_that_keeps_reading_however_slowly_loses_nothing(layout, tmp_pa
         assert numbers_in(head.decode() + program.output()) == list(range(_LINES))
 
 
-def test_a_reader_that_pauses_past_the_programs_end_gets_all_that_waited(tmp_path):
-    with flooding({}, 5000, tmp_path) as program:
-        until((tmp_path / "closed").exists)
+@pytest.mark.parametrize("lines", [5000, _LINES])
+def test_a_reader_that_pauses_past_the_programs_end_gets_all_that_waited(tmp_path, lines):
+    with flooding({}, lines, tmp_path) as program:
+        until((tmp_path / "closed").exists, 120)
         time.sleep(STALL_S)
-        assert numbers_in(program.output()) == list(range(5000))
+        assert numbers_in(program.output()) == list(range(lines))
 
 
 def test_a_paused_controller_holds_up_no_worker_that_prints(tmp_path):
@@ -84,9 +87,7 @@ def test_a_paused_controller_holds_up_no_worker_that_prints(tmp_path):
             Process(program.pid).resume()
         status, out, err = program.finish()
     assert status == 0, err
-    received_bytes = len(out) - out.count("\n") * len("[rank 1] ")
-    assert received_bytes > MAX_WAITING_BYTES
-    assert received_bytes + int((tmp_path / "dropped").read_text()) == _LINES * _LINE_BYTES
+    assert (numbers_in(out), (tmp_path / "dropped").read_text()) == (list(range(_LINES)), "0")
 
 
 def test_a_blocked_standard_output_does_not_block_standard_error(monkeypatch, capfd):

@@ -1,4 +1,4 @@
-"""A dialler that could not run does not blame the far end."""
+"""A dialler that could not run, or was one of a crowd, does not blame the far end."""
 
 import time
 
@@ -9,6 +9,7 @@ from oarlock._io import byte_stream
 from oarlock.errors import ChannelTimeout
 from tests.support import sessions as rig
 from tests.support import work
+from tests.support.proxy import proxied_session
 
 
 def test_a_deadline_counts_only_the_time_in_which_its_thread_looked(monkeypatch):
@@ -20,6 +21,15 @@ def test_a_deadline_counts_only_the_time_in_which_its_thread_looked(monkeypatch)
             now[0] += step_s
             watch()
     assert now[0] - began == pytest.approx(60.75, abs=0.13)
+
+
+def test_a_worker_whose_connection_is_dropped_in_its_handshake_dials_again():
+    with proxied_session() as (session, proxy):
+        dropped = range(proxy.connections, proxy.connections + 3)
+        proxy.filter = lambda piece, _, number: None if number in dropped else piece
+        session.on(0).send(oarlock.send, "hello", 3)
+        assert session.on(3).call(oarlock.recv, 0).get() == "hello"
+        assert proxy.connections > dropped.stop
 
 
 def sum_after_a_held_handshake():

@@ -57,6 +57,27 @@ def test_threads_that_meet_again_and_again_keep_their_connections_until_they_sto
         assert len(store._idle) == 8
 
 
+def test_a_burst_of_threads_dials_in_turn(monkeypatch):
+    dial, under_way, counts = connection.dial, [], []
+
+    def slow_dial(*how):
+        under_way.append(None)
+        counts.append(len(under_way))
+        time.sleep(0.05)
+        under_way.pop()
+        return dial(*how)
+
+    def meet(_):
+        if store.add("count", 1) == 40:
+            store.set("go", b"")
+        store.wait(["go"], 120)
+
+    with StoreProcess() as server, server.client(timeout_s=60) as store, ThreadPoolExecutor(40) as pool:
+        monkeypatch.setattr(connection, "dial", slow_dial)
+        list(pool.map(meet, range(40)))
+    assert sorted(counts)[len(counts) // 2] <= 4 and len(counts) >= 39
+
+
 def test_a_crowd_may_each_wait_for_the_most_keys():
     keys = [f"{index:01000}" for index in range(4096)]
     with StoreProcess() as server, server.client(timeout_s=60) as store, ThreadPoolExecutor(32) as pool:

@@ -2,6 +2,7 @@
 
 Each of the two has one queue for all sessions, and a thread while there is something to write. That thread
 writes to the descriptor itself where it can. Python aborts if it exits while a thread holds a file's lock.
+While the reader takes nothing, a full queue goes on in a spool.
 """
 
 from __future__ import annotations
@@ -19,14 +20,19 @@ import termios
 import threading
 import time
 from collections import deque
+from collections.abc import Callable
 from typing import Any
 
+from oarlock._os.spool import Spool
 from oarlock._os.threads import start_thread
 from oarlock._protocol.output import MAX_WAITING_BYTES, STALL_S
 from oarlock.errors import ResourceExhausted
 
 _F_GETPIPE_SZ = 1032
 _POLL_S = 0.002
+_UNSPOOL_BYTES = 1 << 20
+OnLoss = Callable[[bytes], object]
+"""Gets lines that could not be written."""
 _ATOMIC_CHARS = select.PIPE_BUF // 4 - 1
 """A pipe takes this much whole or not at all, in any encoding and after a byte order mark."""
 
@@ -62,9 +68,11 @@ class Console:
 
     def _reset(self) -> None:
         self._lock = threading.Lock()
-        self._queue: deque[bytes] = deque()
-        self.waiting_bytes = 0
-        self._is_writing = self._is_abandoned = False
+        self._queue: deque[tuple[bytes, OnLoss]] = deque()
+        self._queued_bytes = 0
+        self._spool, self._unspooled = Spool(), b""
+        self._on_spooled_loss: OnLoss = len
+        self._is_writing = self._is_abandoned = self._has_failed = False
         self._moved_at = 0.0
         self._pipe, self._pipe_bytes = -1, 0
         """The pipe that is being written to, if it is one, and how much it held when last looked at."""
@@ -73,7 +81,16 @@ class Console:
 
     @property
     def is_full(self) -> bool:
-        return self.waiting_bytes >= MAX_WAITING_BYTES
+        """Whether even the spool has no room."""
+        return bool(self._spool.overflow_bytes)
+
+    @property
+    def waiting_bytes(self) -> int:
+        """In memory. A spool that has room counts for nothing, or workers would wait until it was empty."""
+        overflow_bytes = self._spool.overflow_bytes
+        if not self._spool:
+            return self._queued_bytes
+        return overflow_bytes and MAX_WAITING_BYTES + overflow_bytes
 
     @property
     def is_stalled(self) -> bool:
@@ -87,11 +104,15 @@ class Console:
     def _note_progress(self) -> None:
         self._moved_at, self.has_dropped = time.monotonic(), False
 
-    def post(self, lines: bytes) -> None:
+    def post(self, lines: bytes, on_loss: OnLoss = len) -> None:
         """Queues whole lines of UTF-8. The caller keeps to `is_full`."""
         with self._lock:
-            self._queue.append(lines)
-            self.waiting_bytes += len(lines)
+            if self._spool or (self._queued_bytes >= MAX_WAITING_BYTES and self.is_stalled):
+                self._spool.add(lines)
+                self._on_spooled_loss = on_loss
+            else:
+                self._queue.append((lines, on_loss))
+                self._queued_bytes += len(lines)
             if self._is_writing:
                 return
             self._is_writing, self._moved_at = True, time.monotonic()
@@ -103,19 +124,39 @@ class Console:
     def _run(self) -> None:
         while True:
             with self._lock:
+                while self._spool and not self._queue:
+                    self._unspool()
                 if not self._queue or self._is_abandoned:
                     self._is_writing = False
                     return
                 batch = [self._queue.popleft()]
-                while self._queue and len(batch) < 64 and len(self._queue[0]) < select.PIPE_BUF:
+                while self._queue and len(batch) < 64 and len(self._queue[0][0]) < select.PIPE_BUF:
                     batch.append(self._queue.popleft())
-            lines = b"".join(batch)
-            with contextlib.suppress(Exception):  # The file may be closed, or any object of the user's.
-                self._write(getattr(sys, self._name), lines.decode(errors="backslashreplace"))
+            lines = b"".join(each for each, _ in batch)
+            try:
+                if (file := getattr(sys, self._name)) is not None:
+                    self._write(file, lines.decode(errors="backslashreplace"))
+                self._has_failed = False
+            except Exception as error:  # The file may be full or closed, or any object of the user's.
+                self._report_loss(batch, error)
             self._pipe = -1
             self._note_progress()
             with self._lock:
-                self.waiting_bytes -= len(lines)
+                self._queued_bytes -= len(lines)
+
+    def _unspool(self) -> None:
+        lines, end, self._unspooled = (self._unspooled + self._spool.take(_UNSPOOL_BYTES)).rpartition(b"\n")
+        if end:
+            self._queue.append((lines + end, self._on_spooled_loss))
+            self._queued_bytes += len(lines) + 1
+
+    def _report_loss(self, batch: list[tuple[bytes, OnLoss]], error: Exception) -> None:
+        for lines, on_loss in batch:
+            on_loss(lines)
+        if not self._has_failed and self is not CONSOLES[2]:
+            text = f"oarlock: workers' output cannot be written to standard output: {error!r}\n"
+            CONSOLES[2].post(text.encode(errors="backslashreplace"))
+        self._has_failed = True
 
     def _write(self, file: Any, text: str) -> None:
         encoding = getattr(file, "encoding", None) or "utf-8"
@@ -131,10 +172,22 @@ class Console:
             stop = text.rfind("\n", start, limit) + 1 or (
                 limit if is_fragile else text.index("\n", limit) + 1
             )
+            if is_fragile:
+                self._await_room()
             file.write(text[start:stop])
             self._flush(file)
             self._note_progress()
             start = stop
+
+    def _await_room(self) -> None:
+        """Behind a wrapper, an unbuffered write to a full descriptor that does not block is lost unseen."""
+        with contextlib.suppress(AttributeError, OSError, ValueError):
+            original = getattr(sys, f"__{self._name}__")
+            if isinstance(original.buffer, io.RawIOBase) and not os.get_blocking(fd := original.fileno()):
+                poller = select.poll()
+                poller.register(fd, select.POLLOUT)
+                while not self._is_abandoned and not poller.poll(100):
+                    pass
 
     def _flush(self, file: Any) -> None:
         """Waits even if the descriptor does not block, as another program that shares it may have chosen."""
@@ -175,5 +228,5 @@ class Console:
 
 
 CONSOLES = {1: Console("stdout"), 2: Console("stderr")}
-for _console in CONSOLES.values():
+for _console in reversed(CONSOLES.values()):  # Standard error finishes last, since the other may write to it.
     atexit.register(_console.finish)  # Before any session registers, and so run after each has closed.

@@ -18,7 +18,7 @@ from typing import Any, NoReturn
 import msgspec
 
 from oarlock._compat import holding
-from oarlock._controller.commands.links import CommandLinks
+from oarlock._controller.commands.links import CommandLinks, lost_link
 from oarlock._controller.commands.local_link import LocalLink
 from oarlock._controller.commands.results import Results
 from oarlock._controller.exhaustion import ending_for, naming_limits
@@ -85,7 +85,7 @@ class Generation:
         self._callbacks: deque[Callable[[], object]] = deque()
         self._wake_lock = interruptible(threading.RLock())
         self._is_reading, self._is_waking = holding(self.results.lock), holding(self._wake_lock)
-        self._outputs: list[ByteStream] = []
+        self._outputs: dict[int, ByteStream] = {}
         self._cleanup = contextlib.ExitStack()
         self.loop, self._wake_fd = Loop(), -1
         try:
@@ -113,13 +113,16 @@ class Generation:
             except BaseException as error:
                 self.leave(f"the controller gave up starting the session: {error!r}")
                 raise
-        self.output, self._outputs = Output(self._outputs), []
+        self.output, self._outputs = Output(self._outputs, self._lose_output), {}
         self._cleanup.callback(self.output.close, PING_S)
         self.soon(lambda: self.loop.every(PING_S, self.links.tick))
         store = _SessionStore(self, self.secret)
         self._cleanup.callback(store.close)
         self.members = wait_for_members(store)
         return store, self.members
+
+    def _lose_output(self, rank: int, problem: str) -> None:
+        self.fault(lost_link(self.spec.node_of(rank), problem))
 
     def _bounded(self, what: str) -> Watch:
         return deadline(LINK_SILENCE_S, what, self.check)
@@ -138,7 +141,8 @@ class Generation:
                 stream.close()
                 raise
             self.links.attach(node, Channel(stream))
-            self._outputs.append(reservation.connector.open(Hello("output", generation, node.first), watch))
+            hello = Hello("output", generation, node.first)
+            self._outputs[node.first] = reservation.connector.open(hello, watch)
         except (ChannelError, Refused, PeerExhausted) as error:
             text = f"{node.host} could not start its workers: {error}"
             kind = OutOfResources if isinstance(error, PeerExhausted) else HostLost
@@ -285,6 +289,6 @@ class Generation:
 
     def clean_up(self) -> None:
         self.health.close()
-        for stream in self._outputs:
+        for stream in self._outputs.values():
             stream.close()
         self._cleanup.close()

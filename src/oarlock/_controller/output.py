@@ -1,13 +1,17 @@
 """Receives workers' output from their relays, and labels each line with its rank.
 
 A reader that keeps reading loses nothing: once `MAX_WAITING_BYTES` wait for it, this stops taking more, and
-workers that print are slowed. Once it has also taken nothing for `STALL_S`, more is dropped and counted.
+workers that print are slowed. Once it has also taken nothing for `STALL_S`, they go on, and their output
+waits on disk. What exceeds that spool, or cannot be written, is counted.
 """
 
 from __future__ import annotations
 
+import re
 import threading
 import time
+from collections.abc import Callable, Mapping
+from functools import partial
 
 from oarlock._controller.console import CONSOLES
 from oarlock._io.byte_stream import ByteStream
@@ -16,39 +20,51 @@ from oarlock._io.frames import Frame, encode
 from oarlock._io.loop import Connection, Loop
 from oarlock._os.threads import start_thread
 from oarlock._protocol.output import DROPPED, EXITED, FINISHED, MAX_WAITING_BYTES, READING, STALL_S, STOPPED
-from oarlock.errors import ResourceExhausted
+from oarlock.errors import ChannelError, ResourceExhausted
 
 _MAX_LINE_BYTES = 1 << 16
 _CHECK_S = 0.02
 _QUIET_S = 0.1
 _REASSURE_S = STALL_S / 8
 _STDERR = CONSOLES[2]
+_LABEL = re.compile(rb"^\[rank \d+\] ", re.MULTILINE)
+_LAST_CHARACTER = re.compile(rb".[\x80-\xbf]{0,3}\Z", re.DOTALL)
 
 
 class Output:
     """Has a thread of its own, which never blocks on the reader."""
 
-    def __init__(self, streams: list[ByteStream]) -> None:
-        self._loop = Loop()
+    def __init__(self, streams: Mapping[int, ByteStream], on_broken: Callable[[int, str], object]) -> None:
+        """`streams` is by each host's first rank. `on_broken` gets that, if one ends before its workers."""
+        self._loop, self._on_broken = Loop(), on_broken
         self._partial: dict[tuple[int, int], bytes] = {}
         self.stopped_ranks: set[int] = set()
         """The first rank of each host whose relay has said that its workers start no more commands."""
         self.exit_codes: dict[int, int] = {}
         """By rank, of the workers that have gone."""
-        self._links = [self._connect(stream) for stream in streams]
+        self._links = [self._connect(rank, stream) for rank, stream in streams.items()]
         self._running, self._heard = set(self._links), threading.Event()
         self._holding_back, self._reassured_at = False, 0.0
         self._limit_bytes = MAX_WAITING_BYTES
-        self.dropped_bytes = self._reported_bytes = 0
+        self._dropped_bytes = self._reported_bytes = 0
+        self._unwritten_bytes = dict.fromkeys(CONSOLES, 0)
         try:
             self._thread = start_thread("oarlock-output", self._run)
         except ResourceExhausted:
             self._loop.close()
             raise
 
-    def _connect(self, stream: ByteStream) -> Connection:
+    @property
+    def dropped_bytes(self) -> int:
+        return self._dropped_bytes + sum(self._unwritten_bytes.values())
+
+    def _connect(self, rank: int, stream: ByteStream) -> Connection:
+        def break_off(error: ChannelError) -> None:
+            self._on_broken(rank, f"the link for its output broke: {error}")
+            self._lose()
+
         link: Connection = Connection(
-            self._loop, Channel(stream), lambda frames: self._hear(link, frames), lambda _: self._lose()
+            self._loop, Channel(stream), lambda frames: self._hear(link, frames), break_off
         )
         return link
 
@@ -72,12 +88,13 @@ class Output:
             elif kind == EXITED:
                 self.exit_codes[rank] = int(bytes(data))
             elif kind == DROPPED:
-                self.dropped_bytes += number
+                self._dropped_bytes += number
                 self._report_dropped()
             else:
                 *lines, rest = (self._partial.get((rank, number), b"") + data).split(b"\n")
                 if len(rest) > _MAX_LINE_BYTES:
-                    lines, rest = [*lines, rest], b""
+                    cut = last.start() if (last := _LAST_CHARACTER.search(rest, len(rest) - 4)) else len(rest)
+                    lines, rest = [*lines, rest[:cut]], rest[cut:]
                 self._partial[rank, number] = rest
                 self._print(rank, number, lines)
         self._heard.set()
@@ -89,18 +106,21 @@ class Output:
             return
         console, label = CONSOLES[fd], b"[rank %d] " % rank
         if console.is_full and console.is_stalled:
-            if self.dropped_bytes == self._reported_bytes and console is not _STDERR:
+            if self._dropped_bytes == self._reported_bytes and console is not _STDERR:
                 _STDERR.post(b"oarlock: nothing reads standard output, so workers' output is being dropped\n")
             console.has_dropped = True
-            self.dropped_bytes += sum(map(len, lines)) + len(lines)
+            self._dropped_bytes += sum(map(len, lines)) + len(lines)
             return
         if not any(each.has_dropped for each in CONSOLES.values()):
             self._report_dropped()
-        console.post(label + (b"\n" + label).join(lines) + b"\n")
+        console.post(label + (b"\n" + label).join(lines) + b"\n", partial(self._count_unwritten, fd))
+
+    def _count_unwritten(self, fd: int, lines: bytes) -> None:
+        self._unwritten_bytes[fd] += len(_LABEL.sub(b"", lines))
 
     def _report_dropped(self) -> None:
-        if count := self.dropped_bytes - self._reported_bytes:
-            self._reported_bytes = self.dropped_bytes
+        if count := self._dropped_bytes - self._reported_bytes:
+            self._reported_bytes = self._dropped_bytes
             _STDERR.post(b"oarlock: dropped %d bytes of workers' output while nothing read it\n" % count)
 
     def _must_hold_back(self) -> bool:

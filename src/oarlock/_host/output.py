@@ -1,8 +1,9 @@
 """Sends what a host's workers print to the controller. `_controller/output.py` is the other end.
 
 While the controller reads, however slowly, nothing is lost, and workers that print are slowed to its pace.
-If it has shown no life for `STALL_S`, as when it is paused, they go on: their output waits here, and what
-exceeds `MAX_WAITING_BYTES` is dropped and counted. Nothing here counts as a worker's progress.
+If it has shown no life for `STALL_S`, as when it is paused, they go on: their output waits here, past
+`MAX_WAITING_BYTES` on disk, and what exceeds that spool is dropped and counted.
+Nothing here counts as a worker's progress.
 """
 
 from __future__ import annotations
@@ -17,6 +18,7 @@ from oarlock._io.byte_stream import ByteStream
 from oarlock._io.channel import Channel
 from oarlock._io.frames import encode
 from oarlock._io.loop import Connection, Loop
+from oarlock._os.spool import Spool
 from oarlock._protocol.output import DROPPED, EXITED, FINISHED, MAX_WAITING_BYTES, STALL_S, STOPPED, TEXT
 
 _BACKLOG_BYTES = 1 << 20
@@ -29,6 +31,8 @@ class OutputSender:
         self._loop = loop
         self._sources: dict[ByteStream, Callable[[], int]] = {}
         self._link: Connection | None = None
+        self._spool = Spool()
+        """Frames that follow those on the link."""
         self._paused = False
         self._heard_at = math.inf
         """When the controller last showed that it reads, or else when the present backlog began."""
@@ -57,10 +61,21 @@ class OutputSender:
         if self._backlog_bytes:
             self._heard_at = time.monotonic()
 
+    def _post(self, frame: bytes) -> None:
+        if self._spool or (self._backlog_bytes > MAX_WAITING_BYTES and self._is_stalled):
+            self._spool.add(frame)
+        elif self._link:
+            self._link.post(frame)
+
     def _catch_up(self) -> None:
         self._heard_at = math.inf
-        self._report_dropped()
-        self._set_paused(False)
+        while self._link and self._spool and not self._backlog_bytes:
+            self._link.post(self._spool.take(_BACKLOG_BYTES))
+        if self._backlog_bytes:
+            self._heard_at = time.monotonic()
+        if not self._spool.overflow_bytes:
+            self._report_dropped()
+            self._set_paused(False)
 
     def _lose(self) -> None:
         self._set_paused(False)
@@ -92,8 +107,9 @@ class OutputSender:
         if not data or not self._link:
             return 0
         if kept := self._drop_excess(source, data):
-            self._link.post(encode(TEXT, rank, fd, kept))
-        if self._backlog_bytes > _BACKLOG_BYTES and not self._paused:
+            self._post(encode(TEXT, rank, fd, kept))
+        is_behind = self._spool.overflow_bytes if self._spool else self._backlog_bytes > _BACKLOG_BYTES
+        if is_behind and not self._paused:
             self._heard_at = min(self._heard_at, time.monotonic())
             if not self._is_stalled:
                 self._set_paused(True)
@@ -102,7 +118,7 @@ class OutputSender:
 
     def _drop_excess(self, source: ByteStream, data: bytes) -> bytes:
         """What is left of `data`. Dropping starts and stops between lines, unless there are none."""
-        excess_bytes = self._backlog_bytes - MAX_WAITING_BYTES if self._is_stalled else 0
+        excess_bytes = self._spool.overflow_bytes if self._is_stalled else 0
         line_end = data.find(b"\n") + 1
         if source in self._dropping:
             kept = b"" if excess_bytes > 0 else data[line_end:]
@@ -118,23 +134,23 @@ class OutputSender:
 
     def _report_dropped(self) -> None:
         if self._link and self._dropped_bytes:
-            self._link.post(encode(DROPPED, 0, self._dropped_bytes, b""))
+            self._post(encode(DROPPED, 0, self._dropped_bytes, b""))
             self._dropped_bytes = 0
 
     def say(self, rank: int, text: str) -> None:
         """Adds a line to a worker's standard error."""
         if self._link:
-            self._link.post(encode(TEXT, rank, 2, f"oarlock: {text}\n".encode()))
+            self._post(encode(TEXT, rank, 2, f"oarlock: {text}\n".encode()))
 
     def report_exit(self, rank: int, code: int) -> None:
         if self._link:
-            self._link.post(encode(EXITED, rank, 0, b"%d" % code))
+            self._post(encode(EXITED, rank, 0, b"%d" % code))
 
     def report_stopped(self, first_rank: int) -> None:
         """On this link, which is the last that the controller reads, and behind all that was printed."""
         self._empty_pipes()
         if self._link:
-            self._link.post(encode(STOPPED, first_rank, 0, b""))
+            self._post(encode(STOPPED, first_rank, 0, b""))
 
     def _empty_pipes(self) -> None:
         for source, read in list(self._sources.items()):
@@ -150,6 +166,6 @@ class OutputSender:
         self._on_finished = on_finished
         if self._link and self._link.open:
             # The controller hangs up. If this end did, with input unread, the reset would discard the rest.
-            self._link.post(encode(FINISHED, 0, 0, b""))
+            self._post(encode(FINISHED, 0, 0, b""))
         else:
             on_finished()

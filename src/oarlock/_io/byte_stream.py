@@ -50,10 +50,10 @@ def deadline(timeout_s: float, what: str, first: Watch | None = None) -> Watch:
     return watch
 
 
-def wait_ready(fd: int, events: int, watch: Watch) -> None:
+def wait_ready(fd: int, events: int, watch: Watch, least_slice_s: float = 0) -> None:
     poller = select.poll()
     poller.register(fd, events)
-    while not poller.poll(slice_ns() / 1e6):
+    while not poller.poll(max(slice_ns() / 1e6, least_slice_s * 1e3)):
         watch()
 
 

@@ -31,12 +31,20 @@ from oarlock._io.addresses import connect
 from oarlock._io.addresses import join_address as join_address
 from oarlock._io.addresses import listen as listen
 from oarlock._io.addresses import split_address as split_address
-from oarlock._io.byte_stream import ByteStream, Inbound, Watch
+from oarlock._io.byte_stream import SLICE_S, ByteStream, Inbound, Watch
 from oarlock._io.channel import Channel
 from oarlock._io.frames import decoder_for, hangup, pack, unpack
 from oarlock._os.limits import exhaustion, is_from_system, naming_limits
 from oarlock._version import VERSION
-from oarlock.errors import Cause, ChannelError, ChannelTimeout, CorruptFrame, Refused, ResourceExhausted
+from oarlock.errors import (
+    Cause,
+    ChannelError,
+    ChannelTimeout,
+    CorruptFrame,
+    PeerClosed,
+    Refused,
+    ResourceExhausted,
+)
 
 MAX_HELLO_BYTES = 1 << 16
 HANDSHAKE_TIMEOUT_S = 10
@@ -46,6 +54,8 @@ ANY_VERSION_ROUTES = frozenset({"status", "drain", "undrain", "stack"})
 
 _MAGIC, _TLS_MAGIC = b"OARLOCK\n", b"OARLOCK+"
 _NO_TUNNEL_MAGIC = b"OARLOCK!"
+_REDIAL_PAUSES_S = 0.05, 0.1, 0.2, 0.4, 0.8, 0.8, 0.8, 0.8
+"""A listener drops connections past its bounds, which one session's crowd can reach."""
 _GREETING_BYTES, _PROOF_BYTES = 96, 32
 _INSTANCE = os.urandom(8).hex()
 _T = TypeVar("_T")
@@ -91,7 +101,8 @@ def encode_hello(hello: Hello) -> bytes:
 
 def announce(what: str, listener: socket.socket) -> None:
     """Scripts wait for this line and then dial, so print it only when an answer will come at once."""
-    print(f"{what} listening on {join_address(*listener.getsockname()[:2])}", flush=True)
+    with contextlib.suppress(OSError):  # A log on a full disk must not stop a server.
+        print(f"{what} listening on {join_address(*listener.getsockname()[:2])}", flush=True)
 
 
 @naming_limits()
@@ -210,14 +221,21 @@ def dial(
     If this process is at a limit, raises `ResourceExhausted`.
     For `is_bulk`, here and in `Acceptor`, see `tls.secure`.
     """
+    pauses_s = [*_REDIAL_PAUSES_S] if hello.generation else []
     while True:
         began_s = time.monotonic()
         try:
             return _dial_once(address, secret, hello, watch, is_bulk)
         except (ChannelError, Refused) as error:
             # The far end gave up on this thread, which was held, as by the GIL. Time limits are the watch's.
-            if time.monotonic() - began_s < HANDSHAKE_TIMEOUT_S or isinstance(error, ChannelTimeout):
+            if time.monotonic() - began_s >= HANDSHAKE_TIMEOUT_S and not isinstance(error, ChannelTimeout):
+                continue
+            if not (pauses_s and isinstance(error, PeerClosed)):
                 raise type(error)(f"{socket.gethostname()} could not connect to {address}: {error}") from None
+        until_s = time.monotonic() + pauses_s.pop(0) * (0.5 + os.urandom(1)[0] / 510)
+        while time.monotonic() < until_s:
+            time.sleep(SLICE_S)
+            watch()
 
 
 def _dial_once(

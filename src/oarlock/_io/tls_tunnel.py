@@ -37,6 +37,8 @@ _CROWDED_S, _BACK_OFF_S = 0.0015, 0.02
 """A yield this long went to a process that does not yield back. For a while, the tunnel then just sleeps."""
 _SPARE_DESCRIPTORS, _SPARE_BYTES = 32, 16 << 20
 """For requests that were sent before it stopped taking them."""
+_HANDSHAKES = 4
+"""In a turn, the oldest first. Each takes far longer than a piece, and heartbeats wait for them."""
 _ENDED = select.POLLHUP | select.POLLERR
 _Events = tuple[int, int]
 
@@ -190,7 +192,9 @@ def _explain(error: OSError | ValueError) -> str:
     return str(error)
 
 
-def _serve(request: bytes, network: socket.socket, plain: socket.socket) -> Generator[_Events, _Events, None]:
+def _serve(
+    request: bytes, network: socket.socket, plain: socket.socket, on_open: Callable[[], None]
+) -> Generator[_Events, _Events, None]:
     """Yields the events to wait for on `network` and `plain`, and is sent those that came."""
     network.setblocking(False)
     plain.setblocking(False)
@@ -201,6 +205,7 @@ def _serve(request: bytes, network: socket.socket, plain: socket.socket) -> Gene
         except (ssl.SSLError, ValueError) as error:
             plain.send(b"-" + _explain(error).encode(errors="replace"))
         else:
+            on_open()
             yield from connection.carry()
 
 
@@ -208,8 +213,12 @@ class _Task:
     def __init__(self, request: bytes, network_fd: int, plain_fd: int) -> None:
         self.fds = network_fd, plain_fd
         self.socks = [socket.socket(fileno=fd) for fd in self.fds]
-        self.steps = _serve(request, *self.socks)
+        self.steps = _serve(request, self.socks[0], self.socks[1], self._open)
         self.waits, self.moved_at = (0, 0), 0.0
+        self.began_at, self.is_open = time.monotonic(), False
+
+    def _open(self) -> None:
+        self.is_open = True
 
     @property
     def abandoned(self) -> bool:
@@ -231,6 +240,7 @@ class _Tunnel:
         self._control, self._epoll = control, select.epoll()
         self._tasks: dict[int, _Task] = {}
         self._open = True
+        control.setblocking(False)
         self._epoll.register(control, select.POLLIN)
 
     def run(self, owner: int, stay: bool) -> None:
@@ -259,17 +269,24 @@ class _Tunnel:
 
     def _turn(self, ready: dict[int, int]) -> None:
         asked = ready.pop(self._control.fileno(), 0)
-        for task in {self._tasks[fd] for fd in ready}:
+        tasks = sorted({self._tasks[fd] for fd in ready}, key=lambda task: task.began_at)
+        opening = [task for task in tasks if not task.is_open]
+        for task in [task for task in tasks if task.is_open] + opening[:_HANDSHAKES]:
             self._step(task, (ready.get(task.fds[0], 0), ready.get(task.fds[1], 0)))
-        if asked:
-            self._take_request()
+        for _ in range(_HANDSHAKES if asked else 0):
+            if not self._open or not self._take_request():
+                break
 
-    def _take_request(self) -> None:
+    def _take_request(self) -> bool:
+        """Returns whether there was one."""
         hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
         if len(self._tasks) + _SPARE_DESCRIPTORS > hard or not _can_map(_SPARE_BYTES):
             self._control.shutdown(socket.SHUT_RD)
-        request, fds, _, _ = socket.recv_fds(self._control, 1 << 13, 2)
+        try:
+            request, fds, _, _ = socket.recv_fds(self._control, 1 << 13, 2)
+        except BlockingIOError:
+            return False
         if len(fds) == 2:
             task = _Task(request, *fds)
             self._tasks |= dict.fromkeys(fds, task)
@@ -279,6 +296,7 @@ class _Tunnel:
         elif not request:
             self._open = False
             self._epoll.unregister(self._control)
+        return True
 
     def _step(self, task: _Task, came: _Events | None) -> None:
         try:

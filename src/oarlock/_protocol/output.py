@@ -15,4 +15,4 @@ EXITED = 40
 
 MAX_WAITING_BYTES = 16 << 20
 STALL_S = 2.0
-"""Output is dropped only when `MAX_WAITING_BYTES` wait for a reader that has taken nothing for this long."""
+"""Output goes to disk once `MAX_WAITING_BYTES` wait for a reader that has taken nothing for this long."""

@@ -1,7 +1,7 @@
 """The store's client.
 
 - It speaks to one generation for life. Once it has seen that generation end, every call raises the cause.
-- Each call has a connection to itself, so no thread waits behind another.
+- Each call has a connection to itself, so no thread waits behind another's request.
 - No two clients share an id: a forked child starts with none of its parent's, and a copy is refused.
 - A write that was given up on cannot land after a later call, which first has the store retire its id.
 """
@@ -32,6 +32,7 @@ _WATCH_GRACE_S = 3.0
 """Extra patience when there is a watch, so that the cause that everyone agrees on arrives first."""
 _LASTING_CONNECTIONS, _IDLE_S = 8, 5.0
 """Further ones are closed only after a time unused, since each leaves a port out of use for a minute."""
+_LONGEST_PAUSE_S = 0.2
 _encode, _decode = msgspec.msgpack.encode, msgspec.msgpack.decode
 
 
@@ -86,6 +87,7 @@ class Store:
         self._unanswered: Unanswered | None = None
         self._status = _Status(generation, watch)
         self._idle: list[StoreConnection] = []
+        self._dialler: StoreConnection | None = None
         self._abandoned: set[int] = set()
         _stores.add(self)
         if not generation:
@@ -203,6 +205,17 @@ class Store:
         _connections.add(connection)
         return connection
 
+    def _await_turn_to_dial(self) -> StoreConnection:
+        """Hundreds of handshakes at once would each take too long. The one under way times the store for all."""
+        pause_s = 0.001
+        while (dialler := self._dialler) and dialler.is_dialling:
+            time.sleep(pause_s := min(pause_s * 1.5, _LONGEST_PAUSE_S))
+            self._status.check()
+            if connection := self._idle_connection():
+                return connection
+        self._dialler = connection = self._new_connection()
+        return connection
+
     def _put_back(self, connection: StoreConnection) -> None:
         idle = self._idle
         idle.append(connection)
@@ -227,7 +240,7 @@ class Store:
             raise Refused(
                 f"a request of {len(payload)} bytes is over the store's limit of {MAX_PAYLOAD_BYTES}"
             )
-        connection = self._idle_connection() or self._new_connection()
+        connection = self._idle_connection() or self._await_turn_to_dial()
         try:
             may_hold = type(request) is p.Wait and request.hold_s > 0
             kind, _, _, reply = connection.exchange(payload, isinstance(request, p.Write), may_hold)
@@ -278,6 +291,7 @@ def _value(value: object) -> bytes:
 def _disown_connections() -> None:
     for store in _stores:
         store._idle.clear()
+        store._dialler = None
         store._after_fork()
     for connection in list(_connections):
         connection.disown()

@@ -10,6 +10,7 @@
 
 from __future__ import annotations
 
+import math
 import os
 import select
 import time
@@ -29,6 +30,8 @@ from oarlock.errors import ChannelError, ChannelTimeout, CorruptFrame, Refused, 
 
 _OVERDUE_S = p.MAX_HOLD_S + 2
 """After this much silence, a new connection is tried."""
+_HOLD_SLICE_S = 0.15
+"""Hundreds of waiting threads that each looked more often would leave the store no processor time."""
 _SHORTEST_BACKOFF_S, _LONGEST_BACKOFF_S = 0.002, 0.25
 
 
@@ -57,12 +60,18 @@ class StoreConnection:
         self.in_doubt = self._unfinished = False
         """Whether the last request was a write that the store may or may not have applied, or may yet."""
         self.moved_at = 0.0
+        self._dial_looked_at = now_s()
         self._both_running = RunningClock(store_ran_at())
         self._store_ran_at, self._unanswered = store_ran_at, unanswered
         self._silent_s = self._hold_s = self._backoff_s = 0.0
         self._overdue_s = _OVERDUE_S
         self._most_moved_bytes = 0
         self._delay: ReplyDelay | None = None
+
+    @property
+    def is_dialling(self) -> bool:
+        """For the first time. One whose thread has been interrupted soon stops counting."""
+        return not self.id and now_s() - self._dial_looked_at < _OVERDUE_S
 
     def exchange(self, payload: bytes, is_write: bool, may_hold: bool = False) -> Frame:
         """Returns the reply. Raises `Unreachable`, `Refused`, `SessionEnded` or what the watch raises."""
@@ -97,6 +106,7 @@ class StoreConnection:
                 self.close()
                 self._back_off(error)
             except BaseException:
+                self._dial_looked_at = -math.inf
                 self.close()
                 raise
 
@@ -148,7 +158,7 @@ class StoreConnection:
                 self._progress(len(request) + reply_bytes)
             # Bytes that the kernel has taken may never arrive, so only the store's word is progress.
             events = select.POLLIN | select.POLLOUT if channel.unsent else select.POLLIN
-            wait_ready(channel.stream.read_fd, events, self._check)
+            wait_ready(channel.stream.read_fd, events, self._check, self._hold_s and _HOLD_SLICE_S)
             channel.flush()
             frames = channel.receive()
         if delay:
@@ -171,6 +181,7 @@ class StoreConnection:
 
     def _tick(self) -> None:
         self._watch()
+        self._dial_looked_at = now_s()
         self._both_running.tick(self._store_ran_at())
         if self._unanswered:
             self._unanswered.look(self)

@@ -8,6 +8,7 @@ from typing import Annotated
 
 import typer
 
+from oarlock._controller.console import CONSOLES
 from oarlock._controller.placement.host_list import hosts_in_setting
 from oarlock._controller.session import MAX_WORKERS, Session
 from oarlock._worker.torchrun_script import Script
@@ -49,7 +50,7 @@ def run(
     if not module and not os.path.exists(script):
         raise FileNotFoundError(f"there is no script {script!r}")
     job = Script(script, arguments or [], module, gloo, stall_timeout_s is None, max_restarts)
-    stop = StopRequest()
+    stop, sessions = StopRequest(), []
     for restart_count in range(max_restarts + 1):
         errors: list[BaseException] = []
         try:
@@ -65,10 +66,16 @@ def run(
         except SessionEnded as error:
             status = report(error)
         else:
+            sessions.append(session)
             status = Attempt(session, errors, stop).run(job, restart_count)
         if stop.number or not status:
             break
         if restart_count < max_restarts:
             say(f"restart {restart_count + 1} of {max_restarts}")
+    for console in CONSOLES.values():
+        console.wait_written(math.inf if not stop.number else 0)
+    if lost_bytes := sum(session.dropped_output_bytes for session in sessions):
+        say(f"{lost_bytes} bytes of the scripts' output were lost")
+        status = status or 1
     if status := 128 + stop.number if stop.number else status:
         raise typer.Exit(status)

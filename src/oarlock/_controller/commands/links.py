@@ -58,7 +58,7 @@ def store_port_in(launched: bytes | memoryview) -> int:
     return int(message.store_port)
 
 
-def _lost_link(node: Node, problem: str) -> Cause:
+def lost_link(node: Node, problem: str) -> Cause:
     text = f"the controller lost its link with {node.host}: {problem}"
     return Cause.of(LinkFailed, text, rank=node.first, host=node.host)
 
@@ -70,7 +70,7 @@ class _Host:
         self.posted_bytes = self.acknowledged_bytes = 0
         self.written_bytes: int | None = None
         """Of the batches in hand, between writing what fits and queueing the rest."""
-        silent = _lost_link(node, f"no bytes got through for {LINK_SILENCE_S:g} s")
+        silent = lost_link(node, f"no bytes got through for {LINK_SILENCE_S:g} s")
         self.owes_bytes, self.owes_ack = health.expect(silent), health.expect(silent)
         """The first always runs, and the second while posted bytes are not acknowledged."""
 
@@ -268,7 +268,7 @@ class CommandLinks:
                 host.owes_ack.stop()
 
     def _blame(self, host: _Host, problem: str) -> None:
-        self._owner.fault(_lost_link(host.node, problem))
+        self._owner.fault(lost_link(host.node, problem))
 
     def close(self) -> None:
         self._scratch = memoryview(b"")

@@ -1,0 +1,103 @@
+"""Workers' output is never lost in silence."""
+
+import contextlib
+import io
+import os
+import random
+import sys
+import tempfile
+import threading
+
+import pytest
+
+import oarlock
+from oarlock._os import spool
+from tests.host.test_console import LINES, Wrapper, write_out
+from tests.support import sessions as rig
+from tests.support.fleet import kept_address
+from tests.support.processes import until
+from tests.support.proxy import proxied_session
+
+ON_A_FULL_DISK = "sh", "-c", 'exec "$@" > /dev/full', "sh"
+
+
+def test_output_that_cannot_be_written_is_counted_and_reported():
+    source = """
+        import sys, oarlock
+        with oarlock.Session(2) as session:
+            session.send(print, "result")
+        print("counted", session.dropped_output_bytes, file=sys.stderr)
+    """
+    with rig.python(source, under=ON_A_FULL_DISK) as program:
+        err = program.finish()[2]
+    assert "counted 14\n" in err and err.count("No space left on device") == 1
+
+
+def test_a_script_whose_output_cannot_be_written_fails(tmp_path):
+    (script := tmp_path / "script.py").write_text("print('result')")
+    with rig.Program(*ON_A_FULL_DISK, sys.executable, "-m", "oarlock", "run", script) as program:
+        status, _, err = program.finish()
+    assert status == 1 and "7 bytes of the scripts' output were lost" in err
+
+
+def test_an_agent_starts_with_its_log_on_a_full_disk():
+    with kept_address() as address:
+        agent = sys.executable, "-m", "oarlock", "agent", "--listen", address, "--slots", 1
+        with (
+            rig.Program(*ON_A_FULL_DISK, *agent),
+            oarlock.Session(1, hosts=[address], placement_timeout_s=60) as session,
+        ):
+            rig.works(session)
+
+
+def test_a_broken_link_for_output_ends_the_generation():
+    with proxied_session() as (session, proxy):
+        proxy.filter = lambda piece, way, _: None if way == "out" and b"last words" in piece else piece
+        session.on(3).send(lambda: print(" ".join(["last", "words"]), flush=True))
+        until(lambda: session.ending, 30)
+        with pytest.raises(oarlock.LinkFailed, match=f"{proxy.address}.*output"):
+            session.sync()
+
+
+def test_an_endless_line_is_not_cut_inside_a_character(capfd):
+    with oarlock.Session(1) as session:
+        session.call(lambda: os.write(1, ("€" * 300_000 + "\n").encode())).get()
+    until(lambda: not oarlock._controller.console.CONSOLES[1].waiting_bytes)
+    assert capfd.readouterr().out.replace("[rank 0] ", "").replace("\n", "") == "€" * 300_000
+
+
+def test_a_wrapper_around_a_full_unbuffered_pipe_that_does_not_block_loses_nothing(monkeypatch):
+    reading, writing = os.pipe2(0)
+    os.set_blocking(writing, False)
+    with contextlib.suppress(BlockingIOError):
+        while True:
+            os.write(writing, bytes(4096))
+    taken = []
+    with open(reading, "rb") as pipe:
+        (reader := threading.Timer(0.3, lambda: taken.append(pipe.read()))).start()
+        with io.TextIOWrapper(io.FileIO(writing, "w"), "utf-8", write_through=True) as file:
+            write_out(monkeypatch, Wrapper(file), file)
+        reader.join()
+    assert taken[0].lstrip(b"\0").decode() == LINES
+
+
+@pytest.mark.parametrize("has_disk", [True, False])
+def test_a_spool_gives_back_every_byte_in_order(monkeypatch, has_disk):
+    monkeypatch.setattr(spool, "LIMIT_BYTES", 1000)
+    if not has_disk:
+        monkeypatch.setattr(tempfile, "tempdir", "/proc/nowhere")
+    chance, queue, model, spilled = random.Random(0), spool.Spool(), b"", set()
+    for _ in range(3000):
+        if chance.random() < 0.45:
+            queue.add(data := chance.randbytes(chance.randrange(300)))
+            model += data
+        else:
+            data = queue.take(chance.randrange(1, 300))
+            assert model.startswith(data) and bool(data) == bool(model)
+            model = model[len(data) :]
+        assert len(queue) == len(model)
+        spilled.add(queue.overflow_bytes < len(model))
+        assert bool(queue.overflow_bytes) == (len(model) > (1000 if has_disk else 0))
+    assert (True in spilled) == has_disk
+    while queue:
+        queue.take(1000)
