@@ -23,12 +23,12 @@ from collections import deque
 from collections.abc import Callable
 from typing import Any
 
+from oarlock._os.linux import F_GETPIPE_SZ
 from oarlock._os.spool import Spool
 from oarlock._os.threads import start_thread
 from oarlock._protocol.output import MAX_WAITING_BYTES, STALL_S
 from oarlock.errors import ResourceExhausted
 
-_F_GETPIPE_SZ = 1032
 _POLL_S = 0.002
 _UNSPOOL_BYTES = 1 << 20
 OnLoss = Callable[[bytes], object]
@@ -204,7 +204,7 @@ class Console:
         while start < len(data) and not self._is_abandoned:
             room = len(data) if stat.S_ISREG(mode) else select.PIPE_BUF
             if self._pipe >= 0:
-                room = max(room, fcntl.fcntl(fd, _F_GETPIPE_SZ) // 2 - _unread_bytes(fd))
+                room = max(room, fcntl.fcntl(fd, F_GETPIPE_SZ) // 2 - _unread_bytes(fd))
             stop = data.rfind(b"\n", start, start + room) + 1 or start + room
             try:
                 start += os.write(fd, data[start:stop])

@@ -18,12 +18,12 @@ from oarlock._io.byte_stream import ByteStream
 from oarlock._io.channel import Channel
 from oarlock._io.frames import encode
 from oarlock._io.loop import Connection, Loop
+from oarlock._os.linux import F_GETPIPE_SZ
 from oarlock._os.spool import Spool
 from oarlock._protocol.output import DROPPED, EXITED, FINISHED, MAX_WAITING_BYTES, STALL_S, STOPPED, TEXT
 
 _BACKLOG_BYTES = 1 << 20
 _CHECK_S = 0.1
-_F_GETPIPE_SZ = 1032
 
 
 class OutputSender:
@@ -155,7 +155,7 @@ class OutputSender:
     def _empty_pipes(self) -> None:
         for source, read in list(self._sources.items()):
             # No more than the pipe holds now, since a process that a worker started may still be writing.
-            left_bytes = fcntl.fcntl(source.read_fd, _F_GETPIPE_SZ)
+            left_bytes = fcntl.fcntl(source.read_fd, F_GETPIPE_SZ)
             while left_bytes > 0 and (count := read()):
                 left_bytes -= count
         self._report_dropped()

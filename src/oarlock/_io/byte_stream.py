@@ -7,6 +7,7 @@ A write to a broken stream raises an error and never SIGPIPE, whatever the progr
 
 from __future__ import annotations
 
+import fcntl
 import itertools
 import os
 import select
@@ -20,10 +21,12 @@ from oarlock._io.frames import encode_header, hangup
 from oarlock._native import SLICE_NS, FrameReader, slice_ns, write_buffers
 from oarlock._os.clocks import RunningClock
 from oarlock._os.limits import is_from_system
+from oarlock._os.linux import F_GETPIPE_SZ
 from oarlock.errors import ChannelError, ChannelTimeout
 
 SLICE_S = SLICE_NS / 1e9
 _SMALL_READ_BYTES, _LARGE_READ_BYTES = 1 << 15, 1 << 19
+_PIPE_BYTES = 1 << 16
 _KEEPALIVE = {socket.TCP_KEEPIDLE: 5, socket.TCP_KEEPINTVL: 5, socket.TCP_KEEPCNT: 24}
 """A firewall forgets a connection that is idle. Probes give up long after failure detection would."""
 
@@ -133,13 +136,16 @@ def broken(error: OSError) -> Exception:
 
 
 def pipe_pair() -> tuple[ByteStream, ByteStream]:
-    """Two ends joined by a real pipe each way."""
+    """Two ends joined by a real pipe each way, or by sockets once this user's new pipes are cut to 8 KiB."""
     read_a, write_b = os.pipe()
     try:
         read_b, write_a = os.pipe()
     except OSError:
         ByteStream([read_a, write_b]).close()
         raise
+    if fcntl.fcntl(write_a, F_GETPIPE_SZ) < _PIPE_BYTES:  # Past fs.pipe-user-pages-soft.
+        ByteStream([read_a, write_a, read_b, write_b]).close()
+        return socket_pair()
     return ByteStream([read_a, write_a]), ByteStream([read_b, write_b])
 
 

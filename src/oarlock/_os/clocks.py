@@ -6,6 +6,7 @@ import functools
 import time
 
 from oarlock import _native
+from oarlock._os.linux import CLOCK_BOOTTIME
 
 TICK_S = 0.25
 PAUSE_S = 0.6
@@ -15,7 +16,7 @@ _ADJACENT_S = 0.02
 
 now_ns = _native.now_ns
 """A clock that keeps counting while the machine is suspended."""
-now_s = functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME)
+now_s = functools.partial(time.clock_gettime, CLOCK_BOOTTIME)
 
 
 class Pauses:

@@ -8,9 +8,10 @@ from __future__ import annotations
 
 import contextlib
 import os
-import resource
 import time
 from collections import defaultdict
+
+from oarlock._os.linux import prlimit
 
 RLIMIT_LOCKS = 10
 BUSY_CORES = 0.25
@@ -20,7 +21,7 @@ BUSY_CORES = 0.25
 def mark_of(pid: int) -> int | None:
     """It lasts until the process has been reaped. Another user's process has none that can be read."""
     try:
-        limit = resource.prlimit(pid, RLIMIT_LOCKS)[0]
+        limit = prlimit(pid, RLIMIT_LOCKS)[0]
     except OSError:
         return None
     return limit if limit >> 61 == 1 else None

@@ -14,6 +14,7 @@ import os
 import numpy as np
 
 from oarlock._compat import Finalizer
+from oarlock._os.linux import MADV_HUGEPAGE
 
 HUGE_BYTES = 2 << 20
 _MAP_FIXED, _MAP_NORESERVE = 0x10, 0x4000
@@ -79,7 +80,7 @@ class Pages:
         self._address, self.size_bytes = base + huge * (-base % HUGE_BYTES), size_bytes
         self.__array_interface__ = {"data": (self._address, False), "shape": (size_bytes,), "typestr": "|u1"}
         if huge:
-            self._advise(mmap.MADV_HUGEPAGE)
+            self._advise(MADV_HUGEPAGE)
 
     def _advise(self, advice: int) -> None:
         _libc.madvise(self._address, self.size_bytes, advice)
@@ -103,7 +104,7 @@ class Pages:
     def map_privately(self, fd: int) -> None:
         """From now on, views read the file, and a write goes to a private copy of its page."""
         _map(self._address, self.size_bytes, mmap.MAP_PRIVATE | _MAP_FIXED, fd)
-        self._advise(mmap.MADV_HUGEPAGE)
+        self._advise(MADV_HUGEPAGE)
 
     def enlarge(self, start: int, stop: int) -> None:
         """Asks for huge pages under a range of a shared file that has not been written yet.

@@ -15,6 +15,7 @@ import time
 from collections.abc import Callable, Iterator
 
 from oarlock._os.limits import SPARE_DESCRIPTORS, exhaustion, tasks
+from oarlock._os.linux import prlimit
 
 _SPARE_BYTES = 4 << 20
 _RETRY_S = 0.01
@@ -30,8 +31,8 @@ def raise_descriptor_limit() -> None:
 def _swap_limit(expected: tuple[int, int], new: tuple[int, int]) -> None:
     """Keeps a setting that an operator has made meanwhile."""
     with contextlib.suppress(OSError, ValueError):
-        if (found := resource.prlimit(0, _NOFILE, new)) != expected:
-            resource.prlimit(0, _NOFILE, found)
+        if (found := prlimit(0, _NOFILE, new)) != expected:
+            prlimit(0, _NOFILE, found)
 
 
 @contextlib.contextmanager

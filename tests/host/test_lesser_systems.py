@@ -1,0 +1,48 @@
+"""A session works on a Python that was built for old systems, and for a user whose pipes are small."""
+
+import contextlib
+import fcntl
+import os
+
+import pytest
+
+from oarlock._io.byte_stream import pipe_pair
+from oarlock._os.linux import F_SETPIPE_SZ
+from tests.support import sessions as rig
+
+WITHOUT_NEWER_NAMES = """
+import fcntl, mmap, resource, time
+del time.CLOCK_BOOTTIME, resource.prlimit, mmap.MADV_HUGEPAGE, fcntl.F_GETPIPE_SZ
+"""
+
+
+def test_a_session_needs_no_name_that_older_builds_of_python_lack(tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(WITHOUT_NEWER_NAMES)
+    source = """
+        import resource, oarlock
+        with oarlock.Session(2) as session:
+            print(session.call(len, session.put(bytes(8 << 20))).get())
+            print(session.call(lambda: hasattr(resource, "prlimit")).get())
+    """
+    assert rig.run(source, env=rig.environment(tmp_path)).split() == [str(8 << 20), "False"]
+
+
+def test_a_link_holds_60_kib_even_if_new_pipes_do_not(monkeypatch):
+    def small_pipe(pipe=os.pipe):
+        fcntl.fcntl((ends := pipe())[1], F_SETPIPE_SZ, 8192)
+        return ends
+
+    monkeypatch.setattr(os, "pipe", small_pipe)
+    near, far = pipe_pair()
+    with contextlib.closing(near), contextlib.closing(far):
+        assert [end.write([bytes(60 << 10)]) for end in (near, far)] == [60 << 10] * 2
+
+
+@pytest.mark.xfail(strict=True, reason="a limit on file size also bounds shared memory")
+def test_a_session_starts_under_a_limit_on_file_size():
+    source = """
+        import resource, oarlock
+        resource.setrlimit(resource.RLIMIT_FSIZE, (64 << 20, 64 << 20))
+        oarlock.Session(2).close()
+    """
+    assert rig.run(source) == ""
