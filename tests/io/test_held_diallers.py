@@ -1,11 +1,13 @@
 """A dialler that could not run, or was one of a crowd, does not blame the far end."""
 
+import socket
+import threading
 import time
 
 import pytest
 
 import oarlock
-from oarlock._io import byte_stream
+from oarlock._io import addresses, byte_stream
 from oarlock.errors import ChannelTimeout
 from tests.support import sessions as rig
 from tests.support import work
@@ -30,6 +32,17 @@ def test_a_worker_whose_connection_is_dropped_in_its_handshake_dials_again():
         session.on(0).send(oarlock.send, "hello", 3)
         assert session.on(3).call(oarlock.recv, 0).get() == "hello"
         assert proxy.connections > dropped.stop
+
+
+def test_a_name_server_that_never_answers_does_not_outlast_a_deadline(monkeypatch):
+    released, returned = threading.Event(), []
+    monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: returned.append(released.wait(30)) or [])
+    try:
+        with pytest.raises(ChannelTimeout, match="dialling took"):
+            addresses.connect("slow:1", byte_stream.deadline(0.3, "dialling"))
+        assert not returned
+    finally:
+        released.set()
 
 
 def sum_after_a_held_handshake():

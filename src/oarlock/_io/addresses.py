@@ -20,7 +20,8 @@ from typing import Any, TypeAlias
 from oarlock._io.frames import hangup
 from oarlock._native import slice_ns
 from oarlock._os.limits import exhaustion, is_from_system, naming_limits
-from oarlock.errors import ChannelError, Refused
+from oarlock._os.threads import start_thread
+from oarlock.errors import ChannelError, Refused, ResourceExhausted
 
 Target: TypeAlias = tuple[socket.AddressFamily, tuple[Any, ...]]
 
@@ -96,6 +97,31 @@ def _resolve(host: str, port: int) -> list[Target]:
     return list(dict.fromkeys(targets))
 
 
+def _resolve_watched(host: str, port: int, watch: Callable[[], None]) -> list[Target]:
+    """The C library may take any time over a name and cannot be stopped, so a thread waits for it."""
+    if _NUMBERS.fullmatch(host) or ":" in host:
+        return _resolve(host, port)
+    outcome: list[list[Target] | BaseException] = []
+
+    def look_up() -> None:
+        try:
+            outcome.append(_resolve(host, port))
+        except BaseException as error:
+            outcome.append(error)
+
+    try:
+        thread = start_thread("oarlock-lookup", look_up)
+    except (ResourceExhausted, RuntimeError):  # Out of threads, or the interpreter is exiting.
+        return _resolve(host, port)
+    while not outcome:
+        thread.join(slice_ns() / 1e9)
+        watch()
+    thread.join()  # A relay forks afterwards.
+    if isinstance(found := outcome.pop(), BaseException):
+        raise found
+    return found
+
+
 @naming_limits()
 def listen(host: str, port: int) -> socket.socket:
     """On the first of the host's addresses that this machine has, IPv4 first. "::" serves IPv4 too."""
@@ -146,8 +172,8 @@ def connect(address: str, watch: Callable[[], None]) -> socket.socket:
 
     untried: list[Target] = []
     with noting_failure():
-        untried = _permitted(_resolve(*split_address(address)), "connecting to", _leads_here)
-    watch()  # The lookup may have taken any time.
+        untried = _permitted(_resolve_watched(*split_address(address), watch), "connecting to", _leads_here)
+    watch()
     gap_s = _HEAD_START_S / max(1, len(untried) - 1)
     with contextlib.ExitStack() as losers:
         while untried or racing:

@@ -206,7 +206,7 @@ class Store:
         return connection
 
     def _await_turn_to_dial(self) -> StoreConnection:
-        """Hundreds of handshakes at once would each take too long. The one under way times the store for all."""
+        """Hundreds of handshakes at once would each take too long. The one under way times the store."""
         pause_s = 0.001
         while (dialler := self._dialler) and dialler.is_dialling:
             time.sleep(pause_s := min(pause_s * 1.5, _LONGEST_PAUSE_S))
