@@ -1,5 +1,6 @@
 """A dialler that could not run, or was one of a crowd, does not blame the far end."""
 
+import errno
 import socket
 import threading
 import time
@@ -7,11 +8,12 @@ import time
 import pytest
 
 import oarlock
-from oarlock._io import addresses, byte_stream
+from oarlock._io import addresses, byte_stream, handshake
 from oarlock.errors import ChannelTimeout
 from tests.support import sessions as rig
 from tests.support import work
 from tests.support.proxy import proxied_session
+from tests.support.store import SECRET, StoreProcess
 
 
 def test_a_deadline_counts_only_the_time_in_which_its_thread_looked(monkeypatch):
@@ -34,6 +36,21 @@ def test_a_worker_whose_connection_is_dropped_in_its_handshake_dials_again():
         assert proxy.connections > dropped.stop
 
 
+def test_a_reset_in_a_handshake_is_a_hangup_too(monkeypatch):
+    introduce, resets = handshake._introduce, [byte_stream.broken(OSError(errno.ECONNRESET, "reset"))]
+
+    def reset_once(*arguments):
+        if resets:
+            raise resets.pop()
+        return introduce(*arguments)
+
+    with StoreProcess() as server:
+        monkeypatch.setattr(handshake, "_introduce", reset_once)
+        hello, watch = handshake.Hello("store", server.generation), byte_stream.deadline(60, "dialling")
+        handshake.dial(server.address, SECRET, hello, watch)[0].close()
+    assert not resets
+
+
 def test_a_name_server_that_never_answers_does_not_outlast_a_deadline(monkeypatch):
     released, returned = threading.Event(), []
     monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: returned.append(released.wait(30)) or [])
@@ -46,8 +63,6 @@ def test_a_name_server_that_never_answers_does_not_outlast_a_deadline(monkeypatc
 
 
 def sum_after_a_held_handshake():
-    from oarlock._io import handshake
-
     finish, held = handshake._finish, []
 
     def finish_late(*arguments):

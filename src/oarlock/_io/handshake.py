@@ -248,8 +248,10 @@ def _dial_once(
             _finish(_read_exactly(stream, len(_TLS_MAGIC), _TLS_MAGIC), stream, watch)
             stream = tls.secure(stream, folder, listening=False, is_bulk=is_bulk)
         return stream, _finish(_introduce(stream, secret, hello, watch), stream, watch)
-    except BaseException:
+    except BaseException as error:
         stream.close()
+        if type(error) is ChannelError:  # A hangup with input unread is a reset.
+            raise PeerClosed(str(error)) from None
         raise
 
 
