@@ -3,6 +3,7 @@
 #   kubectl create secret generic oarlock-tls --from-file=tls   # The folder that docs/security.md makes.
 # Run the controller in the same namespace, with the same secrets and
 #   OARLOCK_HOSTS=oarlock-0.oarlock,oarlock-1.oarlock,oarlock-2.oarlock,oarlock-3.oarlock
+# Port 9420 has no secret: let only the kubelet and your monitoring reach it, as with a NetworkPolicy.
 # Kept shards and templates count towards the container's memory limit.
 apiVersion: v1
 kind: Service
@@ -41,5 +42,6 @@ spec:
             requests: {cpu: "8", memory: 32Gi}
             limits: {memory: 32Gi}
           startupProbe: {httpGet: {path: /healthz, port: metrics}, periodSeconds: 2, failureThreshold: 30}
-          livenessProbe: {httpGet: {path: /healthz, port: metrics}, timeoutSeconds: 5}
+          # Not /healthz, which fails at a limit that running sessions survive.
+          livenessProbe: {httpGet: {path: /metrics, port: metrics}, timeoutSeconds: 5}
           readinessProbe: {httpGet: {path: /readyz, port: metrics}, timeoutSeconds: 5}
