@@ -12,3 +12,7 @@ is still in use is looked at again, and nothing is sent twice.
 Dropping such an entry at once would have made every command inspect the class anew. A callback of the collector was rejected, since Python swallows a Ctrl-C that lands in one.
 
 **Test.** `test_a_dropped_class_lets_go_of_its_refs`, in tests/codec/test_hints.py.
+
+Workers hear of a class's end with the next `FREE`, which an idle session also sends. They used to hear with the next definition, which might never come. The first version of
+this fix let a local class of a generator's share die before its scatter was issued, so `scatter` now holds its shares' classes
+(`test_a_shares_class_lasts_until_its_scatter_has_been_issued`).

@@ -23,7 +23,7 @@ import sys
 import threading
 import types
 import weakref
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 # Bytecode
@@ -375,9 +375,9 @@ def seeded_memo(objects: Sequence[object]) -> tuple[Any, bytes]:
     return holder.memo, (pickle.NEXT_BUFFER + pickle.MEMOIZE) * len(objects)
 
 
-def pickled_ids(pickler: pickle.Pickler) -> Iterable[int]:
-    """The ids of the objects that it has written."""
-    return pickler.memo.copy().keys()
+def pickled(pickler: pickle.Pickler) -> dict[int, tuple[int, Any]]:
+    """By id, the objects that it has written, each after its index."""
+    return pickler.memo.copy()
 
 
 def modules_sent_by_value() -> set[str]:

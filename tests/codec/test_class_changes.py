@@ -289,3 +289,48 @@ def test_an_enum_works_with_the_workers_own_tables(session):
 def test_a_keywords_name_may_be_a_subclass_of_str_at_every_use(session, kind):
     for function in (max, run("def f(_, default): return default")["f"]):
         assert [session.call(function, "", **{kind("default"): 8}).get() for _ in range(3)] == [8] * 3
+
+
+def test_reading_a_cached_property_in_a_classs_data_leaves_the_rest_of_the_workers_copy(session):
+    run(
+        """
+        class Log:
+            def __init__(self): self.lines = []
+            @functools.cached_property
+            def limits(self): return {"lines": 10}
+        class Service:
+            logs = [Log()]
+            @classmethod
+            def note(cls):
+                (log := cls.logs[0]).lines.append(0)
+                return len(log.lines), log.limits["lines"]
+        note, log = lambda: s.call(Service.note).get(), Service.logs[0]
+        assert note() == (1, 10)
+        assert log.limits and note() == (2, 10)
+        log.limits["lines"] = 20
+        assert note() == (3, 20)
+        with oarlock.Session(1) as later:
+            assert later.call(Service.note).get() == (1, 20)
+        del log.limits
+        assert note() == (4, 10)
+        log.limits = {"lines": 30}
+        log.lines += [0] * 6
+        assert note() == (7, 30)
+        """,
+        s=session,
+    )
+
+
+def test_a_cached_value_that_refers_to_its_object_still_does_on_the_workers(session):
+    run(
+        """
+        class Node:
+            @functools.cached_property
+            def path(self): return [self]
+        class Tree:
+            root = Node()
+        s.send(Tree)
+        assert Tree.root.path and s.call(lambda: Tree.root.path[0] is Tree.root).get()
+        """,
+        s=session,
+    )

@@ -116,5 +116,37 @@ def test_a_dropped_class_lets_go_of_its_refs(session, place):
     for _ in range(5):
         request()
     gc.collect()
-    session.send(run("import gc\ndef collect(): gc.collect()")["collect"])
+    session.send(gc.collect)
     assert session.call(work.Tracked.count).get() == 0
+
+
+def test_a_shares_class_lasts_until_its_scatter_has_been_issued():
+    def share(rank):
+        class Share:
+            def rank(self):
+                return rank
+
+        return Share()
+
+    def shares():
+        for rank in range(2):
+            yield share(rank)
+            gc.collect()
+
+    with oarlock.Session(2) as session:
+        session.send(gc.set_threshold, 1, 1, 1)
+        assert session.call(lambda each: each.rank(), session.scatter(shares())).gather() == [0, 1]
+
+
+def test_a_class_that_has_died_here_can_come_back_in_a_reply_and_go_out_again(session):
+    def make(step):
+        class Counter:
+            def add(self, n):
+                return n + step
+
+        return session.call(Counter)
+
+    counter = make(2)
+    for _ in range(3):
+        gc.collect()
+        assert session.call(counter.get().add, 1).get() == 3

@@ -14,12 +14,12 @@ import contextlib
 import os
 import threading
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from types import FunctionType
 from typing import Any, NamedTuple
 
 from oarlock import _compat
-from oarlock._codec import enums, skeletons
+from oarlock._codec import cached, enums, skeletons
 from oarlock._codec.blocks import load
 from oarlock._codec.identity import WeakIdentityMap, new_uid
 
@@ -73,8 +73,8 @@ class ClassRecord:
         self.dependencies: list[ClassRecord] = []
         self.namespaces: set[object] = set()
         """Keeps the uids of its methods' globals."""
-        self.constants: dict[str, tuple[int, list[weakref.ref[Any]]]] = {}
-        """By attribute, its version and the simple objects that came in it."""
+        self.remembered: dict[str, tuple[int, list[Callable[[], Any]]]] = {}
+        """By attribute, its version and the objects in it that later commands may refer to."""
         self.is_used = False
         """Whether a command has named the class, so that workers may have objects of it."""
         self.failure = ""
@@ -152,12 +152,14 @@ class ClassRecord:
     def _is_due(self, name: str, version: int) -> bool:
         return self._applied.get(name, 0) < version
 
-    def assign(self, name: str, version: int, box: tuple[Any, ...], constants: list[Any]) -> None:
+    def assign(self, name: str, version: int, box: tuple[Any, ...], remembered: list[Any]) -> None:
         if not self._is_due(name, version):
             return
         cls: Any = self.existing()
         if name.startswith(enums.PREFIX):
             enums.assign(cls, name, box)
+        elif name.startswith(cached.PREFIX):
+            cached.assign(self.remembered, name, box)
         elif name == ORDER:
             self._order = box[0]
         elif name == BASES:
@@ -173,13 +175,18 @@ class ClassRecord:
             skeletons.set_attribute(cls, name, box[0])
         else:
             skeletons.delete_attribute(cls, name)
-        self.constants[name] = version, list(map(weakref.ref, constants))
+        self.remembered[name] = version, list(map(_reference, remembered))
         self._applied[name] = version
 
     def use(self) -> None:
         """For a command that brings all of the class's variables itself."""
         for each in self.family():
             each.is_used, each.failure = True, ""
+
+
+def _reference(value: Any) -> Callable[[], Any]:
+    """An object that pickles itself may have arrived as any other."""
+    return weakref.ref(value) if type(value).__weakrefoffset__ else bool
 
 
 def _is_copy(cls: type) -> bool:
@@ -233,6 +240,6 @@ def class_to_use(uid: bytes) -> type:
     return cls
 
 
-def assign(uid: bytes, name: str, version: int, box: tuple[Any, ...], constants: list[Any]) -> None:
+def assign(uid: bytes, name: str, version: int, box: tuple[Any, ...], remembered: list[Any]) -> None:
     """Sets an attribute to the value in `box`, or deletes it if that is empty."""
-    registry.by_uid[uid].assign(name, version, box, constants)
+    registry.by_uid[uid].assign(name, version, box, remembered)

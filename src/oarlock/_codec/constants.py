@@ -46,7 +46,7 @@ def reduce_constant(value: Any, place: Place) -> tuple[Any, ...]:
 
 
 def _constant(uid: bytes, name: str, version: int, index: int, kind: type, state: dict[str, Any]) -> Any:
-    applied, held = registry.by_uid[uid].constants.get(name, (0, []))
+    applied, held = registry.by_uid[uid].remembered.get(name, (0, []))
     if applied == version and type(own := held[index]()) is kind and is_constant(own) and vars(own) == state:
         return own
     copy: Any = object.__new__(kind)

@@ -9,6 +9,7 @@ import contextlib
 import marshal
 import pickle
 import threading
+from collections import Counter
 from collections.abc import Callable, Coroutine
 from functools import cached_property, partial
 from types import CoroutineType
@@ -65,6 +66,8 @@ class _Classes(dict[bytes, type]):
 
     def __init__(self) -> None:
         self.records: dict[bytes, tuple[ClassRecord, type | None]] = {}
+        self.sends = Counter[bytes]()
+        """How many more times each has come whole than it has been dropped."""
 
     def __missing__(self, uid: bytes) -> type:
         cls = self[uid] = self.refresh(uid)
@@ -132,14 +135,21 @@ class Decoder:
 
     def define(self, block: Any) -> None:
         definitions, exports, first_values, variables, dropped = load(block)
-        for key in dropped:
-            for table in (self._definitions, self._definitions.blocks, self._classes, self._classes.records):
-                table.pop(key, None)
+        for number in dropped:
+            for table in (self._definitions, self._definitions.blocks):
+                table.pop(number, None)
         self._definitions.blocks.update(definitions)
         if exports:
             self._update(exports, first_values)
         for uids, values in variables:
             self._bind(uids, values)
+
+    def drop_class(self, uid: bytes) -> None:
+        """A reply may have brought the class back to the controller, which has then sent it again."""
+        self._classes.sends[uid] -= 1
+        if not self._classes.sends[uid]:
+            for table in (self._classes, self._classes.records, self._classes.sends):
+                table.pop(uid, None)
 
     def _update(self, exports: list[classes.Export], first_values: list[bytes]) -> None:
         """Now and not at the first use, because existing objects must see the changes.
@@ -150,6 +160,7 @@ class Decoder:
             records = classes.receive(exports)
             for record in records:
                 self._classes.records[record.uid] = record, record.existing()
+            self._classes.sends.update(uid for uid, updates in exports if updates[0][0] == 0)
             self._classes.clear()
             built = []  # Nothing else holds the new methods yet.
             with classes.held_back(records):
@@ -195,6 +206,10 @@ class Decoder:
 
     def call(self, form: int, payload: Any) -> Any:
         return self._run(self._call, form, payload)
+
+    def load(self, block: Any) -> Any:
+        """A value that `Encoder.serialize` wrote. The methods that unpickle it run as in any command."""
+        return self._run(lambda _: load(block, self._on_progress))
 
     def call_in_turn(self, *arguments: Any) -> Any:
         """Takes those of the native function that follow the bindings."""

@@ -16,6 +16,7 @@ import sys
 import weakref
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 from types import FunctionType
 from typing import Any
 
@@ -107,8 +108,8 @@ class SentClass:
 
 
 class Definitions:
-    def __init__(self, define: Callable[[Serialized], None]) -> None:
-        self._define = define
+    def __init__(self, define: Callable[[Serialized], None], drop_class: Callable[[bytes], None]) -> None:
+        self._define, self._drop_class = define, drop_class
         self.functions: dict[tuple[int, int, str], SentFunction] = {}
         self.bare: dict[int, tuple[_Pin, list[Any]]] = {}
         """By the id of the code: the pin and guard of a function that captures nothing."""
@@ -120,7 +121,7 @@ class Definitions:
         self._serials: WeakIdentityMap[int] = WeakIdentityMap()
         """The latest update that has been sent of each class."""
         self._watchers: set[weakref.ref[Any]] = set()
-        self._dropped: deque[int | bytes] = deque()
+        self._dropped: deque[int] = deque()
         self._numbers = itertools.count()
         self._size_bytes = 0
 
@@ -149,7 +150,7 @@ class Definitions:
         for cls in pickler.classes:
             self.send_class(cls)
         self._make_room(len(block))
-        self._drop_with(sent.pin, sent.number)
+        self._drop_with(sent.pin, partial(self._dropped.append, sent.number))
         self.send(definitions={sent.number: block})
         self.functions[key] = sent
         return sent
@@ -181,7 +182,7 @@ class Definitions:
         for each, serial in due.items():
             self._serials.set(each.cls, each.serial)
             if serial < 0:
-                self._drop_with(each.cls, each.record.uid)
+                self._drop_with(each.cls, partial(self._drop_class, each.record.uid))
         self._snapshots.update({id(each.cls): weakref.ref(each) for each in family})
         self.bare.clear()  # One of them may now be a method.
         self.classes[id(cls)] = weakref.ref(result := SentClass(family))
@@ -239,11 +240,11 @@ class Definitions:
             self._dropped += dropped
             raise
 
-    def _drop_with(self, owner: object, key: int | bytes) -> None:
-        dropped, watchers = self._dropped, self._watchers
+    def _drop_with(self, owner: object, release: Callable[[], None]) -> None:
+        watchers = self._watchers
 
         def drop(_: object) -> None:
-            dropped.append(key)
+            release()
             watchers.discard(watcher)
 
         watchers.add(watcher := _Watcher(owner, drop))

@@ -197,7 +197,7 @@ class _CallPickler(Pickler):
                 sent.is_used = True
             if sent.constants:
                 held |= sent.constants
-        if shared or (held and not held.keys().isdisjoint(_compat.pickled_ids(self))):
+        if shared or (held and not held.keys().isdisjoint(_compat.pickled(self))):
             self._again(value, methods_alone, shared, held)
 
     def _may_share(self) -> bool:
@@ -248,10 +248,13 @@ class Encoder:
     """`define` issues a command that has all of the stream's workers call `Decoder.define`.
 
     That command must wait for the payload's `handles`, of which some workers may hold nothing.
+    `drop_class` has them call `Decoder.drop_class` soon. It must not block, since the collector calls it.
     """
 
-    def __init__(self, define: Callable[[Serialized], None], inline_bytes: int) -> None:
-        self._sent = Definitions(define)
+    def __init__(
+        self, define: Callable[[Serialized], None], drop_class: Callable[[bytes], None], inline_bytes: int
+    ) -> None:
+        self._sent = Definitions(define, drop_class)
         tables = known_names, self._sent.bare, BY_VALUE_MODULES
         self.positional = functools.partial(marshal_positional, *tables, inline_bytes - _HEAD_BYTES)
         """Takes the rest of the arguments of `marshal_positional`."""

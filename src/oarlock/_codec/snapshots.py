@@ -18,7 +18,7 @@ from typing import Any, NamedTuple
 from xxhash import xxh3_128, xxh3_128_digest
 
 from oarlock import _compat
-from oarlock._codec import cells, classes, constants, enums, functions, methods, skeletons
+from oarlock._codec import cached, cells, classes, constants, enums, functions, methods, skeletons
 from oarlock._codec.blocks import Block
 from oarlock._codec.classes import ClassRecord, Update, record_of, registry
 from oarlock._codec.contents import mutable_parts
@@ -124,14 +124,18 @@ class _FingerprintPickler(_AttributePickler):
 
 
 class _InspectingPickler(_FingerprintPickler):
-    def __init__(self, record: ClassRecord) -> None:
+    def __init__(self, record: ClassRecord, is_whole: bool) -> None:
         super().__init__(record)
-        self.constants: list[Any] = []
+        self.is_whole = is_whole
+        """Whether to leave in what cached properties have stored, and remember nothing."""
+        self.remembered: list[Any] = []
 
     def reducer_override(self, value: Any) -> Any:
-        if (reduced := super().reducer_override(value)) is NotImplemented and constants.is_constant(value):
-            self.constants.append(value)
-        return reduced
+        if (reduced := super().reducer_override(value)) is not NotImplemented or self.is_whole:
+            return reduced
+        if (names := cached.names_in(value)) or constants.is_constant(value):
+            self.remembered.append(value)
+        return cached.reduce_without(value, names) if names else NotImplemented
 
 
 class _Attribute(NamedTuple):
@@ -141,12 +145,19 @@ class _Attribute(NamedTuple):
     methods: list[FunctionType]
     classes: list[type]
     handles: list[Any]
-    constants: list[Any]
+    remembered: list[Any]
+    """The objects in it that workers must be able to find again."""
+    pickler: Pickler
 
     def turn(self, name: str) -> tuple[bool, ...]:
         """Data is set last, since unpickling it may need the methods and an enum's members."""
         is_data = bool(self.fingerprint[0])
-        return is_data, not hasattr(type(self.value), "__get__"), not name.startswith(enums.PREFIX)
+        return (
+            name.startswith(cached.PREFIX),
+            is_data,
+            not hasattr(type(self.value), "__get__"),
+            not name.startswith(enums.PREFIX),
+        )
 
 
 @functools.lru_cache(1)
@@ -203,6 +214,8 @@ class Snapshot:
             with contextlib.suppress(Exception):
                 self._data_digest = _FingerprintPickler(self.record).fingerprint(self._data)
             attributes = {name: self._inspect(name, value, mutable[name]) for name, value in values.items()}
+            for name in list(attributes):
+                self._add_cached(name, attributes, mutable)
             skeleton = _AttributePickler(self.record)
             bodies = skeleton.write(skeletons.describe(cls))
             if not adopt:
@@ -229,7 +242,8 @@ class Snapshot:
         self.constants: dict[int, tuple[Any, constants.Place]] = {
             id(each): (each, (self.record.uid, name, versions[name], index))
             for name, attribute in attributes.items()
-            for index, each in enumerate(attribute.constants if name in versions else ())
+            for index, each in enumerate(attribute.remembered if name in versions else ())
+            if constants.is_constant(each)
         }
         self.late_methods = {
             method: versions[name]
@@ -266,7 +280,7 @@ class Snapshot:
         return True
 
     def _inspect(self, name: str, value: Any, mutable: list[Any]) -> _Attribute:
-        pickler = _InspectingPickler(self.record)
+        pickler = _InspectingPickler(self.record, name.startswith(cached.PREFIX))
         try:
             digest = pickler.fingerprint(value)
         except (TypeError, AttributeError, RecursionError, pickle.PicklingError) as error:
@@ -276,8 +290,29 @@ class Snapshot:
             ) from error
         fingerprint = list(map(id, mutable)), digest
         return _Attribute(
-            value, fingerprint, pickler.methods, pickler.classes, pickler.handles, pickler.constants
+            value, fingerprint, pickler.methods, pickler.classes, pickler.handles, pickler.remembered, pickler
         )
+
+    def _add_cached(
+        self, name: str, attributes: dict[str, _Attribute], mutable: dict[str, list[Any]]
+    ) -> None:
+        if not (entries := cached.entries(name, attributes[name].remembered)):
+            return
+        rest = _compat.pickled(attributes[name].pickler)
+        for entry, value in entries.items():
+            mutable[entry] = mutable_parts(entry, value)
+            own = self._inspect(entry, value, mutable[entry])
+            shared = tuple(each for key, (_, each) in _compat.pickled(own.pickler).items() if key in rest)
+            if not mutable_parts("", shared):
+                attributes[entry] = own
+                continue
+            whole = attributes[name]
+            attributes[name] = whole._replace(
+                fingerprint=(whole.fingerprint[0], whole.fingerprint[1] + own.fingerprint[1]),
+                methods=whole.methods + own.methods,
+                classes=whole.classes + own.classes,
+                handles=whole.handles + own.handles,
+            )
 
     def _record_changes(self, attributes: dict[str, _Attribute]) -> None:
         record = self.record
@@ -298,7 +333,7 @@ class Snapshot:
             for name in sorted(versions.keys() & attributes.keys(), key=turns.__getitem__):
                 each = attributes[name]
                 calls.append(
-                    Call(classes.assign, record.uid, name, versions[name], (each.value,), each.constants)
+                    Call(classes.assign, record.uid, name, versions[name], (each.value,), each.remembered)
                 )
             pickler = _AttributePickler(record)
             block = Block(pickler.write(calls))
@@ -316,13 +351,13 @@ def _update(serial: int, versions: dict[str, int], pickler: UidPickler, block: B
     return Update(serial, versions, block.whole(), tuple(record_of(cls).uid for cls in pickler.classes))
 
 
-def family_of(cls: type, cached: Callable[[type], Snapshot | None]) -> list[Snapshot]:
+def family_of(cls: type, known: Callable[[type], Snapshot | None]) -> list[Snapshot]:
     """Current snapshots of the class and of all that it needs: bases, metaclasses, and those it holds."""
     family: dict[int, Snapshot] = {}
     remaining = [cls]
     while remaining:
         if id(each := remaining.pop()) not in family:
-            snapshot = cached(each)
+            snapshot = known(each)
             snapshot = family[id(each)] = snapshot if snapshot and snapshot.is_current() else Snapshot(each)
             remaining += snapshot.dependencies
     return list(family.values())

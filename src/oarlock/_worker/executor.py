@@ -14,7 +14,6 @@ from types import CoroutineType
 from typing import Any
 
 from oarlock._codec.decoder import POSITIONAL, Decoder
-from oarlock._codec.values import load
 from oarlock._health.status_table import ENTERED_IN
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.frames import Payload
@@ -176,7 +175,7 @@ class Executor:
         transfer, inline = marshal.loads(payload)
         try:
             block = inline.get(self._health.rank) or self._take_staged(transfer)
-            held[self._first_key + number] = load(block, on_progress=self._health.moved)
+            held[self._first_key + number] = self._decoder.load(block)
         except BaseException as error:
             failed[self._first_key + number] = self._report(number, error)
 
@@ -188,6 +187,9 @@ class Executor:
 
     def _free(self, detail: int, number: int, payload: Payload) -> None:
         for key in marshal.loads(payload):
+            if type(key) is bytes:
+                self._decoder.drop_class(key)
+                continue
             if type(key) is tuple:
                 key, streams = key
                 if not _is_last_to_free(key, streams):

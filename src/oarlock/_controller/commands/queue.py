@@ -81,7 +81,7 @@ class CommandQueue:
         self.plain_ref = partial(Ref, self)
         """Takes the number and the ranks of a command that used no refs."""
         self.bridge: AsyncBridge = AsyncBridge(streams.exclusive)
-        self.encoder = Encoder(self._define, INLINE_BYTES)
+        self.encoder = Encoder(self._define, self.sequencer.freed.append, INLINE_BYTES)
         self.positional = partial(self.encoder.positional, Ref)
         spec = streams.generation.spec
         is_near = not any(is_far(spec, node.first) for node in spec.nodes)

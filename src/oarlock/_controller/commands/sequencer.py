@@ -49,6 +49,8 @@ _USERS_KINDS = frozenset({SEND, CALL, SCATTER, FETCH, commands.DEFINE, commands.
 """The others are the runtime's own. Neither an `exclusive` block nor a cancellation holds them back."""
 _INTERRUPTED = "a signal handler or a finalizer cannot wait for a queue that it interrupted"
 
+Freed = int | tuple[int, int] | bytes
+"""A result's key, or a class's uid."""
 may_block: ContextVar[bool] = ContextVar("oarlock_may_block", default=True)
 
 
@@ -85,8 +87,8 @@ class Sequencer:
         self.numbering.generation = generation
         self.write = self._links.open_stream(stream)
         self._lock = interruptible(threading.RLock())
-        self.freed: deque[int | tuple[int, int]] = deque()
-        """Keys of results whose refs have gone. Appending takes no lock, so a finalizer may do it.
+        self.freed: deque[Freed] = deque()
+        """What has gone here. Appending takes no lock, so a finalizer may do it.
 
         A result that several streams used comes with their count. Each frees it, and the last one drops it.
         """
@@ -264,7 +266,7 @@ class Sequencer:
         return [rank for rank in ranks.order if done[rank] < number and latest[rank] > done[rank] + 1]
 
     def _free(self, expiry_s: float, limit: int | None) -> None:
-        keys: list[int | tuple[int, int]] = []
+        keys: list[Freed] = []
         receipt = SimpleNamespace(last=0)
         try:
             with contextlib.suppress(IndexError):  # Another thread took the last.
@@ -279,8 +281,8 @@ class Sequencer:
                 self.freed += keys
             raise
 
-    def _share_out(self, keys: list[int | tuple[int, int]], index: int) -> None:
-        if not isinstance(key := keys[index], tuple) and (others := self.shared.get(key)):
+    def _share_out(self, keys: list[Freed], index: int) -> None:
+        if isinstance(key := keys[index], int) and (others := self.shared.get(key)):
             counted = key, 1 + len(others)
             hand_overs = map(deque.append, [other.freed for other in others], repeat(counted))
             # With no call between them, Ctrl-C cannot part these three.

@@ -46,12 +46,14 @@ def place(
     inline: dict[int, bytes] = {}
     large: list[tuple[Serialized, list[int]]] = []
     used: list[Ref] = []
+    pins = []  # The workers keep the shares' classes only while these live.
     staged_bytes: dict[int, int] = {}
     keep = bool(keep)
     room_bytes = 0 if progress else INLINE_BYTES
     with queue.transfer() as transfer:
         for take, owners in shares:
             serialized = _serialize(queue, take(), keep)
+            pins.append(serialized.pins)
             if serialized.handles:
                 queue.admit(serialized.handles, queue.sets.of(owners))
                 used += serialized.handles

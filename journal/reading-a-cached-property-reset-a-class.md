@@ -1,0 +1,12 @@
+# Reading a cached property reset a class's data
+
+**Found by.** A reading of how changes to a class are found, by a model, which saw it once.
+
+**How it showed.** The controller read a `cached_property` of an object in a class's attribute. The next command replaced the workers' copies of that object, and a count went 1, 2, 1.
+
+**Cause.** The read adds an entry to the object, which then pickles differently.
+
+**Fix.** Each such entry is versioned by itself, and only it is sent (`_codec/cached.py`). Ignoring the entries would miss an assignment to the property, and running the property again to tell
+the two apart would run the user's code behind their back. An entry that shares a mutable object with its owner, such as a helper that refers back to it, still replaces the whole attribute.
+
+**Tests.** `test_reading_a_cached_property_in_a_classs_data_leaves_the_rest_of_the_workers_copy` and the one after it, in tests/codec/test_class_changes.py.
