@@ -304,3 +304,21 @@ def test_a_wait_with_a_timeout_is_no_hang(run):
     """
     done = run(GROUPS + textwrap.dedent(source), "--preload", "torch")
     assert done.returncode == 0, done.stderr
+
+
+@pytest.mark.parametrize("hosts", [1, 2])
+def test_a_finished_rank_leaves_its_sends_and_breaks_no_link(run, hosts):
+    source = """
+        if rank == 1:
+            dist.isend(x, 0)  # Nobody waits for it.
+        elif rank:
+            dist.send(x * 2, 0)
+            time.sleep(5)
+            dist.send(x * 3, 0)
+        else:
+            time.sleep(1)
+            print(sorted((dist.recv(x), x[0].item()) for _ in range(3)))
+    """
+    with oarlock.local_fleet(hosts, 4 - hosts) as fleet:
+        done = run(GROUPS + textwrap.dedent(source), "--workers", "3", "--hosts", ",".join(fleet.hosts))
+    assert done.returncode == 0 and "[(1, 1.0), (2, 2.0), (2, 3.0)]" in done.stdout, done.stderr

@@ -12,6 +12,7 @@ import pytest
 
 import oarlock
 from tests.support import sessions as rig
+from tests.support.fleet import agent, kept_address
 from tests.support.processes import until
 
 RUN = "-m", "oarlock", "run"
@@ -110,7 +111,7 @@ def test_a_crash_in_a_finalizer_fails_the_command(tmp_path):
         kept = Crash()
     """
     status, _, errors = finish(tmp_path, source, *RUN)
-    assert status == 137 and "after its script had ended" in errors
+    assert status == 137 and "killed by SIGKILL" in errors
 
 
 @pytest.mark.parametrize("hosts", [1, 2])
@@ -224,3 +225,62 @@ def test_os_exit_ends_a_script_at_once(tmp_path, call):
     """
     status, _, errors = finish(tmp_path, source, *RUN, "-n", "2")
     assert (status, errors, notes(tmp_path, "ran"), notes(tmp_path, "late")) == (0, "", [], ["late0"])
+
+
+@pytest.mark.parametrize("hosts", [1, 2])
+def test_nothing_of_a_finished_script_runs_on(tmp_path, hosts):
+    source = """
+        import oarlock
+        def watchdog():
+            await_notes("late0")
+            os._exit(1)
+        if rank:
+            log = gzip.open("log.gz", "wt")
+            threading.Thread(target=watchdog, daemon=True).start()
+            oarlock.send(os.getpid(), 0)
+        else:
+            pid = oarlock.recv(1)
+            ignored = lambda: pathlib.Path(f"/proc/{pid}/status").read_text().split("SigIgn:")[1].split()[0]
+            deadline = time.monotonic() + 30
+            while not int(ignored(), 16) >> (signal.SIGALRM - 1) & 1 and time.monotonic() < deadline:
+                time.sleep(0.01)
+            note("late")
+            os.kill(pid, signal.SIGALRM)
+            oarlock.send("a small message needs no receiver", 1)
+            time.sleep(1)
+            note("saved")
+    """
+    with oarlock.local_fleet(hosts, 2 // hosts) as fleet:
+        status, _, errors = finish(tmp_path, source, *RUN, "-n", "2", "--hosts", ",".join(fleet.hosts))
+    assert (status, errors, notes(tmp_path, "saved")) == (0, "", ["saved0"])
+
+
+def test_the_error_behind_a_mismatch_is_shown(tmp_path):
+    source = """
+        import oarlock
+        try:
+            oarlock.allreduce(1 / (1 - rank))
+        finally:
+            oarlock.barrier()
+    """
+    status, _, errors = finish(tmp_path, source, *RUN, "-n", "2")
+    assert status == 1 and "[rank 1] ZeroDivisionError" in errors and errors.count("Traceback") == 1, errors
+
+
+@pytest.mark.long
+def test_a_restart_waits_for_a_host_that_comes_back(tmp_path):
+    source = """
+        note("attempt" + os.environ["TORCHELASTIC_RESTART_COUNT"])
+        await_notes("attempt10")
+    """
+    with (
+        kept_address() as address,
+        agent("--slots", "1", listen=address) as first,
+        start(tmp_path, source, *RUN, "--hosts", address, "--max-restarts", "1") as program,
+    ):
+        until(lambda: notes(tmp_path, "attempt"))
+        first.kill()
+        time.sleep(12)  # Longer than the loss takes to be found, and than a first start would wait.
+        with agent("--slots", "1", listen=address):
+            status, _, errors = program.finish(60)
+    assert (status, notes(tmp_path, "attempt")) == (0, ["attempt00", "attempt10"]), errors

@@ -25,7 +25,7 @@ from oarlock._protocol.timing import KILL_AFTER_S, PING_S, SCRIPT_EXIT_S, now_ns
 from oarlock.errors import Cause, CorruptFrame
 
 # Words of the head.
-_RUN_UNTIL_NS, _ENDS_AT_NS, _ENDED = range(3)
+_RUN_UNTIL_NS, _ENDS_AT_NS, ENDED = range(3)
 EXIT_AT_NS = 3
 """When a worker that nobody has killed ends itself."""
 REPLIES_OWED_NS = 4
@@ -56,9 +56,9 @@ class ScriptStage(enum.IntEnum):
 
     RUNNING = 1
     IN_EXIT_HANDLERS = 2
-    FINISHED = 3
-    FROZEN = 4
-    """It has called `os._exit(0)`, and its process stays only so that the others can go on."""
+    FINALIZING = 3
+    GONE = 4
+    """It has succeeded. Its process runs no more Python, and stays only so that the others can go on."""
 
 
 def _write_note(space: memoryview, message: object) -> bool:
@@ -114,7 +114,7 @@ class Row:
         """Reads in the opposite order to the writer, so a torn read can only give a later date."""
         words = self.words
         beats, looked_ns, since_ns = words[_STORE_BEATS], words[_STORE_LOOKED_NS], words[_STORE_SINCE_NS]
-        if not since_ns:
+        if not since_ns or words[RUNS_ALONE] == ScriptStage.GONE:
             return now
         return int(Silence(since_ns / 1e9, looked_ns / 1e9, beats).owed_since(now / 1e9, words[BEATS]) * 1e9)
 
@@ -232,6 +232,8 @@ class StatusTable:
                 if stream not in done:
                     done[stream] = self.done(0, stream).values()
                 report.streams.append(self.row(row.rank, stream).report(done[stream][index]))
+            if row.words[RUNS_ALONE] == ScriptStage.GONE:  # Its daemon threads may have been waiting.
+                report.streams[:] = [msgspec.structs.replace(each, waits=[]) for each in report.streams]
             if row.words[RUNS_ALONE] and used > 1:
                 report.streams[:] = _as_one_command(report.streams)
             reports.append(report)
@@ -242,7 +244,7 @@ class StatusTable:
         return [(each.rank, *total_times_s(each.streams)) for each in self.reports()]
 
     def renew(self, lease: Lease) -> None:
-        if not self.head[_ENDED]:
+        if not self.head[ENDED]:
             _write_note(self._suspect, lease.suspect)
             self.head[EXIT_AT_NS] = lease.ends_at_ns + int(KILL_AFTER_S * 1e9)
             self.head[_ENDS_AT_NS], self.head[_RUN_UNTIL_NS] = lease.ends_at_ns, lease.run_until_ns
@@ -266,8 +268,8 @@ class StatusTable:
 
     def end(self, cause: Cause) -> None:
         _write_note(self._cause, cause)
-        self.head[_ENDED] = 1
+        self.head[ENDED] = 1
         self.revoke(cause)
 
     def cause(self) -> Cause | None:
-        return _read_note(self._cause, _CAUSE) if self.head[_ENDED] else None
+        return _read_note(self._cause, _CAUSE) if self.head[ENDED] else None

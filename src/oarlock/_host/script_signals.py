@@ -28,24 +28,18 @@ class ScriptSignals:
     def are_in_use(self) -> bool:
         return any(map(self._stage, self._table.node.ranks))
 
-    def has_exited_at_once(self, rank: int) -> bool:
-        return self._stage(rank) == ScriptStage.FROZEN
-
     def pass_on(self, number: bytes) -> None:
         """A signal that the command got."""
         if len(number) == 1 and number[0] in signal.valid_signals():
             for pid, rank in self._ranks.items():
-                if self._stage(rank) < ScriptStage.FINISHED:
+                if self._stage(rank) < ScriptStage.FINALIZING:
                     self._send(pid, number[0])
 
     def stop(self, is_overdue: bool = False) -> None:
         """At the generation's end. One that SIGTERM would kill first has the usual time to see its error."""
         for pid, rank in self._ranks.items():
-            if (stage := self._stage(rank)) == ScriptStage.FROZEN:
-                self._send(pid, signal.SIGKILL)
-            elif (
-                stage == ScriptStage.RUNNING and pid not in self._told and (is_overdue or _catches_term(pid))
-            ):
+            is_due = self._stage(rank) == ScriptStage.RUNNING and pid not in self._told
+            if is_due and (is_overdue or _catches_term(pid)):
                 self._send(pid, signal.SIGTERM)
         if not is_overdue:
             self._loop.after(KILL_AFTER_S, lambda: self.stop(is_overdue=True))

@@ -160,7 +160,7 @@ class WorkerPool:
         rows = self._helpers.pop(pid, [])
         self._ranks.update((row.words[PID], row.rank) for row in rows if row.words[PID])
         if (rank := self._ranks.pop(pid, None)) is not None:
-            self._output.report_exit(rank, 0 if self._scripts.has_exited_at_once(rank) else code)
+            self._output.report_exit(rank, code)
         self._finish_if_empty()
         if rows and code:
             if code > 1:

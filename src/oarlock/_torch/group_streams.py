@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import contextlib
 import threading
+import weakref
 from collections import Counter
 from datetime import timedelta
 from typing import TYPE_CHECKING
@@ -16,13 +17,18 @@ from typing import TYPE_CHECKING
 from xxhash import xxh3_64_hexdigest
 
 from oarlock._collectives import context
+from oarlock._collectives.nonblocking import Request
+from oarlock._health.status_table import MOVED_NS
 from oarlock._protocol.commands import MAX_STREAMS
 from oarlock._protocol.health import Wait
-from oarlock._protocol.timing import PING_S
+from oarlock._protocol.timing import PING_S, now_ns
 from oarlock._store.client import Store
 
 if TYPE_CHECKING:
     from oarlock._torch.operations import Members
+
+_UNWANTED_NS = 5_000_000_000
+"""A send that nobody has waited for ends with its script, as with gloo, once nothing moves for this long."""
 
 
 class GroupStreams:
@@ -32,6 +38,7 @@ class GroupStreams:
         self._groups = Counter[int]()
         """How many live groups use each stream."""
         self._lock = threading.Lock()
+        self.sends = weakref.WeakValueDictionary[int, Request]()
 
     def allow_stall(self, timeout: timedelta) -> None:
         """A group's timeout may lengthen the stall limit."""
@@ -79,6 +86,11 @@ class GroupStreams:
             self._groups[taken.health.stream] -= taken is not self._first
 
     def finish(self) -> None:
-        """Waits for the nonblocking collectives, as the end of a command does on its own stream."""
-        for each in list(self._contexts.values()):
+        """Waits for the nonblocking collectives, as a command's end does, and for sends while they move."""
+        for each in [self._first, *self._contexts.values()]:
             each.queue.drain()
+        words, began_ns = self._first.health.words, now_ns()
+        for send in filter(None, (each() for each in self.sends.valuerefs())):
+            while not send.done and now_ns() - max(began_ns, words[MOVED_NS]) < _UNWANTED_NS:
+                send.sleep(PING_S)
+                self._first.health.check()

@@ -253,6 +253,8 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
     def send(self, tensors: list[Any], destination: int, tag: int = 0) -> Any:
         p2p, peer = current().p2p, self._members.session_rank(destination)
         transfer = p2p.isend(readable(_only(tensors)), peer, self._scope, tag)
+        if self._streams:
+            self._streams.sends[id(transfer)] = transfer
         return TransferWork(p2p, transfer, self._members.ranks, None)
 
     def recv(self, tensors: list[Any], source: int, tag: int = 0) -> Any:

@@ -1,31 +1,29 @@
 """Runs a script that was written for `torchrun` as one command, for `oarlock run`.
 
-A script that succeeds returns, and its worker stays until the others are done. A script that fails ends its
-worker as Python would, with the script's exit status, which ends the generation as any death does. The relay
-sends scripts their signals (_host/script_signals.py).
+The interpreter ends with the script. If that has failed, the worker exits with its status, which ends the
+generation as any death does. Otherwise the process shows its command as done, and stays until the others are
+done too, so that its links do not break. The relay sends scripts their signals (_host/script_signals.py).
 """
 
 from __future__ import annotations
 
 import builtins
 import contextlib
-import ctypes
 import functools
 import os
 import pkgutil
 import signal
 import socket
 import sys
-import threading
 import traceback
 import types
 from dataclasses import dataclass
 from importlib.machinery import SourceFileLoader, SourcelessFileLoader
 from typing import Any, NoReturn
 
-from oarlock import _compat
+from oarlock import _compat, _native
 from oarlock._collectives.context import current
-from oarlock._health.status_table import RUNS_ALONE, STREAMS, ScriptStage
+from oarlock._health.status_table import ENDED, IDLE, MOVED_NS, RUNS_ALONE, ScriptStage
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.handshake import split_address
 from oarlock._os.threads import start_thread
@@ -49,8 +47,9 @@ class Script:
     max_restarts: int
 
 
-def run_script(script: Script, restart_count: int) -> None:
+def run_script(script: Script, restart_count: int) -> NoReturn:
     health = current().health
+    _native.prepare_to_stay()
     os.environ.update(_torchrun_variables(script, restart_count))
     health.run_alone()
     start_thread("oarlock-script", watch_script, health)
@@ -60,6 +59,7 @@ def run_script(script: Script, restart_count: int) -> None:
         registration.replace_gloo(on_first_use=_announce)
     os._exit = functools.partial(_exit, health)
     signal.signal(signal.SIGINT, signal.default_int_handler)
+    signal.signal(signal.SIGHUP, signal.SIG_DFL)
     status = _run(script, health)
     # Within the command, so that threads and exit handlers can use collectives.
     try:
@@ -69,12 +69,12 @@ def run_script(script: Script, restart_count: int) -> None:
     _enter(ScriptStage.IN_EXIT_HANDLERS, health)
     _compat.run_exit_functions()
     flush_files()
-    if status or not health.is_original:
-        _enter(ScriptStage.FINISHED, health)
-        exit_normally(status)
-    streams.finish()
-    threading.excepthook = lambda _: None  # Under Python its daemon threads would be gone, and see no ending.
-    _enter(ScriptStage.FINISHED, health)
+    if not status and health.is_original:
+        with contextlib.suppress(SessionEnded):
+            streams.finish()
+        _stay_after_exit(health, at_once=False)
+    _enter(ScriptStage.FINALIZING, health)
+    exit_normally(status)
 
 
 def _enter(stage: ScriptStage, health: StreamHealth) -> None:
@@ -115,25 +115,19 @@ def _announce() -> None:
 
 
 def _exit(health: StreamHealth, status: int) -> NoReturn:
-    """Scripts call `os._exit(0)` to skip a teardown that hangs. It must not count as a worker's death.
-
-    So the command is shown as done, and the GIL is kept until the relay ends the process.
-    """
+    """Scripts call `os._exit(0)` to skip a teardown that hangs. It must not count as a worker's death."""
     if status & 0xFF == 0 and health.is_original:
         for file in (sys.stdout, sys.stderr):  # torchrun's are unbuffered.
             with contextlib.suppress(Exception):
                 file.flush()
-        signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
-        pause = ctypes.PyDLL(None).pause
-        with contextlib.suppress(SessionEnded):
-            health.words[RUNS_ALONE] = ScriptStage.FROZEN
-            health.finish(health.command)
-            health.begin_idle()
-            for stream in range(health.words[STREAMS].bit_length()):
-                health.table.row(health.rank, stream).show_waits([])
-            while True:
-                pause()
+        _stay_after_exit(health, at_once=True)
     _exit_process(status)
+
+
+def _stay_after_exit(health: StreamHealth, *, at_once: bool) -> None:
+    words, ended = health.words, health.table.head[ENDED:]
+    shown = words, words[MOVED_NS:], words[IDLE:], words[RUNS_ALONE:]
+    _native.stay_after_exit(*shown, ended, health.command, ScriptStage.GONE, at_once)
 
 
 def _run(script: Script, health: StreamHealth) -> int:
@@ -144,9 +138,8 @@ def _run(script: Script, health: StreamHealth) -> int:
         except SystemExit:
             raise
         except BaseException as error:
-            # Once the generation has ended, the controller says why, and that once.
-            if not (health.cause and isinstance(error, SessionEnded)):
-                _show(error)
+            if own := _own_error(error) if health.cause else error:
+                _show(own)
             return 128 + signal.SIGINT if isinstance(error, KeyboardInterrupt) else 1
     except SystemExit as request:  # The script's, or its `excepthook`'s.
         if request.code is None or isinstance(request.code, int):
@@ -177,6 +170,18 @@ def _run_as_main(script: Script) -> None:
         else:
             code = loader.get_code("__main__")
         exec(code, vars(main))
+
+
+def _own_error(error: BaseException | None) -> BaseException | None:
+    """Skips the generation's ending, which the controller reports once, to what the script was handling."""
+    while isinstance(error, SessionEnded) or (error and _was_caught_by_runtime(error)):
+        error = error.__context__
+    return error
+
+
+def _was_caught_by_runtime(error: BaseException) -> bool:
+    module = str(error.__traceback__ and error.__traceback__.tb_frame.f_globals.get("__name__"))
+    return module.startswith("oarlock.") and module != __name__
 
 
 def _show(error: BaseException) -> None:

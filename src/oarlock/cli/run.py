@@ -13,12 +13,14 @@ from oarlock._controller.placement.host_list import hosts_in_setting
 from oarlock._controller.session import MAX_WORKERS, Session
 from oarlock._worker.torchrun_script import Script
 from oarlock.cli.script_attempt import Attempt, StopRequest, report, say
-from oarlock.errors import SessionEnded
+from oarlock.errors import Refused, SessionEnded
 
 SETTINGS = {"allow_interspersed_args": False}
 """Whatever follows the script's name is the script's."""
 SCRIPT_STALL_S = 1800
 """gloo's default timeout, which such scripts already live with."""
+START_PATIENCE_S, RESTART_PATIENCE_S = 5, 120
+"""How long to wait for hosts. The failure before a restart may have been a reboot."""
 
 
 def run(
@@ -62,9 +64,15 @@ def run(
                 stall_timeout_s=SCRIPT_STALL_S if stall_timeout_s is None else stall_timeout_s,
                 command_timeout_s=math.inf,
                 on_error=errors.append,
+                placement_timeout_s=RESTART_PATIENCE_S if restart_count else START_PATIENCE_S,
             )
         except SessionEnded as error:
             status = report(error)
+        except Refused as error:
+            if not restart_count:
+                raise
+            say(str(error))
+            status = 1
         else:
             sessions.append(session)
             status = Attempt(session, errors, stop).run(job, restart_count)

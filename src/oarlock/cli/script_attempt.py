@@ -1,6 +1,6 @@
 """One attempt of `oarlock run`: waits for the scripts, passes signals on to them, and lets them exit.
 
-It asks the workers nothing, since one that has called `os._exit(0)` cannot answer.
+It asks the workers nothing, since one whose script has ended cannot answer.
 """
 
 from __future__ import annotations

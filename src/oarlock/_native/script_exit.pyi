@@ -1,0 +1,18 @@
+def prepare_to_stay() -> None:
+    """Chooses where C's `exit` may stay: after the handlers and destructors registered from now on."""
+
+def stay_after_exit(
+    done: memoryview,
+    moved_ns: memoryview,
+    idle: memoryview,
+    stage: memoryview,
+    ended: memoryview,
+    command: int,
+    last_stage: int,
+    at_once: bool,
+    /,
+) -> None:
+    """Has `exit` show `last_stage` and the command as done, ignore signals, and wait until `ended` is set.
+
+    `at_once` does that now, keeping the GIL, and then calls `_exit(0)`.
+    """
