@@ -64,7 +64,10 @@ def test_floats_are_reduced_in_order_and_round_once_for_any_bit_pattern(dtype, o
         total, *rest = (a.astype(np.float64 if size == 8 else np.float32) for a in arrays)
         for each in rest:
             total = UFUNCS[op](total, each)
-        expected = (total / 3 if op == "avg" else total).astype(dtype)
+        if op == "avg":
+            quarter = sum(a.astype(total.dtype) / 4 for a in arrays)
+            total = np.where(np.isfinite(total), total / 3, quarter / 3 * 4)
+        expected = total.astype(dtype)
     assert_same_floats(reduce(op, arrays)[0], expected)
 
 

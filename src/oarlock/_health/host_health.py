@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from oarlock._health import causes
 from oarlock._health.lease import LeaseHolder
-from oarlock._health.status_table import REPLIES_OWED_NS, THREAD, StatusTable
+from oarlock._health.status_table import REPLIES_OWED_NS, StatusTable
 from oarlock._io.byte_stream import SLICE_S, deadline
 from oarlock._io.channel import Channel
 from oarlock._io.fd_passing import FdSocket
@@ -29,19 +29,8 @@ _ALERT_S = 0.5
 """After a failure, reports are frequent for this long, since it may have skipped a collective."""
 
 
-def stack_of(thread: int, dump: str) -> str:
-    """One thread's part of what `faulthandler` wrote, or all of that if the thread is not in it."""
-    for block in dump.split("\n\n"):
-        heading, _, frames = block.strip().partition("\n")
-        if f"0x{thread:016x}" in heading:
-            # Below the executor is only how the process was forked.
-            above, executor, below = frames.partition("/_worker/executor.py")
-            return "Its stack, most recent call first:\n" + above + executor + below.partition("\n")[0]
-    return dump
-
-
 class HostHealth:
-    """`notes` brings workers' messages. `read_stacks` gets a rank, and a callback for its threads' stacks.
+    """`notes` brings workers' messages. `read_stack` gets a rank, a stream, and a callback for its stack.
 
     `on_start` is called when the first lease has come, and `on_end` once, when the generation is over here.
     """
@@ -55,10 +44,10 @@ class HostHealth:
         secret: bytes,
         on_start: Callable[[], object],
         on_end: Callable[[Cause], object],
-        read_stacks: Callable[[int, Callable[[str], None]], object],
+        read_stack: Callable[[int, int, Callable[[str], None]], object],
     ) -> None:
         self._loop, self._spec, self._table, self._notes, self._secret = loop, spec, table, notes, secret
-        self._on_start, self._on_end, self._read_stacks = on_start, on_end, read_stacks
+        self._on_start, self._on_end, self._read_stack = on_start, on_end, read_stack
         self._holder = LeaseHolder(spec, now_s())
         self._monitor: Connection | None = None
         self._failures: list[Failure] = []
@@ -176,7 +165,6 @@ class HostHealth:
             self._on_start()
 
     def _send_stack(self, request: Stack) -> None:
-        thread = self._table.row(request.rank, request.stream).words[THREAD]
-        self._read_stacks(
-            request.rank, lambda dump: self._tell(replace(request, text=clip(stack_of(thread, dump))))
+        self._read_stack(
+            request.rank, request.stream, lambda text: self._tell(replace(request, text=clip(text)))
         )

@@ -90,7 +90,7 @@ class StreamHealth:
     def adopt_thread(self) -> None:
         """Makes the calling thread the one that runs this stream's commands."""
         if self._thread != (thread := threading.get_ident()):
-            self._thread, self.words[THREAD] = thread, thread % _FOREVER_NS
+            self._thread, self.words[THREAD] = thread, threading.get_native_id()
             with contextlib.suppress(OSError):
                 self.words[SCHEDSTAT_FD] = os.open("/proc/thread-self/schedstat", os.O_RDONLY)
 

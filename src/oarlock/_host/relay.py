@@ -70,7 +70,7 @@ class Relay:
             self._secret,
             on_start=self._start_workers,
             on_end=self._end,
-            read_stacks=self._pool.stacks.read,
+            read_stack=self._pool.stacks.read,
         )
         self._commands.greet(split_address(spec.store)[1], memory)
         os.close(memory)

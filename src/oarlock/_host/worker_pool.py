@@ -28,7 +28,7 @@ from oarlock._io.fd_passing import FdSocket
 from oarlock._io.frames import pack
 from oarlock._io.handshake import Hello
 from oarlock._io.loop import Loop
-from oarlock._native import stretch_slice
+from oarlock._native import signal_thread, stretch_slice
 from oarlock._os.process_control import adopt_orphans, line_buffer_c_stdout, signal_on_parent_exit
 from oarlock._protocol.timing import KILL_AFTER_S
 from oarlock._worker.main import STACK_SIGNAL, WorkerStart, run_worker
@@ -57,7 +57,7 @@ class WorkerPool:
         """The monitor's connection to the workers. Set before any starts."""
         self.started = 0
         self._output = OutputSender(loop)
-        self.stacks = StackReader(loop, self._ask_for_stacks)
+        self.stacks = StackReader(loop, table, self._signal_for_stack)
         self._scripts = ScriptSignals(loop, table, self._ranks)
         self._on_gone: Callable[[], object] | None = None
         adopt_orphans()
@@ -139,18 +139,18 @@ class WorkerPool:
         if hello.route == "output":
             self._output.attach(stream)
         elif hello.route == "stack":
-            self.stacks.read(hello.rank, send_stacks)
+            self.stacks.read_all(hello.rank, send_stacks)
         elif hello.route == "signal":
             self._scripts.pass_on(hello.body)
             stream.close()
         else:
             self.forwarders[hello.rank].forward(hello, stream)
 
-    def _ask_for_stacks(self, wanted: int) -> None:
+    def _signal_for_stack(self, wanted: int, thread: int) -> None:
         for pid, rank in self._ranks.items():
             # Before it has a handler, the signal would kill the worker.
             if rank == wanted and self._table.rows[rank - self._table.node.first].words[JOINED]:
-                os.kill(pid, STACK_SIGNAL)
+                signal_thread(pid, thread, STACK_SIGNAL)
 
     def reaped(self, pid: int, code: int) -> int | None:
         """The rank of the child, if it was a worker. Raises `OSError` if it was a helper that failed.

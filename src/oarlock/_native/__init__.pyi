@@ -19,5 +19,6 @@ from oarlock._native.ring import *
 from oarlock._native.rounds import *
 from oarlock._native.script_exit import *
 from oarlock._native.socket_exchange import *
+from oarlock._native.stacks import *
 from oarlock._native.stopwatch import *
 from oarlock._native.waiting import *

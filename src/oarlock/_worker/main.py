@@ -20,6 +20,7 @@ from oarlock._health.stream_health import start_health
 from oarlock._health.worker_store import WorkerStore
 from oarlock._io import tls
 from oarlock._io.fd_passing import FdSocket
+from oarlock._native import guard_stack_dumps
 from oarlock._os.threads import start_thread
 from oarlock._protocol.environment import LogLevels, set_log_levels
 from oarlock._protocol.spec import Member, Spec
@@ -45,7 +46,7 @@ class WorkerStart:
     queue_fds: list[int]
     node_memory: int
     stacks: int
-    """Where to write this process's Python stacks on `STACK_SIGNAL`."""
+    """Where to write the Python stack of the thread that gets `STACK_SIGNAL`."""
     verdict_fd: int
     """A connection on which the monitor sends its verdict, and nothing else."""
     inbox: FdSocket
@@ -100,7 +101,8 @@ def _set_up_interpreter(start: WorkerStart) -> None:
     os.environ.update(start.spec.rank_variables(start.rank))
     preload.separate()
     faulthandler.enable()
-    faulthandler.register(STACK_SIGNAL, start.stacks, chain=False)
+    faulthandler.register(STACK_SIGNAL, start.stacks, all_threads=False, chain=False)
+    guard_stack_dumps(STACK_SIGNAL)
     levels = dict(start.logging.by_logger)
     if levels.get("") == logging.WARNING:  # Python's default, which must not undo what a preload chose.
         del levels[""]

@@ -2,7 +2,7 @@
    makes a kernel's number: the type in bits 0-3, the operation in 4-7, three flags, and the members from
    bit 16. */
 #include "kernels.h"
-#include <fenv.h>
+#include <math.h>
 
 enum { SUM, AVG, MAXIMUM, MINIMUM, PRODUCT, AND, OR, XOR };
 enum { WIDE_IN = 1 << 8, WIDE_OUT = 1 << 9, WRAP = 1 << 10, BLOCK = 512 };
@@ -74,6 +74,34 @@ static inline uint16_t to_bf16(float f) { return (BITS(f) + 0x7fff + (BITS(f) >>
     KERNEL(name, T, W, widen, REAL_OTHERS, if (op == AVG) EACH total[i] /= members;   \
            EACH result[i].v = narrow(total[i] != total[i] ? (W)NAN : total[i]);)
 
+/* An average fits its type even where the sum does not. So a second sum is kept, of numbers so much smaller
+   that it cannot overflow, and is used where the first is not finite. A partial result holds both. */
+#define AVERAGE(name, T, W, widen, narrow)                                                                  \
+    CLONES static bool name(uint64_t kernel, char *out, const char **sources, size_t count, size_t items) { \
+        const W scale = 2 * MAX_MEMBERS, members = kernel >> 16;                                            \
+        for (size_t at = 0; at < items; at += BLOCK) {                                                      \
+            size_t length = MIN(items - at, BLOCK);                                                         \
+            _Alignas(64) W total[BLOCK], small[BLOCK];                                                      \
+            EACH total[i] = small[i] = -0.0;                                                                \
+            for (size_t s = 0; s < count; s++)                                                              \
+                if (kernel & WIDE_IN) {                                                                     \
+                    ARRAY(W, a, sources[s] + 2 * at * sizeof(W));                                           \
+                    EACH total[i] += a[2 * i].v, small[i] += a[2 * i + 1].v;                                \
+                } else {                                                                                    \
+                    SOURCE(T, a, 0);                                                                        \
+                    EACH total[i] += widen(a[i].v), small[i] += widen(a[i].v) / scale;                      \
+                }                                                                                           \
+            ARRAY(T, result, out + at * sizeof(T));                                                         \
+            ARRAY(W, partial, out + (kernel & WIDE_OUT ? 2 * at * sizeof(W) : 0));                          \
+            if (kernel & WIDE_OUT) EACH partial[2 * i].v = total[i], partial[2 * i + 1].v = small[i];       \
+            else EACH {                                                                                     \
+                W mean = isfinite(total[i]) ? total[i] / members : small[i] / members * scale;              \
+                result[i].v = narrow(mean != mean ? (W)NAN : mean);                                         \
+            }                                                                                               \
+        }                                                                                                   \
+        return false;                                                                                       \
+    }
+
 /* A product that overflows sticks at a value that fits no result, unless a later zero makes it right. */
 #define INTEGER_OTHERS(W, widen)                                                                        \
     if (op == AND) UPDATE(W, widen, old & new)                                                          \
@@ -88,18 +116,26 @@ static inline uint16_t to_bf16(float f) { return (BITS(f) + 0x7fff + (BITS(f) >>
 
 REAL(f16, uint16_t, float, from_f16, to_f16) REAL(bf16, uint16_t, float, from_bf16, to_bf16)
 REAL(f32, float, float, , )    REAL(f64, double, double, , )
+AVERAGE(bf16_avg, uint16_t, float, from_bf16, to_bf16)
+AVERAGE(f32_avg, float, float, , ) AVERAGE(f64_avg, double, double, , )
 INTEGER(i8, int8_t, int32_t)   INTEGER(u8, uint8_t, int32_t)
 INTEGER(i16, int16_t, int32_t) INTEGER(u16, uint16_t, int32_t)
 INTEGER(i32, int32_t, int64_t) INTEGER(u32, uint32_t, int64_t)
 INTEGER(i64, int64_t, __int128) INTEGER(u64, uint64_t, __int128)
 
-static const struct { __typeof__(reduce_sources) *run; size_t narrow, wide; } kernels[16] = {
-    {f16, 2, 4}, {bf16, 2, 4}, {f32, 4, 4}, {f64, 8, 8}, {i8, 1, 4},  {i16, 2, 4},
-    {i32, 4, 8}, {i64, 8, 16}, {u8, 1, 4},  {u16, 2, 4}, {u32, 4, 8}, {u64, 8, 16}};
+typedef __typeof__(reduce_sources) Kernel;
+static const struct { Kernel *run; size_t narrow, wide; Kernel *average; } kernels[16] = {
+    {f16, 2, 4}, {bf16, 2, 4, bf16_avg}, {f32, 4, 4, f32_avg}, {f64, 8, 8, f64_avg},
+    {i8, 1, 4}, {i16, 2, 4}, {i32, 4, 8}, {i64, 8, 16}, {u8, 1, 4}, {u16, 2, 4}, {u32, 4, 8}, {u64, 8, 16}};
 // clang-format on
 
+static Kernel *average_for(uint64_t kernel) {
+    return (kernel >> 4 & 15) == AVG ? kernels[kernel & 15].average : NULL;
+}
+
 size_t item_bytes(uint64_t kernel, bool of_output) {
-    if (kernel & (of_output ? WIDE_OUT : WIDE_IN)) return kernels[kernel & 15].wide;
+    if (kernel & (of_output ? WIDE_OUT : WIDE_IN))
+        return kernels[kernel & 15].wide * (average_for(kernel) ? 2 : 1);
     return of_output && (kernel & 15) >= 4 && (kernel >> 4 & 15) == AVG ? 8 : kernels[kernel & 15].narrow;
 }
 
@@ -117,10 +153,14 @@ static bool in_default_mode(void) {
 #endif
 }
 
+bool enter_default_mode(fenv_t *callers) {
+    return !in_default_mode() && !fegetenv(callers) && !fesetenv(FE_DFL_ENV);
+}
+
 bool reduce_sources(uint64_t kernel, char *out, const char **sources, size_t count, size_t items) {
     fenv_t callers;
-    bool changed = !in_default_mode() && !fegetenv(&callers) && !fesetenv(FE_DFL_ENV);
-    bool overflowed = kernels[kernel & 15].run(kernel, out, sources, count, items);
+    bool changed = enter_default_mode(&callers);
+    bool overflowed = (average_for(kernel) ?: kernels[kernel & 15].run)(kernel, out, sources, count, items);
     if (changed) fesetenv(&callers);
     return overflowed;
 }

@@ -3,8 +3,9 @@
    A block of 32 numbers becomes 32-bit integers, in units that its largest number sets. It travels as that
    number's exponent, a width, and the integers' upper halves. Most lower halves are zero. Unless all are, a
    mask of the others follows, and the first `width` bits of each, end to end and padded to a byte. If the
-   integers would not give back the very same bits, the floats' own bits take their place. Every operation is
-   exact, so the floating-point mode cannot matter. */
+   integers would not give back the very same bits, the floats' own bits take their place. Scaling can
+   underflow, so it runs in the default floating-point mode, where nothing traps. */
+#include "kernels.h"
 #include "plan.h"
 
 enum { BLOCK = 32, UNSCALED = 0, MOST_BLOCK_BYTES = 6 + BLOCK * sizeof(float) };
@@ -86,13 +87,19 @@ CLONES static void unpack(const char *from, char *to, size_t size) {
 static Outcome advance_pack(Step *step, Call *call) {
     Regions *regions = (Regions *)step->arguments;
     char *to = locate(call, regions->packed);
+    fenv_t callers;
+    bool changed = enter_default_mode(&callers);
     uint32_t size = pack(locate(call, regions->wide), regions->wide.size, to + sizeof size) - to;
+    if (changed) fesetenv(&callers);
     return memcpy(to, &size, sizeof size), STEP_DONE;
 }
 
 static Outcome advance_unpack(Step *step, Call *call) {
     Regions *regions = (Regions *)step->arguments;
+    fenv_t callers;
+    bool changed = enter_default_mode(&callers);
     unpack(locate(call, regions->packed) + sizeof(uint32_t), locate(call, regions->wide), regions->wide.size);
+    if (changed) fesetenv(&callers);
     return STEP_DONE;
 }
 
