@@ -34,6 +34,9 @@ def reference(inputs, op, hosts):
     with np.errstate(all="ignore"):
         parts = [functools.reduce(STEPS[op], (inputs[r].astype(wide) for r in ranks)) for ranks in hosts]
         total = functools.reduce(STEPS[op], parts)
+        if op == "avg" and dtype == BFLOAT16 and not np.isfinite(total).all():
+            small = sum(sum(inputs[r].astype(wide) / 1024 for r in ranks) for ranks in hosts)
+            return np.where(np.isfinite(total), total / len(inputs), small / len(inputs) * 1024).astype(dtype)
         if op == "avg":
             return np.asarray(total / len(inputs)).astype(np.float64 if dtype.kind in "iu" else dtype)
         return np.asarray(total).astype(dtype)

@@ -31,6 +31,7 @@ from oarlock._protocol.health import Wait
 
 Kind: TypeAlias = Literal["array", "tensor", "pickle"]
 _BYTE = np.dtype(np.uint8)
+_LENGTH_BYTES = 4
 
 
 class Header(NamedTuple):
@@ -77,25 +78,30 @@ class _Direction:
 class Writer(_Direction):
     verb = "send to"
 
-    def write(self, scope: str, tag: int, kind: Kind, body: Any) -> None:
-        """`body` is a C-contiguous array or, for a pickle, a `Serialized`."""
+    def write(self, scope: str, tag: int, kind: Kind, body: Any, origin: bytes) -> None:
+        """`body` is a C-contiguous array or, for a pickle, a `Serialized`. `origin` goes with the header."""
         health, on_progress = self._health, self._on_progress
+        opening = len(origin).to_bytes(_LENGTH_BYTES) + origin
         try:
             if (stream := self._stream) is None:
                 stream = self._stream = self._links.outbound(self._peer)
             health.row.sent[self._peer] = number = health.row.sent[self._peer] + 1
             health.words[HAS_SENT] = 1
             if kind == "pickle":
-                header = _pack(scope, kind, _BYTE, (body.size_bytes,))
+                header = opening + _pack(scope, kind, _BYTE, (body.size_bytes,))
                 for start in range(0, body.size_bytes, CHUNK_BYTES):
                     chunk = np.asarray(body.read(start, min(start + CHUNK_BYTES, body.size_bytes)))
                     stream.send_message(b"" if start else header, tag, number, chunk, on_progress)
                     on_progress(True)
             elif (dtype := body.dtype).names is None and dtype.metadata is None:
-                stream.send_message(_pack(scope, kind, dtype, body.shape), tag, number, body, on_progress)
+                stream.send_message(
+                    opening + _pack(scope, kind, dtype, body.shape), tag, number, body, on_progress
+                )
             else:
                 long_header = np.frombuffer(pickle.dumps(Header(scope, kind, dtype, body.shape)), np.uint8)
-                stream.send_message(pickle.dumps(len(long_header)), tag, number, long_header, on_progress)
+                stream.send_message(
+                    opening + pickle.dumps(len(long_header)), tag, number, long_header, on_progress
+                )
                 stream.send_message(b"", tag, number, body, on_progress)
         except BaseException as error:
             self.break_off(error)
@@ -108,18 +114,19 @@ class Reader(_Direction):
         super().__init__(health, links, peer)
         self._awaited = 1
 
-    def read_header(self) -> tuple[int, Header]:
-        """The next message's tag and header. `read_body` must follow."""
+    def read_header(self) -> tuple[int, Header, bytes]:
+        """The next message's tag, header and origin. `read_body` must follow."""
         try:
             if (stream := self._stream) is None:
                 stream = self._stream = self._links.inbound(self._peer, self._on_progress)
             tag, packed = stream.receive_header(self._on_progress)
-            if type(header := _unpack(packed)) is int:
+            end = _LENGTH_BYTES + int.from_bytes(packed[:_LENGTH_BYTES])
+            if type(header := _unpack(packed[end:])) is int:
                 stream.receive_chunks(
                     self._awaited, long_header := np.empty(header, np.uint8), self._on_progress
                 )
                 header = pickle.loads(long_header.data)
-            return tag, header
+            return tag, header, packed[_LENGTH_BYTES:end]
         except BaseException as error:
             self.break_off(error)
 

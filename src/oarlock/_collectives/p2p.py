@@ -30,6 +30,7 @@ from oarlock._collectives.buffers import deliver, describe, is_plain, writable
 from oarlock._collectives.links import Links
 from oarlock._collectives.messages import Header, Kind, Reader, Writer
 from oarlock._collectives.nonblocking import Driver, Request
+from oarlock._collectives.pairing import Pairing
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.byte_stream import SLICE_S
 from oarlock._protocol.health import Wait
@@ -51,6 +52,8 @@ class Transfer(Request):
         self.is_send, self.scope, self.tag, self.kind, self.buffer = is_send, scope, tag, kind, buffer
         self.peers = peers
         """Once a receive has found its message, this is only the sender."""
+        self.origin = b""
+        """For `Pairing`, in Oarlock's own scope."""
 
     def accepts(self, peer: int, scope: str, tag: int) -> bool:
         return self.scope == scope and peer in self.peers and (tag == self.tag or scope == _OWN_SCOPE)
@@ -60,6 +63,7 @@ class _Message(NamedTuple):
     peer: int
     tag: int
     header: Header
+    origin: bytes
     value: Any
 
 
@@ -72,6 +76,7 @@ class _Peer:
     sends: deque[Transfer]
     reader: Reader
     reading: Driver
+    pairing: Pairing
 
 
 class PointToPoint:
@@ -96,20 +101,25 @@ class PointToPoint:
             kind, value = "pickle", Serialized(value, on_progress=health.moved)
         elif type(value) is not np.ndarray:
             kind, value = "tensor", to_array(value)
+        origin = peer.pairing.origin()
         if not peer.writing.acquire_idle():
-            peer.sends.append(transfer := Transfer(True, (rank,), _OWN_SCOPE, tag, kind, value))
+            transfer = Transfer(True, (rank,), _OWN_SCOPE, tag, kind, value)
+            transfer.origin = origin
+            peer.sends.append(transfer)
             self.wait(transfer)
             return
         try:
             entered_ns = health.enter_exchange()
-            peer.writer.write(_OWN_SCOPE, tag, kind, value)
+            peer.writer.write(_OWN_SCOPE, tag, kind, value, origin)
         finally:
             peer.writing.release()
         health.leave_exchange("send", entered_ns)
 
     def receive(self, rank: int, tag: int, out: Any) -> Any:
         into, tag = None if out is None else writable(out), _checked(tag)
-        kind, value = self._receive(self._peer(rank, "recv from"), rank, tag, into)
+        kind, value, origin = self._receive(peer := self._peer(rank, "recv from"), rank, tag, into)
+        if shift := peer.pairing.find_shift(origin, tag):
+            self._health.fail(shift, CollectiveMismatch)
         if kind == "pickle":  # Only now, when the link is in step again, may rebuilding the value raise.
             value = load(value.data, on_progress=self._health.moved)
         if into is None or value is into:
@@ -119,23 +129,23 @@ class PointToPoint:
         self._check(rank, tag, into, tag, Header(_OWN_SCOPE, "array", array.dtype, array.shape))
         return deliver(array, out)
 
-    def _receive(self, peer: _Peer, rank: int, tag: int, into: np.ndarray | None) -> tuple[Kind, Any]:
+    def _receive(self, peer: _Peer, rank: int, tag: int, into: np.ndarray | None) -> tuple[Kind, Any, bytes]:
         if peer.reading.acquire_idle():
             try:
                 if not self._unexpected:
                     entered_ns = self._health.enter_exchange()
-                    sent_tag, header = peer.reader.read_header()
+                    sent_tag, header, origin = peer.reader.read_header()
                     while header.scope != _OWN_SCOPE:
-                        self._dispatch(rank, sent_tag, header)
-                        sent_tag, header = peer.reader.read_header()
+                        self._dispatch(rank, sent_tag, header, origin)
+                        sent_tag, header, origin = peer.reader.read_header()
                     self._check(rank, tag, into, sent_tag, header)
                     value = peer.reader.read_body(header, into)
                     self._health.leave_exchange("recv", entered_ns)
-                    return header.kind, value
+                    return header.kind, value, origin
             finally:
                 peer.reading.release()
         self.wait(transfer := self._post_receive(into, (rank,), _OWN_SCOPE, tag))
-        return transfer.kind, transfer.buffer
+        return transfer.kind, transfer.buffer, transfer.origin
 
     def isend(self, array: np.ndarray, rank: int, scope: str, tag: int) -> Transfer:
         """Starts to send a C-contiguous array, which must not change until the transfer is done."""
@@ -221,14 +231,16 @@ class PointToPoint:
             lambda: posted and any(rank in transfer.peers for transfer in posted[:]),
             partial(self._read_next, reader, rank),
         )
-        return self._peers.setdefault(rank, _Peer(writer, writing, sends, reader, reading))
+        return self._peers.setdefault(
+            rank, _Peer(writer, writing, sends, reader, reading, Pairing(health, rank))
+        )
 
     # A waiting thread may run these steps. If a signal handler raises in one, its message is lost.
 
     def _write_next(self, writer: Writer, sends: deque[Transfer]) -> None:
         try:
             transfer = sends.popleft()
-            writer.write(transfer.scope, transfer.tag, transfer.kind, transfer.buffer)
+            writer.write(transfer.scope, transfer.tag, transfer.kind, transfer.buffer, transfer.origin)
             self._health.moved()
             transfer.buffer = None
             transfer.complete()
@@ -256,7 +268,7 @@ class PointToPoint:
         self._finish(transfer, message)
         return transfer
 
-    def _dispatch(self, rank: int, tag: int, header: Header) -> None:
+    def _dispatch(self, rank: int, tag: int, header: Header, origin: bytes) -> None:
         """Reads a message's body, for the oldest receive that accepts it or for a later one."""
         with self._matching:
             transfer = self._take_posted(rank, header.scope, tag)
@@ -266,9 +278,9 @@ class PointToPoint:
         self._health.moved()
         with self._matching:  # A receive may have been posted while the bytes were arriving.
             if not (transfer := transfer or self._take_posted(rank, header.scope, tag)):
-                self._unexpected.append(_Message(rank, tag, header, value))
+                self._unexpected.append(_Message(rank, tag, header, origin, value))
                 return
-        self._finish(transfer, _Message(rank, tag, header, value))
+        self._finish(transfer, _Message(rank, tag, header, origin, value))
 
     def _take_posted(self, rank: int, scope: str, tag: int) -> Transfer | None:
         for index, transfer in enumerate(self._posted):
@@ -281,6 +293,7 @@ class PointToPoint:
     def _finish(self, transfer: Transfer, message: _Message) -> None:
         self._check(message.peer, transfer.tag, transfer.buffer, message.tag, message.header)
         transfer.peers, transfer.kind, transfer.buffer = (message.peer,), message.header.kind, message.value
+        transfer.origin = message.origin
         transfer.complete()
 
     def _check(self, rank: int, tag: int, into: np.ndarray | None, sent_tag: int, header: Header) -> None:

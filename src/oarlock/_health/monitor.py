@@ -15,6 +15,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from oarlock._health.causes import blame, controller_lost, relay_lost
+from oarlock._health.lease import fence_at
 from oarlock._health.obligations import Obligation, PeerClock
 from oarlock._health.wait_graph import WaitGraph
 from oarlock._os.clocks import PAUSE_S, Pauses
@@ -53,6 +54,8 @@ class Monitor:
         self._controller, self._reported_at = PeerClock(now), now
         self._beat_at = now
         """Of the controller. Its reports do not count: it works out when leases end from its heartbeats."""
+        self._echoed_at = self._beat_sent_after = now
+        """Dates err late by a link's delay, but no heartbeat is sent before the last one's echo."""
         self._controller_stalls, self._controller_is_stalled = Pauses(), False
         self._heartbeat: tuple[int, int] | None = None
         self._reports, self._owes_echo = 0, False
@@ -81,6 +84,7 @@ class Monitor:
         self._controller.hear(self._heartbeat[0], now)
         self._beat_at = max(before, self._controller.to_monitor(self._heartbeat[0]))
         self._heartbeat, self._owes_echo = None, True
+        self._beat_sent_after, self._echoed_at = self._echoed_at, now
         was_stalled = self._controller_is_stalled
         self._controller_is_stalled = self._beat_at - self._reported_at > PAUSE_S
         # A stall that begins with a gap in the heartbeats too is, so far, only a pause.
@@ -173,7 +177,7 @@ class Monitor:
         if not self._pending:
             first = _most_telling([each for each, _ in owed])
             self._ends_at = max(self._ends_at, min(each.deadline for each, _ in owed))
-            self._run_until = min(heard_at + SILENCE_S, self._ends_at)
+            self._run_until = min(heard_at + SILENCE_S, fence_at(self._beat_sent_after), self._ends_at)
             self._suspect = self._explain(first) if first.deadline < now + END_S - SUSPECT_S else None
             self._gil_holders = frozenset(vertex.rank for vertex in self.graph.streams[0] if vertex.holds_gil)
 

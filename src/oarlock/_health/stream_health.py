@@ -18,6 +18,7 @@ from typing import NoReturn, TypeAlias
 
 from msgspec.structs import replace
 
+from oarlock._health.failed_commands import FailedCommands
 from oarlock._health.status_table import (
     AWAKE_NS,
     BLOCKED_NS,
@@ -73,6 +74,7 @@ class StreamHealth:
         """If set, the executor calls it before it finishes a command, to wait for work in the background."""
         self.spans: deque[Span] | None = None
         """While a trace is being recorded: what this stream has done."""
+        self.failed = FailedCommands()
         self._thread = 0
         self._waits: dict[int, Wait] = {}
         """By thread."""
@@ -93,6 +95,9 @@ class StreamHealth:
             self._thread, self.words[THREAD] = thread, threading.get_native_id()
             with contextlib.suppress(OSError):
                 self.words[SCHEDSTAT_FD] = os.open("/proc/thread-self/schedstat", os.O_RDONLY)
+
+    def is_command_thread(self) -> bool:
+        return threading.get_ident() == self._thread
 
     def calling_stream(self) -> StreamHealth | None:
         """The stream whose commands the calling thread runs, if any."""
@@ -245,7 +250,7 @@ class StreamHealth:
         if not 0 < timeout_s < math.inf:
             raise ValueError(f"busy needs a positive, finite number of seconds, not {timeout_s!r}")
         self.check()
-        if threading.get_ident() != self._thread or not self.is_original:
+        if not self.is_command_thread() or not self.is_original:
             yield
         else:
             self._busy_until_ns.append(until_ns := int(min(now_ns() + timeout_s * 1e9, _FOREVER_NS)))

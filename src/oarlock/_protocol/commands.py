@@ -56,6 +56,15 @@ def key_of(stream: int, command: int) -> int:
     return stream << _NUMBER_BITS | command
 
 
+def told_key(root: int, was_raised: bool) -> int:
+    """Among a FREE's keys, says that the program has had that command's error: raised, or in `on_error`."""
+    return ~(root << 1 | was_raised)
+
+
+def split_told_key(key: int) -> tuple[int, bool]:
+    return ~key >> 1, bool(~key & 1)
+
+
 def split_key(key: int) -> tuple[int, int]:
     """The stream and the command's number."""
     return divmod(key, 1 << _NUMBER_BITS)

@@ -14,6 +14,7 @@ from types import CoroutineType
 from typing import Any
 
 from oarlock._codec.decoder import POSITIONAL, Decoder
+from oarlock._health.failed_commands import FailedCommand
 from oarlock._health.status_table import ENTERED_IN
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.frames import Payload
@@ -194,6 +195,8 @@ class Executor:
                 key, streams = key
                 if not _is_last_to_free(key, streams):
                     continue
+            elif key < 0:
+                self._health.failed.note_told(*commands.split_told_key(key), number)
             held.pop(key, None)
             if key in failed:
                 del failed[key]
@@ -242,6 +245,8 @@ class Executor:
             health.targets = _ranks_in(mask if type(mask) is bytes else bytes(mask))
             self._handlers[payload[width]](detail, number, payload[width + 1 :])
             health.targets = None
+        elif health.failed and payload[width] in (SEND, CALL, commands.BUSY):
+            health.failed.note_work_elsewhere(_ranks_in(bytes(payload[:width])))
 
     def _busy(self, detail: int, number: int, payload: Payload) -> None:
         timeout_s, kind = commands.BUSY_PREFIX.unpack_from(payload)
@@ -261,6 +266,7 @@ class Executor:
     def _report(self, number: int, error: BaseException) -> Raised:
         health, raised = self._health, self._describe(number, error)
         root, is_exhaustion = split_key(raised.root)[1], bool(exhaustion(error))
+        health.failed.append(FailedCommand(number, raised.root))
         health.tell(Failure(health.rank, number, root, raised.traceback, health.stream, is_exhaustion))
         self._replier.failure(commands.FAILURE, self._first_key + number, raised)
         if health.pending:

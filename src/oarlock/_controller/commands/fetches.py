@@ -22,7 +22,7 @@ from oarlock._controller.commands.sequencer import Sequencer, WouldBlock
 from oarlock._controller.exhaustion import named
 from oarlock._controller.generation import Generation
 from oarlock._os.latch import Latch
-from oarlock._protocol.commands import FETCH, FLAT_VALUE, PREFETCH, split_key
+from oarlock._protocol.commands import FETCH, FLAT_VALUE, PREFETCH, split_key, told_key
 from oarlock._protocol.timing import PING_S
 from oarlock.errors import Cause, CollectiveMismatch, CommandError, SessionEnded
 
@@ -43,6 +43,7 @@ class Fetches:
         self._generation, self._results, self._links = generation, generation.results, generation.links
         self._failures, self._polls = generation.results.failures, Polls(generation.results, sequencers)
         self._on_error = on_error or (lambda error: _log.error("%s", error))
+        self._sequencers = sequencers
         self._syncs: dict[Request, None] = {}
         """Those that end early for an error."""
         self.count = 0
@@ -304,6 +305,13 @@ class Fetches:
         elif isinstance(error, Failure):
             with self._results.lock:
                 self._failures.mark_seen(error)
+            self._tell_workers(error, was_raised=True)
+
+    def _tell_workers(self, failure: Failure, *, was_raised: bool) -> None:
+        """Ahead of the next command, so that they know which commands could have allowed for it."""
+        sequencers = self._sequencers()
+        for stream in list(failure.streams):
+            sequencers[stream].freed.append(told_key(failure.raised.root, was_raised))
 
     def _deliver_ripe_errors(self) -> None:
         """To those who wait for them, and then the rest to `on_error`."""
@@ -332,6 +340,7 @@ class Fetches:
 
     def _report(self, failures: list[Failure]) -> None:
         for failure in failures:
+            self._tell_workers(failure, was_raised=False)
             try:
                 self._on_error(failure.error())
             except (Exception, SystemExit):
@@ -363,6 +372,7 @@ class Fetches:
             first = self._failures.take_unseen(stream, is_shown)
         self._report(unreported)
         if first:
+            self._tell_workers(first, was_raised=True)
             raise first.error()
 
     def close(self) -> None:

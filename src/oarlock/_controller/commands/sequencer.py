@@ -91,6 +91,7 @@ class Sequencer:
         """What has gone here. Appending takes no lock, so a finalizer may do it.
 
         A result that several streams used comes with their count. Each frees it, and the last one drops it.
+        A `told_key` goes the same way.
         """
         self.shared: dict[int, set[Sequencer]] = {}
         """By key, the other streams that have used a result of this one."""

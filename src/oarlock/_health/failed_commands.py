@@ -1,0 +1,45 @@
+"""The latest commands that failed on one stream of a worker, and what the program has done since."""
+
+from __future__ import annotations
+
+from collections import deque
+
+from msgspec import Struct
+
+_KEPT = 256
+
+
+class FailedCommand(Struct, array_like=True):
+    command: int
+    root: int
+    """The key of the command that raised, which is another if this one used its result."""
+    is_reported: bool = False
+    """Whether `on_error` had its error before the running command was issued."""
+    raised_at: int = 0
+    """The command before which its error was raised to the program, or zero."""
+    others: set[int] = set()
+    """The ranks that have since been given work without this worker."""
+
+
+class FailedCommands(deque[FailedCommand]):
+    """Oldest first. Only the thread that runs the stream's commands uses it."""
+
+    def __init__(self) -> None:
+        super().__init__(maxlen=_KEPT)
+
+    def note_told(self, root: int, was_raised: bool, command: int) -> None:
+        for each in self:
+            if each.root == root:
+                each.is_reported = True
+                each.raised_at = each.raised_at or command * was_raised
+
+    def note_work_elsewhere(self, ranks: frozenset[int]) -> None:
+        for each in reversed(self):
+            if ranks <= each.others:
+                break  # The older ones have them too.
+            each.others |= ranks
+
+    def since(self, command: int) -> list[FailedCommand]:
+        return (
+            [each for each in self if each.command >= command] if self and self[-1].command >= command else []
+        )
