@@ -2,7 +2,9 @@
 
 import _thread
 import abc
+import asyncio
 import collections
+import concurrent.futures
 import copy
 import dataclasses
 import enum
@@ -23,6 +25,7 @@ import numpy as np
 from oarlock import _compat
 from oarlock._codec.names import look_up
 from tests.support import sessions as rig
+from tests.support.processes import until
 
 
 def compiled(source):
@@ -133,6 +136,23 @@ def test_a_thread_that_threading_did_not_start_is_known():
     seen = queue.Queue()
     _thread.start_new_thread(lambda: seen.put(_compat.is_foreign_thread()), ())
     assert (seen.get(), _compat.is_foreign_thread()) == (True, False)
+
+
+def test_a_job_knows_whether_its_future_is_awaited():
+    def job():
+        until(_compat.runs_awaited_job)
+
+    async def in_a_loop():
+        await asyncio.to_thread(job)
+
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        unawaited = pool.submit(_compat.runs_awaited_job)
+        until(unawaited.done)
+        assert (unawaited.result(), _compat.runs_awaited_job()) == (False, False)
+        pool.submit(job).result()
+        concurrent.futures.wait([waited := pool.submit(job)])
+        waited.result()
+    asyncio.run(in_a_loop())
 
 
 def test_a_native_finalizer_runs():

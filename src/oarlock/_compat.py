@@ -284,6 +284,25 @@ def is_foreign_thread() -> bool:
     return isinstance(threading.current_thread(), threading._DummyThread)
 
 
+def runs_awaited_job() -> bool:
+    """Whether the calling thread runs a `ThreadPoolExecutor`'s job, for whose future somebody is waiting."""
+    pools, frame = sys.modules.get("concurrent.futures.thread"), inspect.currentframe()
+    while pools and frame and frame.f_code is not pools._WorkItem.run.__code__:
+        frame = frame.f_back
+    if not (pools and frame and (job := frame.f_locals.get("self"))):
+        return False
+    if (future := job.future)._condition._waiters or future._waiters:
+        return True
+    # asyncio passes the result on from a callback, which holds the loop.
+    chained = [
+        each for each in future._done_callbacks if getattr(each, "__module__", "") == "asyncio.futures"
+    ]
+    return any(
+        each.__closure__[each.__code__.co_freevars.index("dest_loop")].cell_contents.is_running()
+        for each in chained
+    )
+
+
 def holding(lock: Any) -> Callable[[], bool]:
     """Tells whether the calling thread holds an `RLock`, as it may in a signal handler or a finalizer."""
     is_held: Callable[[], bool] = lock._is_owned

@@ -325,10 +325,10 @@ def test_a_request_survives_short_delays_and_a_thread_that_is_held_for_long(clie
 
 
 @CLIENTS
-def test_a_held_thread_stops_its_requests_clock_and_does_not_restart_it(client):
+def test_a_held_thread_gets_its_error_once_it_has_found_the_link_still_silent(client):
     faults = [(("requests", client), 0, FOREVER), (("thread", client), 4, 10)]
     kinds, last_s = endings(play({}, faults, client=client))
-    assert kinds == {"StoreLost"} and 16 <= last_s <= 17.5
+    assert kinds == {"StoreLost"} and 14 <= last_s <= 15.5
 
 
 @pytest.mark.parametrize(("agent_silent_s", "kind"), [(0.2, "LinkFailed"), (6, "HostLost")])

@@ -277,6 +277,12 @@ def test_no_number_of_further_faults_keeps_a_death_from_the_workers():
         assert_everybody_knows_in_time(world, began, seed)
 
 
+def held_s(world):
+    """Until the controller can read its links, an answer may be lying in one. So its holds must end."""
+    world.faults = [(w, start, min(end, start + 20) if w == "gil" else end) for w, start, end in world.faults]
+    return sum(end - start for what, start, end in world.faults if what == "gil")
+
+
 def test_no_number_of_further_faults_delays_the_error_after_a_silence():
     for seed, world in each_seed(300, streams=2):
         world.commands += [Command([[Work(0.1)]] * world.size) for _ in range(300)]
@@ -285,9 +291,7 @@ def test_no_number_of_further_faults_delays_the_error_after_a_silence():
         cut = world.chance.choice(["up", "down"]), world.chance.choice(ends)
         world.halt(world.chance.choice([cut, world.chance.choice(processes(world))]), began)
         add_faults(world, began)
-        if cut[1] == "controller":  # That link owes nothing to a controller that is holding its GIL.
-            world.faults = [fault for fault in world.faults if fault[0] != "gil"]
-        assert_everybody_knows_in_time(world, began, seed)
+        assert_everybody_knows_in_time(world, began + (cut[1] == "controller") * held_s(world), seed)
 
 
 def test_no_number_of_further_faults_delays_the_error_after_a_silent_store_link():
@@ -302,6 +306,18 @@ def test_no_number_of_further_faults_delays_the_error_after_a_silent_store_link(
         world.halt("store", began + chance.uniform(5, 12))
         if chance.random() < 0.5:
             add_faults(world, began)
-        # Nothing is owed to a controller that is holding its GIL.
-        world.faults = [fault for fault in world.faults if (client, fault[0]) != ("controller", "gil")]
-        assert_everybody_knows_in_time(world, began, seed)
+        assert_everybody_knows_in_time(world, began + (client == "controller") * held_s(world), seed)
+
+
+@pytest.mark.parametrize(
+    "link", [("requests", "controller"), ("down", "controller"), ("commands", 0)], ids=str
+)
+def test_a_gil_that_is_taken_again_and_again_does_not_hide_a_silent_link(link):
+    for seed, world in each_seed(20):
+        world.ask("controller", 0)
+        world.run(began := world.chance.uniform(1, 3))
+        world.halt(link, began)
+        for turn in range(40):
+            world.halt("gil", began + 1.25 * turn, 1)
+        world.run(began + PROMISE_S + 2)  # No poll can speak for the first hold, or for the latest.
+        assert all(worker.cause for worker in world.workers), seed

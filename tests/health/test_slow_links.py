@@ -1,10 +1,16 @@
 """A link that is slow, but moves, gets nobody blamed, and does not let the end come late."""
 
 import random
+import time
 
+import numpy as np
 import pytest
 
+import oarlock
+from oarlock._controller.generation import Generation
+from tests.support import sessions as rig
 from tests.support.health_model import Command, Work, World
+from tests.support.proxy import proxied_session
 
 
 def delay(link, delay_s):
@@ -23,3 +29,46 @@ def test_no_command_starts_after_the_fence_when_a_slow_link_is_cut(delay_s, cut_
     world.halt("controller", cut_at)  # What it has sent still arrives.
     world.run(cut_at + 10)
     assert cut_at < world.last_start_at <= controller.fence_at
+
+
+@pytest.mark.long
+def test_a_stream_whose_command_is_behind_anothers_on_a_slow_link_is_not_stuck():
+    with proxied_session() as (session, proxy):
+        other = session.stream()
+        other.call(oarlock.barrier).get()
+        proxy.crawl(10, bytes_per_s=400_000)
+        for _ in range(12):
+            session.send(len, np.ones(500_000, np.uint8))
+        assert other.call(oarlock.allreduce, 1).gather() == [4] * 4
+
+
+@pytest.mark.long
+def test_a_member_that_has_left_a_collective_is_not_stuck_while_its_bytes_travel(gate):
+    def gather_and_go_on():
+        oarlock.group([0, 2]).gather(np.ones(50_000, np.uint8), root=2)
+        return gate.wait() if oarlock.rank() == 0 else gate.open()
+
+    with proxied_session(stall_timeout_s=3) as (session, proxy):
+        proxy.piece_bytes = lambda: 1000
+        session.call(oarlock.alltoall, np.ones((4, 1))).get()
+        proxy.crawl(6, bytes_per_s=8000)
+        assert session.on([0, 2]).call(gather_and_go_on).gather() == [None] * 2
+
+
+@pytest.mark.long
+def test_a_host_owes_no_heartbeat_before_it_has_been_launched(monkeypatch):
+    """Far away, each of a start's connections takes over a second, and none is too slow by itself."""
+
+    def slow_dial(generation, route):
+        time.sleep(1.2)
+        return dial(generation, route)
+
+    def slow_launch(generation, node, reservation):
+        time.sleep(4 * bool(node.first))
+        return launch(generation, node, reservation)
+
+    dial, launch = Generation._dial_store, Generation._launch
+    monkeypatch.setattr(Generation, "_dial_store", slow_dial)
+    monkeypatch.setattr(Generation, "_launch", slow_launch)
+    with rig.fleet_of(1, 1) as hosts, oarlock.Session(2, hosts=hosts, placement_timeout_s=1) as session:
+        rig.works(session)

@@ -114,7 +114,7 @@ class Process:
         if world.now < self.asks_from or has_woken or ("thread", self.name) in world.halted:
             return
         if self.shown and {"store", ("requests", self.name)} & world.halted:
-            self.requests.look(self)
+            self.requests.look(self, after_poll=True)
         else:
             self.requests.begin(self, 0)
 
@@ -148,7 +148,7 @@ class Stream:
         self.done, self.idle, self.wait = 0, True, None
         self.entered = self.entered_in = CollectiveCounts(0, [0] * self.world.size)
         self.read, self.written = [0] * self.world.size, [0] * self.world.size
-        self.busy_from_ns = None
+        self.busy_from_ns, self.has_left = None, True
         self._move()
         self.life = self._live()
 
@@ -202,6 +202,7 @@ class Stream:
 
     def _meet(self, meet, number):
         world, entered_ns, counts, latest = self.world, self.worker.now_ns, self.entered, self.entered_in
+        self.has_left = False
         if whole := len(meet.members) == world.size:
             self.entered = CollectiveCounts(counts.world + 1, counts.pairs)
             self.entered_in = CollectiveCounts(number, latest.pairs)
@@ -242,6 +243,7 @@ class Stream:
                     yield from self._check()
                     yield
             self.wait = None
+        self.has_left = True
         self._move()
         yield from self._check()
 
@@ -261,7 +263,9 @@ class Stream:
             (self.entered, self.entered_in),
             [replace(self.wait, looked_ns=self.looked_ns)] if self.wait else [],
         )
-        return StreamReport(*progress, *counts, waits, [], [*self.read], [*self.written])
+        return StreamReport(
+            *progress, *counts, waits, [], [*self.read], [*self.written], has_left=self.has_left
+        )
 
 
 class Worker(Process):
@@ -355,7 +359,7 @@ class Controller(Process):
             for way in ("up", "down")
         )
         self.issued, self.synced_at = [0] * len(world.streams), [None] * len(world.streams)
-        self.reports, self.beat_at, self.next_beat_at = 0, 0, 0
+        self.reports, self.beat_at, self.next_beat_at, self.reported_at = 0, 0, 0, self.now
         self.leases_end_at, self.full_queue, self.is_suspect = math.inf, None, False
 
     @property
@@ -411,7 +415,15 @@ class Controller(Process):
             ranks, command = self.full_queue
             since = min(command.issued_at, self.world.now)
             queues = [FullQueue(0, ranks, int((since + self.offset_s) * 1e9))] * (since < self.world.now)
-        self.up.send(ControllerReport(self.now_ns, [*self.issued], queues, link))
+        proofs = [
+            (cause, host.acknowledged_at + self.offset_s, self.reported_at),
+            (self.world.spec.store_lost("is frozen or cut off"), self.holder.renewed_at, self.reported_at),
+            (self.unanswered()[0], *self.requests.proven()),
+        ]
+        cause, start, end = max(proofs, key=lambda proof: proof[2] - proof[1])
+        proven = cause, int(start * 1e9), int(end * 1e9)
+        self.up.send(ControllerReport(self.now_ns, [*self.issued], queues, link, [], proven))
+        self.reported_at = self.now
         self.reports = self.beats = self.reports + 1
         self.is_suspect = self.holder.is_suspect
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import sys
 from array import ArrayType
+from collections.abc import Callable
 from mmap import mmap
 from typing import Any
 
@@ -12,6 +13,7 @@ from xxhash import xxh3_64_hexdigest
 
 from oarlock._codec.tensors import is_tensor, to_array
 
+_BLOCK_BYTES = 4 << 20
 _MAX_DTYPE_CHARS, _MAX_DIMENSIONS = 200, 64
 _FLAT = int, float, np.generic, str, bytes, bytearray, memoryview, ArrayType, mmap, range, dict
 """NumPy finds no arrays in these."""
@@ -109,7 +111,26 @@ def destination(
     return np.empty(shape, dtype)
 
 
-def deliver(result: np.ndarray, out: Any) -> Any:
-    # NumPy skips a copy onto the very same memory.
-    as_array(out)[...] = result
+def deliver(result: np.ndarray, out: Any, moved: Callable[[], None]) -> Any:
+    """`result` is `out`'s very memory, whose copy NumPy skips, or apart from it."""
+    _copy(result, as_array(out), moved)
     return out
+
+
+def contiguous(array: np.ndarray, moved: Callable[[], None], dtype: np.dtype | None = None) -> np.ndarray:
+    """`array` itself, if it is in C order and no other `dtype` is wanted."""
+    if dtype is None and array.flags.c_contiguous:
+        return array
+    _copy(array, result := np.empty(array.shape, array.dtype if dtype is None else dtype), moved)
+    return result
+
+
+def _copy(source: np.ndarray, target: np.ndarray, moved: Callable[[], None]) -> None:
+    """Changing a large array's layout takes many seconds, so it goes in blocks, and each is progress."""
+    if source.nbytes <= _BLOCK_BYTES or source.size == 1:
+        target[...] = source
+        return
+    axis = source.shape.index(max(source.shape))
+    for halves in zip(np.array_split(source, 2, axis), np.array_split(target, 2, axis), strict=True):
+        _copy(*halves, moved)
+        moved()

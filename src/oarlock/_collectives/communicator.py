@@ -15,7 +15,7 @@ import os
 import time
 import traceback
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Any, NoReturn
 
@@ -37,6 +37,8 @@ from oarlock.errors import ChannelError, CollectiveMismatch, CorruptFrame, Sessi
 
 _MIX = 0x9E3779B97F4A7C15
 _MASK = (1 << 62) - 1
+_STEPS_A_MOVE = 256
+"""Planning so many steps is progress."""
 _NETWORK_SPINS_NS = 5_000_000, 0
 """Alone, and beside another stream's collective. Sleeping adds three wake-ups in a row to each hop, but
 streams that spin together delay each other. journal/waiting-for-a-network.md has the measurements."""
@@ -119,7 +121,7 @@ class Communicator(Runner):
         super().__init__(health, health.worker, *shared, counts, members, *spins_ns, bool(self._borrower))
 
     def plan(
-        self, what: str, make_steps: Callable[..., list[Step]], *args: Any, recounts: bool = False
+        self, what: str, make_steps: Callable[..., Iterable[Step]], *args: Any, recounts: bool = False
     ) -> Plan:
         """Calls `make_steps(planner, *args)`. It waits for nobody, and any thread may call it."""
         what += f" in {self._label}" if self._label else ""
@@ -130,12 +132,16 @@ class Communicator(Runner):
     def _schedule(self, plan: Plan) -> Schedule:
         resources, cores = self._resources, self._resources.cores[0]
         planner = Planner(self._topology, self._node, resources.links, cores)
-        steps = tuple(plan.make_steps(planner))
+        steps: list[Step] = []
+        for step in plan.make_steps(planner):
+            steps.append(step)
+            if not len(steps) % _STEPS_A_MOVE:
+                self.health.moved()
         name = f"{self.health.spec.generation} {self.ranks} {plan.what} {cores}"
         scratch = resources.scratch(planner.scratch_bytes)
         plan.schedules.clear()
         plan.schedules[cores] = schedule = Schedule(
-            steps, scratch, xxh3_64_intdigest(name.encode()), planner.peers
+            tuple(steps), scratch, xxh3_64_intdigest(name.encode()), planner.peers
         )
         return schedule
 

@@ -41,17 +41,28 @@ ALLGATHER = Pattern("allgather")
 ALLTOALL = Pattern("alltoall", scattered=True)
 
 
-def move_steps(planner: Planner, pattern: Pattern, root: int, sizes: int | np.ndarray) -> list[Step]:
+def move_steps(planner: Planner, pattern: Pattern, root: int, sizes: int | np.ndarray) -> Iterator[Step]:
     """`sizes[i, j]` bytes go from the i-th member to the j-th. It may be anything that broadcasts to that.
 
     All members pass the same `sizes`. Unless the pattern is `scattered`, they must not depend on j.
     """
-    return list(_Move(planner, pattern, root, np.asarray(sizes)).steps())
+    return _Move(planner, pattern, root, np.asarray(sizes)).steps()
 
 
 def _end_to_end(buffer: int, ranks: Sequence[int], sizes: list[int]) -> dict[int, Region]:
     edges = itertools.pairwise(itertools.accumulate(sizes, initial=0))
     return {rank: Region(buffer, *edge) for rank, edge in zip(ranks, edges, strict=True)}
+
+
+class _Sharing(NamedTuple):
+    """How the senders of a node divide their slots, until a part ends."""
+
+    until: int
+    stride: int
+    parts: list[Region]
+    """This member's pieces."""
+    reads: list[tuple[int, int, Region]]
+    """The sender and the piece of each part that this member receives."""
 
 
 class _Move:
@@ -63,6 +74,11 @@ class _Move:
         self._other_nodes = [node for node in topology.nodes if node is not self._node]
         sizes, position = np.broadcast_to(sizes, (len(ranks), len(ranks))), ranks.index(self._rank)
         sent, received = sizes[position].tolist(), sizes[:, position].tolist()
+        nearby = [ranks.index(member) for member in self._node] if pattern.scattered else []
+        self._nearby_sizes = sizes[np.ix_(nearby, nearby)] if nearby else np.zeros((0, 0), int)
+        """Of the scattered parts that go through this node's slots."""
+        np.fill_diagonal(self._nearby_sizes, 0)
+        self._sharing: _Sharing | None = None
         self._outgoing: dict[int, Region] = {}
         """What each receiver gets from this member."""
         self._incoming: dict[int, Region] = {}
@@ -105,19 +121,37 @@ class _Move:
         if (pattern.from_root or pattern.to_root) and self._root not in members:
             yield from [] if start else self._share([])
             return
-        parts = [EMPTY if member == rank else self._outgoing.get(member, EMPTY) for member in members]
-        if not pattern.scattered:
-            parts = [max(parts, key=lambda part: part.size)]
-        senders = [(i, self._incoming[m]) for i, m in enumerate(members) if m != rank and m in self._incoming]
-        piece = self._index if pattern.scattered else 0
-        for first, last in chunks(stop - start, SLOT_BYTES // len(parts) & -64):
-            at, end = start + first, start + last
+        at = start
+        while True:
+            if not self._sharing or at >= self._sharing.until:
+                self._sharing = self._share_slots(at)
+            _, stride, parts, reads = self._sharing
+            end = min(at + stride, stop)
             if node:
                 yield node.post([part.part(at, end) for part in parts], end - at)
             if rank in self._outgoing and rank in self._incoming:
                 yield local_step(0, (self._outgoing[rank].part(at, end),), self._incoming[rank].part(at, end))
             if node:
-                yield node.collect([(i, piece, part.part(at, end)) for i, part in senders], end - at)
+                yield node.collect([(i, piece, part.part(at, end)) for i, piece, part in reads], end - at)
+            if (at := end) == stop:
+                return
+
+    def _share_slots(self, at: int) -> _Sharing:
+        """Only parts that are longer than `at` get room, so one long part soon has the whole slot."""
+        rank, index, members = self._rank, self._index, self._node
+        parts = [EMPTY if member == rank else self._outgoing.get(member, EMPTY) for member in members]
+        senders = [(i, self._incoming[m]) for i, m in enumerate(members) if m != rank and m in self._incoming]
+        if not self._pattern.scattered:
+            longest = max(parts, key=lambda part: part.size)
+            return _Sharing(self._longest, SLOT_BYTES, [longest], [(i, 0, part) for i, part in senders])
+        is_open = self._nearby_sizes > at
+        pieces = is_open[:, :index].sum(1).tolist()
+        return _Sharing(
+            int(self._nearby_sizes.min(initial=self._longest, where=is_open)),
+            SLOT_BYTES // max(1, int(is_open.sum(1).max())) & -64,
+            list(itertools.compress(parts, is_open[index])),
+            [(i, pieces[i], part) for i, part in senders if is_open[i, index]],
+        )
 
     def _share(self, parts: list[Region]) -> list[Step]:
         """Gives this node's members all the parts, of which the first few have one each."""

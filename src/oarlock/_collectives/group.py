@@ -15,7 +15,7 @@ import numpy as np
 
 from oarlock._codec.tensors import is_tensor
 from oarlock._codec.values import Serialized, allocate, bytes_of, load
-from oarlock._collectives.buffers import as_array, describe, new_tensor
+from oarlock._collectives.buffers import as_array, contiguous, describe, new_tensor
 from oarlock._collectives.communicator import Communicator
 from oarlock._collectives.p2p import PointToPoint
 from oarlock._collectives.uniform import Plans, UniformCollectives
@@ -64,7 +64,7 @@ class Group(UniformCollectives):
         rows = _rows(name, x)
         counts = self._share_counts(name, rows, [len(rows)])[:, 0].tolist()
         result, array = _new_rows(x, rows, sum(counts))
-        self._allgatherv(name, np.array(counts) * _row_bytes(rows), _bytes(rows), _bytes(array))
+        self._allgatherv(name, np.array(counts) * _row_bytes(rows), self._bytes(rows), self._bytes(array))
         return result, counts
 
     def _gather_parts(self, name: str, x: Any, root: int | None) -> tuple[Any, list[int]] | None:
@@ -92,8 +92,11 @@ class Group(UniformCollectives):
         received = matrix[:, self.rank].tolist()
         fits = into is not None and len(into) == sum(received) and not np.may_share_memory(into, rows)
         result, array = (into, into) if into is not None and fits else _new_rows(x, rows, sum(received))
-        self._alltoallv(name, matrix * _row_bytes(rows), _bytes(rows), _bytes(array))
+        self._alltoallv(name, matrix * _row_bytes(rows), self._bytes(rows), self._bytes(array))
         return result, received
+
+    def _bytes(self, array: np.ndarray) -> np.ndarray:
+        return np.asarray(bytes_of(contiguous(array, self._health.moved)))
 
     def _share_counts(self, name: str, rows: np.ndarray, counts: list[int]) -> np.ndarray:
         """Every member's `counts`. This is where members that differ in anything else are found."""
@@ -174,10 +177,6 @@ def _new_rows(x: Any, rows: np.ndarray, count: int) -> tuple[Any, np.ndarray]:
     shape = count, *rows.shape[1:]
     result = new_tensor(shape, rows.dtype) if is_tensor(x) else np.empty(shape, rows.dtype)
     return result, as_array(result)
-
-
-def _bytes(array: np.ndarray) -> np.ndarray:
-    return np.asarray(bytes_of(np.ascontiguousarray(array)))
 
 
 def _row_bytes(rows: np.ndarray) -> int:

@@ -25,7 +25,7 @@ from oarlock._collectives.links import Links
 from oarlock._collectives.nonblocking import on_helper_thread
 from oarlock._collectives.ring_transport import RingTransport
 from oarlock._collectives.socket_transport import CHUNK_BYTES, SocketTransport
-from oarlock._health.status_table import HAS_SENT
+from oarlock._health.status_table import HAS_ASIDE, HAS_SENT
 from oarlock._health.stream_health import StreamHealth
 from oarlock._protocol.health import Wait
 
@@ -53,20 +53,34 @@ class _Direction:
     """One thread at a time may use it. Its methods block."""
 
     verb: str
+    reads: bool
 
     def __init__(self, health: StreamHealth, links: Links, peer: int) -> None:
         self._health, self._links, self._peer = health, links, peer
         self._stream: SocketTransport | RingTransport | None = None
         self._awaited = 0
         """The number of the message that a reader waits for."""
+        self._is_aside = False
+        """For the last thread that started or awaited a message. The helper thread works for that one."""
+
+    def note_caller(self) -> bool:
+        """Returns whether what the calling thread does here is aside (see stream_health.py)."""
+        health = self._health
+        if (aside := health.is_aside()) != self._is_aside and not on_helper_thread():
+            self._is_aside = health.row.aside[2 * self._peer + self.reads] = aside
+            health.words[HAS_ASIDE] = 1
+        return self._is_aside
+
+    def moved(self) -> None:
+        self._health.moved(aside=self.note_caller())
 
     def show_wait(self) -> None:
-        health, peer = self._health, self._peer
-        health.stall(Wait(health.command, f"{self.verb} rank {peer}", [peer], message=self._awaited))
+        health, peer, what = self._health, self._peer, f"{self.verb} rank {self._peer}"
+        health.stall(Wait(health.command, what, [peer], message=self._awaited, aside=self.note_caller()))
 
     def _on_progress(self, moved: bool = False) -> None:
         if moved:
-            self._health.moved()
+            self.moved()
         elif not on_helper_thread():  # A blocked helper holds nobody up until a thread waits for it.
             self.show_wait()
         self._health.check()
@@ -76,7 +90,7 @@ class _Direction:
 
 
 class Writer(_Direction):
-    verb = "send to"
+    verb, reads = "send to", False
 
     def write(self, scope: str, tag: int, kind: Kind, body: Any, origin: bytes) -> None:
         """`body` is a C-contiguous array or, for a pickle, a `Serialized`. `origin` goes with the header."""
@@ -108,7 +122,7 @@ class Writer(_Direction):
 
 
 class Reader(_Direction):
-    verb = "recv from"
+    verb, reads = "recv from", True
 
     def __init__(self, health: StreamHealth, links: Links, peer: int) -> None:
         super().__init__(health, links, peer)

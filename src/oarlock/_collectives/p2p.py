@@ -98,7 +98,7 @@ class PointToPoint:
         health, peer, tag = self._health, self._peer(rank, "send to"), _checked(tag)
         kind: Kind = "array"
         if not is_plain(value):
-            kind, value = "pickle", Serialized(value, on_progress=health.moved)
+            kind, value = "pickle", Serialized(value, on_progress=peer.writer.moved)
         elif type(value) is not np.ndarray:
             kind, value = "tensor", to_array(value)
         origin = peer.pairing.origin()
@@ -113,7 +113,7 @@ class PointToPoint:
             peer.writer.write(_OWN_SCOPE, tag, kind, value, origin)
         finally:
             peer.writing.release()
-        health.leave_exchange("send", entered_ns)
+        health.leave_exchange("send", entered_ns, peer.writer.note_caller())
 
     def receive(self, rank: int, tag: int, out: Any) -> Any:
         into, tag = None if out is None else writable(out), _checked(tag)
@@ -121,13 +121,13 @@ class PointToPoint:
         if shift := peer.pairing.find_shift(origin, tag):
             self._health.fail(shift, CollectiveMismatch)
         if kind == "pickle":  # Only now, when the link is in step again, may rebuilding the value raise.
-            value = load(value.data, on_progress=self._health.moved)
+            value = load(value.data, on_progress=peer.reader.moved)
         if into is None or value is into:
             return value if out is None else out
         if (array := _array_in(value)) is None:
             self._refuse(rank, describe(into.dtype, into.shape), "something that is not a plain array")
         self._check(rank, tag, into, tag, Header(_OWN_SCOPE, "array", array.dtype, array.shape))
-        return deliver(array, out)
+        return deliver(array, out, peer.reader.moved)
 
     def _receive(self, peer: _Peer, rank: int, tag: int, into: np.ndarray | None) -> tuple[Kind, Any, bytes]:
         if peer.reading.acquire_idle():
@@ -140,7 +140,7 @@ class PointToPoint:
                         sent_tag, header, origin = peer.reader.read_header()
                     self._check(rank, tag, into, sent_tag, header)
                     value = peer.reader.read_body(header, into)
-                    self._health.leave_exchange("recv", entered_ns)
+                    self._health.leave_exchange("recv", entered_ns, peer.reader.note_caller())
                     return header.kind, value, origin
             finally:
                 peer.reading.release()
@@ -151,6 +151,7 @@ class PointToPoint:
         """Starts to send a C-contiguous array, which must not change until the transfer is done."""
         peer, tag = self._peer(rank, "send to"), _checked(tag)
         peer.sends.append(transfer := Transfer(True, (rank,), scope, tag, "array", array))
+        peer.writer.note_caller()
         self._start(peer.writing)
         return transfer
 
@@ -162,13 +163,14 @@ class PointToPoint:
         peers, tag = [self._peer(rank, "recv from") for rank in ranks], _checked(tag)
         if not (transfer := self._post_receive(into, ranks, scope, tag)).done:
             for peer in peers:
+                peer.reader.note_caller()
                 self._start(peer.reading)
         return transfer
 
     def wait(self, transfer: Transfer, timeout_s: float = math.inf) -> bool:
         """Returns whether the transfer finished in time. Raises `SessionEnded`."""
         health, peer = self._health, self._peers[transfer.peers[0]]
-        driver = peer.writing if transfer.is_send else peer.reading
+        driver, direction = (peer.writing, peer.writer) if transfer.is_send else (peer.reading, peer.reader)
         driver.note_wait(transfer)
         if transfer.done:
             health.check()
@@ -189,7 +191,7 @@ class PointToPoint:
         if not transfer.done:
             self._sleep(transfer, time.monotonic() + timeout_s)
         if done := transfer.done:
-            health.leave_exchange("send" if transfer.is_send else "recv", entered_ns)
+            health.leave_exchange("send" if transfer.is_send else "recv", entered_ns, direction.note_caller())
         return done
 
     def _sleep(self, transfer: Transfer, deadline_s: float) -> None:
@@ -201,7 +203,8 @@ class PointToPoint:
                 peer = self._peers[ranks[0]]
                 (peer.writer if transfer.is_send else peer.reader).show_wait()
             else:
-                health.stall(Wait(health.command, "recv from any rank", list(ranks), any_of=True))
+                what, aside = "recv from any rank", health.is_aside()
+                health.stall(Wait(health.command, what, list(ranks), any_of=True, aside=aside))
             transfer.sleep(min(SLICE_S, left_s))
         health.stop_waiting()
 
@@ -241,7 +244,7 @@ class PointToPoint:
         try:
             transfer = sends.popleft()
             writer.write(transfer.scope, transfer.tag, transfer.kind, transfer.buffer, transfer.origin)
-            self._health.moved()
+            writer.moved()
             transfer.buffer = None
             transfer.complete()
         except BaseException as error:
@@ -274,8 +277,9 @@ class PointToPoint:
             transfer = self._take_posted(rank, header.scope, tag)
         if transfer:
             self._check(rank, transfer.tag, transfer.buffer, tag, header)
-        value = self._peers[rank].reader.read_body(header, transfer.buffer if transfer else None)
-        self._health.moved()
+        reader = self._peers[rank].reader
+        value = reader.read_body(header, transfer.buffer if transfer else None)
+        reader.moved()
         with self._matching:  # A receive may have been posted while the bytes were arriving.
             if not (transfer := transfer or self._take_posted(rank, header.scope, tag)):
                 self._unexpected.append(_Message(rank, tag, header, origin, value))

@@ -35,7 +35,7 @@ class Schedule(NamedTuple):
 class Plan(NamedTuple):
     what: str
     """For people, such as "allreduce(sum) of float32 (8,)". It differs whenever members' calls do."""
-    make_steps: Callable[[Planner], list[Step]]
+    make_steps: Callable[[Planner], Iterable[Step]]
     schedules: dict[int, Schedule]
     """The latest, under its count of cores. The count that applies is known only when the plan runs."""
     recounts: bool

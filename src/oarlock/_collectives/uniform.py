@@ -14,7 +14,15 @@ from xxhash import xxh3_64_hexdigest
 
 from oarlock._codec.tensors import is_tensor
 from oarlock._collectives.allreduce import allreduce_steps, barrier_steps
-from oarlock._collectives.buffers import as_array, deliver, describe, destination, new_tensor, writable
+from oarlock._collectives.buffers import (
+    as_array,
+    contiguous,
+    deliver,
+    describe,
+    destination,
+    new_tensor,
+    writable,
+)
 from oarlock._collectives.communicator import Communicator
 from oarlock._collectives.data_movement import (
     ALLGATHER,
@@ -91,15 +99,15 @@ class UniformCollectives:
                 out = new_tensor(array.shape, result_type(op, array.dtype))
             result = self.allreduce(array, op, out=array if out is x else out, _name=_name)
             return result if out is None else out
-        source = np.asarray(x, order="C")
+        source = contiguous(x, self._health.moved)
         dtype, shape = source.dtype, source.shape
         if not dtype.isnative:
-            return self.allreduce(_native(source), op, out=out, _name=_name)
+            return self.allreduce(self._native(source), op, out=out, _name=_name)
         plan, result_dtype, _, _ = self._reduction(_name, op, dtype, shape)
         dtype = _with_metadata(result_dtype, dtype)
         result = np.empty(shape, dtype) if out is None else destination(out, dtype, shape, source, True)
         self._comm.run(plan, source, result)
-        return result if out is None or out is result else deliver(result, out)
+        return result if out is None or out is result else deliver(result, out, self._health.moved)
 
     def reduce(self, x: Any, op: str = "sum", root: int | None = None, *, out: Any = None) -> Any:
         """`allreduce(x, op)` at the root. Elsewhere it returns None and ignores `out`."""
@@ -171,6 +179,9 @@ class UniformCollectives:
         if self._health.pending:
             self._health.pending()
 
+    def _native(self, array: np.ndarray) -> np.ndarray:
+        return contiguous(array, self._health.moved, array.dtype.newbyteorder("="))
+
     def _forget_plans(self) -> None:
         self._reductions.clear()
         self._plans.clear()
@@ -194,13 +205,13 @@ class UniformCollectives:
         key = name or pattern.name, option, x.dtype, x.shape
         if (call := self._plans.get(key)) is None:
             if pattern is _REDUCE_SCATTER and not x.dtype.isnative:
-                return self._perform(pattern, option, _native(x), out)
+                return self._perform(pattern, option, self._native(x), out)
             self._budget.make_room(
                 self, x.nbytes * (1 if pattern.scattered or pattern.from_root else self.size)
             )
             call = self._plans[key] = self._plan(pattern, name or pattern.name, option, x.dtype, x.shape)
         plan, dtype, shape, sends = call
-        source = np.asarray(x, order="C") if sends else _NOTHING
+        source = contiguous(x, self._health.moved) if sends else _NOTHING
         if shape is None:
             self._comm.run(plan, source, _NOTHING)
             return None
@@ -210,7 +221,7 @@ class UniformCollectives:
         in_place = pattern is BROADCAST  # In the others, rows arrive while some are still leaving.
         result = np.empty(shape, dtype) if out is None else destination(out, dtype, shape, source, in_place)
         self._comm.run(plan, source, result)
-        return result if out is None or out is result else deliver(result, out)
+        return result if out is None or out is result else deliver(result, out, self._health.moved)
 
     def _root(self, root: int | None) -> int:
         return self.ranks[0] if root is None else self._member(root, "root")
@@ -247,7 +258,3 @@ class UniformCollectives:
 def _with_metadata(planned: np.dtype, passed: np.dtype) -> np.dtype:
     """A plan serves all dtypes that are equal, and equality overlooks metadata."""
     return passed if passed == planned else planned
-
-
-def _native(array: np.ndarray) -> np.ndarray:
-    return array.astype(array.dtype.newbyteorder("="))

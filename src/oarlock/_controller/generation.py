@@ -141,6 +141,7 @@ class Generation:
                 stream.close()
                 raise
             self.links.attach(node, Channel(stream))
+            self.health.unlaunched.discard(node.first)
             hello = Hello("output", generation, node.first)
             self._outputs[node.first] = reservation.connector.open(hello, watch)
         except (ChannelError, Refused, PeerExhausted) as error:

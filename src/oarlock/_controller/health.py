@@ -47,6 +47,7 @@ class Expectation:
         "excused_ns",
         "is_dial",
         "is_polled",
+        "is_streamed",
         "ranks",
         "since_ns",
     )
@@ -60,6 +61,8 @@ class Expectation:
         """Whether it waits for the agent of `ranks` to admit a connection."""
         self.is_polled = False
         """Whether a thread waits on the link and calls `look`. Time in which that is held is excused."""
+        self.is_streamed = False
+        """Whether the far end sends unasked, to the loop. That polls between any two reports."""
 
     def start(self) -> None:
         """Does nothing if it is running already."""
@@ -115,6 +118,9 @@ class ControllerHealth:
         self._expectations: set[Expectation] = set()
         self._blocked: dict[object, tuple[int, Callable[[], list[int]], int]] = {}
         self._renewal = self.expect(spec.store_lost("is frozen or cut off"))
+        self._renewal.is_streamed = True
+        self.unlaunched = {node.first for node in spec.nodes[1:]}
+        """The first ranks of the hosts that owe no report yet. Any thread may remove one."""
         self._ticked_ns, self._leases_end_at = now_ns(), float("inf")
         self.issued: Callable[[], list[int]] = list
         """Gives the last command number of each stream."""
@@ -213,6 +219,7 @@ class ControllerHealth:
 
     def _report(self) -> ControllerReport:
         now, running = now_ns(), list(self._expectations)
+        proven = [(each.cause, each.since_ns, self._ticked_ns) for each in running if each.is_streamed]
         elapsed_ns, self._ticked_ns = now - self._ticked_ns, now
         if gil_holders := self._holder.lease.gil_holders:
             for each in running:
@@ -220,14 +227,19 @@ class ControllerHealth:
                     each.excused_ns = min(each.excused_ns + elapsed_ns, now - each.since_ns)
         links = [(each.cause, each.owed_since_ns(self._spec.command_timeout_s)) for each in running]
         if request := self.store_requests.longest():
-            links.append(
-                (unanswered(self._spec, "the controller"), int(request.owed_since(*self._clock()) * 1e9))
-            )
+            cause = unanswered(self._spec, "the controller")
+            links.append((cause, int(request.owed_since(*self._clock()) * 1e9)))
+            start, end = self.store_requests.proven()
+            proven.append((cause, int(start * 1e9), int(end * 1e9)))
         queues = [
             FullQueue(stream, ranks(), since_ns) for stream, ranks, since_ns in list(self._blocked.values())
         ]
         dials = [(rank, each.since_ns) for each in running if each.is_dial for rank in each.ranks]
-        return ControllerReport(now, self.issued(), queues, min(links, key=lambda link: link[1]), dials)
+        oldest, longest = (
+            min(links, key=lambda link: link[1]),
+            max(proven, key=lambda link: link[2] - link[1]),
+        )
+        return ControllerReport(now, self.issued(), queues, oldest, dials, longest, list(self.unlaunched))
 
     def disconnect(self) -> None:
         if self._monitor:

@@ -55,6 +55,10 @@ def _stuck(spec: Spec, vertex: StreamHistory, limit: str) -> Cause:
     command = vertex.report.done + 1
     verb = "did not start" if vertex.report.idle else "made no progress in"
     details = ", waiting for keys in the store" if any(wait.for_keys for wait, _ in vertex.waits) else ""
+    if vertex.aside_moved_at > vertex.moved_at or vertex.waits_aside:
+        details += (
+            ". Another thread's messages count only while the command waits in its `join` or for its future"
+        )
     details += ". One of its threads was holding the GIL" if vertex.holds_gil else ""
     text = f"{verb} {command_text(vertex, command)} for {limit}{details}. {_REMEDY}"
     return blame(spec, WorkerStuck, vertex.rank, command, text)
@@ -68,7 +72,7 @@ def stalled(spec: Spec, vertex: StreamHistory, why: str | tuple[int, Wait]) -> C
 
 def timed_out(spec: Spec, vertex: StreamHistory) -> Cause:
     limit = f"command_timeout_s={spec.command_timeout_s:g}"
-    for wait, _ in vertex.waits[:1]:
+    for wait in [wait for wait, _ in vertex.waits if not wait.aside][:1]:
         if not wait.for_keys:
             limit += f", waiting for {ranks_text(wait.peers) + ' in ' if wait.peers else ''}{wait.what}"
     return _stuck(spec, vertex, limit)

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from oarlock._health import causes
 from oarlock._health.lease import LeaseHolder
-from oarlock._health.status_table import REPLIES_OWED_NS, StatusTable
+from oarlock._health.status_table import FED_NS, REPLIES_OWED_NS, StatusTable
 from oarlock._io.byte_stream import SLICE_S, deadline
 from oarlock._io.channel import Channel
 from oarlock._io.fd_passing import FdSocket
@@ -122,7 +122,10 @@ class HostHealth:
             self._hear_workers()
             renewed_ns = int(self._holder.renewed_at * 1e9)
             link = self._silent_link(sent_ns)
-            self._tell(HostReport(sent_ns, workers, self._failures, self._agent_beat_ns, renewed_ns, link))
+            fed_ns = self._table.head[FED_NS:].tolist()
+            self._tell(
+                HostReport(sent_ns, workers, self._failures, self._agent_beat_ns, renewed_ns, link, fed_ns)
+            )
             self._failures = []
 
     def _silent_link(self, now: int) -> tuple[Cause, int] | None:

@@ -51,6 +51,7 @@ class Monitor:
         self._spec = spec
         self._hosts = {node: _Host(now) for node in spec.nodes}
         self.graph = WaitGraph(spec, {node: host.clock for node, host in self._hosts.items()})
+        self._unlaunched = spec.nodes[1:]
         self._controller, self._reported_at = PeerClock(now), now
         self._beat_at = now
         """Of the controller. Its reports do not count: it works out when leases end from its heartbeats."""
@@ -60,6 +61,7 @@ class Monitor:
         self._heartbeat: tuple[int, int] | None = None
         self._reports, self._owes_echo = 0, False
         self._silent_link: tuple[Cause, float] | None = None
+        self._proven_silence: tuple[Cause, float, float] | None = None
         self._dials: list[tuple[int, float]] = []
         self._running, self._all_running = RunningClock(now), RunningClock(now)
         self._run_until, self._ends_at = now + SILENCE_S, now + END_S
@@ -83,6 +85,7 @@ class Monitor:
         before = self._beat_at
         self._controller.hear(self._heartbeat[0], now)
         self._beat_at = max(before, self._controller.to_monitor(self._heartbeat[0]))
+        self._excuse_unlaunched(self._beat_at)
         self._heartbeat, self._owes_echo = None, True
         self._beat_sent_after, self._echoed_at = self._echoed_at, now
         was_stalled = self._controller_is_stalled
@@ -97,6 +100,14 @@ class Monitor:
         clock.hear(report.sent_ns, now)
         self._reported_at, self._controller_is_stalled = clock.to_monitor(report.sent_ns), False
         self._silent_link = link and (link[0], clock.to_monitor(link[1]))
+        proven = report.proven_silence
+        self._proven_silence = proven and (
+            proven[0],
+            clock.to_monitor(proven[1]),
+            clock.to_monitor(proven[2]),
+        )
+        self._excuse_unlaunched(self._reported_at)
+        self._unlaunched = [node for node in self._unlaunched if node.first in report.unlaunched]
         ranks = range(self._spec.size)
         self._dials = [(rank, clock.to_monitor(since_ns)) for rank, since_ns in report.dials if rank in ranks]
         self.graph.issued = report.issued
@@ -105,6 +116,11 @@ class Monitor:
         ]
         self._reports += 1
         self._count_heartbeat(now)
+
+    def _excuse_unlaunched(self, until: float) -> None:
+        for host in map(self._hosts.__getitem__, self._unlaunched):
+            if not host.clock.is_known:
+                host.clock.heard_at = host.renewed_at = max(host.clock.heard_at, until)
 
     def take_echo(self) -> bool:
         """Whether to answer the controller's heartbeat now. It sends no other until then."""
@@ -199,7 +215,14 @@ class Monitor:
         # A controller that is holding its GIL reads no link, and so is owed nothing for that time.
         if self._silent_link:
             cause, since = self._silent_link
-            yield Obligation(since + self._controller_stalls.total_s(since), LINK_SILENCE_S, lambda: cause)
+            yield Obligation(
+                since + self._controller_stalls.total_s(since), LINK_SILENCE_S, partial(replace, cause)
+            )
+        # Unless it has polled the link since, and found nothing.
+        if self._proven_silence:
+            (cause, start, end), running = self._proven_silence, self._all_running
+            silent_s = running.elapsed_s(start) - max(running.elapsed_s(end), 0)
+            yield Obligation(running.ticked_at - max(silent_s, 0), LINK_SILENCE_S, partial(replace, cause))
 
     def _needed_agents(self) -> Iterator[Obligation]:
         """A frozen agent has owed an answer since it froze. Whoever comes to need it waits only a moment."""

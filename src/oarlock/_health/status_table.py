@@ -30,6 +30,8 @@ EXIT_AT_NS = 3
 """When a worker that nobody has killed ends itself."""
 REPLIES_OWED_NS = 4
 """Since when the relay has waited for bytes that a worker has written to it, or zero."""
+FED_NS = 16
+"""And a word for each further stream: when the relay last passed on bytes of its commands."""
 
 # Words of a row. The first cache line is a native counter, whose `finish` also writes `MOVED_NS`.
 MOVED_NS, IDLE, WAITING, ENTERED, ENTERED_IN, IN_GROUPS = range(8, 14)
@@ -45,9 +47,11 @@ SCHEDSTAT_FD, _QUEUED_NS, _PROBES, _PROBE_SPEEDS, _LAP_FROM_NS = range(33, 38)
 """These and the next four belong to native/stopwatch.c."""
 _STORE_SINCE_NS, _STORE_LOOKED_NS, _STORE_BEATS = range(42, 45)
 """Of the process: the `Silence` of its oldest request to the store. The first is zero if there is none."""
+ASIDE_MOVED_NS, HAS_ASIDE, IN_COLLECTIVE = range(45, 48)
+"""The first two are about messages of threads that the command does not wait for."""
 _PAIRS = 48
 
-_HEAD_BYTES, _CAUSE_BYTES = 128, 1 << 16
+_HEAD_BYTES, _CAUSE_BYTES = 256, 1 << 16
 _CAUSE, _SUSPECT, _WAITS = decoder_for(Cause), decoder_for(Cause | None), decoder_for(list[Wait])
 
 
@@ -85,7 +89,9 @@ class Row:
         self.sent = self.words[_PAIRS + 2 * size : _PAIRS + 3 * size]
         self.link_bytes = self.words[_PAIRS + 3 * size : _PAIRS + 5 * size]
         """For each peer: bytes read, and bytes written."""
-        self._note = memory[8 * (_PAIRS + 5 * size) :]
+        self.aside = memory[8 * (_PAIRS + 5 * size) :][: 2 * size]
+        """For each peer: whether the last send to it was aside, and whether the last receive from it was."""
+        self._note = memory[8 * (_PAIRS + 5 * size) + 2 * size :]
         self._waits: list[Wait] = []
 
     def mark_starting(self) -> None:
@@ -144,6 +150,7 @@ class Row:
             entered_in = CollectiveCounts(
                 words[ENTERED_IN], self.pairs_entered_in.tolist() if words[IN_GROUPS] else []
             )
+        entered, has_left = self.entered(), not words[IN_COLLECTIVE]  # In this order.
         idle, awake_ns, blocked_ns = words[IDLE], words[AWAKE_NS], words[BLOCKED_NS]
         moved_ns, now = words[MOVED_NS], now_ns()
         lap_ns = (now - words[_LAP_FROM_NS]) * (awake_ns < 0 <= blocked_ns)
@@ -155,7 +162,7 @@ class Row:
             moved_ns,
             self._quiet_since_ns(moved_ns, now) - moved_ns,
             words[_BUSY_UNTIL_NS] > now,
-            self.entered(),
+            entered,
             entered_in,
             self._waits,
             self.sent.tolist() if words[HAS_SENT] else [],
@@ -168,6 +175,9 @@ class Row:
             runs_alone=bool(words[RUNS_ALONE]),
             main_wait_ns=words[MAIN_WAIT_NS],
             blocked_ns=words[ALL_BLOCKED_NS],
+            has_left=has_left,
+            aside=self.aside.tobytes() if words[HAS_ASIDE] else b"",
+            aside_moved_ns=words[ASIDE_MOVED_NS],
         )
 
 
@@ -175,7 +185,7 @@ def _as_one_command(streams: list[StreamReport]) -> list[StreamReport]:
     """A command that runs alone may use further streams. Progress or a wait on any of them counts for all."""
     first, latest = streams[0], max(streams, key=lambda each: each.moved_ns)
     behind = [
-        Wait(wait.command, wait.what, streams=[each.stream], since_ns=wait.since_ns)
+        Wait(wait.command, wait.what, streams=[each.stream], since_ns=wait.since_ns, aside=wait.aside)
         for each in streams
         for wait in each.waits
         if wait.peers
@@ -193,7 +203,7 @@ class StatusTable:
     """Maps the table of `node` from `fd`, which stays the caller's. `size` is the session's."""
 
     def __init__(self, fd: int, node: Node, size: int) -> None:
-        self._row_bytes = 8192 + -(-72 * size // 128) * 128
+        self._row_bytes = 8192 + -(-74 * size // 128) * 128
         rows_at = _HEAD_BYTES + 2 * _CAUSE_BYTES
         total_bytes = rows_at + MAX_STREAMS * node.count * self._row_bytes
         os.ftruncate(fd, total_bytes)

@@ -1,6 +1,8 @@
 """What the runtime calls, on one stream of a worker, to show progress and waits and to obey the lease.
 
 - Progress is finishing a command or a collective, or moving or serializing bytes. Any thread may show it.
+- But a message is *aside* if its thread is not the command's, nor one that the command waits for. It then
+  counts only towards the peer at its other end, so that it cannot hide a command that has hung.
 - Each thread has its own wait, which lasts from its first `stall` until that thread moves or stops waiting.
 - Only the thread that runs the stream's commands can be `busy`, or wait for keys on the stream's behalf.
 """
@@ -20,6 +22,7 @@ from msgspec.structs import replace
 
 from oarlock._health.failed_commands import FailedCommands
 from oarlock._health.status_table import (
+    ASIDE_MOVED_NS,
     AWAKE_NS,
     BLOCKED_NS,
     ENTERED_IN,
@@ -33,6 +36,7 @@ from oarlock._health.status_table import (
     THREAD,
     StatusTable,
 )
+from oarlock._health.thread_waits import is_awaited_by
 from oarlock._health.worker_health import WorkerHealth
 from oarlock._io.byte_stream import SLICE_S
 from oarlock._io.fd_passing import FdSocket
@@ -99,6 +103,11 @@ class StreamHealth:
     def is_command_thread(self) -> bool:
         return threading.get_ident() == self._thread
 
+    def is_aside(self) -> bool:
+        """Whether the calling thread's messages are. All the threads of a script are part of it."""
+        thread = self._thread
+        return threading.get_ident() != thread and not self.words[RUNS_ALONE] and not is_awaited_by(thread)
+
     def calling_stream(self) -> StreamHealth | None:
         """The stream whose commands the calling thread runs, if any."""
         thread = threading.get_ident()
@@ -163,8 +172,9 @@ class StreamHealth:
 
     # Progress.
 
-    def moved(self) -> None:
-        self.words[MOVED_NS] = now_ns()
+    def moved(self, *, aside: bool = False) -> None:
+        """Between commands there is none to hide, so nothing is `aside`."""
+        self.words[ASIDE_MOVED_NS if aside and not self.words[IDLE] else MOVED_NS] = now_ns()
         if self._waits:
             self.stop_waiting()
 
@@ -193,11 +203,10 @@ class StreamHealth:
         """Starts to count time as waiting, in a send or a receive. Returns the time, for `leave_exchange`."""
         return set_stopwatch(self.words, BLOCKED_NS, True)
 
-    def leave_exchange(self, what: str, entered_ns: int) -> None:
+    def leave_exchange(self, what: str, entered_ns: int, aside: bool = False) -> None:
         """Shows progress, and checks the lease. native/runner.c does the same after a collective."""
-        self.words[MOVED_NS] = now = set_stopwatch(self.words, BLOCKED_NS, False)
-        if self._waits:
-            self.stop_waiting()
+        now = set_stopwatch(self.words, BLOCKED_NS, False)
+        self.moved(aside=aside)
         if self.spans is not None:
             self.spans.append(("collective", what, entered_ns, now))
         if not self._leased() or self.worker.cause:
@@ -215,7 +224,10 @@ class StreamHealth:
         else:
             since_ns = now_ns()
         looked_ns = now_ns() >> 28 << 28  # Coarse, so that an unchanged wait is seldom written again.
-        if self._waits.get(thread) != (wait := replace(wait, since_ns=since_ns, looked_ns=looked_ns)):
+        wait = replace(
+            wait, since_ns=since_ns, looked_ns=looked_ns, aside=wait.aside and not self.words[IDLE]
+        )
+        if self._waits.get(thread) != wait:
             self._waits[thread] = wait
             self._show_waits()
         self.check()

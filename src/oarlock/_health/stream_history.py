@@ -29,6 +29,8 @@ class StreamHistory:
         self.waits: list[DatedWait] = []
         self.failures: dict[int, Failure] = {}
         self.heard_at = self.moved_at = clock.heard_at
+        self.aside_moved_at = -math.inf
+        """When a message last moved that the running command does not wait for."""
         self.holds_gil = False
         self.held_since = math.inf
         """Since when its waits have been unable to end: the GIL is taken, or a waiting thread is stuck."""
@@ -58,6 +60,8 @@ class StreamHistory:
         self.held_since = math.inf
         if worker.beat_ns - ran_ns > HELD_NS:
             self.held_since, self.seen_held_at = clock.to_monitor(ran_ns), self.heard_at
+        if report.aside_moved_ns != old.aside_moved_ns:
+            self.aside_moved_at = clock.to_monitor(report.aside_moved_ns)
         if report.written_bytes != old.written_bytes:
             self._wrote_after = before
         busy_ns = report.excused_ns
@@ -80,7 +84,18 @@ class StreamHistory:
 
     @property
     def waits_for_others(self) -> bool:
-        return any(wait.peers or wait.streams for wait, _ in self.waits)
+        """Whether its command does."""
+        return any((wait.peers or wait.streams) and not wait.aside for wait, _ in self.waits)
+
+    @property
+    def waits_aside(self) -> bool:
+        return any(wait.aside for wait, _ in self.waits)
+
+    def may_serve_aside(self, rank: int, wait: Wait) -> bool:
+        """Whether what `rank` waits for may be up to another thread than this stream's command."""
+        if wait.aside or wait.entered or not (aside := self.report.aside):
+            return wait.aside
+        return bool(aside[2 * rank + (not wait.message and not wait.any_of)])
 
     def stall_limit_s(self, spec: Spec) -> float:
         return max(spec.stall_timeout_s, self.report.stall_ns / 1e9)
@@ -96,7 +111,8 @@ class StreamHistory:
         if not wait.entered:
             # A message counts from when it was begun, and the rest of it needs the GIL.
             return bool(report.sent) and not self.is_held and 0 < wait.message <= report.sent[rank]
-        return report.done >= wait.command or report.entered.total(rank) > wait.entered.total(self.rank)
+        left = report.entered.total(rank) - (not report.has_left)
+        return report.done >= wait.command or left >= wait.entered.total(self.rank)
 
     def owed_bytes_since(self, peer: StreamHistory, read_ns: int) -> float:
         """Since when it has tried in vain to read bytes that `peer` has written. Infinite if it has not."""

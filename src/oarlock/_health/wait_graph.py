@@ -3,6 +3,9 @@
 A vertex is one stream of one worker. A vertex that is waited for, and does not itself wait for another, owes
 progress. Waits that lead to no such vertex are a dead end: a cycle, or a link that has gone silent. Hosts
 report at different moments, so no conclusion is drawn from less than a whole limit without change.
+
+Messages that a vertex's command does not wait for are *aside*. Their progress and their waits answer only for
+what may be up to those threads, and never for what its command owes.
 """
 
 from __future__ import annotations
@@ -12,6 +15,8 @@ from collections import defaultdict
 from collections.abc import Iterator
 from functools import partial
 from typing import TypeAlias
+
+from msgspec.structs import replace
 
 from oarlock._health import causes
 from oarlock._health.causes import Step
@@ -69,19 +74,27 @@ class WaitGraph:
             for stream in [*used, *(s for each in worker.streams for w in each.waits for s in w.streams)]:
                 self._members(stream)
             for stream, members in self.streams.items():
-                each = used.get(stream, UNUSED)
+                each = self._behind_link(used.get(stream, UNUSED), members[worker.rank], report.fed_ns)
                 # A controller that cannot run may have sent a command to some hosts only.
                 excused = (
                     controller_is_stalled and not worker.holds_gil if each.idle else self._shares_busy(each)
                 )
                 members[worker.rank].observe(worker, each, excused)
 
+    def _behind_link(self, report: StreamReport, vertex: StreamHistory, fed_ns: list[int]) -> StreamReport:
+        """While its next command is queued behind other streams', their bytes are its progress."""
+        if not report.idle or (stream := vertex.stream) >= min(len(fed_ns), len(self.issued)):
+            return report
+        is_queued = report.done < self.issued[stream] and fed_ns[stream] <= report.moved_ns
+        moved_ns = max(vertex.report.moved_ns, max(fed_ns) * is_queued)
+        return replace(report, moved_ns=moved_ns) if moved_ns > report.moved_ns else report
+
     def _shares_busy(self, report: StreamReport) -> bool:
         """Whether it waits for something that a member in `busy` may be working on."""
         return any(
             report.stream in self._busy_streams if wait.for_keys else bool(self._busy_streams)
             for wait in report.waits
-            if wait.for_keys or wait.peers or wait.streams
+            if (wait.for_keys or wait.peers or wait.streams) and not wait.aside
         )
 
     def mismatch(self, now: float) -> Cause | None:
@@ -92,9 +105,10 @@ class WaitGraph:
         vertices = [vertex for members in self.streams.values() for vertex in members]
         self._busy_streams = {vertex.stream for vertex in vertices if vertex.report.busy}
         steps = [step for vertex in vertices if vertex.waits for step in self._steps(vertex)]
-        awaited = self._awaited(vertices)
+        awaited, awaited_aside = self._awaited(vertices)
         self._known_until = known_until
-        found = [*self._links(vertices), *self._stalls(awaited), *self._dead_ends(vertices, steps)]
+        stalls = [*self._stalls(awaited, aside=False), *self._stalls(awaited_aside, aside=True)]
+        found = [*self._links(vertices), *stalls, *self._dead_ends(vertices, steps)]
         return [*found, *script_hangs(self._spec, self.streams), *self._timeouts(now)]
 
     def _steps(self, vertex: StreamHistory) -> Iterator[Step]:
@@ -103,8 +117,10 @@ class WaitGraph:
             yield from ((vertex, wait, members[peer]) for peer in wait.peers)
             yield from ((vertex, wait, self.streams[stream][vertex.rank]) for stream in wait.streams)
 
-    def _awaited(self, vertices: list[StreamHistory]) -> _Awaited:
+    def _awaited(self, vertices: list[StreamHistory]) -> tuple[_Awaited, _Awaited]:
+        """Those whose commands hold others up, and those where any thread may be the one."""
         awaited: _Awaited = {}
+        awaited_aside: _Awaited = {}
         collectives: set[object] = set()
         waits = [
             (since, vertex, wait) for vertex in vertices for wait, since in vertex.waits if not wait.any_of
@@ -118,13 +134,19 @@ class WaitGraph:
                 absent = (r for r in ranks if members[r].report.entered.total(vertex.rank) < counts.total(r))
                 peers = [*peers, *absent]
             for peer in peers:
-                if members[peer] not in awaited and not members[peer].has_passed(vertex.rank, wait):
-                    awaited[members[peer]] = since, (vertex.rank, wait)
+                owing = awaited_aside if members[peer].may_serve_aside(vertex.rank, wait) else awaited
+                if members[peer] not in owing and not members[peer].has_passed(vertex.rank, wait):
+                    owing[members[peer]] = since, (vertex.rank, wait)
         for members in self.streams.values():
             self._await_laggards(members, awaited)
         for stream, ranks, since in self.full_queues:
             self._await_full_queues(self.streams.get(stream, []), ranks, since, awaited)
-        # A stream that is behind another passes on the waits for itself, and starts none.
+        self._pass_to_streams_ahead(awaited)
+        self._pass_to_streams_ahead(awaited_aside)
+        return awaited, awaited_aside
+
+    def _pass_to_streams_ahead(self, awaited: _Awaited) -> None:
+        """A stream that is behind another passes on the waits for itself, and starts none."""
         behind = [vertex for vertex in awaited if vertex.waits]
         while behind:
             vertex = behind.pop()
@@ -133,7 +155,6 @@ class WaitGraph:
                 for ahead in (self.streams[stream][vertex.rank] for stream in wait.streams):
                     if _await(awaited, ahead, max(since, wait_since), why):
                         behind.append(ahead)
-        return awaited
 
     def _await_laggards(self, members: list[StreamHistory], awaited: _Awaited) -> None:
         """Members that are still in a command after others, who shared a collective in it, have finished."""
@@ -165,12 +186,14 @@ class WaitGraph:
                 vertex.outrun = command, min(moved)
             _await(awaited, vertex, max(since, vertex.outrun[1]), "commands queued up behind it")
 
-    def _stalls(self, awaited: _Awaited) -> Iterator[Obligation]:
+    def _stalls(self, awaited: _Awaited, aside: bool) -> Iterator[Obligation]:
         spec = self._spec
         for vertex, (since, why) in awaited.items():
-            if vertex.waits_for_others:
+            if vertex.waits_for_others or (aside and vertex.waits_aside):
                 continue
-            if any(not wait.for_keys for wait, _ in vertex.waits):
+            if aside:
+                since = max(since, vertex.aside_moved_at)
+            if any(not wait.for_keys and not wait.aside for wait, _ in vertex.waits):
                 # It waits for a link, which has its own obligation, unless it is held up itself.
                 since = max(since, vertex.held_since)
             limit_s = vertex.stall_limit_s(spec)
@@ -216,22 +239,31 @@ class WaitGraph:
 
     def _dead_ends(self, vertices: list[StreamHistory], steps: list[Step]) -> Iterator[Obligation]:
         """A waiter has hope while anybody that it waits for, directly or not, is free to move."""
+        serving = {peer for v, wait, peer in steps if not wait.aside and peer.may_serve_aside(v.rank, wait)}
+        # Other threads give a waiting command no hope, unless it may be waiting, through a peer, for them.
+        only_command = {vertex for vertex in vertices if vertex.waits_for_others} - serving
         for vertex in vertices:
-            if not vertex.waits_for_others or (vertex.is_held and vertex.report.busy):
+            if not (vertex.waits_for_others or vertex.waits_aside) or (vertex.is_held and vertex.report.busy):
                 vertex.hopeful_at = vertex.heard_at
+            elif vertex in only_command:
+                began = min(since for wait, since in vertex.waits if not wait.aside)
+                vertex.hopeful_at = max(vertex.hopeful_at, vertex.moved_at, began)
             else:
-                vertex.hopeful_at = max(
-                    vertex.hopeful_at, vertex.moved_at, min(since for _, since in vertex.waits)
-                )
+                began = min(since for _, since in vertex.waits)
+                vertex.hopeful_at = max(vertex.hopeful_at, vertex.moved_at, vertex.aside_moved_at, began)
         waiters = defaultdict(list)
         for vertex, wait, peer in steps:
-            if wait.any_of and not peer.waits_for_others:
+            if wait.aside and vertex in only_command:
+                continue
+            if wait.any_of and not (peer.waits_for_others or peer.waits_aside):
                 # No one of them is waited for, so it is their progress that gives hope.
-                vertex.hopeful_at = max(vertex.hopeful_at, peer.owes_progress_since())
+                aside_at = peer.aside_moved_at if peer.may_serve_aside(vertex.rank, wait) else -math.inf
+                vertex.hopeful_at = max(vertex.hopeful_at, peer.owes_progress_since(), aside_at)
             elif not (wait.peers and peer.has_passed(vertex.rank, wait)):
                 waiters[peer].append(vertex)
             elif wait.message:
-                yield self._silent_link((vertex, wait, peer), max(vertex.hopeful_at, vertex.seen_held_at))
+                since = max(vertex.hopeful_at, vertex.seen_held_at, vertex.aside_moved_at)
+                yield self._silent_link((vertex, wait, peer), since)
         for source in sorted(waiters, key=lambda vertex: -vertex.hopeful_at):
             reached = [source]
             while reached:
@@ -243,20 +275,23 @@ class WaitGraph:
             vertex = min(
                 (step[0] for step in steps), key=lambda n: n.hopeful_at + n.stall_limit_s(self._spec)
             )
-            explain = partial(self._explain_dead_end, vertex)
+            explain = partial(self._explain_dead_end, vertex, only_command)
             yield Obligation(vertex.hopeful_at, vertex.stall_limit_s(self._spec), explain, vertex.stream)
 
-    def _explain_dead_end(self, vertex: StreamHistory) -> Cause:
+    def _explain_dead_end(self, vertex: StreamHistory, only_command: set[StreamHistory]) -> Cause:
+        def steps_of(waiter: StreamHistory) -> list[Step]:
+            return [step for step in self._steps(waiter) if not (step[1].aside and waiter in only_command)]
+
         reached, frontier = {vertex}, [vertex]
         while frontier:
-            steps = self._steps(waiter := frontier.pop())
+            steps = steps_of(waiter := frontier.pop())
             ahead = {p for _, w, p in steps if not (w.peers and p.has_passed(waiter.rank, w))} - reached
             reached |= ahead
             frontier += ahead
         if (held := min(reached, key=lambda each: (each.held_since, each.rank))).is_held:
             return causes.stalled(self._spec, held, "its peers needed it")
         path: dict[StreamHistory, Step] = {}
-        while vertex not in path and (onward := list(self._steps(vertex))):
+        while vertex not in path and (onward := steps_of(vertex)):
             step = path[vertex] = min(onward, key=lambda step: step[2].report.idle)
             if step[1].peers and step[2].has_passed(vertex.rank, step[1]):
                 break

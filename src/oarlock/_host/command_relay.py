@@ -13,7 +13,7 @@ import socket
 from collections.abc import Callable, Mapping
 from typing import Any
 
-from oarlock._health.status_table import REPLIES_OWED_NS, StatusTable
+from oarlock._health.status_table import FED_NS, REPLIES_OWED_NS, StatusTable
 from oarlock._host import cpu_load
 from oarlock._host.processes import Forwarder
 from oarlock._io.byte_stream import ByteStream, pipe_pair, tcp_pair
@@ -26,6 +26,7 @@ from oarlock._os.limits import exhaustion
 from oarlock._os.reserves import has_address_space
 from oarlock._protocol.commands import BATCH, MAX_STREAMS, Ack, Launched
 from oarlock._protocol.spec import Spec
+from oarlock._protocol.timing import now_ns
 from oarlock._queues.memory import Load, QueueMemory, create_queue_file
 from oarlock._queues.replies import ChannelReplies, RingReplies
 from oarlock.errors import ChannelError, CorruptFrame
@@ -97,7 +98,7 @@ class CommandRelay:
         self._controller.set_reading(False)
         self._inboxes: Mapping[int, Forwarder] = {}
         self._buffer, self._header = memoryview(b""), b""
-        self._batch_stream, self._batch_left_bytes = self._streams[0], 0
+        self._batch_index = self._batch_left_bytes = 0
         self._received_bytes = 0
         self._peak_bytes = 2 * (_MAX_UNSENT_BYTES + table.node.count * _READ_BYTES)
         """What queueing one more round of replies may take, as the buffer moves."""
@@ -167,7 +168,8 @@ class CommandRelay:
             if self._batch_left_bytes:
                 taken = data[: self._batch_left_bytes]
                 self._batch_left_bytes -= len(taken)
-                self._batch_stream.write(taken)
+                self._table.head[FED_NS + self._batch_index] = now_ns()
+                self._streams[self._batch_index].write(taken)
             else:
                 taken = data[: HEADER_BYTES - len(self._header)]
                 self._header += taken
@@ -183,7 +185,7 @@ class CommandRelay:
             stream = self._streams[index] = _Stream(self._loop, self._spec, self._table, self._file, index)
             for rank in self._table.node.ranks:
                 self._inboxes[rank].forward(Hello("stream", body=bytes([index])), stream.connect_worker())
-        self._header, self._batch_stream, self._batch_left_bytes = b"", self._streams[index], size_bytes
+        self._header, self._batch_index, self._batch_left_bytes = b"", index, size_bytes
 
     def _lose_controller(self, error: ChannelError) -> None:
         self._on_fault(f"lost its link with the controller: {error}")

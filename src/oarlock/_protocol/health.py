@@ -72,6 +72,8 @@ class Wait(Struct, frozen=True, array_like=True):
     """When it began or, in a collective, when that was entered. `StreamHealth.stall` fills it in."""
     looked_ns: int = 0
     """When its thread last showed it. One that is really waiting does so after every time slice."""
+    aside: bool = False
+    """It is a send or a receive, on a thread that the running command does not wait for."""
 
 
 class StreamReport(Struct, array_like=True):
@@ -109,6 +111,12 @@ class StreamReport(Struct, array_like=True):
     """The `since_ns` of the wait in which the script's main thread is, with no timeout."""
     blocked_ns: int = 0
     """Since when all the script's threads have waited, with no timeout, for other ranks or for each other."""
+    has_left: bool = False
+    """Whether it has finished the last collective that it entered."""
+    aside: bytes = b""
+    """For each rank, whether the last send to it was aside, and the last receive. Empty if none was."""
+    aside_moved_ns: int = 0
+    """When such a message last moved. That is not the command's progress."""
 
     @property
     def command(self) -> int:
@@ -125,6 +133,7 @@ class StreamReport(Struct, array_like=True):
             all(0 <= rank < size for rank in ranks)
             and all(0 <= index < streams for index in indices)
             and all(len(numbers) in (0, size) for numbers in by_rank)
+            and len(self.aside) in (0, 2 * size)
         )
 
 
@@ -169,6 +178,8 @@ class HostReport(Struct, tag=True):
     """When its lease was last renewed. The link from the monitor owes it the next."""
     silent_link: tuple[Cause, int] | None = None
     """As the controller's, for its workers' requests to the store and their replies to the relay."""
+    fed_ns: list[int] = []
+    """For each stream, when bytes of its commands last came. All streams share one link."""
 
     def fits(self, node: Node, size: int, streams: int) -> bool:
         """Whether it speaks only for `node`, and only of ranks and streams that exist."""
@@ -199,6 +210,10 @@ class ControllerReport(Struct, tag=True):
     """Of the links that owe it bytes, the one that has done so for longest, and since when."""
     dials: list[tuple[int, int]] = []
     """The ranks that it is connecting to, and since when."""
+    proven_silence: tuple[Cause, int, int] | None = None
+    """The link that polls have found silent for longest, from when until when. No held GIL excuses that."""
+    unlaunched: list[int] = []
+    """The first ranks of the hosts that it has yet to launch. It times those launches itself."""
 
 
 class Fault(Struct, tag=True):

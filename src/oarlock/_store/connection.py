@@ -143,6 +143,8 @@ class StoreConnection:
 
     def _attempt(self, channel: Channel, request: bytes) -> Frame:
         start_bytes, frames = channel.received_bytes, list[Frame]()
+        if self._unanswered:
+            self._unanswered.step(self)
         delay = self._delay if channel.post(request) and not self._hold_s else None
         if delay and (delay_s := delay.begin(time.monotonic())):
             time.sleep(delay_s)
@@ -158,7 +160,9 @@ class StoreConnection:
                 self._progress(len(request) + reply_bytes)
             # Bytes that the kernel has taken may never arrive, so only the store's word is progress.
             events = select.POLLIN | select.POLLOUT if channel.unsent else select.POLLIN
-            wait_ready(channel.stream.read_fd, events, self._check, self._hold_s and _HOLD_SLICE_S)
+            wait_ready(channel.stream.read_fd, events, self._check_after_poll, self._hold_s and _HOLD_SLICE_S)
+            if channel.unsent and self._unanswered:
+                self._unanswered.step(self)
             channel.flush()
             frames = channel.receive()
         if delay:
@@ -179,16 +183,19 @@ class StoreConnection:
         if self._unanswered:
             self._unanswered.begin(self, self._hold_s)
 
-    def _tick(self) -> None:
+    def _tick(self, after_poll: bool = False) -> None:
         self._watch()
         self._dial_looked_at = now_s()
         self._both_running.tick(self._store_ran_at())
         if self._unanswered:
-            self._unanswered.look(self)
+            self._unanswered.look(self, after_poll=after_poll)
         self._silent_s = max(self._both_running.elapsed_s(self.moved_at), 0)
 
-    def _check(self) -> None:
-        self._tick()
+    def _check_after_poll(self) -> None:
+        self._check(after_poll=True)
+
+    def _check(self, after_poll: bool = False) -> None:
+        self._tick(after_poll)
         if self._silent_s >= min(self._overdue_s, self._timeout_s):
             raise ChannelTimeout("it did not answer")
 

@@ -7,7 +7,7 @@
 
 enum { WHAT, MAKE_STEPS, SCHEDULES, RECOUNTS, PLAN_FIELDS }; /* As in plan.py. */
 enum { STEPS, SCRATCH_MEMORY, FINGERPRINT, UNLINKED, SCHEDULE_FIELDS };
-enum { MOVED_NS = 8, WAITING = 10 }; /* As in status_table.py. */
+enum { MOVED_NS = 8, WAITING = 10, IN_COLLECTIVE = 47 }; /* As in status_table.py. */
 enum { DTYPE, SHAPE, COMMAND, PENDING, SPANS, CAUSE, NAMES };
 static PyObject *names[NAMES];
 #define Owned __attribute__((cleanup(disown))) PyObject
@@ -78,6 +78,9 @@ static bool run_alone(Runner *self, PyObject *const *plan, Py_buffer *source, Py
     call.tag ^= cursor[1], cursor[1]++;
 
     self->entered_ns = set_stopwatch(words, BLOCKED_NS, true);
+    words[IN_COLLECTIVE] = true;
+    __atomic_thread_fence(
+        __ATOMIC_RELEASE); /* So whoever sees the new counts does not think that it has left. */
     for (size_t i = 0; i < self->members.len / sizeof *members; i++) counts[members[i]]++;
     if (self->borrows_slots || PyObject_IsTrue(fields[UNLINKED])) {
         Owned *tag = PyLong_FromUnsignedLongLong(call.tag);
@@ -91,6 +94,7 @@ static bool run_alone(Runner *self, PyObject *const *plan, Py_buffer *source, Py
     if (plan[RECOUNTS] == Py_True) *cores = MAX_MEMBERS - call.shortage;
 
     int64_t now = left_ns = words[MOVED_NS] = set_stopwatch(words, BLOCKED_NS, false);
+    words[IN_COLLECTIVE] = false;
     bool is_usual = !self->borrows_slots && !words[WAITING] && *(_Atomic int64_t *)self->lease.buf > now &&
                     is_none(self->health, SPANS) && is_none(self->worker, CAUSE);
     if (PyErr_Occurred() || (!is_usual && !call_hook(self, "_leave", NULL))) return false;

@@ -73,6 +73,7 @@ class _Host:
         silent = lost_link(node, f"no bytes got through for {LINK_SILENCE_S:g} s")
         self.owes_bytes, self.owes_ack = health.expect(silent), health.expect(silent)
         """The first always runs, and the second while posted bytes are not acknowledged."""
+        self.owes_bytes.is_streamed = True
 
 
 class CommandLinks:
