@@ -92,8 +92,8 @@ def split_globals(
     captured: list[str] = []
     imports: list[str | None] = []
     for name in filter(namespace.__contains__, names):
-        if type(value := namespace.get(name)) is ModuleType and name_of(value):
-            imports += name, value.__name__
+        if type(value := namespace.get(name)) is ModuleType and (module := name_of(value)):
+            imports += name, module.removesuffix(":")
             for submodule in {each: None for info in infos for each in info.submodules(value, name)}:
                 imports += None, submodule
         else:

@@ -14,6 +14,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from oarlock import _compat
+from oarlock._codec.module_files import exact_name, import_exactly
 from oarlock._native import find_at
 
 BY_VALUE_MODULES = _compat.modules_sent_by_value()
@@ -50,7 +51,7 @@ def _packages(module: str) -> Iterator[str]:
 
 def _place(name: str) -> _Place:
     module, _, path = name.partition(":")
-    return sys.intern(module), tuple(map(sys.intern, path.split("."))) if path else ()
+    return sys.intern(module.partition("@")[0]), tuple(map(sys.intern, path.split("."))) if path else ()
 
 
 def _candidates(value: Any) -> Iterator[str]:
@@ -80,10 +81,11 @@ def name_of(value: Any) -> str | None:
     try:
         for name in _candidates(value):
             if "<" not in name and is_importable((place := _place(name))[0]) and find_at(place) is value:
+                exact = exact_name(place[0]) + name[len(place[0]) :]
                 if len(known_names) >= _MAX_CACHED:
                     known_names.clear()
-                known_names[id(value)] = head_of(name), place, name
-                return name
+                known_names[id(value)] = head_of(exact), place, exact
+                return exact
     except Exception:  # A proxy's `__getattr__` may raise anything.
         pass
     return None
@@ -91,7 +93,7 @@ def name_of(value: Any) -> str | None:
 
 def load_module(name: str) -> types.ModuleType:
     """Has a frame here, which tells a failed import from an error of the command."""
-    return importlib.import_module(name)
+    return import_exactly(name) if "@" in name else importlib.import_module(name)
 
 
 def look_up(name: str) -> Any:
@@ -100,7 +102,7 @@ def look_up(name: str) -> Any:
         return found
     if len(known_places) >= _MAX_CACHED:
         known_places.clear()
-    module, path = place = _place(name)
-    imported = importlib.import_module(module)
+    place = _place(name)
+    imported = load_module(name.partition(":")[0])
     known_places[name] = place  # Only now, or another stream could use a module that is half imported.
-    return functools.reduce(getattr, path, imported)
+    return functools.reduce(getattr, place[1], imported)

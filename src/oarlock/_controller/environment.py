@@ -19,7 +19,7 @@ from oarlock._io.channel import Channel
 from oarlock._io.frames import MAX_PAYLOAD_BYTES, pack, unpack
 from oarlock._io.handshake import Hello, PeerExhausted
 from oarlock._os.thread_pool import Pool
-from oarlock._protocol.environment import PREPARING, Environment, LogLevels, hash_seed
+from oarlock._protocol.environment import PREPARING, Environment, LogLevels, hash_seed, site_folders
 from oarlock._protocol.spec import Node
 from oarlock.errors import Cause, ChannelError, HostLost, OutOfResources, Refused, SessionEnded
 
@@ -61,7 +61,17 @@ def check_settings(
 
 
 def complete(settings: Environment, secret: bytes, levels: LogLevels) -> Environment:
-    """Adds what workers take from the controller as it is now."""
+    """Adds the rest of what workers take from the controller, to what `located` gave."""
+    return msgspec.structs.replace(
+        settings,
+        variables=settings.variables | hash_seed({**os.environb, **settings.variables}, secret),
+        site_folders=() if settings.python else site_folders(),
+        logging=levels,
+    )
+
+
+def located(settings: Environment) -> Environment:
+    """Adds the controller's directory and path as they are now."""
     directory = b""
     with contextlib.suppress(OSError):
         directory = os.getcwdb()
@@ -69,12 +79,16 @@ def complete(settings: Environment, secret: bytes, levels: LogLevels) -> Environ
     before[:0] = filter(None, settings.variables.get(b"PYTHONPATH", b"").split(b":"))
     return msgspec.structs.replace(
         settings,
-        variables=settings.variables | hash_seed({**os.environb, **settings.variables}, secret),
         directory=directory,
-        path_before=tuple(os.path.normpath(os.path.join(directory, entry)) for entry in before),
-        path_after=tuple(os.path.normpath(os.path.join(directory, entry)) for entry in after),
-        logging=levels,
+        path_before=tuple(_absolute(directory, entry) for entry in before),
+        path_after=tuple(_absolute(directory, entry) for entry in after),
     )
+
+
+def _absolute(directory: bytes, entry: bytes) -> bytes:
+    """Links stay, since they may lead elsewhere on each host. But ".." starts from where a link leads."""
+    joined = os.path.join(directory, entry)
+    return os.path.realpath(joined) if b".." in joined.split(b"/") else os.path.normpath(joined)
 
 
 def _search_path(*, own_interpreter: bool) -> tuple[list[bytes], list[bytes]]:

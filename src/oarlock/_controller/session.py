@@ -166,7 +166,9 @@ class Session(SessionCommands):
             undo.callback(placement.release)
             load_session_modules()
             from oarlock._controller.generation import Generation
+            from oarlock._controller.places import PlaceTracker
 
+            self._places = PlaceTracker(settings.environment)
             placement.acquire()
             self._spec = spec = Spec(
                 f"{count:06d}-{secrets.token_hex(16)}",
@@ -177,7 +179,7 @@ class Session(SessionCommands):
                 session_name=settings.name,
             )
             with self._doubting_lost_hosts():
-                wanted = environment.complete(settings.environment, placement.secret, self._log_levels.levels)
+                wanted = environment.complete(self._places.start, placement.secret, self._log_levels.levels)
                 hosts = list(zip(spec.nodes, placement.reservations, strict=True))
                 environment.prepare(wanted, spec.generation, hosts, spec.command_timeout_s)
             self._generation = generation = Generation(spec, placement)
@@ -191,7 +193,9 @@ class Session(SessionCommands):
             with self._doubting_lost_hosts():
                 self.store, self.members = generation.start()
             self.generation = spec.generation
-            self._start_commands(generation, settings.on_error, self._log_levels)
+            self._start_commands(generation, settings.on_error, self._log_levels, self._places)
+            undo.callback(self._places.close)
+            self._places.open()
             undo.pop_all()
 
     @contextlib.contextmanager
@@ -344,6 +348,7 @@ class Session(SessionCommands):
         if not is_judged:
             atexit.unregister(self._close_at_exit)
         self._log_levels.close()
+        self._places.close()
         with contextlib.ExitStack() as steps:
             steps.callback(self._streams.fetches.close)
             steps.callback(generation.clean_up)

@@ -35,7 +35,7 @@ class ImportSnapshot:
         self._sources = self._find_sources(search_path)
 
     def _find_sources(self, search_path: list[str]) -> dict[str, object]:
-        """The first folder that has each loaded package, and each installed distribution.
+        """The first folder that has each loaded package, and each distribution and `.pth` file.
 
         Distributions count because a module may have looked for an optional one as it loaded.
         """
@@ -50,6 +50,8 @@ class ImportSnapshot:
                 package = name.partition(".")[0]
                 if name.endswith(".dist-info"):
                     sources.setdefault(name, folder)
+                elif name.endswith(".pth") and folder.endswith("-packages"):
+                    sources[f"{folder}/{name}"] = _version_of(f"{folder}/{name}")
                 elif package in self._packages and (
                     name.endswith(_MODULE_SUFFIXES) or os.path.exists(f"{folder}/{name}/__init__.py")
                 ):

@@ -31,7 +31,7 @@ from oarlock._host import containment, processes
 from oarlock._host.import_snapshot import ImportSnapshot
 from oarlock._host.relay import run_relay
 from oarlock._host.relay_start import START_ERRORS, RelayOrder, RelayStart, read_memory_file, refuse_launch
-from oarlock._host.template_boot import SETTINGS_FD, refuse, search_path
+from oarlock._host.template_boot import SETTINGS_FD, is_whole_here, refuse, search_path
 from oarlock._io import tls
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.fd_passing import FdSocket
@@ -42,7 +42,7 @@ from oarlock._os import process_control
 from oarlock._os.reserves import check_descriptors, run_through_shortages, shortage, spare_descriptors
 from oarlock._protocol.environment import ENVIRONMENT, Environment
 from oarlock._protocol.timing import DEAD_RELAY_S, ORPHAN_S
-from oarlock._worker import preload
+from oarlock._worker import places, preload
 from oarlock.errors import ChannelError, Refused
 
 _OwnPath = tuple[list[str], list[str]]
@@ -55,8 +55,14 @@ _ALWAYS_NEEDED = ("ml_dtypes", "encodings.idna")
 
 
 class Template:
-    def __init__(self, agent: FdSocket, own_path: _OwnPath, snapshot: ImportSnapshot | None) -> None:
-        """Without a snapshot, the template is stale from the start."""
+    def __init__(
+        self, agent: FdSocket, own_path: _OwnPath, snapshot: ImportSnapshot | None, is_whole: bool | None
+    ) -> None:
+        """Without a snapshot, the template is stale from the start.
+
+        `is_whole` says whether this host had the controller's environment, where that chose the import hooks.
+        """
+        self._is_whole = is_whole
         self._loop, self._agent = Loop(), agent
         self._own_path, self._snapshot = own_path, snapshot
         self._groups: dict[int, int] = {}
@@ -100,10 +106,15 @@ class Template:
     def _check(self, fds: list[int]) -> None:
         try:
             check_descriptors(_LAUNCH_DESCRIPTORS)
-            path = self._path_for(ENVIRONMENT.decode(read_memory_file(fds[0])))
-            self._tell_agent("fresh" if self._snapshot and self._snapshot.holds_for(path) else "stale")
+            is_fresh = self._suits(ENVIRONMENT.decode(read_memory_file(fds[0])))
+            self._tell_agent("fresh" if is_fresh else "stale")
         except (*START_ERRORS, IndexError) as error:
             self._tell_agent("stale", shortage(error, "a template"))
+
+    def _suits(self, environment: Environment) -> bool:
+        if self._is_whole not in (None, is_whole_here(environment.path_before + environment.path_after)):
+            return False
+        return bool(self._snapshot and self._snapshot.holds_for(self._path_for(environment)))
 
     def _path_for(self, environment: Environment) -> list[str]:
         return search_path(environment.path_before, environment.path_after, self._own_path)
@@ -135,7 +146,7 @@ class Template:
         except ChannelError:
             return
         environment = order.environment
-        _enter(environment.directory)
+        places.begin(environment.directory)
         if not environment.preload:  # Otherwise the path is this session's already, with what modules added.
             sys.path[:] = self._path_for(environment)
         importlib.invalidate_caches()
@@ -222,6 +233,7 @@ def load(settings: dict[str, Any], own_path: _OwnPath, started_at: float) -> Cal
     gc.freeze()
     process_control.move_heap_to_huge_pages()
     process_control.signal_on_parent_exit(0)
-    template = Template(agent, own_path, None if is_torn else snapshot)
+    is_whole = settings["is_whole"] if settings["other_site"] else None
+    template = Template(agent, own_path, None if is_torn else snapshot, is_whole)
     os.close(SETTINGS_FD)
     return template.run

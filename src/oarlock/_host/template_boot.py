@@ -9,6 +9,7 @@ Descriptor 4 is a file that holds the settings. If the template fails, it then h
 import gc
 import marshal
 import os
+import site
 import sys
 import time
 
@@ -23,13 +24,14 @@ def search_path(
     """The `sys.path` of a session's workers. The session's entries go around the first part of `own`."""
     ahead, behind = ([os.fsdecode(each) for each in part if os.path.exists(each)] for part in (before, after))
     last = own[1]
-    if _is_whole_here([os.fsdecode(each) for each in before + after]):
+    if is_whole_here(before + after):
         last = [entry for entry in last if not entry.endswith(_PACKAGE_FOLDERS)]
     return list(dict.fromkeys(ahead + own[0] + behind + last))
 
 
-def _is_whole_here(path: "list[str]") -> bool:
+def is_whole_here(entries: "tuple[bytes, ...]") -> bool:
     """Whether this host has the controller's environment, which the agent's packages must then not join."""
+    path = [os.fsdecode(entry) for entry in entries]
     installed = [entry for entry in path if entry.endswith(_PACKAGE_FOLDERS)]
     return all(map(os.path.isdir, installed)) and all(
         any(os.path.isdir(os.path.join(entry, name)) for entry in path) for name in _WORKERS_NEED
@@ -47,6 +49,21 @@ def own_path(package_root: str) -> "tuple[list[str], list[str]]":
     return [entry for entry in entries if entry in standard], [*entries, package_root]
 
 
+def _take_site(folders: "tuple[bytes, ...]", boot_command: str) -> None:
+    """Starts again without the import hooks of the agent's packages, and installs those of the controller's.
+
+    That is how many editable installations are found, and nothing can undo what a `.pth` file has run.
+    """
+    if not sys.flags.no_site:
+        os.execv(sys.executable, [sys.executable, "-S", "-c", boot_command, sys.prefix, sys.exec_prefix])
+    sys.prefix, sys.exec_prefix = sys.argv[1:]
+    del sys.argv[1:]
+    for folder in folders:
+        site.addsitedir(os.fsdecode(folder))
+    for finish in (site.setquit, site.setcopyright, site.sethelper, site.execsitecustomize):
+        finish()
+
+
 def refuse(reason: str) -> None:
     os.ftruncate(SETTINGS_FD, 0)
     os.pwrite(SETTINGS_FD, reason.encode(errors="backslashreplace"), 0)
@@ -59,6 +76,9 @@ def boot() -> None:
     if sys.version_info[:2] != settings["python_version"]:
         versions = sys.version_info[:2] + settings["python_version"]
         refuse("it is Python {}.{}, but the controller runs Python {}.{}".format(*versions))
+    is_whole = settings["is_whole"] = is_whole_here(settings["path_before"] + settings["path_after"])
+    if settings["other_site"] and is_whole:
+        _take_site(settings["other_site"], settings["boot_command"])
     own = own_path(settings["package_root"])
     sys.path[:] = search_path(settings["path_before"], settings["path_after"], own)
     gc.disable()  # Imports make little garbage.

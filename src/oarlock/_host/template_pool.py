@@ -34,7 +34,7 @@ from oarlock._io.handshake import Hello
 from oarlock._io.loop import Loop
 from oarlock._os.limits import error_quoted_in
 from oarlock._os.reserves import shortage
-from oarlock._protocol.environment import Environment, Preparing, hash_seed, thread_counts
+from oarlock._protocol.environment import Environment, Preparing, hash_seed, site_folders, thread_counts
 from oarlock._version import VERSION
 from oarlock.errors import ChannelError, clip
 
@@ -47,6 +47,7 @@ _CHECK_S = 1.0
 _NO_SUCH_PROGRAM = (errno.ENOENT, errno.EACCES, errno.ENOEXEC, errno.ENOTDIR, errno.E2BIG, errno.ENAMETOOLONG)
 # Read now, because an upgrade may replace the file while this agent runs.
 _BOOT_SOURCE = Path(template_boot.__file__).read_text(encoding="utf-8")
+_OWN_SITE = site_folders()
 _BOOT_COMMAND = (
     "import marshal, os; exec(marshal.loads(os.pread(4, os.fstat(4).st_size, 0))['boot'])  # oarlock-template"
 )
@@ -86,7 +87,17 @@ class _Template:
 
 
 def _key_of(environment: Environment) -> Hashable:
-    return environment.python, frozenset(environment.variables.items()), environment.preload
+    return (
+        environment.python,
+        frozenset(environment.variables.items()),
+        environment.preload,
+        _other_site(environment),
+    )
+
+
+def _other_site(environment: Environment) -> tuple[bytes, ...]:
+    """The controller's folders of installed packages, unless they are the agent's."""
+    return () if environment.site_folders == _OWN_SITE else environment.site_folders
 
 
 class TemplatePool:
@@ -337,6 +348,8 @@ def _settings(claim: Claim) -> bytes:
         "path_before": environment.path_before,
         "path_after": environment.path_after,
         "package_root": "" if environment.python else str(Path(__file__).parents[2]),
+        "other_site": _other_site(environment),
+        "boot_command": _BOOT_COMMAND,
         "preload": environment.preload,
         "is_first_attempt": claim.attempts <= 2,
     }

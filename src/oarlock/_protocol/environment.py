@@ -10,7 +10,11 @@ from __future__ import annotations
 
 import hmac
 import logging
+import os
+import site
+import sys
 from collections.abc import Mapping
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -42,10 +46,25 @@ class Environment(Struct, frozen=True):
     path_before: tuple[bytes, ...] = ()
     path_after: tuple[bytes, ...] = ()
     """The entries of `sys.path` that go before the standard library, and after it."""
+    site_folders: tuple[bytes, ...] = ()
+    """The controller's folders of installed packages, whose `.pth` files may add import hooks."""
     logging: LogLevels = LogLevels()
 
     def __repr__(self) -> str:
         return f"<Environment of {self.python or 'the agent'!r}, preloading {self.preload}>"
+
+
+class Place(NamedTuple):
+    """The controller's directory and path, when they have changed since the `Environment` was sent."""
+
+    version: int
+    directory: bytes
+    path_before: tuple[bytes, ...]
+    path_after: tuple[bytes, ...]
+    dropped: tuple[bytes, ...] = ()
+    """What the path had earlier."""
+    files: tuple[tuple[str, str], ...] = ()
+    """The controller's modules for which this path would find another file, with their own."""
 
 
 class Preparing(Struct):
@@ -59,6 +78,14 @@ class Preparing(Struct):
 
 
 ENVIRONMENT, PREPARING = decoder_for(Environment), decoder_for(Preparing)
+
+
+def site_folders() -> tuple[bytes, ...]:
+    """Those whose `.pth` files ran as this interpreter started, in that order."""
+    folders = {*site.getsitepackages(), site.getusersitepackages()}
+    return tuple(
+        dict.fromkeys(os.fsencode(each) for each in sys.path if isinstance(each, str) and each in folders)
+    )
 
 
 def hash_seed(variables: Mapping[bytes, bytes], secret: bytes) -> dict[bytes, bytes]:

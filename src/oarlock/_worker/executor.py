@@ -33,8 +33,10 @@ from oarlock._protocol.commands import (
     resolve,
     split_key,
 )
+from oarlock._protocol.environment import Place
 from oarlock._protocol.health import Failure
 from oarlock._protocol.timing import now_ns
+from oarlock._worker import places
 from oarlock._worker.command_source import ChannelSource
 from oarlock._worker.exceptions import describe
 from oarlock._worker.receiver import Receiver
@@ -68,7 +70,7 @@ class Executor:
         self._handlers: dict[int, Callable[[int, int, Payload], None]] = {
             SEND: self._send,
             CALL: self._call,
-            commands.CONFIGURE: lambda _detail, _number, payload: _change_levels(marshal.loads(payload)),
+            commands.CONFIGURE: lambda detail, _number, payload: _configure(detail, marshal.loads(payload)),
             commands.DEFINE: self._define,
             commands.SCATTER: self._scatter,
             commands.FETCH: self._fetch,
@@ -294,6 +296,13 @@ def _run_to_its_end(loop: Any, command: Any) -> Any:
     if stray:
         raise stray
     return task.result()
+
+
+def _configure(is_place: int, change: Any) -> None:
+    if is_place:
+        places.follow(Place(*change))
+    else:
+        _change_levels(change)
 
 
 def _change_levels(changes: commands.LevelChanges) -> None:

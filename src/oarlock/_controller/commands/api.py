@@ -23,6 +23,7 @@ if TYPE_CHECKING:
     from oarlock._controller.commands.queue import CommandQueue
     from oarlock._controller.commands.refs import Ref
     from oarlock._controller.generation import Generation
+    from oarlock._controller.places import PlaceTracker
     from oarlock._controller.transfer import checkpoints
     from oarlock._controller.transfer.push import Progress
 
@@ -33,7 +34,7 @@ class Workers:
     def __init__(self, queue: CommandQueue, order: list[int]) -> None:
         self._queue, self._order, self._ranks = queue, order, queue.sets.of(order)
         self._sequencer, self._positional = queue.sequencer, partial(queue.positional, self._ranks)
-        self._stream_levels = queue.log_levels
+        self._stream_levels, self._is_in_place = queue.log_levels, queue.place.is_current
 
     def __reduce__(self) -> NoReturn:
         raise TypeError(
@@ -48,14 +49,24 @@ class Workers:
         """
         # The commonest commands skip the encoder's Python. Their form is 0.
         encode, ranks = self._positional, self._ranks
-        if not kwargs and self._stream_levels in up_to_date and (payload := encode(fn, args)):
+        if (
+            not kwargs
+            and self._stream_levels in up_to_date
+            and self._is_in_place()
+            and (payload := encode(fn, args))
+        ):
             return self._queue.plain_ref(self._sequencer.issue(CALL, 0, payload, ranks), ranks)
         return self._queue.command(CALL, ranks, fn, args, kwargs)  # type: ignore[no-any-return]
 
     def send(self, fn: Callable[..., Any] | Ref, /, *args: Any, **kwargs: Any) -> None:
         """Like `call`, but keeps no result."""
         encode = self._positional
-        if not kwargs and self._stream_levels in up_to_date and (payload := encode(fn, args)):
+        if (
+            not kwargs
+            and self._stream_levels in up_to_date
+            and self._is_in_place()
+            and (payload := encode(fn, args))
+        ):
             self._sequencer.issue(SEND, 0, payload, self._ranks)
         else:
             self._queue.command(SEND, self._ranks, fn, args, kwargs)
@@ -67,12 +78,14 @@ class Workers:
         """
         from oarlock._controller.transfer import put_and_scatter
 
+        self._queue.send_place()
         return put_and_scatter.put(self._queue, self._ranks, value, keep)
 
     def scatter(self, values: Iterable[Any], *, keep: bool = False) -> Ref:
         """Like `put`, with one of `values` for each worker, in order. An iterator is read lazily."""
         from oarlock._controller.transfer import put_and_scatter
 
+        self._queue.send_place()
         return put_and_scatter.scatter(self._queue, self._ranks, self._order, values, keep)
 
     def load_checkpoint(
@@ -179,11 +192,15 @@ class SessionCommands(Stream):
         import oarlock._controller.transfer.put_and_scatter  # noqa: F401
 
     def _start_commands(
-        self, generation: Generation, on_error: ErrorHandler | None, levels: LevelTracker
+        self,
+        generation: Generation,
+        on_error: ErrorHandler | None,
+        levels: LevelTracker,
+        places: PlaceTracker,
     ) -> None:
         from oarlock._controller.commands.queue import Streams
 
-        self._streams = Streams(generation, on_error, levels)
+        self._streams = Streams(generation, on_error, levels, places)
         Stream.__init__(self, self._streams.queues[0])
 
     def _latest_commands(self) -> list[list[int]]:

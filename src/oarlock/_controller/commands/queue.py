@@ -27,6 +27,7 @@ from oarlock._controller.commands.sequencer import Sequencer, WouldBlock, may_bl
 from oarlock._controller.exhaustion import named, naming_limits
 from oarlock._controller.generation import Generation
 from oarlock._controller.log_levels import LevelTracker, up_to_date
+from oarlock._controller.places import PlaceTracker, StreamPlace
 from oarlock._controller.transfer.push import Pusher
 from oarlock._native import MAX_PARTS
 from oarlock._os.locks import interruptible
@@ -39,8 +40,14 @@ from oarlock.errors import Refused, SessionEnded
 class Streams:
     """A generation's queues, and what they share."""
 
-    def __init__(self, generation: Generation, on_error: ErrorHandler | None, levels: LevelTracker) -> None:
-        self.generation, self.log_levels = generation, levels
+    def __init__(
+        self,
+        generation: Generation,
+        on_error: ErrorHandler | None,
+        levels: LevelTracker,
+        places: PlaceTracker,
+    ) -> None:
+        self.generation, self.log_levels, self.places = generation, levels, places
         self.pusher, self.fetches = Pusher(generation), Fetches(generation, on_error, self.sequencers)
         self.exclusive, self.busy = Exclusive(self.fetches.callbacks.settle_while_blocked), Busy()
         self.queues: list[CommandQueue] = []
@@ -76,7 +83,7 @@ class CommandQueue:
         self.streams, self.index, self.fetches = streams, index, streams.fetches
         self._generation, self._results = streams.generation, streams.generation.results
         self.sequencer: Sequencer = Sequencer(streams.generation, index, streams.exclusive, streams.busy)
-        self.log_levels = streams.log_levels.for_stream()
+        self.log_levels, self.place = streams.log_levels.for_stream(), StreamPlace(streams.places)
         self.sets = self.sequencer.sets
         self.plain_ref = partial(Ref, self)
         """Takes the number and the ranks of a command that used no refs."""
@@ -97,6 +104,7 @@ class CommandQueue:
         """Issues a SEND, or a CALL and returns its ref."""
         if self.log_levels not in up_to_date:
             self._send_log_levels()
+        self.send_place()
         try:  # Not `naming_limits`, which would cost every command a microsecond.
             # The code that the payload names stays defined for as long as `_pins` lives.
             form, payload, refs, _pins = self.encoder.encode(
@@ -114,6 +122,15 @@ class CommandQueue:
         if kind == SEND:
             return None
         return self.ref(number, ranks, remote) if remote else Ref(self, number, ranks)
+
+    def send_place(self) -> None:
+        """Has the workers follow any change of the controller's directory or `sys.path`."""
+        if not self.place.is_current():
+            self.place.catch_up(
+                lambda place: self.sequencer.issue(
+                    commands.CONFIGURE, 1, marshal.dumps(tuple(place)), self.sets.everyone
+                )
+            )
 
     def _send_log_levels(self) -> None:
         self.log_levels.catch_up(

@@ -1,0 +1,17 @@
+# Workers kept the old directory and path
+
+**Found by.** An independent check of suspected wrong answers, run by a model.
+
+**How it showed.** After `os.chdir`, a command's relative path named the old folder's file, and after `restart()` the new one's.
+Modules that a command imported itself came from the old `sys.path`.
+
+**Cause.** Both were read only as a generation started, while logging levels, promised in the same sentence, followed.
+
+**Fix.** Each command looks at both, and a change travels ahead of it. With it go the files of loaded modules that the new path
+hides, so that a worker's own imports still match the controller's.
+
+**Test.** `tests/host/test_places.py`: `test_each_command_runs_in_the_directory_that_it_was_issued_in` and the tests of the path
+beside it.
+
+**Other attempts and costs.** It costs every command a system call, about a microsecond. An audit hook was not built: it runs
+before the change, misses native calls, and slows the whole program. A worker has one directory for all of its streams.

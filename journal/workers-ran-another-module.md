@@ -1,0 +1,18 @@
+# Workers ran another file than the controller's module
+
+**Found by.** An independent check of public bug reports and a newcomer's use, run by a model.
+
+**How it showed.** The controller called `config.scale`, and workers silently ran the function of that name from another
+`config.py`. It took an import by path, a change of `sys.path` after the start, or `..` after a symbolic link.
+
+**Cause.** A module travelled by name, and nothing checked what that name meant on a worker. `..` was also collapsed as text,
+which is not what the kernel does.
+
+**Fix.** Where any path that a session has had would find another file, the name carries the controller's. A worker imports that
+file, or raises `ImportError` if the name is already taken. Entries with `..` are resolved.
+
+**Test.** `tests/host/test_places.py`: `test_a_module_that_the_path_would_not_find_is_still_the_controllers` and
+`test_a_name_that_a_worker_has_given_to_another_file_raises`.
+
+**Other attempts and costs.** Sending such a module by value was not built, since its globals would no longer last. Refusing in
+the controller was not either: it cannot tell which of two sessions a name is for, or what a worker has imported.

@@ -1,0 +1,122 @@
+"""Keeps a worker from taking another file for a module that travels by name.
+
+Where a session's `sys.path` would find another file than the one that this process has, the module's name
+carries its file, as `module@outermost package@hexadecimal path`. A worker imports that file, or raises.
+"""
+
+from __future__ import annotations
+
+import functools
+import importlib
+import os
+import sys
+from collections.abc import Iterator, Sequence
+from importlib.machinery import ModuleSpec, PathFinder
+from importlib.util import spec_from_file_location
+from types import ModuleType
+
+
+def _outermost_first(module: str) -> Iterator[str]:
+    parts = module.split(".")
+    return (".".join(parts[: count + 1]) for count in range(len(parts)))
+
+
+def _root_of(module: str) -> tuple[str, str] | None:
+    """The outermost loaded package around a module that has a file, and that file. It finds the rest."""
+    for name in _outermost_first(module):
+        try:  # Ordinary access would make a lazy module load.
+            spec = object.__getattribute__(sys.modules[name], "__dict__")["__spec__"]
+        except (AttributeError, KeyError):
+            return None
+        if not isinstance(spec, ModuleSpec) or spec.name != name or name in sys.stdlib_module_names:
+            return None
+        if spec.has_location and spec.origin:
+            return name, spec.origin
+    return None
+
+
+@functools.lru_cache(maxsize=4096)
+def _finds_another(path: tuple[str, ...], root: str, file: str) -> bool:
+    folders: Sequence[str] = path
+    for name in _outermost_first(root):
+        if not (spec := PathFinder.find_spec(name, list(folders))):
+            return False
+        if spec.has_location and spec.origin:
+            return os.path.realpath(spec.origin) != os.path.realpath(file)
+        folders = list(spec.submodule_search_locations or ())
+    return False
+
+
+class Searched:
+    """Every `sys.path` that one generation's workers have had."""
+
+    def __init__(self) -> None:
+        self._paths: tuple[tuple[str, ...], ...] = ()
+        self._disputed: set[str] = set()
+        """The modules for which its workers may have been told a file, so that no path decides any more."""
+
+    def add(self, path: tuple[str, ...]) -> None:
+        self._paths = (*(each for each in self._paths if each != path), path)
+        _finds_another.cache_clear()
+
+    def disputes(self, root: str, file: str) -> bool:
+        if root not in self._disputed and any(_finds_another(path, root, file) for path in self._paths):
+            self._disputed.add(root)
+        return root in self._disputed
+
+    def shadowed_files(self) -> tuple[tuple[str, str], ...]:
+        """The loaded modules that the latest path hides, which a worker's own imports must still find."""
+        roots = dict.fromkeys(filter(None, map(_root_of, list(sys.modules))))
+        hidden = [root for root in roots if _finds_another(self._paths[-1], *root)]
+        self._disputed.update(name for name, _ in hidden)
+        return tuple((name, os.path.abspath(file)) for name, file in hidden)
+
+
+generations: set[Searched] = set()
+"""Those that this process controls."""
+
+
+def exact_name(module: str) -> str:
+    """The name of a loaded module, with its file if a worker could otherwise import another."""
+    if not generations or not (root := _root_of(module)):
+        return module
+    if not any(each.disputes(*root) for each in generations.copy()):
+        return module
+    for each in generations.copy():
+        each._disputed.add(root[0])
+    return f"{module}@{root[0]}@{os.fsencode(os.path.abspath(root[1])).hex()}"
+
+
+class _ChosenFiles:
+    """An import hook for the modules whose names carried a file."""
+
+    def __init__(self) -> None:
+        self.by_name: dict[str, str] = {}
+
+    def find_spec(self, name: str, path: object = None, target: object = None) -> ModuleSpec | None:
+        file = self.by_name.get(name)
+        return spec_from_file_location(name, file) if file and os.path.isfile(file) else None
+
+
+_chosen = _ChosenFiles()
+
+
+def choose_files(files: dict[str, str]) -> None:
+    """Has later imports of those modules take those files, where this host has them."""
+    _chosen.by_name.update(files)
+    if files and _chosen not in sys.meta_path:
+        sys.meta_path.insert(0, _chosen)
+
+
+def import_exactly(name: str) -> ModuleType:
+    """Imports what an `exact_name` with a file means. Raises `ImportError` if the name is taken here."""
+    module, root, encoded = name.split("@")
+    choose_files({root: (file := os.fsdecode(bytes.fromhex(encoded)))})
+    found = getattr(importlib.import_module(root).__spec__, "origin", None)
+    if not found or os.path.realpath(found) != os.path.realpath(file):
+        raise ImportError(
+            f"the controller's module {root!r} is {file}, but this worker's is {found}. Put its folder first "
+            "on sys.path and start a new session, or call cloudpickle.register_pickle_by_value on it",
+            name=root,
+        )
+    return importlib.import_module(module)

@@ -1,0 +1,149 @@
+"""Workers read the files, and run the modules, that the controller means."""
+
+import importlib.util
+import os
+import subprocess
+import sys
+import sysconfig
+from pathlib import Path
+
+import pytest
+
+import oarlock
+from tests.support import sessions as rig
+
+
+@pytest.fixture
+def folders(tmp_path, monkeypatch):
+    """Two that have the same modules. Only the first is on the path."""
+    monkeypatch.setenv("PYTHONDONTWRITEBYTECODE", "1")
+    for name in "ab":
+        (tmp_path / name / "spaced").mkdir(parents=True)
+        for module in ("twin", "spaced/twin"):
+            (tmp_path / name / f"{module}.py").write_text(
+                f"def whose(): return {name!r}\nclass Kind: WHOSE = {name!r}"
+            )
+        (tmp_path / name / "data").write_text(name)
+    (tmp_path / "a/user.py").write_text("import twin\ndef ask(): return twin.whose()")
+    monkeypatch.syspath_prepend(tmp_path / "a")
+    yield tmp_path / "a", tmp_path / "b"
+    for module in ("twin", "user", "spaced", "spaced.twin", "fresh"):
+        sys.modules.pop(module, None)
+
+
+def import_file(name, path):
+    spec = importlib.util.spec_from_file_location(name, path)
+    sys.modules[name] = module = importlib.util.module_from_spec(spec)
+    spec.loader.exec_module(module)
+    return module
+
+
+def test_each_command_runs_in_the_directory_that_it_was_issued_in(layout, folders, monkeypatch):
+    with rig.open_session(2, layout) as session:
+        refs, stream = [], session.stream()
+        for folder in (*folders, *folders):
+            monkeypatch.chdir(folder)
+            refs.append(session.call(Path("data").read_text))
+        assert [ref.gather() for ref in refs] == [[name] * 2 for name in "abab"]
+        monkeypatch.chdir(folders[0])
+        assert stream.on(1).call(os.getcwd).get() == str(folders[0])
+        monkeypatch.chdir(folders[1])
+        assert session.call(os.getcwd).gather() == [str(folders[1])] * 2
+
+
+def test_what_a_command_changed_outlasts_other_changes_by_the_controller(folders, monkeypatch):
+    with oarlock.Session(1) as session:
+        session.send(os.chdir, folders[0])
+        session.call(lambda: sys.path.insert(0, "/its/own")).get()
+        monkeypatch.syspath_prepend(folders[1])
+        assert session.call(lambda: (os.getcwd(), sys.path[:2])).get() == (
+            str(folders[0]),
+            ["/its/own", str(folders[1])],
+        )
+
+
+def test_a_commands_own_imports_follow_the_path(folders, monkeypatch):
+    (folders[1] / "fresh.py").write_text("class Kind: pass")
+    with oarlock.Session(1) as session:
+        monkeypatch.syspath_prepend(folders[1])
+        assert type(session.put(importlib.import_module("fresh").Kind()).get()).__module__ == "fresh"
+        assert session.call(importlib.import_module("user").ask).get() == "b"
+
+
+def test_a_new_path_does_not_change_what_the_controller_had_imported(folders, monkeypatch):
+    user = importlib.import_module("user")
+    with oarlock.Session(1) as session:
+        monkeypatch.syspath_prepend(folders[1])
+        sys.path.remove(str(folders[0]))
+        assert session.call(user.ask).get() == user.ask() == "a"
+
+
+@pytest.mark.parametrize("named", ["function", "class", "global", "in a namespace package"])
+def test_a_module_that_the_path_would_not_find_is_still_the_controllers(named, folders):
+    if named == "in a namespace package":
+        importlib.import_module("spaced")
+        twin = import_file("spaced.twin", folders[1] / "spaced/twin.py")
+    else:
+        twin = import_file("twin", folders[1] / "twin.py")
+    call = {
+        "class": (getattr, twin.Kind(), "WHOSE"),
+        "global": (eval("lambda: twin.whose()", {"twin": twin, "__name__": "__main__"}),),
+    }.get(named, (twin.whose,))
+    with oarlock.Session(1) as session:
+        assert [session.call(*call).get() for _ in range(3)] == ["b"] * 3
+
+
+def test_a_name_that_a_worker_has_given_to_another_file_raises(folders):
+    with oarlock.Session(1) as old:
+        assert old.call(importlib.import_module("twin").whose).get() == "a"
+        twin = import_file("twin", folders[1] / "twin.py")
+        with pytest.raises(oarlock.CommandError, match=r"b/twin.py, but this worker's is .*a/twin.py"):
+            old.call(twin.whose).get()
+        with oarlock.Session(1) as new:
+            assert new.call(twin.whose).get() == "b"
+            with pytest.raises(oarlock.CommandError, match="new session"):
+                new.call(import_file("twin", folders[0] / "twin.py").whose).get()
+
+
+def test_dot_dot_in_the_path_starts_where_a_link_leads(folders, monkeypatch):
+    (folders[0] / "link").symlink_to(folders[1] / "spaced")
+    monkeypatch.syspath_prepend(f"{folders[0]}/link/..")
+    with oarlock.Session(1) as session:
+        assert session.call(lambda: __import__("twin").whose()).get() == "b"
+
+
+_HOOK = """
+import importlib.util, sys
+
+class Finder:
+    def find_spec(name, *_):
+        return importlib.util.spec_from_file_location(name, {file!r}) if name == "edited" else None
+
+sys.meta_path.append(Finder)
+"""
+
+
+def test_workers_have_the_controllers_import_hooks_and_not_the_agents(folders):
+    def make_venv(folder):
+        subprocess.run([sys.executable, "-m", "venv", "--without-pip", folder / "venv"], check=True)
+        packages = next(folder.glob("venv/lib/*/site-packages"))
+        (packages / "base.pth").write_text(sysconfig.get_path("purelib"))
+        return folder / "venv/bin/python", packages
+
+    def install(packages, folder):
+        (packages / f"hook_{folder.name}.py").write_text(_HOOK.format(file=str(folder / "twin.py")))
+        (packages / "edited.pth").write_text(f"import hook_{folder.name}")
+
+    source = """if True:
+        import sys, edited, oarlock
+        with oarlock.Session(1, hosts=sys.argv[1:]) as session:
+            print(edited.whose(), session.call(lambda: __import__("edited").whose()).get())
+    """
+    (agents, agents_packages), (controllers, packages) = map(make_venv, folders)
+    install(agents_packages, folders[0])
+    with rig.Program(agents, "-m", "oarlock", "agent", "--listen", "127.0.0.1:0") as agent:
+        host = rig.address_in(agent.line())
+        for folder in reversed(folders):
+            install(packages, folder)
+            with rig.Program(controllers, "-c", source, host) as program:
+                assert program.output().split() == [folder.name] * 2
