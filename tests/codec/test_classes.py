@@ -2,6 +2,7 @@
 
 import gc
 import os
+import sys
 import threading
 
 import pytest
@@ -204,8 +205,10 @@ def test_a_class_that_cannot_travel_is_refused_at_the_call_but_its_static_method
 
 def test_a_class_whose_import_fails_on_workers_fails_only_its_commands(session, tmp_path, monkeypatch):
     (tmp_path / "only_here.py").write_text("class Base: pass")
-    monkeypatch.syspath_prepend(tmp_path)
-    cls = run("import only_here\nclass A(only_here.Base): n = 1")["A"]
+    monkeypatch.delitem(sys.modules, "only_here", raising=False)
+    with monkeypatch.context() as briefly:  # Workers would follow a path that lasted until the next command.
+        briefly.syspath_prepend(tmp_path)
+        cls = run("import only_here\nclass A(only_here.Base): n = 1")["A"]
     for _ in range(2):
         with pytest.raises(oarlock.CommandError, match="register_pickle_by_value"):
             session.call(cls).get()

@@ -329,6 +329,7 @@ def test_a_stream_waits_for_a_module_that_another_is_importing(how, gate, tmp_pa
         """)
     )
     monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.delitem(sys.modules, "slow_import", raising=False)  # The other case's file.
     module = importlib.import_module("slow_import")
     function = module.answer if how == "by name" else eval("lambda: module.answer()", {"module": module})
     with oarlock.Session(1) as session:

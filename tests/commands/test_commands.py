@@ -229,7 +229,7 @@ def test_a_command_that_captures_its_session_is_told_so(local):
 
 def test_a_local_agent_that_cannot_start_is_named(monkeypatch):
     monkeypatch.setattr("sys.executable", "false")
-    with pytest.raises(oarlock.ChannelError, match="the local agent did not start"):
+    with pytest.raises(oarlock.HostLost, match="the local agent did not start"):
         oarlock.Session(2)
 
 
