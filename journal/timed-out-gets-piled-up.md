@@ -27,3 +27,6 @@ for an acknowledgement. The message tells the two cases apart.
 Resuming at any later time would hand over a value that a worker's thread had changed long since. While another stream keeps
 finishing commands, polls that are shorter than the transfer still never get the value, since each must see those commands;
 `fetch` serves that case.
+
+The first version of the fix resumed a fetch from before an `exclusive` block inside it, and left out `aio`, where a cancelled `get` now
+hands its unfinished fetch to the next.

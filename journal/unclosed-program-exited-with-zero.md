@@ -20,5 +20,5 @@ The handler prints the error, and registers a C exit handler that turns a status
 
 ## What was rejected, and what remains
 
-`os._exit` in the handler would skip later handlers and unflushed files. A `multiprocessing` child that is forked runs no
-`atexit` functions, so it must close its own sessions.
+`os._exit` in the handler would skip later handlers and unflushed files. It is used only in a child of `multiprocessing`, which
+leaves that way itself, and runs that module's finalizers in place of `atexit` functions.

@@ -267,13 +267,18 @@ class CheckedThread(threading.Thread):
         return function
 
     def start(self) -> None:
-        self._started = _Started()
+        self._started, table_lock = _Started(), threading._active_limbo_lock  # type: ignore[attr-defined]
+        was_held = table_lock._is_owned()
         try:
             super().start()
         except RuntimeError as error:
             if str(error) not in ("can't start new thread", "can't allocate lock"):
                 raise
             raise MemoryError(str(error)) from None
+        finally:
+            # In Python 3.14, Ctrl-C can leave it held, and then no thread could start or end.
+            if table_lock._is_owned() and not was_held:
+                table_lock.release()
         if not self._started.is_set():
             threading._limbo.pop(self, None)  # type: ignore[attr-defined]
             raise MemoryError("the thread exited before it could run Python")

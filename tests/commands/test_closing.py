@@ -69,6 +69,32 @@ def test_a_program_that_never_closes_does_not_succeed_over_lost_work(command, le
     assert said in err
 
 
+def test_a_close_that_is_itself_an_exit_handler_fails_the_program():
+    source = """
+        import atexit, oarlock
+        atexit.register((session := oarlock.Session(1)).close)
+        session.send(int, "bad")
+    """
+    with rig.python(source) as program:
+        assert program.finish()[0] == 1
+
+
+def test_a_multiprocessing_child_that_never_closes_loses_no_work(tmp_path):
+    source = """
+        import multiprocessing, os, sys, time, oarlock
+        def main(path):
+            session = oarlock.Session(1)
+            session.send(time.sleep, 0.5)
+            session.send(os.mkdir, path)
+        for _ in range(2):  # The second fails, since the folder exists.
+            (child := multiprocessing.get_context("fork").Process(target=main, args=sys.argv[1:])).start()
+            child.join()
+            print(child.exitcode, os.path.exists(sys.argv[1]))
+    """
+    with rig.python(source, tmp_path / "saved") as program:
+        assert program.finish()[:2] == (0, "0 True\n1 True\n")
+
+
 def test_an_exit_that_reports_success_from_inside_the_block_waits_for_commands(tmp_path):
     with pytest.raises(SystemExit), oarlock.Session(1) as session:
         session.send(time.sleep, 1.5)

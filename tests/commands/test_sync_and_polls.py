@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import queue
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -11,6 +12,7 @@ import pytest
 import oarlock
 from oarlock import CommandError
 from oarlock._controller.commands.failures import KEPT_ERRORS
+from oarlock._protocol.health import LONG_BACKLOG
 from tests.support import work
 from tests.support.processes import until
 from tests.support.work import Log
@@ -127,6 +129,51 @@ def test_polls_add_one_command_to_the_queue(session, gate, how):
         gate.open()
     assert following.command == ref.command + 2
     assert ref.gather() == [7] * 4
+
+
+def test_cancelled_coroutines_do_not_fill_the_queue_and_see_later_commands(local, gate):
+    log = local.call(lambda: (gate.wait(), Log())[1])
+
+    async def main():
+        for _ in range(20):
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(log.aio.get(), 0.05)
+        following = await local.aio.call(Log.add, log, 1)
+        read = asyncio.create_task(log.aio.get())
+        await asyncio.sleep(0)
+        gate.open()
+        assert (await read).entries == [1]
+        assert following.command - log.command < 10
+
+    asyncio.run(main())
+
+
+def test_a_get_inside_a_block_does_not_resume_one_from_before_it(local, gate, tmp_path):
+    log, other, first = local.call(Log), local.stream(), work.Gate(tmp_path / "first")
+    other.send(lambda log: (gate.wait(), log.add(1)), log)
+    local.send(first.wait)
+    time_out(log.get, 1)
+    first.open()
+    with local.exclusive():
+        with pytest.raises(TimeoutError):
+            log.get(timeout_s=0.5)
+        gate.open()
+        assert log.get(timeout_s=60).entries == [1]
+
+
+@pytest.mark.long
+def test_fetches_and_frees_do_not_count_as_a_workers_backlog(local):
+    first = local.on(0)
+    first.send(time.sleep, 11)
+    futures = [first.call(int).fetch() for _ in range(LONG_BACKLOG // 2)]
+    assert {future.result(60) for future in futures} == {0}
+
+
+def test_a_callback_may_wait_for_another_future(local, gate):
+    seen = queue.SimpleQueue()
+    local.call(gate.wait).fetch().add_done_callback(lambda _: seen.put(local.put(7).fetch().result(20)))
+    gate.open()
+    assert seen.get(timeout=30) == 7
 
 
 class SlowToSend:

@@ -5,16 +5,15 @@ Whatever needs NumPy is imported late, so that it loads while a local session's 
 
 from __future__ import annotations
 
-import atexit
 import contextlib
 import math
 import numbers
 import operator
 import os
 import secrets
+import sys
 import threading
 import time
-import traceback
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import partial
@@ -29,6 +28,7 @@ from oarlock._controller.log_levels import LevelTracker
 from oarlock._controller.owner import Owner, is_runtime_thread
 from oarlock._controller.placement.host_list import Hosts
 from oarlock._controller.placement.placement import FleetPlacement, LocalPlacement, Placement
+from oarlock._controller.program_exit import AtExit
 from oarlock._io.handshake import PeerExhausted
 from oarlock._native import fail_at_exit
 from oarlock._os.locks import interruptible
@@ -36,7 +36,7 @@ from oarlock._protocol.environment import Environment
 from oarlock._protocol.health import MemberStatus
 from oarlock._protocol.spec import Spec, Transport
 from oarlock._protocol.timing import DEFAULT_STALL_S, KILL_AFTER_S, PING_S, now_s
-from oarlock.errors import ChannelError, FleetFull, SessionClosed, SessionEnded
+from oarlock.errors import ChannelError, CommandError, FleetFull, OarlockError, SessionClosed, SessionEnded
 
 if TYPE_CHECKING:
     from oarlock._controller.commands.fetches import ErrorHandler
@@ -130,6 +130,7 @@ class Session(SessionCommands):
 
     def _begin(self, placement: Placement, settings: _Settings, count: int) -> None:
         """Hosts give up on a controller that is held while it starts, through no fault of theirs."""
+        self._at_exit = AtExit(self.close)
         for attempts_left in reversed(range(_START_ATTEMPTS)):
             self._owner = owner = Owner()
             suspected = set(placement.suspected)
@@ -138,7 +139,7 @@ class Session(SessionCommands):
                     owner.start()
                 self._start(placement, settings, count)
                 owner.is_starting = False
-                atexit.register(self._close_at_exit)
+                self._at_exit.register()
                 return
             except BaseException as error:
                 was_held = owner.was_held and isinstance(error, SessionEnded | ChannelError | FleetFull)
@@ -252,15 +253,19 @@ class Session(SessionCommands):
         if not self._ask_owner(partial(self._close, min(max(float(timeout_s), 0), _LONGEST_S))):
             return
         try:
-            loss = self._verdicts.pop()
+            loss: OarlockError | None = self._verdicts.pop()
         except IndexError:  # Another caller has it, or this was not the request that ended the session.
             return
-        atexit.unregister(self._close_at_exit)
+        self._at_exit.cancel()
         try:
             self._raise_unseen()
-        finally:
-            if loss:
-                raise loss
+        except CommandError as error:
+            loss = loss or error
+            loss.__context__ = None if loss is error else error
+        if loss:
+            if sys._getframe().f_back is None:  # Nobody can catch it, as after `atexit.register(close)`.
+                fail_at_exit()
+            raise loss
 
     def _ask_owner(self, shutdown: Callable[[], object]) -> bool:
         """Asks for a shutdown, unless one has begun. Waits for it if the caller can, and says whether."""
@@ -346,7 +351,7 @@ class Session(SessionCommands):
         """
         generation = self._generation
         if not is_judged:
-            atexit.unregister(self._close_at_exit)
+            self._at_exit.cancel()
         self._log_levels.close()
         self._places.close()
         with contextlib.ExitStack() as steps:
@@ -388,15 +393,6 @@ class Session(SessionCommands):
 
     def _is_suspect(self) -> bool:
         return self._generation.health.is_suspect
-
-    def _close_at_exit(self) -> None:
-        """Python would only print what this raises, and exit with status 0."""
-        try:
-            self.close()
-        except BaseException as error:
-            fail_at_exit()
-            error.add_note("Oarlock closed the session as the program exited, and has failed the program.")
-            traceback.print_exception(error)
 
     def __enter__(self) -> Self:
         return self

@@ -204,6 +204,26 @@ class Fetches:
         """Like `get`, but the future has one value, or with None, a list."""
         return self._future(request, partial(self._ask, request, sequencer, ranks, rank), rank is not None)
 
+    def fetch_or_resume(
+        self, request: Request, sequencer: Sequencer, ranks: Ranks, rank: int | None
+    ) -> tuple[Fetch, Callable[[], None]]:
+        """For a coroutine: a future, and what to call if it is cancelled, so that the next can go on."""
+        command, holders = request.needs[0]
+        value = holders.first_key + command, rank
+        self._generation.refuse_if_forked()
+        with self._results.lock:
+            poll = self._polls.take(value, is_awaited=True)
+            if not (poll and poll.request.on_settled and self._polls.is_usable(poll)):
+                poll = self._polls.begin(request, holders.stream)
+        if not poll.future:
+            poll.number, poll.future = sequencer.number, self.fetch(request, sequencer, ranks, rank)
+
+        def leave() -> None:
+            with self._results.lock:
+                self._polls.keep(value, poll, is_usable=True)
+
+        return poll.future, leave
+
     def _future(self, request: Request, ask: Callable[[float], int], is_single: bool) -> Fetch:
         self._generation.check()
         try:

@@ -8,8 +8,10 @@ from __future__ import annotations
 
 import contextlib
 import logging
+import math
 import queue
 import threading
+import time
 from collections import deque
 from collections.abc import Callable, Generator
 from concurrent.futures import Future
@@ -22,6 +24,7 @@ from oarlock._os.locks import interruptible
 from oarlock._os.threads import start_thread
 
 Job: TypeAlias = Callable[[], object]
+_LOOK_S = 0.001
 _log = logging.getLogger("oarlock")
 
 
@@ -67,6 +70,15 @@ class CallbackThread:
                 self._run_queued()
             finally:
                 self._is_blocked = False
+
+    def wait(self, settled: Latch, timeout_s: float | None) -> bool:
+        """A callback that waits for a future settles futures meanwhile, since no other thread would."""
+        if settled.is_set or threading.current_thread() is not self._thread:
+            return settled.wait(timeout_s)
+        expiry_s = math.inf if timeout_s is None else time.monotonic() + timeout_s
+        while not settled.wait(_LOOK_S) and time.monotonic() < expiry_s:
+            self.settle_while_blocked()
+        return settled.is_set
 
     def stop(self) -> None:
         """Never blocks."""
@@ -154,7 +166,7 @@ class Fetch(Future[Any]):
             self._on_seen()
 
     def exception(self, timeout: float | None = None) -> BaseException | None:
-        if not self._settled.wait(timeout):
+        if not self._callbacks.wait(self._settled, timeout):
             raise TimeoutError
         error = super().exception()
         self._on_seen()

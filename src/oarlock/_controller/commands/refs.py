@@ -95,17 +95,23 @@ class AsyncRef:
         self._ref = ref
 
     async def get(self, rank: int | None = None) -> Any:
-        return await (await self._ref.queue.bridge.run(partial(self._ref.fetch, rank)))
+        return await self._fetch(1, self._ref._holder(rank))
 
     async def gather(self) -> list[Any]:
-        ref = self._ref
-        request = ref._request
-        values: list[Any] = await (
-            await ref.queue.bridge.run(
-                lambda: ref.queue.fetches.fetch(*request(len(ref.holders.order)), None)
-            )
-        )
+        values: list[Any] = await self._fetch(len(self._ref.holders.order), None)
         return values
+
+    async def _fetch(self, count: int, rank: int | None) -> Any:
+        ref, fetches = self._ref, self._ref.queue.fetches
+        future, leave = await ref.queue.bridge.run(
+            lambda: fetches.fetch_or_resume(*ref._request(count), rank)
+        )
+        try:
+            return await future
+        except BaseException:
+            if not future.done():
+                leave()
+            raise
 
 
 class RefOwner(Protocol):

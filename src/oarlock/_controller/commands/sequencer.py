@@ -102,6 +102,8 @@ class Sequencer:
         self._barrier: dict[int, int] = {}
         self._checkpointed = self._repaid = self._last_sync = 0
         self._checkpoints: deque[tuple[int, int]] = deque()
+        self._uncounted: deque[int] = deque()
+        """Fetches, frees and the like that may be unfinished. A worker is not behind by those."""
         self._backlog: contextlib.ExitStack | None = None
         _sequencers.add(self)
         generation.soon(lambda: generation.loop.every(PING_S, self._tick))
@@ -117,6 +119,11 @@ class Sequencer:
     @property
     def number(self) -> int:
         return self.numbering.number
+
+    @property
+    def barrier(self) -> object:
+        """Is another object once an `exclusive` block has begun or ended."""
+        return self._exclusive.barrier
 
     def issue(
         self, kind: int, detail: int, payload: bytes | list[Any], ranks: Ranks, expiry_s: float = math.inf
@@ -140,6 +147,8 @@ class Sequencer:
             number = self._post_slowly(outer, detail, payload, noted, kind in _USERS_KINDS, expiry_s)
         if is_prefetch:
             self.prefetching = number
+        elif noted is None:
+            self._uncounted.append(number)
         if not self._links.batching:
             self._links.start_batching()
         return number
@@ -277,6 +286,7 @@ class Sequencer:
             payload = marshal.dumps(keys)
             if self.numbering.post(self.write, FREE, 0, payload, receipt, limit) < 0 and limit is None:
                 self._post_slowly(FREE, 0, payload, receipt, False, expiry_s)
+            self._uncounted.append(receipt.last)
         except BaseException:  # Such as Ctrl-C. Streams count the frees, so each must be issued just once.
             if not receipt.last:
                 self.freed += keys
@@ -293,7 +303,10 @@ class Sequencer:
 
     def _tick(self) -> None:
         self._free_when_idle()
-        if self.number - self.everyone.lowest(self._generation.results.done) > LONG_BACKLOG:
+        reached, uncounted = self.everyone.lowest(self._generation.results.done), self._uncounted
+        while uncounted and uncounted[0] <= reached:
+            uncounted.popleft()
+        if self.number - len(uncounted) - reached > LONG_BACKLOG:
             if not self._backlog:
                 self._backlog = contextlib.ExitStack()
                 self._backlog.enter_context(self._generation.health.blocked(self._stream, self._long_behind))
@@ -302,7 +315,7 @@ class Sequencer:
             self._backlog = None
 
     def _long_behind(self) -> list[int]:
-        return self._backed_up(self.number - LONG_BACKLOG, self.everyone)
+        return self._backed_up(self.number - len(self._uncounted) - LONG_BACKLOG, self.everyone)
 
     def _free_when_idle(self) -> None:
         if self.freed and not self._generation.cause and self._lock.acquire(False):
