@@ -43,3 +43,25 @@ def test_functions_from_several_commands_are_compiled_each_with_its_own_globals(
         """,
         s=session,
     )
+
+
+@pytest.mark.parametrize("fullgraph", [False, True])
+def test_a_method_under_a_librarys_decorator_is_compiled_and_sees_its_globals_change(fullgraph):
+    with oarlock.Session(1, stall_timeout_s=120) as session:
+        run(
+            f"""
+            import torch
+            GAIN, SHIFT, TABLE = 1, torch.zeros(1), {{"scale": 1}}
+            def scaled(x): return x * TABLE["scale"]
+            class Net(torch.nn.Module):
+                @torch.no_grad()
+                def forward(self, x): return scaled(x * GAIN + SHIFT)
+            def use(net, _): return net(torch.ones(1)).item()
+            net = s.call(lambda: torch.compile(Net(), backend="eager", fullgraph={fullgraph}))
+            streams = [s] if {fullgraph} else [s, s.stream()]
+            for stream in streams:
+                for GAIN, SHIFT[0], TABLE["scale"] in ((1, 0, 1), (2, 0, 1), (2, 5, 1), (2, 5, 3)):
+                    assert stream.call(use, net, Net).get() == use(Net(), None)
+            """,
+            s=session,
+        )

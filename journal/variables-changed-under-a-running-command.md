@@ -13,3 +13,6 @@ every command that is running. Modules and deletions are bound like other values
 A snapshot at each command's start was rejected: it costs every command, and would hide an assignment that code makes through `exec`.
 
 **Test.** `test_a_running_command_keeps_its_variables_in_methods_closures_and_threads`, in tests/codec/test_overlap.py.
+
+The first version listed the running commands once for globals and again for cells. Under load, a command that began between the two read one commit's global and another's cell
+(`test_under_load_each_command_reads_the_variables_of_just_one`).

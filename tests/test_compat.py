@@ -92,9 +92,9 @@ def test_an_enums_tables_leave_out_cached_combinations():
 
 
 def test_singletons_are_where_they_are_said_to_be():
-    found = {kind: look_up(name) for kind, (name,) in _compat.SINGLETONS.items()}
-    assert all((type(value).__module__, type(value).__name__) == kind for kind, value in found.items())
-    assert {id(random.gauss.__self__), id(np.random.rand.__self__)} <= set(map(id, found.values()))
+    found = [(kind, look_up(name)) for kind, names in _compat.SINGLETONS.items() for name in names]
+    assert all((type(value).__module__, type(value).__name__) == kind for kind, value in found)
+    assert {id(random.gauss.__self__), id(np.random.rand.__self__)} <= {id(value) for _, value in found}
 
 
 def test_a_table_knows_when_it_alone_holds_a_value():

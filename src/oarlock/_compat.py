@@ -16,6 +16,7 @@ import enum
 import functools
 import gc
 import inspect
+import itertools
 import logging
 import operator
 import pickle
@@ -75,6 +76,18 @@ def attributes_of(code: types.CodeType) -> set[tuple[str, str]]:
             if instruction.opname != "EXTENDED_ARG":
                 owner = instruction.argval if instruction.opname == "LOAD_GLOBAL" else ""
     return found
+
+
+def results_assigned(module: types.CodeType) -> list[str]:
+    """The globals that a module's code sets to a function or a call's result, unless declared `global`."""
+    return [
+        store.argval
+        for before, store in itertools.pairwise(
+            each for each in dis.get_instructions(module) if each.opname != "EXTENDED_ARG"
+        )
+        if store.opname == "STORE_NAME"
+        and before.opname.startswith(("CALL", "MAKE_FUNCTION", "SET_FUNCTION"))
+    ]
 
 
 @functools.lru_cache(256)
@@ -216,6 +229,7 @@ def enum_member_state(member: Any) -> dict[str, Any]:
 
 
 SINGLETONS: dict[tuple[str, str], tuple[str, ...]] = {
+    ("os", "_Environ"): ("os:environ", "os:environb"),
     ("random", "Random"): ("random:_inst",),
     ("numpy.random.mtrand", "RandomState"): ("numpy.random.mtrand:_rand",),
     ("dataclasses", type(dataclasses.MISSING).__name__): ("dataclasses:MISSING",),
@@ -511,3 +525,29 @@ def work_registry() -> tuple[Callable[[], bool], Callable[[Any, Any], None], Cal
     native = torch._C._distributed_c10d
     wait_tensor = torch.ops._c10d_functional.wait_tensor
     return native._allow_inflight_collective_as_graph_input, native._register_work, wait_tensor
+
+
+TRACER_MODULE = "torch._dynamo.symbolic_convert"
+
+
+def guard_copied_globals(tracer: Any) -> None:
+    """Lets `torch.compile` trace into a function whose globals are a copy, and so have no `__spec__`.
+
+    It takes any globals but the outermost frame's for those of the module that they name. This gives them
+    the guards that it uses for globals with no name. A torch that lacks what this needs is left as it is.
+    """
+    with contextlib.suppress(AttributeError):
+        cls, build = tracer.InliningInstructionTranslator, tracer.VariableBuilder
+        original, of_global, of_item = (
+            cls.get_globals_source_and_value,
+            tracer.GlobalSource,
+            tracer.DictGetItemSource,
+        )
+
+        def source_and_value(self: Any, name: str) -> Any:
+            if "__spec__" in (own := self.f_globals) or "__name__" not in own:
+                return original(self, name)
+            source = of_global(self.output.install_global_by_id("___unnamed_scope", own))
+            return own, build(self, source)(own), of_item(source, name)
+
+        cls.get_globals_source_and_value = source_and_value

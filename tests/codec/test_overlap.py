@@ -202,3 +202,58 @@ def test_a_method_is_not_freed_while_its_class_still_offers_it(session):
     session.send(script["watch"], model)
     script["Model"].step = lambda self: 2
     assert session.call(lambda model, _: model.seen, model, script["Model"]).get() == [1, 2]
+
+
+def test_a_closure_that_a_decorated_method_made_sees_later_changes(session):
+    run(
+        """
+        def traced(function):
+            @functools.wraps(function)
+            def wrapper(*args): return function(*args)
+            return wrapper
+        class Layer:
+            @traced
+            @traced
+            def __init__(self): self.hook = lambda: GAIN
+        GAIN = 1
+        layer = s.call(Layer)
+        for GAIN, stream in ((2, s), (3, s.stream())):
+            assert stream.call(lambda layer, _: layer.hook(), layer, Layer).get() == GAIN
+        """,
+        s=session,
+    )
+
+
+LOAD = """
+    import time
+    FIRST = [0]
+    def make():
+        second = [0]
+        class Layer:
+            hooks = ()
+            def read(self):
+                seen = {FIRST[0], second[0], *(hook() for hook in self.hooks)}
+                self.hooks = [*self.hooks[-2:], lambda: second[0]]
+                time.sleep(0)
+                return seen | {FIRST[0], second[0]}
+        def change(number):
+            global FIRST
+            nonlocal second
+            FIRST, second = [number], [number]
+        return Layer, change
+"""
+
+
+def test_under_load_each_command_reads_the_variables_of_just_one(session):
+    cls, change = run(LOAD)["make"]()
+    session.send(sys.setswitchinterval, 1e-5)
+    streams = [(stream, stream.call(cls)) for stream in (session, *(session.stream() for _ in range(3)))]
+    named, by_ref = [], []
+    for number in range(4000):
+        change(number)
+        stream, layer = streams[number % 2]
+        named.append(stream.call(cls.read, layer))
+        stream, layer = streams[number % 4]
+        by_ref.append(stream.call(lambda layer: layer.read(), layer))
+    assert [ref.get() for ref in named] == [{number} for number in range(4000)]
+    assert {len(ref.get()) for ref in by_ref} == {1}

@@ -225,12 +225,10 @@ class _InPlace:
 _IN_PLACE = _InPlace()
 
 
-def bind(slots: list[tuple[bytes, Slot, Any]], method_for: Callable[[bytes], FunctionType | None]) -> None:
+def bind(slots: Iterable[tuple[FunctionType, Slot, Any]]) -> None:
     """For the command that is being unpickled. Call it with the lock held."""
     own, is_in_place = transactions.unpickling(), transactions.writes_in_place()
-    for uid, slot, value in slots:
-        if (method := method_for(uid)) is None:
-            continue
+    for method, slot, value in slots:
         namespace = method.__globals__[namespaces.KEY]
         is_assigned = type(slot) is int and method.__code__.co_freevars[slot] in namespace.assigned
         if is_in_place:

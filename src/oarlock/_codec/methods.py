@@ -44,6 +44,10 @@ _uids: WeakIdentityMap[bytes] = WeakIdentityMap()
 _owners: WeakIdentityMap[tuple[weakref.ref[type], str] | tuple[()]] = WeakIdentityMap()
 
 
+class _Wrapped:
+    """In a decorator's cell, stands for the function that it wraps. That is a method too, and must last."""
+
+
 def namespace_of(record: ClassRecord, namespace: dict[str, Any]) -> Namespace:
     found: Namespace | None = namespace.get(namespaces.KEY)
     if found is None:
@@ -194,7 +198,9 @@ class Variables:
                 values[name] = namespace[name]
             by_namespace.append((others, values))
         for uid, method, slot in self.slots:
-            by_slot.append((uid, slot, value := _read(method, slot)))
+            value = _read(method, slot)
+            is_wrapped = type(value) is FunctionType and value is vars(method).get("__wrapped__")
+            by_slot.append((uid, slot, _Wrapped if is_wrapped else value))
             if type(value) is ModuleType:
                 names = [each for info in self._infos for each in info.submodules(value)]
                 submodules = submodules, list(map(sys.modules.get, names))
@@ -204,6 +210,12 @@ class Variables:
 def only_values(uid: bytes, values: dict[str, Any]) -> tuple[bytes, dict[str, Any]]:
     """An entry of `Values` for a namespace."""
     return marshal.dumps((uid, (), ())), values
+
+
+def _here(by_slot: list[tuple[bytes, int | str, Any]]) -> Iterator[tuple[FunctionType, int | str, Any]]:
+    for uid, slot, value in by_slot:
+        if method := copy_of(uid):
+            yield method, slot, vars(method)["__wrapped__"] if value is _Wrapped else value
 
 
 def bind(_named: object, variables: Values) -> None:
@@ -218,7 +230,7 @@ def bind(_named: object, variables: Values) -> None:
             record.bind(values)
     if by_slot:
         with lock:
-            closures.bind(by_slot, copy_of)
+            closures.bind(_here(by_slot))
 
 
 def bind_missing(variables: Values) -> None:
@@ -231,9 +243,8 @@ def bind_missing(variables: Values) -> None:
             for name, value in values.items():
                 namespace.setdefault(name, value)
     with lock:
-        for uid, slot, value in by_slot:
-            if method := copy_of(uid):
-                closures.bind_if_missing(method, slot, value)
+        for method, slot, value in _here(by_slot):
+            closures.bind_if_missing(method, slot, value)
 
 
 def _unwrapped(attribute: Any) -> Any:

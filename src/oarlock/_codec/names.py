@@ -15,6 +15,7 @@ from typing import Any
 
 from oarlock import _compat
 from oarlock._codec.module_files import exact_name, import_exactly
+from oarlock._codec.unnamed import possible_names
 from oarlock._native import find_at
 
 BY_VALUE_MODULES = _compat.modules_sent_by_value()
@@ -61,6 +62,13 @@ def _candidates(value: Any) -> Iterator[str]:
     module, path = getattr(value, "__module__", None), getattr(value, "__qualname__", None)
     if type(module) is str and type(path) is str:
         yield f"{module}:{path}"
+    if (
+        type(module) is str
+        and is_importable(module)
+        and callable(value)
+        and not isinstance(value, (type, *_METHODS))
+    ):
+        yield from possible_names(value)
     if id(value) in _TYPE_NAMES:
         yield _TYPE_NAMES[id(value)]
     elif isinstance(value, _METHODS):
@@ -75,7 +83,7 @@ def name_of(value: Any) -> str | None:
     if (known := known_names.get(id(value))) and not BY_VALUE_MODULES and find_at(known[1]) is value:
         return known[2]
     if (type(value) is types.FunctionType or type(value) is type) and (
-        getattr(value, "__module__", "") == "__main__" or "<" in value.__qualname__
+        getattr(value, "__module__", "") == "__main__" or (type(value) is type and "<" in value.__qualname__)
     ):
         return None
     try:

@@ -15,7 +15,7 @@ import builtins
 from typing import Any
 
 from oarlock._codec import transactions
-from oarlock._codec.transactions import Empty, decoders, lock, needs_draft, reading, undo_log
+from oarlock._codec.transactions import Commands, Empty, decoders, lock, needs_draft, reading, undo_log
 from oarlock._native import set_dict_class
 
 KEY = "__oarlock_namespace__"
@@ -40,9 +40,9 @@ class Namespace:
         self.published: dict[str, Any] = {}
         """What commands last brought for the assigned ones."""
 
-    def is_in_use(self, name: str) -> bool:
+    def is_in_use(self, name: str, others: Commands) -> bool:
         """Whether code has assigned it, and another stream's command may yet read it."""
-        brought = [own[self][name] for _, own in transactions.others() if name in own.get(self, _NONE)]
+        brought = [own[self][name] for _, own in others if name in own.get(self, _NONE)]
         value = dict.get(self.copy or {}, name, Empty)
         return bool(brought) and all(value is not each for each in [*brought, self.published.get(name, self)])
 
@@ -86,14 +86,14 @@ class Namespace:
 
     undo = _store
 
-    def commit(self, values: dict[str, Any]) -> None:
+    def commit(self, values: dict[str, Any], others: Commands) -> None:
         if not isinstance(namespace := self.copy, _SharedGlobals):
             return
         if assigned := self.assigned & values.keys():
-            in_use = set(filter(self.is_in_use, assigned))
+            in_use = {name for name in assigned if self.is_in_use(name, others)}
             values = {name: value for name, value in values.items() if name not in in_use}
             self.published |= {name: values[name] for name in assigned - in_use}
-        if others := transactions.others():
+        if others:
             before = {name: namespace.get(name) for name in values if name in namespace}
             for _, own in others:
                 own[self.pinned] = before | own.get(self.pinned, _NONE)

@@ -21,6 +21,8 @@ from oarlock._native import is_plain
 
 Bindings = dict[Any, Any]
 """What a command has bound or pinned. A key's `commit` and `end` methods, if it has any, get its value."""
+Commands = list[tuple[int, Bindings]]
+"""Each with its stream."""
 running: dict[int, Bindings | None] = {}
 """By stream, those of the command that is being unpickled or run."""
 threads: dict[int, int] = {}
@@ -86,7 +88,7 @@ def reading() -> Bindings | None:
     return own
 
 
-def others() -> list[tuple[int, Bindings]]:
+def others() -> Commands:
     """The commands that other streams are running. Call it with the lock held."""
     mine = calling_stream()
     return [(stream, own) for stream, own in list(running.items()) if own is not None and stream != mine]
@@ -98,9 +100,10 @@ def commit(own: Bindings) -> None:
             if writes_in_place():
                 undo_log.clear()
             else:
+                beside = others()  # Once, so that each command comes wholly before this one or wholly after.
                 for holder, bound in list(own.items()):
                     if hasattr(type(holder), "commit"):
-                        holder.commit(bound)
+                        holder.commit(bound, beside)
     del own[DRAFT]
 
 

@@ -13,10 +13,9 @@ from collections.abc import Callable
 from types import CellType, FunctionType
 from typing import Any
 
-from oarlock._codec import transactions
 from oarlock._codec.cells import fill_cell, new_cell
 from oarlock._codec.functions import contents_of
-from oarlock._codec.transactions import Bindings, Empty
+from oarlock._codec.transactions import Bindings, Commands, Empty
 
 by_home: weakref.WeakValueDictionary[int, Variable] = weakref.WeakValueDictionary()
 
@@ -39,9 +38,9 @@ class Variable:
     def between_commands(self) -> CellType:
         return self.on(self.latest) if self.is_assigned else self.home
 
-    def commit(self, stream: int, value: Any) -> None:
+    def commit(self, stream: int, value: Any, others: Commands) -> None:
         pinned = set()
-        for other, own in transactions.others() if contents_of(self.home) is not Empty else ():
+        for other, own in others if contents_of(self.home) is not Empty else ():
             self.on(other)
             usage_of(other, own).late.add(self)
             pinned.add(other)
@@ -103,11 +102,11 @@ class Usage:
             self.drafts[variable].reset()
         fill_cell(self.drafts[variable].cell, value)
 
-    def commit(self, _: None) -> None:
+    def commit(self, _: None, others: Commands) -> None:
         self._release([*self.cells.values(), *self.drafts.values()])
         drafts, self.cells, self.drafts = self.drafts, {}, {}
         for variable, draft in drafts.items():
-            variable.commit(self.stream, contents_of(draft.cell))
+            variable.commit(self.stream, contents_of(draft.cell), others)
             self.late.discard(variable)
             self.use(variable, self.stream)
 

@@ -32,6 +32,7 @@ _made = Counter[tuple[str, ...]]()
 def install() -> None:
     """Registers the backend as soon as this process has imported torch, which may be now."""
     when_imported(_register)
+    when_imported(_compat.guard_copied_globals, _compat.TRACER_MODULE)
 
 
 def ignore_master_address() -> None:
@@ -60,24 +61,24 @@ def separate_groups(follows_timeouts: bool) -> GroupStreams:
     return _streams
 
 
-def when_imported(action: Callable[[Any], None]) -> None:
-    """Calls `action` with torch's `distributed_c10d` module, once that exists."""
-    if _compat.C10D_MODULE in sys.modules:
-        action(sys.modules[_compat.C10D_MODULE])
+def when_imported(action: Callable[[Any], None], name: str = _compat.C10D_MODULE) -> None:
+    """Calls `action` with one of torch's modules, once that exists."""
+    if name in sys.modules:
+        action(sys.modules[name])
     else:
-        sys.meta_path.insert(0, _ImportHook(action))
+        sys.meta_path.insert(0, _ImportHook(action, name))
 
 
 class _ImportHook:
     """Lets the usual finders find the module, and runs an action right after its code."""
 
-    def __init__(self, action: Callable[[Any], None]) -> None:
-        self._action, self._finding = action, False
+    def __init__(self, action: Callable[[Any], None], name: str) -> None:
+        self._action, self._name, self._finding = action, name, False
 
     def find_spec(
         self, name: str, path: Sequence[str] | None, target: ModuleType | None = None
     ) -> ModuleSpec | None:
-        if name != _compat.C10D_MODULE or self._finding:
+        if name != self._name or self._finding:
             return None
         self._finding = True
         try:
@@ -89,7 +90,7 @@ class _ImportHook:
 
             def exec_module(module: ModuleType) -> None:
                 execute(module)
-                if module.__name__ == _compat.C10D_MODULE:  # Some loaders serve many modules.
+                if module.__name__ == name:  # Some loaders serve many modules.
                     self._action(module)
 
             spec.loader.exec_module = exec_module  # type: ignore[method-assign]

@@ -1,0 +1,61 @@
+"""Bugs in a script's classes that are still open. The README's known issues list them."""
+
+import pytest
+
+import oarlock
+from tests.codec.scripts import run
+from tests.support.processes import until
+
+
+@pytest.fixture
+def session():
+    with oarlock.Session(1) as opened:
+        yield opened
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Python shows no assignment of the same object")
+def test_assigning_the_constant_that_an_attribute_already_has_resets_it(session):
+    run(
+        """
+        class Meter:
+            ticks = 0
+        s.send(setattr, Meter, "ticks", 3)
+        Meter.ticks = 0
+        assert s.call(getattr, Meter, "ticks").get() == 0
+        """,
+        s=session,
+    )
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a global is copied afresh, and class data once"
+)
+def test_a_dict_that_is_both_a_global_and_a_class_attribute_arrives_as_one(session):
+    run(
+        """
+        TABLE = {}
+        class Model:
+            table = TABLE
+        assert s.call(lambda: Model.table is TABLE).get()
+        """,
+        s=session,
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a generator's frame holds one stream's cell")
+def test_a_generator_reads_the_closure_of_the_command_that_resumes_it(session, gate):
+    word = "old"
+
+    class Model:
+        def words(self):
+            while True:
+                yield word
+
+    other, words = session.stream(), session.call(Model().words)
+    other.call(next, words).get()
+    session.send(gate.wait)
+    until(lambda: gate.reached)
+    word = "new"
+    got = other.call(lambda words, _: next(words), words, Model).get()
+    gate.open()
+    assert got == "new"

@@ -1,0 +1,69 @@
+"""What a worker can import is its own, even if the object does not know its name."""
+
+import importlib
+import os
+import sys
+import textwrap
+
+import pytest
+
+import oarlock
+
+SOURCE = """
+    ROWS = []
+    def traced(function):
+        def wrapper(*args): return function(*args)
+        return wrapper
+    class Retried:
+        def __init__(self, function): self.function = function
+        def __call__(self): return self.function()
+    def counter(extra=0): return lambda: len(ROWS) + extra
+    def add(): ROWS.append(0)
+    @traced
+    @traced
+    def decorated(): return len(ROWS)
+    @Retried
+    def in_an_object(): return len(ROWS)
+    class Table:
+        @traced
+        def size(): return len(ROWS)
+    hook = None
+    bare = lambda: len(ROWS)
+    made = counter()
+    chosen = counter()
+    def choose(extra):
+        global chosen
+        chosen = counter(extra)
+"""
+
+
+@pytest.fixture
+def module(tmp_path, monkeypatch):
+    (tmp_path / "unnamed_rows.py").write_text(textwrap.dedent(SOURCE))
+    monkeypatch.syspath_prepend(tmp_path)
+    yield importlib.import_module("unnamed_rows")
+    del sys.modules["unnamed_rows"]
+
+
+def test_a_modules_function_uses_the_workers_globals_however_it_was_made(module):
+    functions = module.decorated, module.in_an_object, module.Table.size, module.bare, module.made
+    with oarlock.Session(1) as session:
+        session.send(module.add)
+        assert [session.call(each).get() for each in functions * 2] == [1] * 10
+        assert session.call(lambda: [each() for each in functions]).get() == [1] * 5
+
+
+def test_a_function_that_the_program_has_put_in_a_module_travels_by_value(module):
+    module.choose(5)
+    module.hook = module.counter(7)
+    with oarlock.Session(1) as session:
+        assert [session.call(each).get() for each in (module.chosen, module.hook)] == [5, 7]
+
+
+def test_the_environment_is_each_workers_own():
+    text, raw = os.environ, os.environb
+    with oarlock.Session(2) as session:
+        assert session.call(lambda: (text.get("RANK"), raw.get(b"RANK"))).gather() == [
+            ("0", b"0"),
+            ("1", b"1"),
+        ]
