@@ -3,6 +3,7 @@
 import _thread
 import asyncio
 import collections
+import functools
 import queue
 import signal
 import sys
@@ -75,6 +76,8 @@ POOLS = {
     "executor": (warm_executor, lambda pool, x: pool.submit(total, x).result()),
     "multiprocessing": (lambda: ThreadPool(2), lambda pool, x: pool.apply(total, (x,))),
     "map by keyword": (lambda: ThreadPool(2), lambda pool, x: pool.map(func=total, iterable=[x])[0]),
+    "kept submit": (lambda: warm_executor().submit, lambda submit, x: submit(total, x).result()),
+    "kept map": (lambda: ThreadPool(2).map, lambda map_, x: map_(total, [x])[0]),
     "event loop": (
         running_loop,
         lambda loop, x: asyncio.run_coroutine_threadsafe(asyncio.to_thread(total, x), loop).result(),
@@ -86,7 +89,20 @@ POOLS = {
 def test_a_job_in_a_shared_pool_sums_on_the_stream_that_submitted_it(kind):
     make, step = POOLS[kind]
     with oarlock.Session(2) as session:
-        assert crosswise(session, step, session.call(make)) == [[2, 2], [200, 200]]
+        pool = session.call(make)
+        session.sync()
+        assert crosswise(session, step, pool) == [[2, 2], [200, 200]]
+
+
+def test_a_pools_callback_works_for_the_stream_that_submitted_it():
+    def stream_of_callback(pool):
+        seen = queue.Queue()
+        pool.apply_async(int, (), {}, lambda _: seen.put(current().health.stream))
+        return seen.get()
+
+    with oarlock.Session(1) as session:
+        pool = session.call(ThreadPool, 1)
+        assert [each.call(stream_of_callback, pool).get() for each in (session.stream(), session)] == [1, 0]
 
 
 def test_a_thread_of_no_known_stream_is_refused_once_there_are_several():
@@ -224,19 +240,41 @@ def test_a_recv_that_a_signal_handler_breaks_off_never_drops_its_message(where):
             session.on(1).call(receive).get()
 
 
+def test_an_error_from_code_that_looks_at_its_caller_is_not_taken_for_a_signal(local):
+    class Nosy:
+        def __array__(self, dtype=None, copy=None):
+            caller = sys._getframe(1)
+            raise ValueError(f"not for {caller.f_code.co_name}")
+
+    with pytest.raises(oarlock.CommandError, match="not for"):
+        local.call(lambda: oarlock.allreduce(Nosy())).get()
+    rig.works(local)
+
+
 def raise_alarm(*_):
     raise Alarm
 
 
+def without_arguments(_, number, frame):
+    del number, frame
+    raise Alarm
+
+
+def only_once(number, _):
+    signal.signal(number, signal.SIG_IGN)
+    raise Alarm
+
+
+@pytest.mark.parametrize("handler", [raise_alarm, functools.partial(without_arguments, 0), only_once])
 @pytest.mark.parametrize("kept", [False, True], ids=["function", "group"])
-def test_a_sum_that_took_effect_is_not_tried_again_after_a_signal(kept):
+def test_a_sum_that_took_effect_is_not_tried_again_after_a_signal(kept, handler):
     def two_sums():
         def profile(frame, event, function):
             if event == "c_return" and function.__name__ == "run":
                 signal.raise_signal(signal.SIGUSR1)
 
         allreduce = (oarlock.group([0, 1]) if kept else oarlock).allreduce
-        signal.signal(signal.SIGUSR1, raise_alarm)
+        signal.signal(signal.SIGUSR1, handler)
         if not oarlock.rank():
             return int(allreduce(1)), int(allreduce(100))
         sys.setprofile(profile)

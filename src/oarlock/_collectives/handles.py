@@ -5,9 +5,11 @@ from __future__ import annotations
 import functools
 import inspect
 import itertools
+import signal
 import traceback
 import weakref
 from collections.abc import Callable, Iterable
+from types import FrameType
 from typing import Any, ParamSpec, TypeVar
 
 from oarlock._collectives.communicator import break_off
@@ -38,14 +40,31 @@ def uninterrupted(operation: Callable[_P, _T]) -> Callable[_P, _T]:
 
 
 def _is_from_signal_handler(error: BaseException) -> bool:
-    """A handler is known by its argument, which is the frame that it interrupted."""
+    """A handler is known by being installed or, if it has removed itself, by its arguments."""
     frames = [frame for frame, _ in traceback.walk_tb(error.__traceback__)]
-    return isinstance(error, KeyboardInterrupt) or any(
-        each is caller
+    if isinstance(error, KeyboardInterrupt) or _installed_handlers() & {frame.f_code for frame in frames}:
+        return True
+    return any(
+        type(number) is int and interrupted is caller
         for caller, frame in itertools.pairwise(frames)
-        for value in frame.f_locals.values()
-        for each in (value if type(value) is tuple else (value,))
+        for number, interrupted in itertools.pairwise(_arguments(frame))
     )
+
+
+def _installed_handlers() -> set[object]:
+    """The code with which each one starts."""
+    found = set()
+    for handler in filter(callable, map(signal.getsignal, signal.valid_signals())):
+        while isinstance(handler, functools.partial):
+            handler = handler.func
+        found.add(getattr(handler, "__code__", None) or getattr(type(handler).__call__, "__code__", None))
+    return found
+
+
+def _arguments(frame: FrameType) -> list[object]:
+    names, rest, _, values = inspect.getargvalues(frame)
+    more = values.get(rest or "")
+    return [*map(values.get, names), *(more if type(more) is tuple else ())]
 
 
 class GroupHandle(Group):

@@ -1,4 +1,4 @@
-"""Makes user code's other threads work for the right stream, once a worker has several.
+"""Makes user code's other threads work for the right stream.
 
 Otherwise threads that work for two streams would use the same one, and could pair each other's sums. A thread
 belongs to the stream that started it, and a job in one of Python's pools to the stream that submitted it.
@@ -7,8 +7,9 @@ Python has no hook for either, so this wraps the methods.
 
 from __future__ import annotations
 
-import contextlib
 import functools
+import inspect
+import sys
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -17,36 +18,36 @@ from typing import Any
 from oarlock._collectives import context
 
 _POOL_METHODS = "apply_async", "imap", "imap_unordered", "map", "map_async", "starmap", "starmap_async"
+_POOL_FUNCTIONS = "func", "callback", "error_callback"
 
 
 def pass_streams_on() -> None:
-    """Call it once, before the second stream runs."""
-    context.require_streams()
-    _wrap_start()
-    _wrap_submission(ThreadPoolExecutor, "submit")
-    with contextlib.suppress(ImportError, OSError, MemoryError):  # A stream needs less than it does.
-        from multiprocessing.pool import ThreadPool
+    """Call it once, before any command can keep a method that is not wrapped."""
+    original_start = threading.Thread.start
+    original_submit: Callable[..., Any] = ThreadPoolExecutor.submit
 
-        for name in _POOL_METHODS:
-            _wrap_submission(ThreadPool, name)
-
-
-def _wrap_start() -> None:
-    original = threading.Thread.start
-
-    @functools.wraps(original)
+    @functools.wraps(original_start)
     def start(thread: threading.Thread) -> None:
-        run, health = thread.run, context.current_health()
+        # That module is slow to import. Its pools start their threads as they are made.
+        if pool_type := getattr(sys.modules.get("multiprocessing.pool"), "ThreadPool", None):
+            _wrap_pool(pool_type)
+        if (health := context.current_health()).stream:
+            run = thread.run
 
-        def bind_and_run() -> None:
-            vars(thread).pop("run", None)  # Or the thread would refer to itself.
-            context.work_for(health)
-            run()
+            def bind_and_run() -> None:
+                vars(thread).pop("run", None)  # Or the thread would refer to itself.
+                context.work_for(health)
+                run()
 
-        vars(thread)["run"] = bind_and_run
-        original(thread)
+            vars(thread)["run"] = bind_and_run
+        original_start(thread)
+
+    @functools.wraps(original_submit)
+    def submit(pool: ThreadPoolExecutor, function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+        return original_submit(pool, _Job(function), *args, **kwargs)
 
     threading.Thread.start = start  # type: ignore[method-assign, assignment]
+    ThreadPoolExecutor.submit = submit  # type: ignore[method-assign, assignment]
 
 
 class _Job:
@@ -64,15 +65,21 @@ class _Job:
         return functools.partial, (self._function,)
 
 
-def _wrap_submission(pool_type: type, name: str) -> None:
-    original = getattr(pool_type, name)
+@functools.cache
+def _wrap_pool(pool_type: type) -> None:
+    for name in _POOL_METHODS:
+        setattr(pool_type, name, _with_jobs(getattr(pool_type, name)))
 
-    @functools.wraps(original)
-    def submit(pool: Any, /, *args: Any, **kwargs: Any) -> Any:
-        if args:
-            args = _Job(args[0]), *args[1:]
-        elif "func" in kwargs:
-            kwargs["func"] = _Job(kwargs["func"])
-        return original(pool, *args, **kwargs)
 
-    setattr(pool_type, name, submit)
+def _with_jobs(method: Callable[..., Any]) -> Callable[..., Any]:
+    signature = inspect.signature(method)
+
+    @functools.wraps(method)
+    def submit(*args: Any, **kwargs: Any) -> Any:
+        call = signature.bind(*args, **kwargs)
+        for name in _POOL_FUNCTIONS:
+            if (function := call.arguments.get(name)) is not None:
+                call.arguments[name] = _Job(function)
+        return method(*call.args, **call.kwargs)
+
+    return submit

@@ -11,7 +11,7 @@ import time
 import zlib
 
 from oarlock._codec import transactions
-from oarlock._collectives.context import bind_stream, current_health
+from oarlock._collectives.context import bind_stream, current_health, require_streams
 from oarlock._health.stream_health import StreamHealth
 from oarlock._health.thread_waits import track_joins
 from oarlock._io.byte_stream import ByteStream
@@ -57,6 +57,7 @@ class Streams:
         """Runs stream 0 on this thread. Raises `SessionEnded`, or `ChannelError` if its channel fails."""
         _choose_home(self._health)
         track_joins()
+        pass_streams_on()
         self._first.run()
 
     def open(self, hello: Hello, channel: ByteStream) -> None:
@@ -65,7 +66,7 @@ class Streams:
             raise ValueError(f"there is no stream {hello.body!r}")
         health = self._health.for_stream(hello.body[0])
         if not self._threads:
-            pass_streams_on()
+            require_streams()
             # NumPy imports it at the first use, and that can fail when two threads make it together.
             with contextlib.suppress(ImportError, OSError, MemoryError):  # A stream needs less than it does.
                 importlib.import_module("numpy.random")
