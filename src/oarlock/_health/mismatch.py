@@ -9,7 +9,7 @@ from collections import defaultdict
 
 from oarlock._health.causes import blame, command_text, ranks_text
 from oarlock._health.stream_history import StreamHistory
-from oarlock._protocol.health import Failure, Wait
+from oarlock._protocol.health import UNLOADED_LABEL, Failure, Wait
 from oarlock._protocol.spec import Spec
 from oarlock.errors import Cause, CollectiveMismatch, OutOfResources
 
@@ -44,6 +44,14 @@ class MismatchFinder:
     def find(self, members: list[StreamHistory], now: float) -> Cause | None:
         """`members` has one stream of every rank."""
         waits = {member.rank: wait for member in members if member.waits and (wait := _collective_of(member))}
+        if not (cause := self._find(members, waits, now)):
+            return None
+        for rank, wait in waits.items():
+            if wait.command == cause.command and wait.what.endswith(UNLOADED_LABEL):
+                return self._unloaded(members[rank], wait.command)
+        return cause
+
+    def _find(self, members: list[StreamHistory], waits: dict[int, Wait], now: float) -> Cause | None:
         for rank, wait in waits.items():
             assert wait.entered
             for peer in wait.peers:
@@ -67,6 +75,16 @@ class MismatchFinder:
             text += f", because it raised:\n{failure.traceback}"
         kind = OutOfResources if failure and failure.is_exhaustion else CollectiveMismatch
         return blame(self._spec, kind, member.rank, wait.command, text)
+
+    def _unloaded(self, member: StreamHistory, command: int) -> Cause:
+        text = (
+            f"skipped {command_text(member, command)}, which other workers ran, so their states may differ. "
+            "To keep the session, call `sync()` between a push and its first use. "
+            "This worker could not load the value"
+        )
+        if failure := member.failures.get(command):
+            text += f":\n{failure.traceback}"
+        return blame(self._spec, CollectiveMismatch, member.rank, command, text)
 
     def _differed(self, member: StreamHistory, waits: dict[int, Wait], now: float) -> Cause | None:
         wait, passed = waits[member.rank], defaultdict(list)

@@ -28,6 +28,8 @@ STAGED = 0x100
 PREFETCH = 0x200
 """A bit in a CALL's detail: its lowest rank sends the result unasked, if that is small and immutable."""
 PREFETCH_BYTES = 1024
+PUT = 0x400
+"""A bit in a CALL's detail: it only loads a value, as a SCATTER does."""
 BUSY_PREFIX = struct.Struct("<dB")
 """The seconds that a command may take, and its kind."""
 LevelChanges = dict[str | None, tuple[int, int]]
@@ -103,6 +105,8 @@ class Raised(Struct):
     type_name: str
     exception: bytes
     """Serialized, or empty if it cannot travel."""
+    is_load: bool = False
+    """Whether it came from loading the value of a `put` or a `scatter`."""
 
 
 LAUNCH, RAISED = decoder_for(Launch), decoder_for(Raised)

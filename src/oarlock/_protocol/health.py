@@ -156,6 +156,10 @@ class WorkerReport(Struct, array_like=True):
         return self.beat_ns - self.python_beat_ns > HELD_NS
 
 
+UNLOADED_LABEL = "place of a command whose value was not loaded"
+"""Of the barrier in which workers agree that all of them have skipped it."""
+
+
 class Failure(Struct, tag=True):
     """User code raised, in `root` or in a later `command` that used its result."""
 

@@ -14,6 +14,7 @@ from types import CoroutineType
 from typing import Any
 
 from oarlock._codec.decoder import POSITIONAL, Decoder
+from oarlock._collectives.context import current
 from oarlock._health.failed_commands import FailedCommand
 from oarlock._health.status_table import ENTERED_IN
 from oarlock._health.stream_health import StreamHealth
@@ -24,6 +25,7 @@ from oarlock._protocol import commands
 from oarlock._protocol.commands import (
     CALL,
     PREFETCH,
+    PUT,
     SEND,
     STAGED,
     Raised,
@@ -34,7 +36,7 @@ from oarlock._protocol.commands import (
     split_key,
 )
 from oarlock._protocol.environment import Place
-from oarlock._protocol.health import Failure
+from oarlock._protocol.health import UNLOADED_LABEL, Failure
 from oarlock._protocol.timing import now_ns
 from oarlock._worker import places
 from oarlock._worker.command_source import ChannelSource
@@ -165,9 +167,9 @@ class Executor:
     def _call(self, detail: int, number: int, payload: Payload) -> None:
         key, health = self._first_key + number, self._health
         try:
-            held[key] = result = self._evaluate(detail & ~PREFETCH, payload)
+            held[key] = result = self._evaluate(detail & ~(PREFETCH | PUT), payload)
         except BaseException as error:
-            failed[key] = self._report(number, error)
+            failed[key] = self._report(number, error, is_load=bool(detail & PUT))
             return
         if detail & PREFETCH:
             self._eager_until = number + _EAGER_COMMANDS
@@ -180,7 +182,7 @@ class Executor:
             block = inline.get(self._health.rank) or self._take_staged(transfer)
             held[self._first_key + number] = self._decoder.load(block)
         except BaseException as error:
-            failed[self._first_key + number] = self._report(number, error)
+            failed[self._first_key + number] = self._report(number, error, is_load=True)
 
     def _define(self, detail: int, number: int, payload: Payload) -> None:
         try:
@@ -265,11 +267,17 @@ class Executor:
             return error.raised
         return describe(error, health.rank, self._first_key + number)
 
-    def _report(self, number: int, error: BaseException) -> Raised:
+    def _report(self, number: int, error: BaseException, is_load: bool = False) -> Raised:
         health, raised = self._health, self._describe(number, error)
+        is_skipped = isinstance(error, commands.InputFailed)
+        raised.is_load |= is_load and not is_skipped
         root, is_exhaustion = split_key(raised.root)[1], bool(exhaustion(error))
         health.failed.append(FailedCommand(number, raised.root))
         health.tell(Failure(health.rank, number, root, raised.traceback, health.stream, is_exhaustion))
+        if raised.is_load and not is_load:
+            # Where the value did load, the command may have changed a worker's state, as a swap does.
+            # This worker must then go no further, and the monitor sees that the barrier cannot be passed.
+            current().group(health.targets or range(health.size), UNLOADED_LABEL).barrier()
         self._replier.failure(commands.FAILURE, self._first_key + number, raised)
         if health.pending:
             health.pending()

@@ -100,8 +100,10 @@ class CommandQueue:
         self._staged: deque[tuple[int, dict[int, int]]] = deque()
         """Commands that may be unfinished, with the bytes that were staged for them, by rank."""
 
-    def command(self, kind: int, ranks: Ranks, fn: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
-        """Issues a SEND, or a CALL and returns its ref."""
+    def command(
+        self, kind: int, ranks: Ranks, fn: Any, args: tuple[Any, ...], kwargs: dict[str, Any], bits: int = 0
+    ) -> Any:
+        """Issues a SEND, or a CALL and returns its ref. `bits` go in its detail."""
         if self.log_levels not in up_to_date:
             self._send_log_levels()
         self.send_place()
@@ -112,9 +114,9 @@ class CommandQueue:
             )
             remote = self.admit(refs, ranks) if refs else None
             if isinstance(payload, Serialized):
-                number = self._issue_serialized(kind, form, payload, ranks)
+                number = self._issue_serialized(kind, form | bits, payload, ranks)
             else:
-                number = self.sequencer.issue(kind, form, payload, ranks)
+                number = self.sequencer.issue(kind, form | bits, payload, ranks)
         except (MemoryError, OSError) as error:
             raise named(error)  # noqa: B904
         except NotQuick:

@@ -24,7 +24,7 @@ _NOTHING = object()
 def put(queue: CommandQueue, ranks: Ranks, value: Any, keep: bool) -> Ref:
     if keep:
         return place(queue, ranks, [(lambda: value, ranks.order)], keep)
-    ref: Ref = queue.command(commands.CALL, ranks, commands.identity, (bundled(value),), {})
+    ref: Ref = queue.command(commands.CALL, ranks, commands.identity, (bundled(value),), {}, commands.PUT)
     return ref
 
 
