@@ -6,9 +6,12 @@
 
 **Cause.** Only sizes were checked, and safetensors has no checksums.
 
-**Fix.** `SEEK_HOLE` finds what was never written. Refusing every hole would refuse good sparse copies, in which a zero tensor or a few rows of padding are holes too. So a file with holes is checked against its
-name if that is a SHA-256, and otherwise refused if a hole of 1 MiB or more reaches into a tensor that has other values.
+**A fix that failed.** The first asked `SEEK_HOLE` for what was never written, and refused a long hole that reached into a wanted tensor with other values. An independent check of the operator's tools, run by a model, got past
+it twice. ext4 calls preallocated space data once it has been read, so a second try loaded the zeros. And with `SKIP`, the tensors in which the hole began and ended were not looked at. It also refused a good sparse copy with over 1 MiB of padding rows.
 
-**What is left.** Zeros that a tool really wrote, a hole of under 1 MiB, and one that covers exactly whole tensors look like good weights, and nothing in the format can tell them apart.
+**Fix.** Look for the zeros themselves, with a probe at each mebibyte. If there is a long run, a name that is a SHA-256 decides. Otherwise the run's ends do, among all the file's tensors: a model's zeros end with
+a tensor or a row, and a download's parts at round offsets. `SEEK_HOLE` and `FIEMAP` only say how strict to be. Always checking the SHA-256 would add about a second for each GB to every load, also after a fault.
 
-**Tests.** `test_a_download_with_a_part_missing_is_refused` and `test_a_good_sparse_copy_loads`, in tests/transfer/test_right_weights.py.
+**What is left.** Under a name that is no hash, these look like good weights: a gap of under 1 MiB, one that covers exactly whole tensors, and written zeros with an end that is not at a round offset. Nothing in the format can tell them apart.
+
+**Tests.** `test_a_download_with_a_part_missing_is_refused`, `test_a_good_sparse_copy_loads` and the three that follow them, in tests/transfer/test_right_weights.py.

@@ -5,6 +5,7 @@ import json
 import mmap
 import os
 import time
+from pathlib import Path
 
 import ml_dtypes
 import numpy as np
@@ -13,6 +14,7 @@ from safetensors.numpy import save, save_file
 
 import oarlock
 from oarlock._codec.tensor_slices import SliceReader
+from oarlock._os.extents import unwritten_ranges
 
 MIB = 1 << 20
 
@@ -90,6 +92,59 @@ def test_a_good_sparse_copy_loads(session, tmp_path, zero_bytes, is_named_by_has
     assert save(session.load_checkpoint(tmp_path).get()) == save(tensors)
 
 
+def download(path, data, gap, how):
+    """Writes all but the gap, which is left as a hole, as allocated space, or as zeros, as in a copy."""
+    with path.open("wb") as file:
+        file.truncate(len(data))
+        if how == "allocated":
+            os.posix_fallocate(file.fileno(), 0, len(data))
+        os.pwrite(file.fileno(), data[: gap[0]] + bytes((gap[1] - gap[0]) * (how == "copied")), 0)
+        os.pwrite(file.fileno(), data[gap[1] :], gap[1])
+    path.read_bytes()  # Allocated space then looks like data.
+
+
+def layers():
+    return {f"layers.{index}": np.ones((1024, 1024), "float32") for index in range(3)}
+
+
+@pytest.mark.parametrize("is_named_by_hash", [False, True])
+@pytest.mark.parametrize("how", ["hole", "allocated", "copied"])
+def test_a_missing_part_is_refused_however_it_is_stored_and_whatever_is_skipped(
+    session, tmp_path, how, is_named_by_hash
+):
+    data = save(layers())
+    blob = tmp_path / (hashlib.sha256(data).hexdigest() if is_named_by_hash else "blob")
+    download(blob, data, (2 * MIB, 10 * MIB), how)
+    (tmp_path / "model.safetensors").symlink_to(blob)
+    for rule in (None, None, {"layers.1": 0, "*": oarlock.SKIP}):
+        with pytest.raises(ValueError, match=r"hole.*download it again"):
+            session.load_checkpoint(tmp_path, rule)
+
+
+def test_allocated_space_is_refused_wherever_the_download_stopped(session, tmp_path):
+    download(file := tmp_path / "model.safetensors", save(layers()), (1_234_567, 7_654_321), "allocated")
+    with file.open() as opened:
+        if not unwritten_ranges(opened.fileno()):
+            pytest.skip("this file system does not say which space is only allocated")
+    with pytest.raises(ValueError, match=r"hole.*layers\.0"):
+        session.load_checkpoint(file)
+
+
+@pytest.mark.parametrize("is_sparse", [False, True])
+def test_zero_tensors_and_long_rows_of_padding_load(session, tmp_path, is_sparse):
+    tensors = layers() | {"pruned": np.ones((1024, 1024), "float32")}
+    tensors["layers.0"][600:] = tensors["layers.1"][:] = tensors["pruned"][100:700] = 0
+    write = write_sparsely if is_sparse else Path.write_bytes
+    write(tmp_path / "model.safetensors", data := save(tensors))
+    assert save(session.load_checkpoint(tmp_path).get()) == data
+
+
+def test_a_checkpoints_path_need_not_be_utf8(session, tmp_path):
+    (folder := tmp_path / os.fsdecode(b"caf\xe9")).mkdir()
+    (folder / "model.safetensors").write_bytes(data := save(layers()))
+    assert save(session.load_checkpoint(folder).get()) == data
+
+
 @pytest.mark.parametrize("folders", [["v2"], ["v2", "."]])
 def test_an_index_in_a_subfolder_has_the_files_that_transformers_would_take(session, tmp_path, folders):
     (tmp_path / "v2").mkdir()
@@ -114,6 +169,19 @@ def test_a_bare_axis_that_cuts_a_head_is_refused(session, tmp_path, name, axis):
     assert lengths(1 - axis) == [24, 24]
     config.write_text('{"hidden_size": 24, "num_attention_heads": 3, "head_dim": 6}')
     assert lengths(axis) == [12, 12]
+
+
+@pytest.mark.parametrize("section", [{}, {"vision_config": {"hidden_size": 24, "num_attention_heads": 6}}])
+def test_another_tower_is_not_judged_by_the_language_models_heads(session, tmp_path, section):
+    shapes = {"visual.q_proj.weight": (24, 24), "visual.q_proj.bias": 24, "resampler.q_proj.weight": (24, 16)}
+    save_file({name: np.ones(shape) for name, shape in shapes.items()}, tmp_path / "model.safetensors")
+    config = {"hidden_size": 24, "num_attention_heads": 3} | section
+    (tmp_path / "config.json").write_text(json.dumps(config))
+    assert [len(each) for each in session.load_checkpoint(tmp_path, {"*": 0}).get().values()] == [12] * 3
+    config["vision_config"] = {"hidden_size": 24, "num_attention_heads": 1}
+    (tmp_path / "config.json").write_text(json.dumps(config))
+    with pytest.raises(ValueError, match=r"visual.*1 heads"):
+        session.load_checkpoint(tmp_path, {"*": 0})
 
 
 def test_eight_bit_floats_are_converted_too(session, tmp_path):

@@ -9,9 +9,11 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from safetensors.numpy import save_file
 
 import oarlock
 from oarlock._codec.values import Serialized
+from tests.support.fleet import status_of
 from tests.support.processes import until
 from tests.transfer.faults import plant
 
@@ -127,3 +129,13 @@ def test_holding_kept_shards_costs_a_worker_no_descriptors():
             counts.append(len(os.listdir(folder)))
         # The thread that received the last shard closes its descriptors after it has reported.
         until(lambda: len(os.listdir(folder)) <= min(counts[:3]))
+
+
+def test_a_checkpoint_is_kept_though_a_plain_load_had_just_brought_its_bytes(tmp_path, gate):
+    save_file({"w": shard(1, 12)}, tmp_path / "model.safetensors")
+    with oarlock.local_fleet(1, 2) as fleet, oarlock.Session(2, hosts=fleet.hosts) as session:
+        session.send(gate.wait)
+        session.load_checkpoint(tmp_path)
+        session.load_checkpoint(tmp_path, keep=True)
+        gate.open()
+        until(lambda: status_of(fleet.hosts[0]).kept_bytes >> 20 == 12, 20)

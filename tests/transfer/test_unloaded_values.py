@@ -58,7 +58,7 @@ PUSHES = {
     ],
 )
 def test_no_step_succeeds_after_a_swap_that_some_workers_skipped(push, layout, swap, ranks):
-    with pytest.raises(oarlock.OarlockError), open_session(3, layout, on_error=lambda _: None) as session:  # noqa: PT012
+    with pytest.raises(oarlock.OarlockError), open_session(3, layout, on_error=lambda _: None) as session:
         model, totals = serving(session), []
         session.send(swap, model, PUSHES[push](session, ranks))
         totals.append(session.call(Model.step, model).get())

@@ -9,7 +9,7 @@ from __future__ import annotations
 import math
 import os
 from array import array
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 import numpy as np
 from msgspec import Struct
@@ -35,7 +35,8 @@ class FileVersion(Struct, frozen=True, array_like=True):
 class TensorSlice(Struct, frozen=True, array_like=True):
     """Some ranges along one axis of a tensor in a file, joined in order and converted to `dtype`."""
 
-    path: str
+    encoded_path: bytes
+    """A name need not be UTF-8, as a string in a message must."""
     offset: int
     stored_dtype: str
     stored_shape: tuple[int, ...]
@@ -43,6 +44,10 @@ class TensorSlice(Struct, frozen=True, array_like=True):
     axis: int = 0
     ranges: tuple[tuple[int, int], ...] | None = None
     """None is the whole tensor."""
+
+    @property
+    def path(self) -> str:
+        return os.fsdecode(self.encoded_path)
 
 
 class SliceReader(LazyArray):
@@ -78,7 +83,7 @@ class SliceReader(LazyArray):
         row, skipped_bytes = divmod(first * self._stored.itemsize, self._row_bytes)
         row_offset = part.offset + row * self._stride_bytes
         found = read_runs(
-            os.fsencode(part.path), bytes_of(items), self._runs, row_offset, self._stride_bytes, skipped_bytes
+            part.encoded_path, bytes_of(items), self._runs, row_offset, self._stride_bytes, skipped_bytes
         )
         if not found or self._version not in (None, FileVersion(*found)):
             raise ValueError(f"{part.path} changed while it was being read")
@@ -95,7 +100,13 @@ class SliceReader(LazyArray):
 
 
 def lazy_arrays(
-    slices: Mapping[str, TensorSlice], versions: Mapping[str, FileVersion]
+    slices: Mapping[str, TensorSlice],
+    versions: Mapping[str, FileVersion],
+    on_progress: Callable[[], object] = bool,
 ) -> dict[str, SliceReader]:
     """A value that arrives as a dict of arrays. `versions` is by path."""
-    return {name: SliceReader(part, versions.get(part.path)) for name, part in slices.items()}
+    arrays = {}
+    for name, part in slices.items():
+        arrays[name] = SliceReader(part, versions.get(part.path))
+        on_progress()
+    return arrays

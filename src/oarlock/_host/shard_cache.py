@@ -124,6 +124,8 @@ class ShardCache:
         self._offered.pop(pipe).release()
 
     def _keep(self, name: str, fd: int) -> None:
+        if name in self._kept and os.path.sameopenfile(self._kept[name].fd, fd):
+            return
         offered = (each for each in self._offered.values() if os.path.sameopenfile(each.fd, fd))
         entry = next(offered, None) or Entry(name, fd)
         if not entry.is_whole or entry.size_bytes > self.capacity_bytes:

@@ -23,6 +23,7 @@ from oarlock._io.frames import MESSAGE, pack, unpack
 from oarlock._os.affinity import confined_to
 from oarlock._os.limits import exhaustion
 from oarlock._os.threads import start_thread
+from oarlock._protocol.shard_cache import KEEP
 from oarlock._protocol.transfer import (
     CHECKSUM_BYTES,
     MAX_MESSAGE_BYTES,
@@ -139,7 +140,7 @@ class Receiver:
                 self._receive(connection, request, staged)
         else:
             sources: list[Source] = (
-                [FileSource(source.slices, shard)]
+                [FileSource(source.slices, shard, connection.keep_alive)]
                 if isinstance(source, FromFiles)
                 else [HostSource(address, shard, self._secret) for address in source.addresses]
             )
@@ -185,10 +186,15 @@ class Receiver:
         shard, watch = request.shard, connection.keep_alive
         with self._cache.find(shard.name, watch) as fd:
             found = None if fd is None else Staged.cached(shard, fd, self._memory)
-            if found and len(found.matching(request.chunks, request.digests, request.threads, watch)) == len(
-                request.chunks
+            if (
+                fd is not None
+                and found
+                and len(found.matching(request.chunks, request.digests, request.threads, watch))
+                == len(request.chunks)
             ):
                 self._stage(shard, lambda: found)
+                if shard.keep:  # The entry may be there only for as long as another push lasts.
+                    self._cache.tell(KEEP, shard.name, fd)
                 connection.arrived += request.chunks
                 return
             if fd is not None:

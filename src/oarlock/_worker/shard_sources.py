@@ -13,7 +13,7 @@ import numpy as np
 
 from oarlock._codec.tensor_slices import TensorSlice, lazy_arrays
 from oarlock._codec.values import Serialized
-from oarlock._io.byte_stream import SLICE_S, ByteStream, OnProgress
+from oarlock._io.byte_stream import SLICE_S, ByteStream, OnProgress, Watch
 from oarlock._io.chunks import narrow, receive_chunks, send_chunks
 from oarlock._io.handshake import Hello, dial
 from oarlock._protocol.shard_cache import BUSY, CHUNK_INDEX, READY, ROUTE, Read, chunk_bounds, chunk_count
@@ -52,11 +52,10 @@ class FileSource:
 
     name = "files"
 
-    def __init__(self, slices: dict[str, TensorSlice], shard: Shard) -> None:
-        self._serialized, self._size_bytes = (
-            Serialized(lazy_arrays(slices, {}), canonical=True),
-            shard.size_bytes,
-        )
+    def __init__(self, slices: dict[str, TensorSlice], shard: Shard, watch: Watch) -> None:
+        """Very many tensors take seconds, so it calls `watch` as it gets on."""
+        self._serialized = Serialized(lazy_arrays(slices, {}, watch), canonical=True, on_progress=watch)
+        self._size_bytes = shard.size_bytes
         self.available = deque(range(chunk_count(shard.size_bytes)))
 
     def open(self, on_slice: OnProgress) -> contextlib.AbstractContextManager[Reader]:

@@ -106,7 +106,7 @@ class Workers:
         with naming_limits():
             from oarlock._controller.transfer import checkpoints, put_and_scatter
 
-            shares = checkpoints.shares_of(path, rule, self._order, dtype)
+            shares = checkpoints.shares_of(path, rule, self._order, dtype, self._queue.streams.pusher.read)
         return put_and_scatter.place(self._queue, self._ranks, shares, keep, progress)
 
     @property

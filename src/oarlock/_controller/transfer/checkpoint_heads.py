@@ -7,6 +7,7 @@ import json
 import re
 from collections.abc import Iterable
 from pathlib import Path
+from typing import Any
 
 from oarlock._codec.tensor_slices import TensorSlice
 
@@ -15,25 +16,38 @@ _HEADS_ALONG = (
     re.compile(r"(?:^|\.)(?:o_proj|attention\.wo)\.weight$"),
 )
 """By axis, the usual names of the tensors that have heads along it."""
+_TOWERS = {"vision_config": re.compile("vision|visual|image"), "audio_config": re.compile("audio|speech")}
+"""A model's other towers have heads of their own. By the section that describes each, its tensors' names."""
 
 
-def head_width(checkpoint: Path) -> int | None:
-    folder = checkpoint if checkpoint.is_dir() else checkpoint.parent
-    # Other programs have a config.json too. Latent attention's heads have several widths.
-    with contextlib.suppress(OSError, ValueError, LookupError, TypeError, AttributeError, ZeroDivisionError):
-        if (path := folder / "config.json").is_file() and "kv_lora_rank" not in (
-            config := json.loads(path.read_bytes())
-        ):
-            return int(config.get("head_dim") or config["hidden_size"] // config["num_attention_heads"])
+def read_config(checkpoint: Path) -> Any:
+    path = (checkpoint if checkpoint.is_dir() else checkpoint.parent) / "config.json"
+    with contextlib.suppress(OSError, ValueError):
+        return json.loads(path.read_bytes()) if path.is_file() else None
     return None
 
 
-def refuse_cut_heads(name: str, parts: Iterable[TensorSlice], width: int) -> None:
+def _widths(config: Any, name: str) -> tuple[int, int] | None:
+    """Of the tower that has this tensor, and of one of its heads."""
+    # Other programs have a config.json too. Latent attention's heads have several widths.
+    with contextlib.suppress(ValueError, LookupError, TypeError, AttributeError, ZeroDivisionError):
+        tower = next((key for key, names in _TOWERS.items() if names.search(name)), None)
+        section = config[tower] if tower else config.get("text_config") or config
+        hidden = int(section["hidden_size"])
+        if "kv_lora_rank" not in section:
+            return hidden, int(section.get("head_dim") or hidden // section["num_attention_heads"])
+    return None
+
+
+def refuse_cut_heads(name: str, parts: Iterable[TensorSlice], config: Any) -> None:
     for part in parts:
         if part.ranges is None or part.axis > 1 or not _HEADS_ALONG[part.axis].search(name):
             return
-        length = part.stored_shape[part.axis]
-        if not length % width and any(edge % width for edges in part.ranges for edge in edges):
+        hidden, width = _widths(config, name) or (0, 0)
+        shape, length = part.stored_shape, part.stored_shape[part.axis]
+        if not width or length % width or (len(shape) == 2 and shape[1 - part.axis] != hidden):
+            return  # The config does not describe this tensor.
+        if any(edge % width for edges in part.ranges for edge in edges):
             raise ValueError(
                 f"by config.json it has {length // width} heads along axis {part.axis}, and the rule cuts"
                 f" one. Use Split({part.axis}, heads=...), with heads={length} if you mean to cut anywhere"

@@ -1,69 +1,111 @@
 """Refuses a checkpoint that a parallel download left with holes, since the format has no checksums.
 
-A good file may have holes too, where its zeros were left out. A name that is a SHA-256 settles the matter.
-Otherwise a long hole is taken for zeros only if it stays out of every tensor that has other values.
+A missing part reads as a long run of zeros, and so do a good file's zero tensors and rows of padding. A name
+that is a SHA-256 settles the matter. Otherwise a run is judged by where it ends, and by whether it was ever
+written: a model's zeros end with a tensor or a row, and a download's parts at round offsets of the file.
 """
 
 from __future__ import annotations
 
-import errno
 import hashlib
 import math
 import os
 import re
-from collections.abc import Iterable, Iterator
-from typing import BinaryIO
+from collections.abc import Collection, Iterator
+from pathlib import Path
 
 from oarlock._codec.tensor_slices import TensorSlice
 from oarlock._codec.tensors import dtype_named
+from oarlock._controller.transfer.safetensors_headers import read_header
+from oarlock._os.extents import next_data, unwritten_ranges
 
 _LONG_BYTES = 1 << 20
-"""The least that download tools fetch as one part. A few rows of padding are shorter."""
-_BLOCK_BYTES = 4096
+"""The least that download tools fetch as one part."""
+_BLOCK_BYTES, _READ_BYTES = 4096, 1 << 16
+_SLACK_BYTES = 16
+"""The values on either side of a run may have some zero bytes of their own."""
 
 
-def refuse_holes(path: str, tensors: Iterable[tuple[str, TensorSlice]]) -> None:
-    """Raises `ValueError` or `OSError`."""
+def refuse_holes(path: str, wanted: Collection[str]) -> None:
+    """`wanted` names the tensors that will be loaded. Raises `ValueError` or `OSError`."""
     with open(path, "rb", buffering=0) as file:
-        if not (holes := list(_extents(file, 0, os.fstat(file.fileno()).st_size, os.SEEK_HOLE))):
-            return
+        runs = list(_zero_runs(fd := file.fileno()))
         if re.fullmatch("[0-9a-f]{64}", digest := os.path.basename(os.path.realpath(path))):
+            is_suspect = runs or unwritten_ranges(fd)
             file.seek(0)
-            if hashlib.file_digest(file, "sha256").hexdigest() != digest:
+            if is_suspect and hashlib.file_digest(file, "sha256").hexdigest() != digest:
                 raise ValueError(f"{path} has holes, and its SHA-256 is not its name: download it again")
             return
-        holes = [(start, stop) for start, stop in holes if stop - start >= _LONG_BYTES]
-        for name, tensor in tensors if holes else ():
-            first = tensor.offset
-            last = first + math.prod(tensor.stored_shape) * dtype_named(tensor.stored_dtype).itemsize
-            missing_bytes = sum(max(min(stop, last) - max(start, first), 0) for start, stop in holes)
-            if missing_bytes >= _BLOCK_BYTES and not _is_zeros(file, first, last):
-                raise ValueError(
-                    f"{path} has a hole where {missing_bytes} bytes of {name!r} should be, as an unfinished"
-                    " download does: download it again. If they are meant to be zeros, copy it with"
-                    " `cp --sparse=never`, or link to it under a name that is its SHA-256"
-                )
+        if not runs:
+            return
+        unwritten = unwritten_ranges(fd)
+    spans = {name: (each.whole, _span(each.whole)) for name, each in read_header(Path(path)).items()}
+    for run in runs:
+        reached = {name: tensor for name, (tensor, span) in spans.items() if _overlap_bytes(run, span)}
+        is_written = sum(_overlap_bytes(run, each) for each in unwritten) < _LONG_BYTES // 2
+        if (name := next((name for name in reached if name in wanted), None)) and _is_missing_part(
+            run, reached.values(), is_written
+        ):
+            raise ValueError(
+                f"{path} has a hole of {run[1] - run[0]} bytes that reaches into {name!r}, as an unfinished"
+                " download does: download it again. If they are meant to be zeros, move the file to a name"
+                " that is its SHA-256, and link to that"
+            )
 
 
-def _extents(file: BinaryIO, start: int, stop: int, kind: int) -> Iterator[tuple[int, int]]:
-    """The holes in a range, or the data. A file system that cannot tell has no holes."""
-
-    def seek(offset: int, whence: int) -> int:
-        try:
-            return min(os.lseek(file.fileno(), offset, whence), stop)
-        except OSError as error:
-            if error.errno not in (errno.ENXIO, errno.EINVAL):
-                raise
-            return stop
-
-    other = os.SEEK_DATA if kind == os.SEEK_HOLE else os.SEEK_HOLE
-    while (first := seek(start, kind)) < stop and (start := seek(first, other)) > first:
-        yield first, start
+def _is_missing_part(run: tuple[int, int], tensors: Collection[TensorSlice], is_written: bool) -> bool:
+    cuts = [
+        (edge, tensor)
+        for edge in (run[0], run[1] - _SLACK_BYTES)
+        for tensor in tensors
+        if tensor.offset + _BLOCK_BYTES < edge < _span(tensor)[1] - _BLOCK_BYTES
+    ]
+    ends_with_rows = all(_is_between_rows(*cut) for cut in cuts)
+    if is_written:
+        return not ends_with_rows and all(_is_near_multiple(edge, _LONG_BYTES) for edge, _ in cuts)
+    return not ends_with_rows or any(_is_near_multiple(edge, _BLOCK_BYTES) for edge, _ in cuts)
 
 
-def _is_zeros(file: BinaryIO, start: int, stop: int) -> bool:
-    return not any(
-        os.pread(file.fileno(), min(_LONG_BYTES, last - at), at).strip(b"\0")
-        for first, last in _extents(file, start, stop, os.SEEK_DATA)
-        for at in range(first, last, _LONG_BYTES)
-    )
+def _is_between_rows(edge: int, tensor: TensorSlice) -> bool:
+    """Any edge is near the end of a short row, so that says nothing."""
+    row_bytes = tensor.stored_shape[-1] * dtype_named(tensor.stored_dtype).itemsize
+    return row_bytes >= 16 * _SLACK_BYTES and _is_near_multiple(edge - tensor.offset, row_bytes)
+
+
+def _is_near_multiple(offset: int, unit_bytes: int) -> bool:
+    return -offset % unit_bytes <= _SLACK_BYTES
+
+
+def _span(tensor: TensorSlice) -> tuple[int, int]:
+    size_bytes = math.prod(tensor.stored_shape) * dtype_named(tensor.stored_dtype).itemsize
+    return tensor.offset, tensor.offset + size_bytes
+
+
+def _overlap_bytes(one: tuple[int, int], other: tuple[int, int]) -> int:
+    return max(min(one[1], other[1]) - max(one[0], other[0]), 0)
+
+
+def _zero_runs(fd: int) -> Iterator[tuple[int, int]]:
+    """The long ones. Where there are none, this reads only a few bytes of each mebibyte."""
+    stop = 0
+    for probe in range(_LONG_BYTES, os.fstat(fd).st_size + 1, _LONG_BYTES):
+        if probe > stop and not any(os.pread(fd, _SLACK_BYTES, probe - _SLACK_BYTES)):
+            start, stop = _start_of_zeros(fd, probe), _end_of_zeros(fd, probe)
+            if stop - start >= _LONG_BYTES:
+                yield start, stop
+
+
+def _start_of_zeros(fd: int, at: int) -> int:
+    while at > 0:
+        at -= (size_bytes := min(at, _READ_BYTES))
+        if kept := os.pread(fd, size_bytes, at).rstrip(b"\0"):
+            return at + len(kept)
+    return 0
+
+
+def _end_of_zeros(fd: int, at: int) -> int:
+    while data := os.pread(fd, _READ_BYTES, at := next_data(fd, at)):
+        at += len(data)
+        if data != bytes(len(data)):
+            return at - len(data.lstrip(b"\0"))
+    return at

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import operator
 import os
 from collections import defaultdict
 from functools import partial
@@ -12,10 +13,11 @@ from msgspec.structs import replace
 
 from oarlock._codec.tensor_slices import TensorSlice
 from oarlock._controller.transfer.checkpoint_files import find_tensors
-from oarlock._controller.transfer.checkpoint_heads import head_width, refuse_cut_heads
+from oarlock._controller.transfer.checkpoint_heads import read_config, refuse_cut_heads
 from oarlock._controller.transfer.checkpoint_holes import refuse_holes
 from oarlock._controller.transfer.checkpoint_rules import Rule as Rule
 from oarlock._controller.transfer.checkpoint_rules import Split, apply_rule, float_dtype_name, ranges_of
+from oarlock._controller.transfer.file_reads import Read
 from oarlock._controller.transfer.put_and_scatter import Share
 from oarlock._controller.transfer.safetensors_headers import StoredTensor
 from oarlock._controller.transfer.shard_names import CheckpointShare
@@ -43,26 +45,30 @@ def _tensors_of(path: str | os.PathLike[str]) -> dict[str, StoredTensor]:
 
 
 def shares_of(
-    path: str | os.PathLike[str], rule: Rule | None, order: list[int], dtype: Any = None
+    path: str | os.PathLike[str],
+    rule: Rule | None,
+    order: list[int],
+    dtype: Any = None,
+    read: Read = operator.call,
 ) -> list[Share]:
-    """Reads little but the headers. Raises `ValueError`, `TypeError`, `OSError` or `ResourceExhausted`."""
-    dtype, tensors = float_dtype_name(dtype), _tensors_of(path)
+    """Touches files only in `read`. Raises `ValueError`, `TypeError`, `OSError` or `ResourceExhausted`."""
+    dtype, tensors = float_dtype_name(dtype), read(partial(_tensors_of, path))
     slices: dict[int, dict[str, TensorSlice]] = {rank: {} for rank in order}
-    width, by_file = head_width(Path(path)), defaultdict(list)
+    config, by_file = read(partial(read_config, Path(path))), defaultdict(set)
     for name, split in apply_rule({} if rule is None else rule, tensors).items():
         whole = tensors[name].whole
         try:
             divided = _divide(_converted(whole, split, dtype), split, order)
-            if width and not split.heads:
-                refuse_cut_heads(name, divided.values(), width)
+            if config and not split.heads:
+                refuse_cut_heads(name, divided.values(), config)
         except ValueError as error:
             raise ValueError(f"cannot load {name!r} of shape {whole.stored_shape}: {error}") from None
         for rank, part in divided.items():
             slices[rank][name] = part
-        by_file[whole.path].append((name, whole))
+        by_file[whole.path].add(name)
     with naming_limits(f"the process that reads {path}"):
         for file, wanted in by_file.items():
-            refuse_holes(file, wanted)
+            read(partial(refuse_holes, file, wanted))
     # Workers that get the same slices have one share, which crosses to each host once.
     owners = defaultdict(list)
     for rank, parts in slices.items():

@@ -16,12 +16,13 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterable
 from functools import partial
-from typing import Any
+from typing import Any, TypeVar
 
 from oarlock._codec.values import Serialized
 from oarlock._controller.generation import Generation
 from oarlock._controller.transfer import routes, shard_names
 from oarlock._controller.transfer.connection_budget import ConnectionPool
+from oarlock._controller.transfer.file_reads import FileReads
 from oarlock._controller.transfer.holders import HolderSearch
 from oarlock._controller.transfer.jobs import Batch, Job, Jobs
 from oarlock._controller.transfer.routes import Holder, Round, Send, Target, Value
@@ -48,6 +49,7 @@ from oarlock._protocol.transfer import (
 Progress = Callable[[int, int], object]
 """Gets the bytes that have reached workers, and the total."""
 
+_T = TypeVar("_T")
 _THREADS = 1024
 _MOST_REQUESTS = 64
 """Open at once, of those for which the controller only waits."""
@@ -85,7 +87,7 @@ class Pusher:
         self.generation = generation
         self.threads, self.connections = Pool(_THREADS, "oarlock-push"), ConnectionPool(generation)
         self.holders, self.is_far = HolderSearch(generation), routes.is_far(generation.spec)
-        self.transfers = itertools.count(1)
+        self.file_reads, self.transfers = FileReads(), itertools.count(1)
         self.usable_cores = usable_cores()
         self.serving = Serving(lambda: sum(generation.health.issued()), (m.pid for m in generation.members))
         if not self.is_far:
@@ -107,6 +109,11 @@ class Pusher:
             finally:
                 _this_thread.pushing = outer
 
+    def read(self, job: Callable[[], _T]) -> _T:
+        """Runs a job that reads files. Raises `SessionEnded` even if those have stalled."""
+        self.generation.refuse_if_forked()
+        return self.file_reads.run(self.generation.check, job)
+
     @staticmethod
     def is_pushing() -> bool:
         """Whether this thread is in a push, for any session, and so may hold a lock that `close` needs."""
@@ -115,6 +122,7 @@ class Pusher:
     def close(self) -> None:
         """The generation must have ended, so that pushes under way stop."""
         self.threads.shutdown()
+        self.file_reads.close()
         self.connections.close()
 
 
@@ -136,6 +144,11 @@ class _Push:
             self._issued = issued
             serving.note()
         return max(cores // _SHARE_WHILE_SERVING if serving.anywhere(self._is_long) else cores, 2)
+
+    def _read(self, value: Serialized, job: Callable[[], _T]) -> _T:
+        """Runs a job that reads the value. One that reads the caller's arrays must never be left behind."""
+        is_in_files = isinstance(value, CheckpointShare)
+        return self._pusher.file_reads.run(self._jobs.check, job) if is_in_files else job()
 
     def deliver(self, transfer: int, values: list[tuple[Serialized, list[int]]], keep: bool) -> None:
         self._total_bytes = sum(value.size_bytes * len(ranks) for value, ranks in values)
@@ -174,6 +187,7 @@ class _Push:
         digests = shard_names.digests_of(
             [value.serialized for value in to_name],
             lambda jobs: self._jobs.run(Batch(jobs, threads, most_threads=self._cores)),
+            self._read,
         )
         by_name: dict[str, Value] = {}
         for value, each in zip(to_name, digests, strict=True):
@@ -295,7 +309,8 @@ class _Push:
                     core_sets.append(cores)
 
         serialized = target.value.serialized
-        pieces = serialized.pieces(*chunk_bounds(serialized.size_bytes, run[0], len(run)))
+        bounds = chunk_bounds(serialized.size_bytes, run[0], len(run))
+        pieces = self._read(serialized, partial(serialized.pieces, *bounds))
         return self._start(target, target.request(FromController(cores), run), pieces, hear)
 
     def _start(

@@ -93,7 +93,7 @@ def read_header(path: Path) -> dict[str, StoredTensor]:
     with parsing(path, "a safetensors file") as file:
         version = FileVersion.of(os.fstat(file.fileno()))
         entries, data_start = _read_entries(file, version.size_bytes), file.tell()
-    tensors, absolute = {}, str(path.absolute())
+    tensors, absolute = {}, os.fsencode(path.absolute())
     for name, entry in entries.items():
         if entry.dtype in _PACKED_DTYPES:
             raise ValueError(f"{name!r} in {path} has the dtype {entry.dtype}, which NumPy cannot hold")

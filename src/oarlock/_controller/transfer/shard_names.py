@@ -20,6 +20,8 @@ _FEW_PIECES = 64
 
 Run = Callable[[list[Callable[[], None]]], object]
 """Runs jobs, on any threads."""
+Read = Callable[[Serialized, Callable[[], None]], None]
+"""Runs a job that reads that value."""
 
 
 class CheckpointShare(Serialized):
@@ -30,7 +32,7 @@ class CheckpointShare(Serialized):
         self.slices = slices
 
 
-def digests_of(values: Sequence[Serialized], run: Run) -> list[list[bytes]]:
+def digests_of(values: Sequence[Serialized], run: Run, read: Read) -> list[list[bytes]]:
     """The digest of each chunk of each value. Raises what reading them does."""
     digests = [[b""] * chunk_count(value.size_bytes) for value in values]
 
@@ -41,7 +43,7 @@ def digests_of(values: Sequence[Serialized], run: Run) -> list[list[bytes]]:
 
     runs = [(i, at, chunks) for at, v in enumerate(values) for i, chunks in _runs(v)]
     # Across values first: slices of one checkpoint then read the same part of its files at the same time.
-    run([partial(hash_run, *each) for each in sorted(runs)])
+    run([partial(read, values[at], partial(hash_run, i, at, chunks)) for i, at, chunks in sorted(runs)])
     return digests
 
 

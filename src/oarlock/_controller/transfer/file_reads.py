@@ -1,0 +1,58 @@
+"""Runs the controller's reads of a checkpoint on threads that it can leave behind.
+
+A file server that has stalled holds a thread for as long as it likes. Errors, `close` and `restart` must not
+wait for that. A job here touches only files and its own memory, so nobody need wait for its end.
+"""
+
+from __future__ import annotations
+
+import time
+from collections.abc import Callable
+from typing import Protocol, TypeVar
+
+from oarlock._io.byte_stream import SLICE_S, Watch
+from oarlock._io.task_group import TaskGroup
+from oarlock._os.thread_pool import Pool
+
+_T = TypeVar("_T")
+_THREADS = 1024
+_PATIENCE_S = 0.5
+
+
+class Read(Protocol):
+    def __call__(self, job: Callable[[], _T], /) -> _T:
+        """Gives what the job returns, or raises what it does."""
+
+
+class FileReads:
+    def __init__(self) -> None:
+        self._threads = Pool(_THREADS, "oarlock-read")
+        self._unfinished: set[object] = set()
+
+    def run(self, watch: Watch, job: Callable[[], _T]) -> _T:
+        """Leaves the job behind if `watch` raises, which it must do from before `close`."""
+        group, results = TaskGroup(self._threads), list[_T]()
+
+        def work(_: int) -> None:
+            self._unfinished.add(group)
+            try:
+                watch()
+                results.append(job())
+            finally:
+                self._unfinished.remove(group)
+
+        watch()
+        try:
+            group.start(work, 1)
+        except RuntimeError:  # It was closed meanwhile.
+            watch()
+            raise
+        while not group.wait(SLICE_S):
+            watch()
+        return results.pop()
+
+    def close(self) -> None:
+        expiry_s = time.monotonic() + _PATIENCE_S
+        while self._unfinished and time.monotonic() < expiry_s:
+            time.sleep(SLICE_S / 10)
+        self._threads.shutdown(wait=not self._unfinished)
