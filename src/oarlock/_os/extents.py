@@ -9,20 +9,22 @@ import os
 import struct
 from collections.abc import Iterator
 
-_SEEK_DATA, _SEEK_HOLE = 3, 4
+from oarlock._os.linux import SEEK_DATA, SEEK_HOLE
+
+
 _FS_IOC_FIEMAP, _FIEMAP_FLAG_SYNC, _FIEMAP_EXTENT_UNWRITTEN = 0xC020660B, 1, 0x800
 _REQUEST, _EXTENT, _EXTENTS_A_CALL = struct.Struct("=QQIII4x"), struct.Struct("=Q8xQ16xI12x"), 256
 
 
 def next_data(fd: int, offset: int) -> int:
     """Passes over a hole, at most to the end of the file. It moves the file's position."""
-    return _seek(fd, offset, _SEEK_DATA, offset)
+    return _seek(fd, offset, SEEK_DATA, offset)
 
 
 def unwritten_ranges(fd: int) -> list[tuple[int, int]]:
     """Holes, and space that was only allocated. They may overlap. It moves the file's position."""
     size_bytes, stop, ranges = os.fstat(fd).st_size, 0, []
-    while (start := _seek(fd, stop, _SEEK_HOLE, size_bytes)) < (stop := next_data(fd, start)):
+    while (start := _seek(fd, stop, SEEK_HOLE, size_bytes)) < (stop := next_data(fd, start)):
         ranges.append((start, stop))
     with contextlib.suppress(OSError):
         ranges += _only_allocated(fd, size_bytes)

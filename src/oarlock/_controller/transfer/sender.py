@@ -19,6 +19,7 @@ from oarlock._io.chunks import narrow, send_chunks
 from oarlock._io.frames import CHUNK, pack, unpack
 from oarlock._io.handshake import Hello, split_address
 from oarlock._os.affinity import confined_to
+from oarlock._os.linux import F_SETPIPE_SZ
 from oarlock._protocol.shard_cache import chunk_bounds
 from oarlock._protocol.transfer import (
     ARRIVED,
@@ -38,7 +39,7 @@ def _size_pipe(stream: ByteStream, size_bytes: int) -> None:
     """A user's pipes share a quota, so this one is wide only while in use. A refusal costs only speed."""
     if stream.read_fd != stream.write_fd:
         with contextlib.suppress(OSError):
-            fcntl.fcntl(stream.write_fd, fcntl.F_SETPIPE_SZ, size_bytes)
+            fcntl.fcntl(stream.write_fd, F_SETPIPE_SZ, size_bytes)
 
 
 def _is_name(address: str) -> bool:
