@@ -1,5 +1,6 @@
 """A load that is slow, or whose disk has stalled, neither ends a session nor holds up its end."""
 
+import ctypes
 import os
 import signal
 import threading
@@ -14,8 +15,11 @@ import oarlock
 from oarlock._codec.tensor_slices import SliceReader
 from oarlock._controller.transfer import checkpoints
 from oarlock._protocol.timing import LINK_SILENCE_S
+from oarlock._worker.receiver import Receiver
+from oarlock._worker.staging import Staged
 from tests.support.processes import until
-from tests.support.sessions import raises_within, works
+from tests.support.proxy import proxied_session
+from tests.support.sessions import PROMISE_S, open_session, raises_within, works
 
 
 @pytest.fixture
@@ -48,6 +52,7 @@ def test_a_stalled_disk_delays_no_error_restart_or_close(checkpoint, monkeypatch
             threads.append(threading.current_thread())
             stalled.set()
             recovered.wait(30)
+            recovered.set()
         return read(*arguments)
 
     def lack_the_files():
@@ -75,3 +80,49 @@ def test_a_stalled_disk_delays_no_error_restart_or_close(checkpoint, monkeypatch
         finally:
             recovered.set()
     until(lambda: not any(thread.is_alive() for thread in threads))
+
+
+def keep_the_gil_in_steps(step_s, until_path, most_s):
+    """Each step is too short to count as a held GIL."""
+    expiry_s, sleep = time.monotonic() + most_s, ctypes.PyDLL(None).usleep
+    while time.monotonic() < expiry_s and not until_path.exists():
+        for _ in range(int(1 / step_s) + 1):
+            sleep(int(step_s * 1e6))
+
+
+def lose_the_gil_before_staging(times):
+    """As at each system call, unless the thread happens to be back before another has woken."""
+    empty = Staged.empty
+    Staged.empty = lambda *arguments: [time.sleep(0.01) for _ in range(times)] and empty(*arguments)
+
+
+@pytest.mark.parametrize("layout", ["auto", "hosts"])
+def test_steps_that_keep_the_gil_only_slow_a_push_down(layout, tmp_path):
+    with open_session(2, layout) as session:
+        session.send(lose_the_gil_before_staging, 20)
+        session.send(keep_the_gil_in_steps, 0.45, done := tmp_path / "done", 2 * LINK_SILENCE_S)
+        pushed = session.scatter([np.full(1 << 20, rank) for rank in range(2)], keep=True)
+        done.touch()
+        assert session.call(np.sum, pushed).gather() == [0, 1 << 20]
+
+
+@pytest.mark.parametrize("direction", ["in", "out"])
+def test_such_steps_do_not_hide_a_silent_link(tmp_path, direction):
+    with pytest.raises(oarlock.LinkFailed, match="push"), proxied_session() as (session, proxy):
+        first_push = proxy.connections
+        session.put(value := np.ones(1 << 20))  # The next push finds its connections open.
+        session.send(keep_the_gil_in_steps, 0.05, tmp_path / "never", 60)
+        proxy.filter = lambda piece, way, number: b"" if way == direction and number >= first_push else piece
+        with raises_within(PROMISE_S, oarlock.LinkFailed) as caught:
+            session.put(value)
+        raise caught.value
+
+
+def test_a_receiver_that_is_stuck_is_still_found():
+    def block_for_ever():
+        Receiver._fetch = lambda *_: threading.Event().wait()
+
+    with oarlock.Session(1) as session:
+        session.call(block_for_ever).get()
+        with raises_within(PROMISE_S, oarlock.LinkFailed):
+            session.put(np.ones(1 << 20))

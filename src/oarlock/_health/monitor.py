@@ -195,7 +195,9 @@ class Monitor:
             self._ends_at = max(self._ends_at, min(each.deadline for each, _ in owed))
             self._run_until = min(heard_at + SILENCE_S, fence_at(self._beat_sent_after), self._ends_at)
             self._suspect = self._explain(first) if first.deadline < now + END_S - SUSPECT_S else None
-            self._gil_holders = frozenset(vertex.rank for vertex in self.graph.streams[0] if vertex.holds_gil)
+            self._gil_holders = frozenset(
+                v.rank for v in self.graph.streams[0] if v.holds_gil or v.starves_a_push
+            )
 
     def _worker_heartbeats(self) -> Iterator[tuple[Obligation, RunningClock]]:
         for host in self._hosts.values():

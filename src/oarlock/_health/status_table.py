@@ -49,7 +49,9 @@ _STORE_SINCE_NS, _STORE_LOOKED_NS, _STORE_BEATS = range(42, 45)
 """Of the process: the `Silence` of its oldest request to the store. The first is zero if there is none."""
 ASIDE_MOVED_NS, HAS_ASIDE, IN_COLLECTIVE = range(45, 48)
 """The first two are about messages of threads that the command does not wait for."""
-_PAIRS = 48
+PUSH_IS_STARVED = 48
+"""Of the process: `WorkerReport.starves_a_push`."""
+_PAIRS = 56
 
 _HEAD_BYTES, _CAUSE_BYTES = 256, 1 << 16
 _CAUSE, _SUSPECT, _WAITS = decoder_for(Cause), decoder_for(Cause | None), decoder_for(list[Wait])
@@ -234,7 +236,9 @@ class StatusTable:
         for index, row in enumerate(self.rows):
             if not (beat_ns := row.words[BEAT_NS]):
                 continue
-            report = WorkerReport(row.rank, beat_ns, row.words[PYTHON_BEAT_NS], [])
+            report = WorkerReport(
+                row.rank, beat_ns, row.words[PYTHON_BEAT_NS], [], bool(row.words[PUSH_IS_STARVED])
+            )
             used = row.words[STREAMS] | 1
             for stream in (stream for stream in range(used.bit_length()) if used >> stream & 1):
                 # `done` is read before the counts: a collective that they lack was then really skipped. It

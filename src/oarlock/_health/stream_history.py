@@ -31,7 +31,7 @@ class StreamHistory:
         self.heard_at = self.moved_at = clock.heard_at
         self.aside_moved_at = -math.inf
         """When a message last moved that the running command does not wait for."""
-        self.holds_gil = False
+        self.holds_gil = self.starves_a_push = False
         self.held_since = math.inf
         """Since when its waits have been unable to end: the GIL is taken, or a waiting thread is stuck."""
         self.seen_held_at = -math.inf
@@ -54,6 +54,7 @@ class StreamHistory:
         """`excused` says that none of the time since the last report counts against it."""
         old, before, clock = self.report, self.heard_at, self.clock
         self.report, self.heard_at, self.holds_gil = report, clock.heard_at, worker.holds_gil
+        self.starves_a_push = worker.starves_a_push
         self.waits = [DatedWait(wait, clock.to_monitor(wait.since_ns)) for wait in report.waits]
         looks_ns = (wait.looked_ns for wait in report.waits if wait.looked_ns and not wait.for_keys)
         ran_ns = min([worker.python_beat_ns, *looks_ns])

@@ -7,6 +7,7 @@ enough to raise it.
 from __future__ import annotations
 
 import contextlib
+import math
 import os
 import select
 import socket
@@ -17,7 +18,7 @@ import msgspec
 from oarlock import _native
 from oarlock._health.causes import relay_lost
 from oarlock._health.lease import LeaseHolder, explain_hangup
-from oarlock._health.status_table import BEAT_NS, EXIT_AT_NS, PYTHON_BEAT_NS, StatusTable
+from oarlock._health.status_table import BEAT_NS, EXIT_AT_NS, PUSH_IS_STARVED, PYTHON_BEAT_NS, StatusTable
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.frames import FrameDecoder, unpack
 from oarlock._io.handshake import Hello
@@ -29,6 +30,8 @@ from oarlock._protocol.timing import PING_S, now_ns, now_s
 from oarlock.errors import Cause, ChannelError, OutOfResources, ResourceExhausted
 
 _PYTHON_BEAT_S = 0.5
+_SCARCE_GIL_S = 0.02
+"""A beat that is this late has waited for a call that keeps the GIL."""
 _VERDICT_BYTES = 1 << 16
 
 
@@ -41,6 +44,8 @@ class WorkerHealth:
         self._words = table.row(rank, 0).words
         self._holder = LeaseHolder(spec, now_s(), hears_store=False)
         self.cause: Cause | None = None
+        self.pushes_in_hand: dict[object, float] = {}
+        """For each push that does not wait for its link: since when this worker has not answered it."""
 
     def start_heartbeats(self) -> None:
         native = self._words[BEAT_NS:], self.table.head[EXIT_AT_NS:], int(PING_S * 1000)
@@ -65,12 +70,21 @@ class WorkerHealth:
         poller.register(self._verdict_fd, select.POLLIN)
         poller.register(self._relay.fd, select.POLLHUP)
         while True:
+            late_s = (now_ns() - self._words[PYTHON_BEAT_NS]) / 1e9 - _PYTHON_BEAT_S
+            self._words[PUSH_IS_STARVED] = late_s > _SCARCE_GIL_S and self._owes_a_push_an_answer()
             self._words[PYTHON_BEAT_NS] = now_ns()
             for fd, _ in poller.poll(_PYTHON_BEAT_S * 1000):
                 poller.unregister(fd)
                 self._peek_at_verdict()
                 if fd == self._relay.fd:
                     self._end(explain_hangup(self.table.lease(), relay_lost(self.table.node), now_s()))
+
+    def _owes_a_push_an_answer(self) -> bool:
+        with contextlib.suppress(MemoryError):
+            return (
+                min(self.pushes_in_hand.copy().values(), default=math.inf) < time.monotonic() - _PYTHON_BEAT_S
+            )
+        return False
 
     def _peek_at_verdict(self) -> None:
         """A host's workers share the connection, so each only peeks. The bytes outlast the store."""

@@ -150,6 +150,8 @@ class WorkerReport(Struct, array_like=True):
     """When a thread that needs the GIL last ran."""
     streams: list[StreamReport]
     """Those that it has used."""
+    starves_a_push: bool = False
+    """A push waits for this worker, whose threads get the GIL only between calls that keep it."""
 
     @property
     def holds_gil(self) -> bool:
@@ -236,7 +238,7 @@ class Lease(Struct, tag=True, frozen=True):
     is_silent: bool = False
     """Whether some host or worker has been silent for `SUSPECT_S`."""
     gil_holders: frozenset[int] = frozenset()
-    """The ranks that cannot run Python just now."""
+    """The ranks that cannot run Python just now, or too seldom to answer a push."""
 
     @property
     def heard_at(self) -> float:

@@ -11,6 +11,7 @@ import errno
 import os
 import select
 import socket
+import time
 
 from oarlock._collectives.links import Links
 from oarlock._health.stream_health import StreamHealth
@@ -37,12 +38,14 @@ class Inbox:
         self._refill()
 
     def run(self) -> None:
-        poller = select.poll()
+        poller, in_hand = select.poll(), self._health.worker.pushes_in_hand
         poller.register(self._inbox.fd, select.POLLIN)
         with contextlib.suppress(SessionEnded):
             try:
                 while poller.poll():
+                    in_hand[self] = time.monotonic()  # It may be a push's.
                     self._accept()
+                    del in_hand[self]
                     self._refill()
             except SessionEnded:
                 raise

@@ -48,8 +48,8 @@ _REPORT_S = _LINGER_S = 0.1
 class _Connection:
     """The worker's end of one transfer connection."""
 
-    def __init__(self, stream: ByteStream, check: Watch) -> None:
-        self.stream, self.check = stream, check
+    def __init__(self, stream: ByteStream, health: StreamHealth) -> None:
+        self.stream, self._check, self._in_hand = stream, health.check, health.worker.pushes_in_hand
         self.arrived: deque[int] = deque()
         """Verified chunks that the controller has not been told of."""
         self._reported_at_s = 0.0
@@ -58,12 +58,24 @@ class _Connection:
     def next_fetch(self) -> ShardRequest:
         idle = select.poll()
         idle.register(self.stream.read_fd, select.POLLIN)
+        self.await_link()
         idle.poll()
+        self._in_hand[self.stream] = time.monotonic()
         request: ShardRequest = unpack(
-            read_frame(Inbound(self.stream, limit_bytes=MAX_MESSAGE_BYTES), self.check), SHARD_REQUEST
+            self.read(Inbound(self.stream, limit_bytes=MAX_MESSAGE_BYTES)), SHARD_REQUEST
         )
         self._reported_at_s = time.monotonic()
         return request
+
+    def await_link(self) -> None:
+        """From now on, silence is the link's doing."""
+        self._in_hand.pop(self.stream, None)
+        self._check()
+
+    def read(self, frame: Inbound) -> memoryview:
+        payload = read_frame(frame, self.await_link)
+        self._in_hand.setdefault(self.stream, time.monotonic())
+        return payload
 
     def report(self, final: bool = False, failed: Sequence[str] = (), busy: Sequence[str] = ()) -> None:
         chunks = [self.arrived.popleft() for _ in range(len(self.arrived))]
@@ -72,14 +84,17 @@ class _Connection:
             MESSAGE,
             0,
             msgspec.msgpack.encode(Arrived(chunks, final, [*failed], [*busy])),
-            self.check,
+            self.await_link,
         )
-        self._reported_at_s = time.monotonic()
+        self._in_hand[self.stream] = self._reported_at_s = time.monotonic()
 
     def keep_alive(self, moved: bool = True) -> None:
         """Reports now and then, so that slow is not taken for silent. Raises if the push was given up."""
-        self.check()
-        if moved and time.monotonic() > self._reported_at_s + _REPORT_S:
+        if not moved:
+            return self.await_link()
+        self._check()
+        self._in_hand.setdefault(self.stream, now_s := time.monotonic())
+        if now_s > self._reported_at_s + _REPORT_S:
             self.report()
 
 
@@ -102,6 +117,7 @@ class Receiver:
             self._staged.pop(transfer, None)
 
     def accept(self, stream: ByteStream) -> None:
+        self._health.worker.pushes_in_hand[stream] = time.monotonic()
         try:
             start_thread("oarlock-transfer", self._serve, stream)
         except ResourceExhausted as error:
@@ -110,6 +126,7 @@ class Receiver:
     def refuse(self, stream: ByteStream, error: Exception) -> None:
         """Tells the controller what has run out, which fails only that push, and closes the connection."""
         health = self._health
+        health.worker.pushes_in_hand.pop(stream, None)
         text = f"{health.spec.name(health.rank)} has no room for a push: {exhaustion(error, 'it') or error}"
         with contextlib.closing(stream), contextlib.suppress(ChannelError):
             send_chunks(stream, [pack(Arrived([], True, exhausted=text))], lambda _: health.check())
@@ -120,7 +137,7 @@ class Receiver:
     def _serve(self, stream: ByteStream) -> None:
         with contextlib.suppress(SessionEnded), contextlib.closing(stream):
             try:
-                connection = _Connection(stream, self._health.check)
+                connection = _Connection(stream, self._health)
                 while True:
                     self._fetch(connection, connection.next_fetch())
             except CorruptFrame as error:
@@ -129,6 +146,8 @@ class Receiver:
                 pass  # The controller has given the push up or will report the link: only it knows which.
             except (MemoryError, OSError, ResourceExhausted) as error:
                 self.refuse(stream, error)
+            finally:
+                self._health.worker.pushes_in_hand.pop(stream, None)
 
     def _fetch(self, connection: _Connection, request: ShardRequest) -> None:
         shard, source = request.shard, request.source
@@ -166,11 +185,14 @@ class Receiver:
         stream, watch = connection.stream, connection.keep_alive
         if request.shard.name:
             claimed = [index for index in request.chunks if staged.await_claim(index, watch)]
-            into = [staged.writable(i) if i in claimed else staged.scratch(i) for i in request.chunks]
+            if claimed == request.chunks:
+                into = [staged.writable(claimed[0], len(claimed))]
+            else:
+                into = [staged.writable(i) if i in claimed else staged.scratch(i) for i in request.chunks]
         else:
             into = [staged.writable(request.chunks[0], len(request.chunks))]
         summed = receive_chunks(stream, into, watch)
-        expected = read_frame(Inbound(stream, memoryview(bytearray(CHECKSUM_BYTES)), 0), connection.check)
+        expected = connection.read(Inbound(stream, memoryview(bytearray(CHECKSUM_BYTES)), 0))
         if summed != int.from_bytes(expected, "little"):
             raise CorruptFrame("a chunk fails its checksum")
         chunks = (
