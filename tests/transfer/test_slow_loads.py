@@ -99,8 +99,8 @@ def lose_the_gil_before_staging(times):
 @pytest.mark.parametrize("layout", ["auto", "hosts"])
 def test_steps_that_keep_the_gil_only_slow_a_push_down(layout, tmp_path):
     with open_session(2, layout) as session:
-        session.send(lose_the_gil_before_staging, 20)
-        session.send(keep_the_gil_in_steps, 0.45, done := tmp_path / "done", 2 * LINK_SILENCE_S)
+        session.send(lose_the_gil_before_staging, 50)
+        session.send(keep_the_gil_in_steps, 0.2, done := tmp_path / "done", 2 * LINK_SILENCE_S)
         pushed = session.scatter([np.full(1 << 20, rank) for rank in range(2)], keep=True)
         done.touch()
         assert session.call(np.sum, pushed).gather() == [0, 1 << 20]

@@ -102,7 +102,7 @@ def secure(network: ByteStream, folder: str, *, listening: bool, is_bulk: bool =
             addresses = ends(network)
             near, far = socket_pair()
             with contextlib.closing(near), contextlib.closing(far):
-                tunnel.hand_over(bytes([listening]) + os.fsencode(folder), [network.read_fd, far.read_fd])
+                tunnel.hand_over(_request(folder, listening), [network.read_fd, far.read_fd])
                 stream = Tunnelled([near.fds.pop()])
     except OSError as error:
         if not is_from_system(error):
@@ -111,6 +111,13 @@ def secure(network: ByteStream, folder: str, *, listening: bool, is_bulk: bool =
         raise exhaustion(error) or problem from None
     stream.ends = addresses
     return stream
+
+
+def _request(folder: str, listening: bool) -> bytes:
+    """A new tunnel cannot know the last good certificate and key, so its owner passes them on."""
+    from oarlock._io.tls_tunnel import good_pairs
+
+    return bytes([listening]) + os.fsencode(folder) + b"\0" + good_pairs.get(folder, b"")
 
 
 class _Tunnel:
@@ -140,6 +147,8 @@ class _Tunnel:
 
     def start(self, stay: bool = False) -> ByteStream:
         self._close()
+        with contextlib.suppress(Refused, ResourceExhausted):  # Or a renewal could fall back on a stale pair.
+            check_files()
         self._children = [pid for pid in self._children if not _reaped(pid)]
         ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         with ours, theirs:

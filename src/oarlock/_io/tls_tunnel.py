@@ -28,6 +28,7 @@ from typing import cast
 
 _FILES = "ca.crt", "tls.crt", "tls.key"
 _PIECE_BYTES, _RECORD_BYTES = 1 << 18, 1 << 15
+_PAIR_BYTES, _MFD_CLOEXEC = 1 << 15, 1
 _TICK_S, _IDLE_S, _LAST_WORDS_S = 0.25, 1.0, 1.5
 _LINGER_S = 5.0
 """How long the far end may take nothing of what was written before a close."""
@@ -41,22 +42,59 @@ _HANDSHAKES = 4
 """In a turn, the oldest first. Each takes far longer than a piece, and heartbeats wait for them."""
 _ENDED = select.POLLHUP | select.POLLERR
 _Events = tuple[int, int]
+good_pairs: dict[str, bytes] = {}
+"""By folder, the last certificate and key that matched. A renewal writes one before the other."""
 
 
 def load_context(folder: str, listening: bool) -> ssl.SSLContext:
-    """Reads the files again if they have changed. Raises `ValueError`, naming the one at fault."""
-    paths = [os.path.join(folder, name) for name in _FILES]
+    """Reads the files again if they have changed. Raises `ValueError`, naming the one at fault.
+
+    The last good pair stands in for one that cannot be used. The authority is always the present one.
+    """
+    authority, *pair = paths = [os.path.join(folder, name) for name in _FILES]
     try:
-        versions = tuple(os.stat(path).st_ctime_ns for path in paths)
+        return _from_files(folder, listening, _versions(paths), authority, *pair)
+    except ValueError:
+        if folder in good_pairs:
+            with contextlib.suppress(OSError, ValueError):
+                return _from_memory(listening, _versions([authority]), authority, good_pairs[folder])
+        raise
+
+
+def _versions(paths: list[str]) -> tuple[int, ...]:
+    try:
+        return tuple(os.stat(path).st_ctime_ns for path in paths)
     except OSError as error:
         raise ValueError(
             f"OARLOCK_TLS must name a folder with {', '.join(_FILES)}: {error.filename}: {error.strerror}"
         ) from None
-    return _context(listening, versions, *paths)
 
 
 @functools.lru_cache(4)
-def _context(listening: bool, versions: object, authority: str, certificate: str, key: str) -> ssl.SSLContext:
+def _from_files(folder: str, listening: bool, versions: object, authority: str, *pair: str) -> ssl.SSLContext:
+    context = _context(listening, authority, *pair)
+    with (
+        contextlib.suppress(OSError, ValueError),
+        open(pair[0], "rb") as first,
+        open(pair[1], "rb") as second,
+    ):
+        both = first.read() + b"\n" + second.read()
+        if len(both) <= _PAIR_BYTES and _versions([authority, *pair]) == versions:
+            good_pairs[folder] = both
+    return context
+
+
+@functools.lru_cache(4)
+def _from_memory(listening: bool, versions: object, authority: str, pair: bytes) -> ssl.SSLContext:
+    """`ssl` reads a key only from a path."""
+    import ctypes  # Some builds of Python lack `os.memfd_create`.
+
+    with open(ctypes.CDLL(None).memfd_create(b"oarlock-pair", _MFD_CLOEXEC), "wb", buffering=0) as file:
+        file.write(pair)
+        return _context(listening, authority, path := f"/proc/self/fd/{file.fileno()}", path)
+
+
+def _context(listening: bool, authority: str, certificate: str, key: str) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if listening else ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     # Hosts dial each other by whichever IP address works, so the authority's signature is the identity.
@@ -198,9 +236,12 @@ def _serve(
     """Yields the events to wait for on `network` and `plain`, and is sent those that came."""
     network.setblocking(False)
     plain.setblocking(False)
+    folder, _, owners_pair = request[1:].partition(b"\0")
+    if owners_pair:
+        good_pairs.setdefault(os.fsdecode(folder), owners_pair)
     with contextlib.suppress(EOFError, OSError):
         try:
-            connection = _Connection(network, plain, load_context(os.fsdecode(request[1:]), request[0] == 1))
+            connection = _Connection(network, plain, load_context(os.fsdecode(folder), request[0] == 1))
             yield from connection.shake_hands()
         except (ssl.SSLError, ValueError) as error:
             plain.send(b"-" + _explain(error).encode(errors="replace"))
@@ -284,7 +325,7 @@ class _Tunnel:
         if len(self._tasks) + _SPARE_DESCRIPTORS > hard or not _can_map(_SPARE_BYTES):
             self._control.shutdown(socket.SHUT_RD)
         try:
-            request, fds, _, _ = socket.recv_fds(self._control, 1 << 13, 2)
+            request, fds, _, _ = socket.recv_fds(self._control, 2 * _PAIR_BYTES, 2)
         except BlockingIOError:
             return False
         if len(fds) == 2:

@@ -11,7 +11,6 @@ from collections.abc import Iterator
 
 from oarlock._os.linux import SEEK_DATA, SEEK_HOLE
 
-
 _FS_IOC_FIEMAP, _FIEMAP_FLAG_SYNC, _FIEMAP_EXTENT_UNWRITTEN = 0xC020660B, 1, 0x800
 _REQUEST, _EXTENT, _EXTENTS_A_CALL = struct.Struct("=QQIII4x"), struct.Struct("=Q8xQ16xI12x"), 256
 

@@ -16,7 +16,7 @@ from collections.abc import Callable, Sequence
 import msgspec
 
 from oarlock._health.stream_health import StreamHealth
-from oarlock._io.byte_stream import ByteStream, Inbound, Watch, read_frame, write_frame
+from oarlock._io.byte_stream import ByteStream, Inbound, read_frame, write_frame
 from oarlock._io.chunks import narrow, receive_chunks, send_chunks
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.frames import MESSAGE, pack, unpack

@@ -1,0 +1,75 @@
+"""The commands in docs/security.md can change certificates and authorities under running sessions."""
+
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import oarlock
+from tests.support.sessions import fleet_of, works
+
+_MANUAL = (Path(__file__).parents[2] / "docs/security.md").read_text()
+*AUTHORITY, NEW_KEY, SIGN = re.search(r"```sh\n(.*?)```", _MANUAL, re.S)[1].splitlines()
+
+
+def run(place, *lines):
+    place.mkdir(exist_ok=True)
+    subprocess.run(
+        ["sh", "-ec", "\n".join([*AUTHORITY[:2], *lines])], cwd=place, check=True, capture_output=True
+    )
+
+
+@pytest.fixture
+def places(tmp_path, monkeypatch):
+    """Where the controller's folder is and where the hosts' is, and the hosts."""
+    run(controllers := tmp_path / "controller", *AUTHORITY, NEW_KEY, SIGN)
+    shutil.copytree(controllers, agents := tmp_path / "agents")
+    monkeypatch.setenv("OARLOCK_TLS", str(agents / "tls"))
+    with fleet_of(1, 1) as hosts:
+        monkeypatch.setenv("OARLOCK_TLS", str(controllers / "tls"))
+        yield {"controller": controllers, "agents": agents}, hosts
+
+
+def pushes(session):
+    works(session)
+    assert session.call(np.sum, session.put(np.ones(1 << 20))).gather() == [1 << 20] * 2
+
+
+@pytest.mark.parametrize("side", ["controller", "agents"])
+def test_sessions_run_and_start_while_a_new_key_awaits_its_certificate(places, side):
+    folders, hosts = places
+    with oarlock.Session(2, hosts=hosts) as first:
+        run(folders[side], NEW_KEY)
+        pushes(first)
+        with first.restart() as session:
+            pushes(session)
+            run(folders[side], SIGN)
+            with session.restart() as renewed:
+                pushes(renewed)
+
+
+def test_an_authority_that_was_taken_out_is_not_trusted_during_a_renewal(places, tmp_path):
+    folders, hosts = places
+    oarlock.Session(2, hosts=hosts).close()
+    run(folders["agents"], NEW_KEY)
+    run(tmp_path / "next", *AUTHORITY)
+    shutil.copy(tmp_path / "next/ca.crt", folders["agents"] / "tls")
+    with pytest.raises(oarlock.Refused, match="certificate"):
+        oarlock.Session(2, hosts=hosts)
+
+
+def test_two_authorities_are_trusted_side_by_side(places, tmp_path):
+    folders, hosts = places
+    run(new := tmp_path / "next", *AUTHORITY)
+    both = (folders["agents"] / "ca.crt").read_text() + (new / "ca.crt").read_text()
+    for place in folders.values():
+        (place / "tls/ca.crt").write_text(both)
+        for name in ("ca.crt", "ca.key"):
+            shutil.copy(new / name, place)
+    for place in folders.values():
+        run(place, NEW_KEY, SIGN)
+        with oarlock.Session(2, hosts=hosts) as session:
+            works(session)
