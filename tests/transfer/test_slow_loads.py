@@ -1,5 +1,6 @@
 """A load that is slow, or whose disk has stalled, neither ends a session nor holds up its end."""
 
+import contextlib
 import ctypes
 import os
 import signal
@@ -82,12 +83,23 @@ def test_a_stalled_disk_delays_no_error_restart_or_close(checkpoint, monkeypatch
     until(lambda: not any(thread.is_alive() for thread in threads))
 
 
-def keep_the_gil_in_steps(step_s, until_path, most_s):
+@contextlib.contextmanager
+def steps_that_keep_the_gil(session, folder, step_s, most_s):
     """Each step is too short to count as a held GIL."""
-    expiry_s, sleep = time.monotonic() + most_s, ctypes.PyDLL(None).usleep
-    while time.monotonic() < expiry_s and not until_path.exists():
-        for _ in range(int(1 / step_s) + 1):
-            sleep(int(step_s * 1e6))
+
+    def steps():
+        expiry_s, sleep = time.monotonic() + most_s, ctypes.PyDLL(None).usleep
+        (folder / f"began{oarlock.rank()}").touch()
+        while time.monotonic() < expiry_s and not (folder / "done").exists():
+            for _ in range(int(1 / step_s)):
+                sleep(int(step_s * 1e6))
+
+    session.send(steps)
+    until(lambda: len(list(folder.glob("began*"))) == len(session.members))
+    try:
+        yield
+    finally:
+        (folder / "done").touch()
 
 
 def lose_the_gil_before_staging(times):
@@ -100,9 +112,8 @@ def lose_the_gil_before_staging(times):
 def test_steps_that_keep_the_gil_only_slow_a_push_down(layout, tmp_path):
     with open_session(2, layout) as session:
         session.send(lose_the_gil_before_staging, 50)
-        session.send(keep_the_gil_in_steps, 0.2, done := tmp_path / "done", 2 * LINK_SILENCE_S)
-        pushed = session.scatter([np.full(1 << 20, rank) for rank in range(2)], keep=True)
-        done.touch()
+        with steps_that_keep_the_gil(session, tmp_path, 0.2, 2 * LINK_SILENCE_S):
+            pushed = session.scatter([np.full(1 << 20, rank) for rank in range(2)], keep=True)
         assert session.call(np.sum, pushed).gather() == [0, 1 << 20]
 
 
@@ -110,11 +121,13 @@ def test_steps_that_keep_the_gil_only_slow_a_push_down(layout, tmp_path):
 def test_such_steps_do_not_hide_a_silent_link(tmp_path, direction):
     with pytest.raises(oarlock.LinkFailed, match="push"), proxied_session() as (session, proxy):
         first_push = proxy.connections
-        session.put(value := np.ones(1 << 20))  # The next push finds its connections open.
-        session.send(keep_the_gil_in_steps, 0.05, tmp_path / "never", 60)
-        proxy.filter = lambda piece, way, number: b"" if way == direction and number >= first_push else piece
-        with raises_within(PROMISE_S, oarlock.LinkFailed) as caught:
-            session.put(value)
+        session.call(len, session.put(value := np.ones(1 << 20))).get()  # Its connections stay open.
+        with steps_that_keep_the_gil(session, tmp_path, 0.05, 60):
+            proxy.filter = lambda piece, way, number: (
+                b"" if way == direction and number >= first_push else piece
+            )
+            with raises_within(PROMISE_S, oarlock.LinkFailed) as caught:
+                session.put(value)
         raise caught.value
 
 
