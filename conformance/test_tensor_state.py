@@ -44,6 +44,29 @@ def test_a_subclass_keeps_its_slots(session):
     assert session.put(tensor).get().scale == 0.5
 
 
+@pytest.mark.parametrize("base", [torch.Tensor, torch.nn.Parameter])
+@pytest.mark.parametrize("hooks", ["get", "set", "get and set"])
+def test_a_subclass_with_state_hooks_keeps_its_class_and_has_them_called(session, base, hooks):
+    class Scaled(base):
+        if "get" in hooks:
+
+            def __getstate__(self):
+                return {name: 2 * held for name, held in vars(self).items()} or None
+
+        if "set" in hooks:
+
+            def __setstate__(self, state):
+                self.scale = 10 * state["scale"]
+
+    def look(tensor):
+        return type(tensor).__name__, tensor.tolist(), getattr(tensor, "scale", None)
+
+    tensor = torch.Tensor._make_subclass(Scaled, torch.ones(2))
+    assert session.call(look, tensor).get() == ("Scaled", [1, 1], None)
+    tensor.scale = 1
+    assert session.call(look, tensor).get() == ("Scaled", [1, 1], {"get": 2, "set": 10}.get(hooks, 20))
+
+
 def test_an_array_of_the_other_byte_order_is_no_tensor():
     array = np.ones(2, ml_dtypes.bfloat16)
     with pytest.raises(ValueError, match="byte order"):

@@ -139,3 +139,16 @@ def test_a_kept_value_has_each_tuple_once_and_mixes_none_up(session):
 def test_an_array_that_came_from_a_pickle_has_the_same_name():
     array = np.arange(9.0)
     assert Serialized(pickle.loads(pickle.dumps(array)), True).whole() == Serialized(array, True).whole()
+
+
+def test_an_exception_group_with_its_own_constructor_travels():
+    class Errors(ExceptionGroup):
+        def __new__(cls, errors, exit_code):
+            self = super().__new__(cls, f"exit code: {exit_code}", errors)
+            self.exit_code = exit_code
+            return self
+
+    with oarlock.Session(1) as session:
+        got = session.put(sent := Errors([ValueError(1)], 3)).get()
+    assert (type(got), repr(got), str(got), got.exit_code) == (Errors, repr(sent), str(sent), 3)
+    assert got.exceptions == tuple(got.args[0])

@@ -18,12 +18,14 @@ def reduce_exception(error: BaseException) -> Any:
     if pickles_itself(kind, [base], ("__reduce__", "__reduce_ex__")):
         return NotImplemented
     _, arguments, *own = base.__reduce__(error)
+    # A group's `args` are those of its subclass's `__new__`, which may differ from what the base takes.
+    for_new = (error.message, error.exceptions) if isinstance(error, BaseExceptionGroup) else arguments
     if pickles_itself(kind, [base], ("__setstate__",)):
-        return _rebuild, (kind, arguments), *own
+        return _rebuild, (kind, for_new, arguments), *own
     attributes, slots = state_of(error) or ({}, {})
     fields = {name: held for name, held in ((own and own[0]) or {}).items() if name not in attributes}
     state = (attributes, slots), fields | {"args": error.args}
-    return _rebuild, (kind, arguments), state, None, None, _restore
+    return _rebuild, (kind, for_new, arguments), state, None, None, _restore
 
 
 def _native_base(kind: type) -> Any:
@@ -32,9 +34,9 @@ def _native_base(kind: type) -> Any:
     )
 
 
-def _rebuild(kind: type, arguments: tuple[Any, ...]) -> Any:
+def _rebuild(kind: type, for_new: tuple[Any, ...], arguments: tuple[Any, ...]) -> Any:
     base = _native_base(kind)
-    base.__init__(error := base.__new__(kind, *arguments), *arguments)
+    base.__init__(error := base.__new__(kind, *for_new), *arguments)
     return error
 
 

@@ -142,9 +142,8 @@ def reduce_tensor(tensor: Any, may_move: bool = False, with_flags: bool = True) 
     """
     import torch
 
-    kind = type(tensor)
-    hooks = "__reduce_ex__", "__getstate__", "__setstate__"
-    if pickles_itself(kind, (torch.Tensor, torch.nn.Parameter), hooks):
+    kind, bases = type(tensor), (torch.Tensor, torch.nn.Parameter)
+    if pickles_itself(kind, bases, ["__reduce_ex__"]):
         return NotImplemented
     if _is_dense(tensor):
         plain = _compat.as_plain_tensor(tensor)
@@ -161,7 +160,21 @@ def reduce_tensor(tensor: Any, may_move: bool = False, with_flags: bool = True) 
         data = _same, (_compat.as_plain_tensor(tensor),)
     else:
         return NotImplemented
-    return _rebuild, (*data, kind, tensor.requires_grad), state_of(tensor), None, None, restore
+    made = _rebuild, (*data, kind, tensor.requires_grad)
+    # PyTorch's own pickling would turn a subclass of `Parameter` into a plain one.
+    if pickles_itself(kind, bases, ["__setstate__"]):
+        return *made, tensor.__getstate__()
+    if pickles_itself(kind, bases, ["__getstate__"]):
+        return *made, tensor.__getstate__(), None, None, _set_state
+    return *made, state_of(tensor), None, None, restore
+
+
+def _set_state(tensor: Any, state: Any) -> None:
+    """As pickle does for a class with no `__setstate__`. `Tensor` has one, for an old format."""
+    attributes, slots = state if type(state) is tuple else (state, None)
+    restore(tensor, (attributes, {}))
+    for name, held in (slots or {}).items():
+        setattr(tensor, name, held)
 
 
 def _memory_order(tensor: Any) -> list[int]:
