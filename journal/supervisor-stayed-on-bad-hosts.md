@@ -13,8 +13,11 @@ used.
 a second failed start blames the store's host. So does a second death in `set_up`, for its host. A successful set-up clears its
 hosts, unless a link is in doubt.
 
-**Test.** `tests/fleet/test_supervisor_hosts.py`: `test_hosts_that_cannot_reach_each_other_give_way_to_spare_ones` and
-`test_a_host_whose_workers_keep_dying_in_set_up_is_left`.
+A later check found the same with a host that had no room for the weights. A limit met in `set_up` now blames its host at once,
+and so does a third ending in a row.
+
+**Test.** `tests/fleet/test_supervisor_hosts.py`: `test_hosts_that_cannot_reach_each_other_give_way_to_spare_ones`,
+`test_a_host_on_which_set_up_keeps_failing_is_left` and `test_a_host_that_ends_one_generation_after_another_is_left`.
 
 **Other attempts and costs.** Worked through on paper, a plain set of suspects cycles for ever on a fleet with one spare host, and
 so does blaming the store's host less than the other end.

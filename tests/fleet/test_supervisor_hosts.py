@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import resource
 import secrets
 import signal
 from collections import Counter
@@ -23,7 +24,7 @@ from tests.support.fleet import (
     silent_hosts,
     status_of,
 )
-from tests.support.processes import descendants, part_of, until
+from tests.support.processes import Process, descendants, part_of, until
 
 pytestmark = pytest.mark.usefixtures("patient_placement")
 
@@ -172,14 +173,55 @@ def test_a_restart_leaves_a_host_that_is_no_longer_listed(tmp_path):
                 assert (hosts_of(second), leased(hosts)) == (hosts[1:], [0, 1])
 
 
-def test_a_host_whose_workers_keep_dying_in_set_up_is_left():
+@contextlib.contextmanager
+def sick_and_healthy():
+    with agent("--slots", "1", env=os.environ | {"SICK": "1"}) as sick, rig.fleet_of(1) as healthy:
+        yield [sick.host, *healthy]
+
+
+def die_if_sick():
+    return "SICK" in os.environ and os._exit(1)
+
+
+def leave_no_room_if_sick():
+    if "SICK" in os.environ:
+        resource.setrlimit(
+            resource.RLIMIT_AS, (Process(os.getpid()).memory_bytes("VmSize") + 100 * rig.MB, -1)
+        )
+
+
+@pytest.mark.parametrize("ailment", [die_if_sick, leave_no_room_if_sick])
+def test_a_host_on_which_set_up_keeps_failing_is_left(ailment):
     def set_up(session):
-        session.call(lambda: "SICK" in os.environ and os._exit(1)).get()
+        session.call(ailment).get()
+        return session, session.put(np.zeros(200 * rig.MB, np.uint8))
+
+    with sick_and_healthy() as hosts, oarlock.Supervisor(set_up, 1, hosts=hosts, patience_s=30) as supervisor:
+        assert hosts_of(supervisor.current()[0]) == hosts[1:]
+
+
+def test_a_host_that_ends_one_generation_after_another_is_left():
+    with sick_and_healthy() as hosts, oarlock.Supervisor(SetUps(), 1, hosts=hosts) as supervisor:
+        for _ in range(3):
+            with pytest.raises(oarlock.WorkerLost):
+                supervisor.current().call(die_if_sick).get()
+        assert hosts_of(supervisor.current()) == hosts[1:]
+
+
+def test_a_second_drain_during_a_move_causes_no_outage():
+    def set_up(session):
+        set_ups.append(session)
+        if len(set_ups) == 2:
+            drain(hosts[1])
+            until(lambda: session._placement.is_draining)
+        assert not set_ups[0].ending
         return session
 
-    with agent("--slots", "1", env=os.environ | {"SICK": "1"}) as sick, rig.fleet_of(1) as healthy:  # noqa: SIM117
-        with oarlock.Supervisor(set_up, 1, hosts=[sick.host, *healthy], patience_s=30) as supervisor:
-            assert hosts_of(supervisor.current()) == healthy
+    set_ups = []
+    with rig.fleet_of(1, 1, 1) as hosts, oarlock.Supervisor(set_up, 1, hosts=hosts) as supervisor:
+        supervisor.current()
+        drain(hosts[0])
+        until(lambda: hosts_of(supervisor.current()) == hosts[2:], 30)
 
 
 _CUT = """

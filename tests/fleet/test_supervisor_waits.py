@@ -121,6 +121,21 @@ def test_work_that_is_killed_on_a_retiring_session_is_reported():
         sup.replace()
 
 
+def test_an_ending_that_waits_behind_a_set_up_is_reported_at_close():
+    failures = []
+    with Hanging(2) as set_up, oarlock.Supervisor(set_up, 1, standby=2, on_failure=failures.append) as sup:
+        first = sup.current()
+        assert set_up.has_begun.wait(60)
+        os.kill(first.members[0].pid, signal.SIGKILL)
+        until(lambda: sup.current() is not first)
+        releaser = threading.Thread(
+            target=lambda: (until(lambda: sup._scheduler.has_stopped), set_up.__exit__())
+        )
+        releaser.start()
+    releaser.join()
+    assert [each.generation for each in failures] == [first.generation]
+
+
 def at_step(number, action, function):
     """Calls `function`, and runs `action` where a signal handler could: at that call or return within it."""
     steps, frame = itertools.count(), sys._getframe()

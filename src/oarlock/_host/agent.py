@@ -17,6 +17,7 @@ from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
+from oarlock import _version
 from oarlock._host.core_shares import CoreShares
 from oarlock._host.event_log import EventLog
 from oarlock._host.launcher import Launcher
@@ -52,7 +53,7 @@ class Agent:
         """`owner` leads to the program that started this agent for its own use. The agent ends with it."""
         self._secret, self._owner = secret, owner
         self._loop, self._parent = Loop(), os.getppid()
-        self._quitting = False
+        self._quitting, self._version = False, _installed_version()
         self._history = EventLog(quiet=bool(owner))
         self._shard_cache = ShardCache(self._loop)
         host_fds = {"shard cache": self._shard_cache.workers_end.fd}
@@ -97,13 +98,20 @@ class Agent:
             CoreShares(self._loop, lambda: [each.relay.mark for each in self._reservations if each.relay])
         run_through_shortages(self._loop.run, "the agent", self._launcher.suspend)
 
+    def _check_fitness(self) -> None:
+        """Neither is a refusal, which would tell a controller that waiting is of no use."""
+        is_upgraded = _installed_version() not in (self._version, b"")
+        upgraded = "has had its Oarlock upgraded: restart the agent" if is_upgraded else ""
+        self._reservations.unfitness = "shutting down" if self._quitting else upgraded
+
     def _status(self) -> HostStatus:
+        self._check_fitness()
         reservations = self._reservations
         return HostStatus(
             reservations.capacity,
             reservations.reserved,
             reservations.draining,
-            "shutting down" if self._quitting else reservations.problem,
+            reservations.unfitness or reservations.problem,
             self._shard_cache.kept_bytes,
             [each.status() for each in reservations if each.slots],
             SOFTWARE,
@@ -160,8 +168,7 @@ class Agent:
         return self._admit(hello)
 
     def _admit_reservation(self, hello: Hello) -> Admission:
-        if self._quitting:  # Not a refusal, which would tell the controller that waiting is of no use.
-            self._reservations.problem = "is shutting down"
+        self._check_fitness()
         return Answer(), partial(self._reservations.open, hello.body[:300].decode(errors="replace"))
 
     def _admit_operator(self, hello: Hello) -> Admission:
@@ -195,6 +202,13 @@ class Agent:
     def _stop_if_empty(self) -> None:
         if self._quitting and self._launcher.templates.is_empty and not list(self._reservations):
             self._loop.stop()
+
+
+def _installed_version() -> bytes:
+    """The text from which a new template would take Oarlock's version, if that can be read."""
+    with contextlib.suppress(OSError, MemoryError), open(_version.__file__, "rb") as file:
+        return file.read()
+    return b""
 
 
 def _take_socket(fd: int) -> socket.socket:

@@ -69,6 +69,8 @@ class Reservations:
         self.draining = False
         self.problem = ""
         """Why no slots are offered, other than draining."""
+        self.unfitness = ""
+        """Likewise, where no trial could end that."""
         self.lapsed = 0
 
     def __iter__(self) -> Iterator[Reservation]:
@@ -83,7 +85,7 @@ class Reservations:
 
     @property
     def _free(self) -> int:
-        return 0 if self.draining or self.problem else self.capacity - self.reserved
+        return 0 if self.draining or self.problem or self.unfitness else self.capacity - self.reserved
 
     def open(self, controller: str, stream: ByteStream) -> None:
         connection = Connection(
@@ -123,7 +125,7 @@ class Reservations:
             self.capacity,
             *self._cores,
             self.draining,
-            self.problem,
+            self.unfitness or self.problem,
         )
         reservation.connection.post(pack(held, reservation.carried_out))
 

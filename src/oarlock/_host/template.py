@@ -16,6 +16,7 @@ from __future__ import annotations
 import contextlib
 import gc
 import importlib
+import io
 import os
 import signal
 import socket
@@ -197,6 +198,20 @@ def _enter(directory: bytes) -> None:
         os.chdir(directory)
 
 
+class _AgentsLog(io.FileIO):
+    """Where a preload prints. Like the agent, it skips what a full disk or a closed pipe does not take."""
+
+    def write(self, data: Any, /) -> int:
+        with contextlib.suppress(OSError):
+            return super().write(data)
+        return memoryview(data).nbytes
+
+    @classmethod
+    def text_file(cls, fd: int) -> io.TextIOWrapper:
+        binary = io.BufferedWriter(cls(fd, "w", closefd=False))
+        return io.TextIOWrapper(binary, encoding="utf-8", errors="backslashreplace", line_buffering=True)
+
+
 def _or_refuse(action: Callable[[], object]) -> None:
     try:
         action()
@@ -223,6 +238,7 @@ def load(settings: dict[str, Any], own_path: _OwnPath, started_at: float) -> Cal
     tls.fork_tunnels(processes.fork)
     if modules := settings["preload"]:
         _enter(settings["directory"])
+        sys.stdout, sys.stderr = _AgentsLog.text_file(1), _AgentsLog.text_file(2)
         _or_refuse(lambda: processes.always_inherited.extend(preload.preload(modules)))
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     importlib.invalidate_caches()  # Relays call it, and on newer Pythons the first call imports a lot.

@@ -205,6 +205,13 @@ class TemplatePool:
         python = os.fsdecode(claim.environment.python) or sys.executable
         claim.answer(Preparing(False, refusal and clip(f"{python}: {refusal}"), failure, exhausted))
 
+    def _fail_at_limit(self, claim: Claim, exhausted: str, reason: str) -> None:
+        """A preload may have asked for too much, which says nothing about other sessions."""
+        if not claim.environment.preload:
+            return self._fail(claim, exhausted=exhausted)
+        self.release(claim)
+        claim.answer(Preparing(exhausted=clip(f"{exhausted}\n{reason}".strip())))
+
     def _spawn(self, key: Hashable, claim: Claim) -> _Template:
         environment = claim.environment
         python = environment.python or os.fsencode(sys.executable)
@@ -306,7 +313,7 @@ class TemplatePool:
             elif template.is_loaded or code == -signal.SIGKILL:
                 self._assign(claim)
             elif exhausted := _limit_behind(reason, code):
-                self._fail(claim, exhausted=exhausted)
+                self._fail_at_limit(claim, exhausted, reason)
             elif reason:
                 self._fail(claim, refusal=reason)
             else:

@@ -6,10 +6,22 @@ broken link, so when such failures repeat, every host that they have in common i
 
 from __future__ import annotations
 
+import re
 from collections.abc import Sequence
 
 from oarlock._controller.placement.suspects import BLAME, Suspects
-from oarlock.errors import HostLost, LinkFailed, OutOfResources, SessionClosed, SessionEnded, StoreLost
+from oarlock.errors import (
+    CommandError,
+    HostLost,
+    LinkFailed,
+    OutOfResources,
+    ResourceExhausted,
+    SessionClosed,
+    SessionEnded,
+    StoreLost,
+)
+
+_SHORTAGES = MemoryError.__name__, ResourceExhausted.__name__
 
 
 class Blame:
@@ -17,8 +29,10 @@ class Blame:
         self._suspected = suspected
         self._has_lost_link = False
         """Whether that is how the last generation ended."""
-        self._last_store_host = self._last_in_set_up = ""
-        """Of the last start, and of the last set-up, if it failed."""
+        self._last_store_host = ""
+        """Of the last start, if it failed."""
+        self._streak = "", 0
+        """The host that the latest endings name, and how many in a row do."""
 
     def start_failed(self, error: SessionEnded, hosts: Sequence[str]) -> None:
         """The session has suspected `error.host`, which may only have been unable to reach the store."""
@@ -27,23 +41,30 @@ class Blame:
                 self._suspected.add(hosts[0], BLAME + 1)
             self._last_store_host = hosts[0]
 
-    def set_up_failed(self, ending: SessionEnded, hosts: Sequence[str]) -> None:
-        if ending.host and ending.host == self._last_in_set_up:
-            self._suspected.add(ending.host)
-        self._last_store_host, self._last_in_set_up = "", ending.host or ""
-        self.ended(ending, hosts)
+    def set_up_failed(self, error: BaseException, ending: SessionEnded | None, hosts: Sequence[str]) -> None:
+        self._last_store_host = ""
+        if ending:
+            self.ended(ending, hosts, tolerated=1)
+        elif isinstance(error, CommandError) and error.type_name in _SHORTAGES:
+            self._suspected.add(error.host)
+        elif isinstance(error, ResourceExhausted):
+            for host in {host for host in hosts if re.search(rf"\bon {re.escape(host)}\b", str(error))}:
+                self._suspected.add(host)
 
     def set_up_succeeded(self, hosts: Sequence[str]) -> None:
-        self._last_store_host = self._last_in_set_up = ""
+        self._last_store_host = ""
         if not self._has_lost_link:  # A set-up need not use the links between workers.
             self._suspected.difference_update(hosts)
 
-    def ended(self, ending: SessionEnded, hosts: Sequence[str]) -> None:
+    def ended(self, ending: SessionEnded, hosts: Sequence[str], tolerated: int = 2) -> None:
+        """One host may end `tolerated` generations in a row."""
         if isinstance(ending, SessionClosed):
             return
-        if isinstance(ending, OutOfResources) and ending.host:
-            self._suspected.add(ending.host)
+        named = ending.host or ""
+        self._streak = named, self._streak[1] * (named == self._streak[0]) + 1
         if isinstance(ending, LinkFailed) and self._has_lost_link:
             for host in set(hosts):
-                self._suspected.add(host, BLAME + (host == ending.host))
+                self._suspected.add(host, BLAME + (host == named))
+        elif named and (isinstance(ending, OutOfResources) or self._streak[1] > tolerated):
+            self._suspected.add(named)
         self._has_lost_link = isinstance(ending, LinkFailed)

@@ -132,9 +132,8 @@ class Builder(Generic[_T]):
             with attempt.in_users_code():
                 value = self._set_up(session)
                 session.sync()
-        except BaseException:
-            if ending := session.ending:
-                self.blame.set_up_failed(ending, used)
+        except BaseException as error:
+            self.blame.set_up_failed(error, session.ending, used)
             raise
         self.blame.set_up_succeeded(used)
         self.longest_set_up_s = max(self.longest_set_up_s or 0, time.monotonic() - began)

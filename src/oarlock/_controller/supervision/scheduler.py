@@ -105,6 +105,10 @@ class Scheduler(Generic[_T]):
             except Exception:  # Such as `MemoryError`. Callers wait for this thread.
                 _log.exception("the supervisor could not review its sessions")
         self._read_inbox(0)
+        self._unreported += [ending for ending, _ in self._roster.endings]
+        self._unreported += filter(None, (each.session.ending for each in self._roster.standbys))
+        if self._unreported:  # They may have cost commands, so they do not wait for their turn.
+            self._start_job()
         self.has_stopped = True
         for waiter in self.waiters:
             if not waiter.is_final:
