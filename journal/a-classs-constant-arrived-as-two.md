@@ -6,10 +6,10 @@
 
 **Cause.** A class's data is pickled apart from the call.
 
-**Fix.** A worker remembers, weakly, the simple objects that came in each attribute. A call that names the class and captures one of them sends its place and its
-state, and gets the class's object if that still has this state (`_codec/constants.py`).
+**Fix.** Each simple object in a class's data has a uid, by which a worker remembers it weakly. Another class that holds it, or a call that names the class and captures it, sends the uid
+and its state, and gets the worker's object if that still has this state (`_codec/constants.py`). The first version went by the object's place in one class, and missed a second class that held it.
 
 Always taking the class's object was rejected. The worker may have changed it, and then `send(setattr, Stats, "tally", Stats.tally)`, the documented way to reset it, would
 do nothing. A list, a dict or an object that holds one still arrives as two: a global must be a fresh copy, and the class's data must last.
 
-**Tests.** `test_a_classs_constant_is_one_object_with_an_argument_a_global_and_a_default` and the one after it, in tests/codec/test_class_changes.py.
+**Tests.** `test_a_classs_constant_is_one_object_with_an_argument_a_global_and_a_default`, the one after it, and `test_a_constant_that_two_classes_hold_is_one_object`, in tests/codec/test_class_changes.py.

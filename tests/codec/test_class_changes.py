@@ -334,3 +334,19 @@ def test_a_cached_value_that_refers_to_its_object_still_does_on_the_workers(sess
         """,
         s=session,
     )
+
+
+def test_a_constant_that_two_classes_hold_is_one_object(session):
+    run(
+        """
+        class Tag: pass
+        class Phase:
+            WARM = Tag()
+        @dataclass
+        class Request:
+            phase: Tag = Phase.WARM
+        s.send(Phase)
+        assert s.call(lambda: Request().phase is Request.phase is Phase.WARM).gather() == [True] * 2
+        """,
+        s=session,
+    )

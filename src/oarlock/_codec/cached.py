@@ -53,10 +53,10 @@ def entries(attribute: str, objects: list[Any]) -> dict[str, Any]:
     }
 
 
-def assign(remembered: dict[str, tuple[int, list[Any]]], name: str, box: tuple[Any, ...]) -> None:
+def assign(remembered: dict[str, list[Any]], name: str, box: tuple[Any, ...]) -> None:
     """An object that is not here yet brings its entries along."""
     attribute, index, key = name.removeprefix(PREFIX).rsplit(" ", 2)
-    for reference in remembered.get(attribute, (0, []))[1][int(index) :][:1]:
+    for reference in remembered.get(attribute, [])[int(index) :][:1]:
         if key in names_in(owner := reference()):
             if box:
                 vars(owner)[key] = box[0]

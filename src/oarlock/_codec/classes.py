@@ -73,8 +73,8 @@ class ClassRecord:
         self.dependencies: list[ClassRecord] = []
         self.namespaces: set[object] = set()
         """Keeps the uids of its methods' globals."""
-        self.remembered: dict[str, tuple[int, list[Callable[[], Any]]]] = {}
-        """By attribute, its version and the objects in it that later commands may refer to."""
+        self.remembered: dict[str, list[Callable[[], Any]]] = {}
+        """By attribute, the objects that came in it and have cached properties."""
         self.is_used = False
         """Whether a command has named the class, so that workers may have objects of it."""
         self.failure = ""
@@ -175,7 +175,7 @@ class ClassRecord:
             skeletons.set_attribute(cls, name, box[0])
         else:
             skeletons.delete_attribute(cls, name)
-        self.remembered[name] = version, list(map(_reference, remembered))
+        self.remembered[name] = list(map(_reference, remembered))
         self._applied[name] = version
 
     def use(self) -> None:

@@ -1,25 +1,26 @@
-"""Keeps the identity of a simple object that is both in a class's data and in a call that names the class.
+"""Keeps the identity of a simple object in a class's data, when other classes hold it or a call captures it.
 
-The class's copy belongs to the worker, which may have changed it, while the call must bring the object as the
-controller has it. So the call uses the class's copy only while the two are alike.
+The class's copy belongs to the worker, which may have changed it, while a pickle must bring the object as the
+controller has it. So a pickle uses the class's copy only while the two are alike.
 """
 
 from __future__ import annotations
 
 import copyreg
 import enum
+import weakref
 from typing import Any
 
-from oarlock._codec.classes import registry
+from oarlock._codec.identity import WeakIdentityMap, new_uid
 from oarlock._native import is_plain
 
-Place = tuple[bytes, str, int, int]
-"""A class's uid, an attribute's name and version, and an index among the constants that it holds."""
 PICKLE_HOOKS = frozenset(
     {"__reduce__", "__reduce_ex__", "__getstate__", "__getnewargs__", "__getnewargs_ex__"}
     | {"__slots__", "__getattribute__", "__getattr__", "__class__"}
 )
 """An instance of a class with none of these is pickled as its class and its `__dict__`."""
+_uids: WeakIdentityMap[bytes] = WeakIdentityMap()
+_by_uid: weakref.WeakValueDictionary[bytes, Any] = weakref.WeakValueDictionary()
 
 
 def is_constant(value: Any) -> bool:
@@ -41,14 +42,22 @@ def _is_simple(value: Any) -> bool:
     )
 
 
-def reduce_constant(value: Any, place: Place) -> tuple[Any, ...]:
-    return _constant, (*place, type(value), dict(vars(value)))
+def reduce_constant(value: Any, is_data: bool) -> tuple[Any, ...]:
+    """`is_data` if it is going into a class, which makes it the copy that later pickles look for."""
+    uid = _uids.get(value) or _remember(new_uid(), value)
+    return _constant, (uid, type(value), dict(vars(value)), is_data)
 
 
-def _constant(uid: bytes, name: str, version: int, index: int, kind: type, state: dict[str, Any]) -> Any:
-    applied, held = registry.by_uid[uid].remembered.get(name, (0, []))
-    if applied == version and type(own := held[index]()) is kind and is_constant(own) and vars(own) == state:
+def _remember(uid: bytes, value: Any) -> bytes:
+    _by_uid[uid] = value
+    return _uids.set(value, uid)
+
+
+def _constant(uid: bytes, kind: type, state: dict[str, Any], is_data: bool) -> Any:
+    if type(own := _by_uid.get(uid)) is kind and is_constant(own) and vars(own) == state:
         return own
     copy: Any = object.__new__(kind)
     vars(copy).update(state)
+    if is_data:
+        _remember(uid, copy)
     return copy

@@ -88,7 +88,7 @@ class SentClass:
         """It is current while the guard holds and these are."""
         self.data_bytes = sum(each.size_bytes for each in self.with_data)
         """About how much it takes to pickle to find that out."""
-        self.constants = {key: place for each in family for key, place in each.constants.items()}
+        self.constants = {id(one): one for each in family for one in each.constants}
         self.is_used = self.is_confirmed = False
         """Confirmed: workers that cannot load it have been asked to say so."""
         self.is_ordinary = is_ordinary(self.cls)

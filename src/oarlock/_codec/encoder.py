@@ -86,7 +86,7 @@ class _CallPickler(Pickler):
         self.functions: list[FunctionType] = []
         self.classes: list[SentClass] = []
         self.shared: Shared | None = None
-        self.constants: dict[int, tuple[Any, constants.Place]] | None = None
+        self.constants: dict[int, Any] | None = None
         """By id, the objects that are also in its classes' data."""
         self.has_variables = self.named_a_method = self.methods_alone = False
         self.text.clear()
@@ -108,8 +108,8 @@ class _CallPickler(Pickler):
         if issubclass(kind, type):
             if value.__module__ == "__main__":
                 return self.reduce_class(value)
-        elif self.constants and (constant := self.constants.get(id(value))):
-            return constants.reduce_constant(*constant)
+        elif self.constants and id(value) in self.constants:
+            return constants.reduce_constant(value, False)
         elif (entry := self._sent.classes.get(id(kind))) and (sent := entry()):
             if sent.is_only_a_dict and is_unchanged(sent.guard, None) and kind not in copyreg.dispatch_table:
                 return _NEW, (kind,), value.__dict__ or None  # Pickle takes a microsecond to find that out.

@@ -75,7 +75,11 @@ class _AttributePickler(UidPickler):
             return _cached, (value.__wrapped__, value.cache_parameters())
         if type(value) is functools.singledispatchmethod:
             return _dispatching, (value.func, dict(value.dispatcher.registry))
-        return super().reducer_override(value)
+        reduced = super().reducer_override(value)
+        return self.reduce_instance(value) if reduced is NotImplemented else reduced
+
+    def reduce_instance(self, value: Any) -> Any:
+        return constants.reduce_constant(value, True) if constants.is_constant(value) else NotImplemented
 
 
 def _is_named_module(value: Any) -> bool:
@@ -98,6 +102,9 @@ class _FingerprintPickler(_AttributePickler):
 
     def early_globals(self, function: FunctionType) -> dict[str, Any]:
         return {}
+
+    def reduce_instance(self, value: Any) -> Any:
+        return NotImplemented
 
     def reduce_handle(self, handle: Handle) -> Any:
         self.handles.append(handle)
@@ -128,12 +135,15 @@ class _InspectingPickler(_FingerprintPickler):
         super().__init__(record)
         self.is_whole = is_whole
         """Whether to leave in what cached properties have stored, and remember nothing."""
+        self.constants: list[Any] = []
         self.remembered: list[Any] = []
 
-    def reducer_override(self, value: Any) -> Any:
-        if (reduced := super().reducer_override(value)) is not NotImplemented or self.is_whole:
-            return reduced
-        if (names := cached.names_in(value)) or constants.is_constant(value):
+    def reduce_instance(self, value: Any) -> Any:
+        if self.is_whole:
+            return NotImplemented
+        if constants.is_constant(value):
+            self.constants.append(value)
+        if names := cached.names_in(value):
             self.remembered.append(value)
         return cached.reduce_without(value, names) if names else NotImplemented
 
@@ -146,8 +156,8 @@ class _Attribute(NamedTuple):
     classes: list[type]
     handles: list[Any]
     remembered: list[Any]
-    """The objects in it that workers must be able to find again."""
-    pickler: Pickler
+    """The objects in it that have cached properties."""
+    pickler: _InspectingPickler
 
     def turn(self, name: str) -> tuple[bool, ...]:
         """Data is set last, since unpickling it may need the methods and an enum's members."""
@@ -239,12 +249,7 @@ class Snapshot:
         self.dependencies: list[type] = list(others.values())
         self.handles = [handle for part in parts for handle in part.handles]
         self.methods = list(dict.fromkeys(each for part in parts for each in part.methods))
-        self.constants: dict[int, tuple[Any, constants.Place]] = {
-            id(each): (each, (self.record.uid, name, versions[name], index))
-            for name, attribute in attributes.items()
-            for index, each in enumerate(attribute.remembered if name in versions else ())
-            if constants.is_constant(each)
-        }
+        self.constants = [one for each in attributes.values() for one in each.pickler.constants]
         self.late_methods = {
             method: versions[name]
             for name, each in attributes.items()
