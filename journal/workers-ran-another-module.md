@@ -11,6 +11,10 @@ which is not what the kernel does.
 **Fix.** Where any path that a session has had would find another file, the name carries the controller's. A worker imports that
 file, or raises `ImportError` if the name is already taken. Entries with `..` are resolved.
 
+A module that only another one imports has no name in any command. So the files of those that were imported by path, or from a
+passing path since the start, are sent ahead of the next command. One that came from a passing path before the start is still
+missed: it cannot be told from old code that a program means to replace by changing the path and restarting.
+
 **Test.** `tests/host/test_places.py`: `test_a_module_that_the_path_would_not_find_is_still_the_controllers` and
 `test_a_name_that_a_worker_has_given_to_another_file_raises`.
 

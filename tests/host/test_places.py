@@ -93,6 +93,23 @@ def test_a_module_that_the_path_would_not_find_is_still_the_controllers(named, f
         assert [session.call(*call).get() for _ in range(3)] == ["b"] * 3
 
 
+@pytest.mark.parametrize(
+    "how", ["by file", "by file, after the start", "from a passing path, after the start"]
+)
+def test_a_module_that_only_another_imports_is_still_the_controllers(how, folders, monkeypatch):
+    if how == "by file":
+        import_file("twin", folders[1] / "twin.py")
+    with oarlock.Session(1) as session:
+        rig.works(session)
+        if how == "by file, after the start":
+            import_file("twin", folders[1] / "twin.py")
+        elif how != "by file":
+            with monkeypatch.context() as briefly:
+                briefly.syspath_prepend(folders[1])
+                importlib.import_module("twin")
+        assert session.call(importlib.import_module("user").ask).get() == "b"
+
+
 def test_a_name_that_a_worker_has_given_to_another_file_raises(folders):
     with oarlock.Session(1) as old:
         assert old.call(importlib.import_module("twin").whose).get() == "a"

@@ -10,7 +10,7 @@ import functools
 import importlib
 import os
 import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from importlib.machinery import ModuleSpec, PathFinder
 from importlib.util import spec_from_file_location
 from types import ModuleType
@@ -64,12 +64,23 @@ class Searched:
             self._disputed.add(root)
         return root in self._disputed
 
-    def shadowed_files(self) -> tuple[tuple[str, str], ...]:
-        """The loaded modules that the latest path hides, which a worker's own imports must still find."""
-        roots = dict.fromkeys(filter(None, map(_root_of, list(sys.modules))))
-        hidden = [root for root in roots if _finds_another(self._paths[-1], *root)]
-        self._disputed.update(name for name, _ in hidden)
-        return tuple((name, os.path.abspath(file)) for name, file in hidden)
+    def shadowed_files(self, modules: Iterable[str]) -> dict[str, str]:
+        """The files of those `modules` that the latest path hides, which a worker's own imports must find."""
+        roots = dict.fromkeys(filter(None, map(_root_of, modules)))
+        hidden = {
+            name: os.path.abspath(file) for name, file in roots if _finds_another(self._paths[-1], name, file)
+        }
+        self._disputed.update(hidden)
+        return hidden
+
+
+def imported_by_file() -> list[str]:
+    """The loaded top-level modules that come from a folder in which the import system has never looked."""
+    found = []
+    for name, file in filter(None, (_root_of(name) for name in list(sys.modules) if "." not in name)):
+        folder = os.path.dirname(file.removesuffix("/__init__.py"))
+        found += [] if folder in sys.path_importer_cache else [name]
+    return found
 
 
 generations: set[Searched] = set()

@@ -1,0 +1,104 @@
+"""Known bugs of hosts and supervisors. Each test shows one, and is expected to fail."""
+
+import contextlib
+import importlib
+import os
+import resource
+import signal
+import socket
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import oarlock
+from tests.host.test_environments import permitted
+from tests.support import sessions as rig
+from tests.support.fleet import COMMAND, check_serves, cli, running
+from tests.support.processes import Process, survivors, until
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=oarlock.SessionClosed,
+    reason="a drain that must restart the session takes one that is idle for 1 s to be unused",
+)
+@pytest.mark.usefixtures("patient_placement")
+def test_a_request_may_pause_during_a_drain_that_needs_a_restart():
+    with rig.fleet_of(1, 1, 1) as hosts, oarlock.Supervisor(lambda session: session, 2, hosts=hosts) as sup:
+        session = sup.current()
+        cli("drain", hosts[0])
+        until(lambda: not sup._roster.serving or sup._roster.serving.session is not session)
+        with contextlib.suppress(AssertionError):
+            until(lambda: session.ending, 30)
+        check_serves(session)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all of a worker's streams share one directory")
+def test_a_stream_keeps_its_directory_while_another_follows_a_later_change(gate, tmp_path, monkeypatch):
+    with oarlock.Session(1) as session:
+        session.send(gate.wait)
+        earlier, expected = session.call(os.getcwd), os.getcwd()
+        monkeypatch.chdir(tmp_path)
+        session.stream().call(os.getcwd).get()
+        gate.open()
+        assert earlier.get() == expected
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a module that the path hid before the start is the controller's only where a command names it",
+)
+def test_a_module_from_an_earlier_path_is_the_controllers_when_another_imports_it(tmp_path, monkeypatch):
+    for name in "ab":
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "hidden_twin.py").write_text(f"WHOSE = {name!r}")
+    (tmp_path / "a/twins_user.py").write_text("from hidden_twin import WHOSE\ndef ask(): return WHOSE")
+    monkeypatch.syspath_prepend(tmp_path / "a")
+    try:
+        with monkeypatch.context() as briefly:
+            briefly.syspath_prepend(tmp_path / "b")
+            ask = importlib.import_module("twins_user").ask
+        with oarlock.Session(1) as session:
+            assert session.call(ask).get() == ask()
+    finally:
+        for module in ("hidden_twin", "twins_user"):
+            sys.modules.pop(module, None)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing marks it as the generation's any more")
+def test_a_child_that_leaves_its_group_and_changes_its_limit_is_killed():
+    def start():
+        def unmark():
+            resource.setrlimit(10, (100, 100))  # As `ulimit -x 100` does.
+
+        quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+        return subprocess.Popen(["sleep", "600"], start_new_session=True, preexec_fn=unmark, **quiet).pid
+
+    with oarlock.Session(1) as session:
+        child = Process(session.call(start).get())
+    try:
+        assert survivors(lambda: [child], 3) == []
+    finally:
+        child.kill()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=subprocess.TimeoutExpired,
+    reason="the kernel drops a signal to PID 1 until Python has started and can set a handler",
+)
+def test_an_agent_that_is_pid_1_obeys_a_sigterm_during_pythons_own_start(tmp_path):
+    container = permitted("unshare", "-Urpf", "--kill-child", "--mount-proc")
+    ours, theirs = socket.socketpair()
+    hold = f"import os\nos.write({theirs.fileno()}, b'.'), os.read({theirs.fileno()}, 1), os.remove(__file__)"
+    (tmp_path / "sitecustomize.py").write_text(hold)
+    options = {"env": rig.environment(tmp_path), "pass_fds": [theirs.fileno()]}
+    with ours, theirs, running([*container, *COMMAND, "agent", "--listen", "127.0.0.1:0"], **options) as box:
+        ours.settimeout(60)
+        ours.recv(1)
+        os.kill(int(Path(f"/proc/{box.pid}/task/{box.pid}/children").read_text()), signal.SIGTERM)
+        ours.send(b".")
+        box.wait(5)
