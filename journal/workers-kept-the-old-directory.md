@@ -14,4 +14,9 @@ hides, so that a worker's own imports still match the controller's.
 beside it.
 
 **Other attempts and costs.** It costs every command a system call, about a microsecond. An audit hook was not built: it runs
-before the change, misses native calls, and slows the whole program. A worker has one directory for all of its streams.
+before the change, misses native calls, and slows the whole program.
+
+The first version had two faults. A stream missed a change that another had carried, once the controller was back where it had
+been. And one stream's change moved another's earlier commands. So with several streams, each takes a directory of its own at its
+first change, by `unshare(CLONE_FS)`. Threads that were started earlier then stay behind, and where a container forbids that call,
+the streams still share one directory.

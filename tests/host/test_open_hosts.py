@@ -8,6 +8,7 @@ import signal
 import socket
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -33,17 +34,6 @@ def test_a_request_may_pause_during_a_drain_that_needs_a_restart():
         with contextlib.suppress(AssertionError):
             until(lambda: session.ending, 30)
         check_serves(session)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all of a worker's streams share one directory")
-def test_a_stream_keeps_its_directory_while_another_follows_a_later_change(gate, tmp_path, monkeypatch):
-    with oarlock.Session(1) as session:
-        session.send(gate.wait)
-        earlier, expected = session.call(os.getcwd), os.getcwd()
-        monkeypatch.chdir(tmp_path)
-        session.stream().call(os.getcwd).get()
-        gate.open()
-        assert earlier.get() == expected
 
 
 @pytest.mark.xfail(
@@ -102,3 +92,18 @@ def test_an_agent_that_is_pid_1_obeys_a_sigterm_during_pythons_own_start(tmp_pat
         os.kill(int(Path(f"/proc/{box.pid}/task/{box.pid}/children").read_text()), signal.SIGTERM)
         ours.send(b".")
         box.wait(5)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="with several streams, only their own threads move"
+)
+def test_a_lasting_thread_follows_a_change_of_directory_beside_several_streams(tmp_path, monkeypatch):
+    def ask(pool):
+        return pool.submit(os.getcwd).result()
+
+    permitted("unshare")
+    with oarlock.Session(1) as session:
+        session.stream().sync()
+        session.call(ask, pool := session.call(ThreadPoolExecutor, 1)).get()
+        monkeypatch.chdir(tmp_path)
+        assert session.call(ask, pool).get() == str(tmp_path)

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 import oarlock
+from tests.host.test_environments import permitted
 from tests.support import sessions as rig
 
 
@@ -49,6 +50,17 @@ def test_each_command_runs_in_the_directory_that_it_was_issued_in(layout, folder
         assert stream.on(1).call(os.getcwd).get() == str(folders[0])
         monkeypatch.chdir(folders[1])
         assert session.call(os.getcwd).gather() == [str(folders[1])] * 2
+
+
+def test_a_stream_keeps_its_directory_while_another_follows_a_later_change(gate, tmp_path, monkeypatch):
+    permitted("unshare")
+    with oarlock.Session(1) as session:
+        session.send(gate.wait)
+        earlier, expected = session.call(os.getcwd), os.getcwd()
+        monkeypatch.chdir(tmp_path)
+        assert session.stream().call(os.getcwd).get() == str(tmp_path)
+        gate.open()
+        assert earlier.get() == expected
 
 
 def test_what_a_command_changed_outlasts_other_changes_by_the_controller(folders, monkeypatch):

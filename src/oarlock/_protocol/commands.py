@@ -16,7 +16,7 @@ from oarlock._protocol.health import Ended
 from oarlock._protocol.spec import Spec
 
 # Commands. The frame's number is the command's. SUBSET and BUSY wrap another command.
-# CONFIGURE carries `LevelChanges`, or with a detail of 1 a `Place`.
+# CONFIGURE carries `LevelChanges`, or a `Place` with the session's count of streams as its detail.
 SEND, CALL, DEFINE, SCATTER, FETCH, FREE, DISCARD, SYNC, AFTER, SUBSET, BUSY, CONFIGURE = range(1, 13)
 BATCH = 15
 """To a relay: an empty frame which says that the next `number` bytes are commands of the stream `detail`."""

@@ -306,9 +306,9 @@ def _run_to_its_end(loop: Any, command: Any) -> Any:
     return task.result()
 
 
-def _configure(is_place: int, change: Any) -> None:
-    if is_place:
-        places.follow(Place(*change))
+def _configure(streams: int, change: Any) -> None:
+    if streams:
+        places.follow(Place(*change), is_only_stream=streams == 1)
     else:
         _change_levels(change)
 

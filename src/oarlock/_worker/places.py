@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import ctypes
 import importlib
 import os
 import sys
@@ -12,15 +13,19 @@ from oarlock._codec.module_files import choose_files
 from oarlock._protocol.environment import Place
 
 _lock = threading.Lock()
-_place = Place(0, b"", (), ())
+_CLONE_FS = 0x200
+_version, _directory = 0, b""
+"""The latest path's version, and the directory that was last given to the whole process."""
+_stream = threading.local()
+"""Has `directory` once a stream has one of its own."""
 _home = b""
 """The agent's directory, for when this host lacks the controller's."""
 
 
 def begin(directory: bytes) -> None:
     """For a process that is still in the agent's directory."""
-    global _place, _home
-    _place = _place._replace(directory=directory)
+    global _directory, _home
+    _directory = directory
     with contextlib.suppress(OSError):
         _home = os.getcwdb()
     _enter(directory)
@@ -32,14 +37,26 @@ def _enter(directory: bytes) -> None:
             return os.chdir(each)
 
 
-def follow(place: Place) -> None:
-    global _place
+def _follow_directory(directory: bytes, is_only_stream: bool) -> None:
+    """Other streams may still have earlier commands to run, so they stay where they are if Linux allows."""
+    global _directory
+    if directory == getattr(_stream, "directory", _directory):
+        return
+    if hasattr(_stream, "directory") or not (is_only_stream or ctypes.CDLL(None).unshare(_CLONE_FS)):
+        _stream.directory = directory
+    else:
+        _directory = directory
+    _enter(directory)
+
+
+def follow(place: Place, is_only_stream: bool) -> None:
+    """On a stream's own thread."""
+    global _version
     with _lock:
-        if place.version <= _place.version:  # Another stream has brought it, or a later one.
+        _follow_directory(place.directory, is_only_stream)
+        if place.version <= _version:  # Another stream has brought it, or a later one.
             return
-        if place.directory != _place.directory:
-            _enter(place.directory)
-        _place = place
+        _version = place.version
         choose_files(dict(place.files))
         sys.path[:] = _in_order(sys.path, place)
         importlib.invalidate_caches()

@@ -130,7 +130,10 @@ class CommandQueue:
         if not self.place.is_current():
             self.place.catch_up(
                 lambda place: self.sequencer.issue(
-                    commands.CONFIGURE, 1, marshal.dumps(tuple(place)), self.sets.everyone
+                    commands.CONFIGURE,
+                    len(self.streams.queues),
+                    marshal.dumps(tuple(place)),
+                    self.sets.everyone,
                 )
             )
 
