@@ -4,9 +4,8 @@
 - **How it showed.** With the controller's store requests dropped, and another thread taking the GIL for 1 s at a time, `StoreLost` came after 44 s.
 - **Cause.** Every hold was excused, since an answer may lie unread during one. The simulation left these cases out.
 - **Fix.** A poll that finds nothing proves that the link was silent until the look before it, holds or not, provided that the client sent nothing in between.
-  Store requests count that time, on workers too. The controller reports its longest such proof, also for the links on which relays and the monitor send
+  Store requests count that time, on workers too. The controller reports its longest such proof, also for pushes and for the links on which relays and the monitor send
   unasked, and the monitor excuses none of it. The simulation has the cases again.
 - **A wrong first version** reported only the proof's length. The monitor dated it from its own last tick, and so charged a pause of the store to the link.
 - **Left.** Nothing can speak for the holds before a request has left, or for the latest, and the controller needs the GIL to report. Those still add to the 10 s.
-  Pushes are still excused the controller's stalls.
 - **Tests.** tests/health/test_busy_gil.py, and `test_a_gil_that_is_taken_again_and_again_*` in tests/health/test_simulation.py.

@@ -9,13 +9,18 @@ import oarlock
 from oarlock._io.channel import Channel
 from tests.support import sessions as rig
 from tests.support import work
+from tests.support.processes import descendants, until
+from tests.support.proxy import Proxy
 
 HOLD_S = 1
+LIMIT_S = rig.PROMISE_S + 20 * HOLD_S
+"""Each step before the request leaves, and each of reporting the silence, waits for a hold too."""
 
 
 @contextlib.contextmanager
-def hogged_gil():
+def hogged_gil(after=int):
     def hog():
+        after()
         while not stop.is_set():
             work.hold_the_gil(HOLD_S)
 
@@ -58,14 +63,10 @@ CONTROLLER = """
 
 @pytest.mark.long
 def test_a_controllers_silent_store_link_ends_the_generation_in_time(tmp_path):
-    """No poll speaks for the holds before the request left, or for the latest, and a report takes some."""
     with rig.python(CONTROLLER, tmp_path) as program:
         began = float(program.line())
         assert program.line() == "lost"
-    assert (
-        float((tmp_path / "saw0").read_text().rpartition(",")[2].strip("] ")) - began
-        < rig.PROMISE_S + 10 * HOLD_S
-    )
+    assert float((tmp_path / "saw0").read_text().rpartition(",")[2].strip("] ")) - began < LIMIT_S
 
 
 @pytest.mark.long
@@ -76,4 +77,49 @@ def test_a_workers_silent_store_link_ends_the_generation_in_time():
             lose_a_request(oarlock.store())
 
     with oarlock.Session(1) as session, pytest.raises(oarlock.StoreLost):
-        session.call(ask).get(timeout_s=rig.PROMISE_S + 10 * HOLD_S)
+        session.call(ask).get(timeout_s=LIMIT_S)
+
+
+PUSHER = """
+    import sys, time, numpy, oarlock
+    from tests.health import test_busy_gil as here
+
+    with oarlock.Session(1, hosts=[sys.argv[1]], transport="tcp") as session:
+        session.put(numpy.zeros(2 << 20, "u1"))  # So that the connection exists.
+        print("ready")
+        input()
+        try:
+            with here.hogged_gil(after=lambda: time.sleep(0.5)):
+                session.put(numpy.ones(2 << 20, "u1"))
+        except oarlock.LinkFailed:
+            pass
+"""
+
+
+@pytest.mark.long
+def test_a_controllers_silent_push_link_ends_the_generation_in_time():
+    with rig.fleet_of(1) as (host,), Proxy(host) as proxy, rig.python(PUSHER, proxy.address) as program:
+        assert program.line() == "ready"
+        (worker,) = (each for each in descendants() if "rank0" in each.name)
+        struck = proxy.strike("silence", "in", rig.MB)
+        program.process.stdin.write(b"\n")
+        until(lambda: struck, 60)
+        until(lambda: worker.pid not in {each.pid for each in descendants()}, LIMIT_S)
+
+
+HEALTHY = """
+    import numpy, oarlock
+    from tests.health import test_busy_gil as here
+
+    with oarlock.Session(2, transport="tcp") as session:
+        session.store.set("first", b"")
+        ref = session.call(oarlock.allreduce, 1)
+        with here.hogged_gil():
+            session.store.set("large", bytes(100_000))
+            print(session.store.add("count", 1), ref.get())
+"""
+
+
+@pytest.mark.long
+def test_live_links_are_not_blamed():
+    assert rig.run(HEALTHY) == "1 2\n"

@@ -10,7 +10,10 @@ import pytest
 import oarlock
 from oarlock._controller import health
 from oarlock._controller.transfer import connection_budget, sender
+from oarlock._health.obligations import PeerClock
 from oarlock._health.status_table import BEATS, StatusTable
+from oarlock._health.stream_history import UNUSED, StreamHistory
+from oarlock._protocol.health import WorkerReport
 from oarlock._protocol.spec import Node
 from oarlock._store.unanswered import Unanswered
 
@@ -114,3 +117,13 @@ def test_a_push_whose_thread_is_held_for_longer_than_a_links_limit_goes_on(step,
         monkeypatch.setattr(owner, step, held)
         assert session.call(np.sum, session.put(np.ones(2 << 20, np.uint8))).get() == 2 << 20
         assert getattr(owner, step) is original
+
+
+@pytest.mark.parametrize(("beats", "is_held"), [(2, False), (16, True)], ids=["paused", "held"])
+def test_a_worker_whose_heartbeat_wakes_first_from_a_pause_is_not_taken_for_held(beats, is_held):
+    history = StreamHistory(0, 0, PeerClock(0))
+    history.observe(WorkerReport(0, 10**12, 10**12, [], beats=100), UNUSED, False)
+    history.observe(WorkerReport(0, 10**12 + 4 * 10**9, 10**12, [], beats=100 + beats), UNUSED, False)
+    assert history.is_held == is_held
+    history.observe(WorkerReport(0, 10**12 + 6 * 10**9, 10**12, [], beats=108 + beats), UNUSED, False)
+    assert history.is_held

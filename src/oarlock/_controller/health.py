@@ -41,6 +41,7 @@ class Expectation:
     __slots__ = (
         "_clock",
         "_known_since",
+        "_polled_s",
         "_running",
         "_silence",
         "cause",
@@ -57,6 +58,8 @@ class Expectation:
         self.since_ns = self.excused_ns = 0
         self._silence = Silence(0, 0, 0)
         self._known_since: float | None = None
+        self._polled_s = 0.0, 0.0
+        """From its first look to its last but one."""
         self.is_dial = False
         """Whether it waits for the agent of `ranks` to admit a connection."""
         self.is_polled = False
@@ -74,7 +77,7 @@ class Expectation:
         if self.is_polled:
             now, beats = self._clock()
             self._silence, self._known_since = Silence(now, now, beats), None
-        self.excused_ns, self.since_ns = 0, now_ns()
+        self.excused_ns, self.since_ns, self._polled_s = 0, now_ns(), (0.0, 0.0)
 
     def look(self) -> None:
         """After a poll that found nothing. So the link was silent in the holds between earlier looks too.
@@ -86,12 +89,20 @@ class Expectation:
         self._silence = silence._replace(since=self._known_since or silence.since).look(now, beats)
         self.is_polled = True
         if not self.is_dial:
+            self._polled_s = (self._polled_s[0], silence.looked_at) if self._known_since else (now, now)
             self._known_since = self._known_since or self._silence.since
 
     def owed_since_ns(self, most_excused_s: float) -> int:
         now, beats = self._clock()
         owed_ns = self._silence.owed_since(now, beats) * 1e9 if self.is_polled else self.since_ns
         return int(min(owed_ns + self.excused_ns, self.since_ns + most_excused_s * 1e9, now * 1e9))
+
+    def proven_ns(self, last_report_ns: int) -> tuple[int, int]:
+        """From when until when polls have found the link silent, less what its worker is excused."""
+        if self.is_streamed:
+            return self.since_ns, last_report_ns
+        start_s, end_s = self._polled_s
+        return int(start_s * 1e9) + self.excused_ns, int(end_s * 1e9)
 
     def stop(self) -> None:
         self._running.discard(self)
@@ -219,13 +230,13 @@ class ControllerHealth:
 
     def _report(self) -> ControllerReport:
         now, running = now_ns(), list(self._expectations)
-        proven = [(each.cause, each.since_ns, self._ticked_ns) for each in running if each.is_streamed]
-        elapsed_ns, self._ticked_ns = now - self._ticked_ns, now
+        last_ns, self._ticked_ns = self._ticked_ns, now
         if gil_holders := self._holder.lease.gil_holders:
             for each in running:
                 if gil_holders.intersection(each.ranks):
-                    each.excused_ns = min(each.excused_ns + elapsed_ns, now - each.since_ns)
+                    each.excused_ns = min(each.excused_ns + now - last_ns, now - each.since_ns)
         links = [(each.cause, each.owed_since_ns(self._spec.command_timeout_s)) for each in running]
+        proven = [(each.cause, *each.proven_ns(last_ns)) for each in running]
         if request := self.store_requests.longest():
             cause = unanswered(self._spec, "the controller")
             links.append((cause, int(request.owed_since(*self._clock()) * 1e9)))

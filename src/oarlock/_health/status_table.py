@@ -237,7 +237,12 @@ class StatusTable:
             if not (beat_ns := row.words[BEAT_NS]):
                 continue
             report = WorkerReport(
-                row.rank, beat_ns, row.words[PYTHON_BEAT_NS], [], bool(row.words[PUSH_IS_STARVED])
+                row.rank,
+                beat_ns,
+                row.words[PYTHON_BEAT_NS],
+                [],
+                bool(row.words[PUSH_IS_STARVED]),
+                row.words[BEATS],
             )
             used = row.words[STREAMS] | 1
             for stream in (stream for stream in range(used.bit_length()) if used >> stream & 1):

@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from oarlock._health.obligations import PeerClock
 from oarlock._os.clocks import Pauses
+from oarlock._os.silence import HELD_BEATS
 from oarlock._protocol.health import HELD_NS, Failure, StreamReport, Wait, WorkerReport
 from oarlock._protocol.spec import Spec
 
@@ -46,6 +47,8 @@ class StreamHistory:
         """When it, or somebody that it waits for, was last known to be able to move."""
         self._wrote_after = -math.inf
         """Its latest write to a link came after this."""
+        self._beat, self._woke_ns = (0, 0), -math.inf
+        """Its worker's last heartbeat with their count, and the first heartbeat after its last pause."""
         self._excused = Pauses()
         self._unread: dict[int, tuple[int, float]] = {}
         """By peer: a count of bytes read, and when the peer had written more than that."""
@@ -58,8 +61,12 @@ class StreamHistory:
         self.waits = [DatedWait(wait, clock.to_monitor(wait.since_ns)) for wait in report.waits]
         looks_ns = (wait.looked_ns for wait in report.waits if wait.looked_ns and not wait.for_keys)
         ran_ns = min([worker.python_beat_ns, *looks_ns])
-        self.held_since = math.inf
-        if worker.beat_ns - ran_ns > HELD_NS:
+        # After a pause the heartbeat may wake first, so the other threads get their time from then.
+        (beat_ns, beats), self._beat = self._beat, (worker.beat_ns, worker.beats)
+        if beat_ns and worker.beat_ns - beat_ns > HELD_NS and worker.beats - beats < HELD_BEATS:
+            self._woke_ns = worker.beat_ns
+        is_waking, self.held_since = not self.is_held and worker.beat_ns - self._woke_ns <= HELD_NS, math.inf
+        if worker.beat_ns - ran_ns > HELD_NS and not is_waking:
             self.held_since, self.seen_held_at = clock.to_monitor(ran_ns), self.heard_at
         if report.aside_moved_ns != old.aside_moved_ns:
             self.aside_moved_at = clock.to_monitor(report.aside_moved_ns)

@@ -17,7 +17,7 @@ from oarlock._os.clocks import now_s
 Clock: TypeAlias = Callable[[], Any]
 """Gives the time, and how many heartbeats this process has had."""
 
-_HELD_BEATS = 3
+HELD_BEATS = 3
 """Between two looks, one heartbeat may come before a pause and one after it."""
 
 
@@ -34,7 +34,7 @@ class Silence(NamedTuple):
     """How many heartbeats its process had had by then."""
 
     def owed_since(self, now: float, beats: int) -> float:
-        return self.since + (max(now - self.looked_at, 0) if beats - self.beats >= _HELD_BEATS else 0)
+        return self.since + (max(now - self.looked_at, 0) if beats - self.beats >= HELD_BEATS else 0)
 
     def look(self, now: float, beats: int) -> Silence:
         """For the waiting thread, after each slice of its wait."""

@@ -152,6 +152,8 @@ class WorkerReport(Struct, array_like=True):
     """Those that it has used."""
     starves_a_push: bool = False
     """A push waits for this worker, whose threads get the GIL only between calls that keep it."""
+    beats: int = 0
+    """How many heartbeats it has had. A pause stops the count."""
 
     @property
     def holds_gil(self) -> bool:
