@@ -151,6 +151,19 @@ def test_futures_still_settle_after_an_interrupted_wait_for_one():
     """)
 
 
+def test_an_interrupted_search_for_slots_keeps_none():
+    sweep("""
+        from oarlock._controller.placement.placement import FleetPlacement
+        with oarlock.local_fleet(1, 1) as fleet:
+            for turn in rounds():
+                placement, other = (FleetPlacement(1, fleet.hosts, 4) for _ in range(2))
+                interrupted(placement.acquire)
+                placement.release()
+                other.acquire()  # A reservation that is only forgotten lapses after 6.5 s.
+                other.release()
+    """)
+
+
 @pytest.mark.parametrize("call", ["close()", "__exit__(None, ValueError(), None)"])
 def test_an_interrupted_close_is_finished_by_the_next(call):
     sweep(f"""

@@ -34,6 +34,7 @@ from oarlock._io.channel import Channel
 from oarlock._io.frames import unpack
 from oarlock._io.handshake import Hello, PeerExhausted, dial, join_address, split_address
 from oarlock._io.loop import Loop
+from oarlock._os.latch import Latch
 from oarlock._os.locks import interruptible
 from oarlock._os.thread_pool import Pool
 from oarlock._os.threads import start_thread
@@ -159,7 +160,7 @@ class Generation:
 
     def _connect_to_monitor(self) -> None:
         self.health.start_heartbeat(self._dial_store("heartbeat"))
-        stream, connected = close_in_children(self._dial_store("controller")), threading.Event()
+        stream, connected = close_in_children(self._dial_store("controller")), Latch()
         self.soon(lambda: self.health.connect(stream))
         self.soon(connected.set)
         connected.wait(LINK_SILENCE_S)

@@ -8,6 +8,7 @@ Only a supervised session takes another layout, and only when the old one cannot
 from __future__ import annotations
 
 import contextlib
+import contextvars
 import ipaddress
 import math
 import time
@@ -18,7 +19,7 @@ from dataclasses import dataclass, field
 from oarlock._controller.placement.connectors import Connector, LocalAgent, LocalConnector, local_secret
 from oarlock._controller.placement.host_list import CappedHost, HostList, Hosts
 from oarlock._controller.placement.host_selection import HostProbe, SlotSearch
-from oarlock._controller.placement.reservation import HostUnfit, Renewer, Reservation, ask_all
+from oarlock._controller.placement.reservation import HostUnfit, Renewer, Reservation, ask_all, asked
 from oarlock._controller.placement.suspects import Suspects
 from oarlock._io.byte_stream import deadline
 from oarlock._io.handshake import join_address, split_address
@@ -50,7 +51,13 @@ class Placement(ABC):
     def acquire(self) -> None:
         """Makes every node ready for a new generation. The old one must have been stopped."""
         self._renewer = self._renewer or Renewer(self.reservations)
-        self._fill()
+        context, noted = contextvars.copy_context(), set[Reservation]()
+        context.run(asked.set, noted)
+        try:
+            context.run(self._fill)
+        except BaseException:  # After Ctrl-C, slots may be in a reservation that nothing else has.
+            self.reservations += [each for each in noted if each.open and each not in self.reservations]
+            raise
 
     @property
     def is_draining(self) -> bool:

@@ -12,6 +12,7 @@ import select
 import socket
 import threading
 from collections.abc import Iterable
+from contextvars import ContextVar
 
 from oarlock._controller.placement.connectors import Connector
 from oarlock._io.byte_stream import SLICE_S, Inbound, Watch, read_frame
@@ -28,6 +29,8 @@ ANSWER_S = 3.0
 """An agent that has not answered for this long is passed over."""
 _CARRY_OUT_S = 10.0
 """How long an agent that does answer may take to be rid of killed processes."""
+asked: ContextVar[set[Reservation] | None] = ContextVar("oarlock_asked", default=None)
+"""If set, gets each reservation of which the caller asks anything."""
 
 
 class HostUnfit(ChannelError):
@@ -63,6 +66,8 @@ class Reservation:
         return self.slots + self.free
 
     def ask(self, request: Take | Stop) -> None:
+        if (noted := asked.get()) is not None:
+            noted.add(self)
         with self._lock:
             self._asked += 1
             self._post(request)

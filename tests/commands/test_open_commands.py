@@ -1,0 +1,37 @@
+"""Known bugs of commands and starts."""
+
+import concurrent.futures
+import queue
+
+import pytest
+
+from tests.support import sessions as rig
+
+
+@pytest.mark.xfail(strict=True, reason="Ctrl-C just as a start makes a thread leaves that thread parked")
+def test_an_interrupted_start_leaves_no_thread():
+    source = """
+        import threading, oarlock
+        from oarlock._controller.commands import futures
+        def start_and_interrupt(*arguments, start_thread=futures.start_thread):
+            start_thread(*arguments)
+            raise KeyboardInterrupt
+        futures.start_thread = start_and_interrupt
+        try:
+            oarlock.Session(1)
+        except KeyboardInterrupt:
+            print([each.name for each in threading.enumerate()].count("oarlock-callbacks"))
+    """
+    assert rig.run(source) == "0\n"
+
+
+@pytest.mark.xfail(strict=True, reason="only the callbacks' thread settles futures")
+def test_a_callback_may_use_the_standard_wait_for_another_future(local, gate):
+    seen = queue.SimpleQueue()
+
+    def wait(_):
+        seen.put(concurrent.futures.wait([local.put(7).fetch()], 2).done)
+
+    local.call(gate.wait).fetch().add_done_callback(wait)
+    gate.open()
+    assert seen.get(timeout=60)
