@@ -24,3 +24,7 @@ The first two tests in tests/commands/test_closing.py, and
 ## What was rejected, and what remains
 
 Letting `busy` lengthen `close` would take away its bound.
+
+An independent check of this fix, run by a model, found two holes in it. A worker that died between commands, with a thread at work,
+went unreported; `close` now raises any fault that the program has not seen. And when another thread's `close` had raised, the main
+thread's returned; each thread is now told once.

@@ -7,6 +7,7 @@ import os
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -30,6 +31,36 @@ def test_a_close_raises_if_a_worker_does_not_exit_cleanly(session):
     with pytest.raises(oarlock.SessionClosed, match="exited with status 9") as caught:
         session.close(60)
     assert (caught.value.rank, caught.value.host) == (3, session.members[3].host)
+
+
+@pytest.mark.parametrize("is_read", [False, True])
+def test_a_close_raises_the_death_of_an_idle_worker_unless_the_program_knows(local, is_read):
+    local.sync()
+    Process(local.members[0].pid).kill()
+    until(lambda: local.ending if is_read else "WorkerLost" in repr(local))
+    with contextlib.nullcontext() if is_read else pytest.raises(oarlock.WorkerLost):
+        local.close()
+
+
+@pytest.mark.parametrize("kind", ["plain", "daemon", "catching"])
+def test_a_close_raises_if_it_breaks_off_a_thread_that_it_waits_for(local, kind):
+    def wait():
+        with contextlib.suppress(oarlock.SessionEnded if kind == "catching" else ()):
+            oarlock.store().wait(["never"], timeout_s=600)
+
+    local.on(2).call(lambda: threading.Thread(target=wait, daemon=kind == "daemon").start()).get()
+    raises = pytest.raises(oarlock.SessionClosed, match=r"rank 2 .* broke one off")
+    with raises if kind == "plain" else contextlib.nullcontext():
+        local.close(60)
+
+
+def test_every_thread_that_closes_hears_of_lost_work_once(local, gate):
+    local.send(gate.wait)
+    with ThreadPoolExecutor(1) as thread:
+        assert isinstance(thread.submit(local.close, 0.1).exception(60), oarlock.SessionClosed)
+    with pytest.raises(oarlock.SessionClosed, match="unfinished"):
+        local.close()
+    local.close()
 
 
 @pytest.mark.parametrize("timeout_s", [math.inf, 1e300])

@@ -161,6 +161,16 @@ def test_a_get_inside_a_block_does_not_resume_one_from_before_it(local, gate, tm
         assert log.get(timeout_s=60).entries == [1]
 
 
+def test_a_get_after_a_block_does_not_resume_one_from_inside_it(local, gate):
+    log, other = local.call(Log), local.stream()
+    with local.exclusive():
+        local.send(gate.wait)
+        time_out(log.get, 1)
+        other.send(lambda log: (gate.wait(), time.sleep(0.3), log.add(1)), log)
+    gate.open()
+    assert log.get(timeout_s=60).entries == [1]
+
+
 @pytest.mark.long
 def test_fetches_and_frees_do_not_count_as_a_workers_backlog(local):
     first = local.on(0)

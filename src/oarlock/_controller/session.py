@@ -157,9 +157,12 @@ class Session(SessionCommands):
     def _start(self, placement: Placement, settings: _Settings, count: int) -> None:
         self._placement, self._settings, self._count, self.name = placement, settings, count, settings.name
         self._closing = interruptible(threading.RLock())
-        self._replaced = False
-        self._verdicts: list[SessionEnded | None] = []
-        """Once `close` has run, and until a caller has taken it: what work was lost, if any."""
+        self._replaced = self._was_ending_read = False
+        self._verdicts: list[None] = []
+        """Has an item once `close` has run, until a caller has taken it to raise the unseen error."""
+        self._loss: SessionEnded | None = None
+        self._closers = threading.local()
+        """Each thread's `close` raises the loss once, since one that returns says that there was none."""
         self._log_levels = LevelTracker()
         self._killed_ranks: set[int] = set()
         """The first rank of each host whose agent has confirmed that this generation's workers have gone."""
@@ -215,15 +218,17 @@ class Session(SessionCommands):
         self._placement.ending = self._generation.cause
 
     def __repr__(self) -> str:
-        state = f"ended by {type(ending).__name__}" if (ending := self.ending) else "live"
+        state = f"ended by {cause.kind}" if (cause := self._generation.cause) else "live"
         name = f"{self.name!r} " if self.name else ""
         return f"<Session {name}of {self._spec.size} workers, {state}>"
 
     @property
     def ending(self) -> SessionEnded | None:
         """The error that ended this generation, or None while it lives."""
-        cause = self._generation.cause
-        return cause.error(self.generation) if cause else None
+        if not (cause := self._generation.cause):
+            return None
+        self._was_ending_read = True
+        return cause.error(self.generation)
 
     @property
     def dropped_output_bytes(self) -> int:
@@ -252,13 +257,14 @@ class Session(SessionCommands):
             raise ValueError(f"close needs a number of seconds, or math.inf, not {timeout_s!r}")
         if not self._ask_owner(partial(self._close, min(max(float(timeout_s), 0), _LONGEST_S))):
             return
+        loss: OarlockError | None = None if vars(self._closers) else self._loss
+        self._closers.is_told = True
         try:
-            loss: OarlockError | None = self._verdicts.pop()
-        except IndexError:  # Another caller has it, or this was not the request that ended the session.
-            return
-        self._at_exit.cancel()
-        try:
+            self._verdicts.pop()
+            self._at_exit.cancel()
             self._raise_unseen()
+        except IndexError:  # Another caller has it, or this was not the request that ended the session.
+            pass
         except CommandError as error:
             loss = loss or error
             loss.__context__ = None if loss is error else error
@@ -296,7 +302,7 @@ class Session(SessionCommands):
 
     def _close(self, timeout_s: float) -> None:
         generation, overdue = self._generation, time.monotonic() + timeout_s
-        was_told, loss = generation.end_seen, None
+        was_told, was_read, loss = generation.end_seen, self._was_ending_read, None
         try:
             if not was_told:
                 text = f"close gave up on unfinished commands after {timeout_s:g} s: {worker_exits.REMEDY}"
@@ -306,9 +312,10 @@ class Session(SessionCommands):
         finally:
             grace_s = max(overdue - time.monotonic(), KILL_AFTER_S)
             self._shut_down("the controller closed the session", grace_s=grace_s, is_judged=True)
-        if not was_told and (loss := loss or worker_exits.unclean(generation)):
+        if not was_told and (loss := loss or worker_exits.unclean(generation, was_read)):
             generation.end_seen = True
-        self._verdicts.append(loss)
+        self._loss = loss
+        self._verdicts.append(None)
 
     def restart(self) -> Session:
         """Kills this generation at once and returns the next: the same layout, with new processes.

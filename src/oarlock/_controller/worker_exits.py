@@ -17,7 +17,7 @@ if TYPE_CHECKING:
 REMEDY = "wait for the work first, or give close a longer timeout_s"
 _UNCLEAN: dict[int | None, str] = {
     None: "was not heard to exit in time",
-    os.EX_TEMPFAIL: f"exited without waiting for all its threads: {REMEDY}",
+    os.EX_TEMPFAIL: f"exited without waiting for all its threads, or the end broke one off: {REMEDY}",
     -signal.SIGKILL: f"was killed before it had exited: {REMEDY}",
 }
 _LOOK_S = 0.002
@@ -48,11 +48,13 @@ def await_survivors(generation: Generation, cause: Cause, ranks: set[int]) -> No
         time.sleep(_LOOK_S)
 
 
-def unclean(generation: Generation) -> SessionEnded | None:
+def unclean(generation: Generation, is_fault_known: bool) -> SessionEnded | None:
     """What `close` raises, though every command has finished, if a worker's exit was cut short."""
     codes, spec, cause = generation.output.exit_codes.copy(), generation.spec, generation.cause
     if cause and cause.kind != SessionClosed.__name__:
-        return cause.error(spec.generation) if os.EX_TEMPFAIL in codes.values() else None
+        return (
+            None if is_fault_known and os.EX_TEMPFAIL not in codes.values() else cause.error(spec.generation)
+        )
     if not (ranks := [rank for rank in range(spec.size) if codes.get(rank) != 0]):
         return None
     code = codes.get(rank := ranks[0])

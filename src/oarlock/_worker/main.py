@@ -68,7 +68,7 @@ def run_worker(start: WorkerStart) -> NoReturn:
         health = start_health(spec, start.rank, start.table, start.relay, start.verdict_fd)
     except SessionEnded:
         shutdown.exit_normally(0)
-    streams = None
+    streams, broken_threads = None, shutdown.note_broken_threads()
     with contextlib.suppress(SessionEnded):
         try:
             _set_up_interpreter(start)
@@ -94,7 +94,8 @@ def run_worker(start: WorkerStart) -> NoReturn:
             raise
     deadline = shutdown.threads_deadline(start.table.exit_left_s(health.cause))
     streams_stopped = not streams or streams.join(deadline - time.monotonic())
-    shutdown.exit_normally(0 if shutdown.join_threads(deadline) and streams_stopped else os.EX_TEMPFAIL)
+    is_clean = shutdown.join_threads(deadline) and streams_stopped and not broken_threads
+    shutdown.exit_normally(0 if is_clean else os.EX_TEMPFAIL)
 
 
 def _set_up_interpreter(start: WorkerStart) -> None:

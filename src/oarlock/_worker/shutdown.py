@@ -29,6 +29,7 @@ from oarlock import _compat
 from oarlock._codec.decoder import release_classes
 from oarlock._os.process_control import exit_as_c_does, flush_c_streams
 from oarlock._protocol import commands
+from oarlock.errors import SessionClosed
 
 _AFTER_THREADS_S = 1.0
 """Kept for `atexit` functions and finalizers."""
@@ -168,6 +169,19 @@ def join_threads(deadline: float) -> bool:
             print(f"oarlock: {str(error) or repr(error)}", file=sys.stderr)
         return False
     return True
+
+
+def note_broken_threads() -> list[str]:
+    """The list gets the name of each thread that is not a daemon, and dies because the session has closed."""
+    broken, report = list[str](), threading.excepthook
+
+    def note(failure: threading.ExceptHookArgs) -> None:
+        if isinstance(failure.exc_value, SessionClosed) and failure.thread and not failure.thread.daemon:
+            broken.append(failure.thread.name)
+        report(failure)
+
+    threading.excepthook = note
+    return broken
 
 
 def exit_normally(status: int) -> NoReturn:

@@ -76,6 +76,13 @@ class Exclusive:
         own = _inside.get()
         return next((block for block in reversed(self.blocks) if block in own and block.is_open()), None)
 
+    @property
+    def epoch(self) -> object:
+        """Is the same object twice only if no block has begun or ended, and none keeps the caller out."""
+        blocks = self.blocks
+        is_settled = all(block.is_open() for block in blocks) and (not blocks or blocks[-1] in _inside.get())
+        return self.barrier if is_settled else object()
+
     def keeps_caller_out(self) -> bool:
         if not all(block.is_open() for block in self.blocks):
             with self.lock:

@@ -22,10 +22,10 @@ _NEXT_POLL_S = 5.0
 
 
 class Poll:
-    def __init__(self, request: Request, stream: int, done: list[list[int]], barrier: object) -> None:
+    def __init__(self, request: Request, stream: int, done: list[list[int]], epoch: object) -> None:
         self.request, self.stream, self.done = request, stream, done
         """What had finished, by stream, before the fetch was issued."""
-        self.barrier, self.number = barrier, 0
+        self.epoch, self.number = epoch, 0
         """The fetch's own number, once it has been issued."""
         self.future: Fetch | None = None
         self.usable_until_s = 0.0
@@ -39,7 +39,7 @@ class Polls:
     def begin(self, request: Request, stream: int) -> Poll:
         sequencers = self._sequencers()
         done = [each.copy() for each in self._results.done[: len(sequencers)]]
-        return Poll(request, stream, done, sequencers[0].barrier)
+        return Poll(request, stream, done, sequencers[0].epoch)
 
     def keep(self, value: Value, poll: Poll, is_usable: bool) -> None:
         poll.usable_until_s = time.monotonic() + _NEXT_POLL_S if is_usable else 0
@@ -55,7 +55,7 @@ class Polls:
         """Whether a new fetch would be ordered after no command that this one is not."""
         if time.monotonic() > poll.usable_until_s or len(sequencers := self._sequencers()) > len(poll.done):
             return False
-        if sequencers[0].barrier is not poll.barrier:
+        if sequencers[0].epoch is not poll.epoch:
             return False
         for stream, sequencer in enumerate(sequencers):
             latest, now = sequencer.sets.latest(), self._results.done[stream]

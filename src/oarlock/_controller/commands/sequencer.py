@@ -121,9 +121,8 @@ class Sequencer:
         return self.numbering.number
 
     @property
-    def barrier(self) -> object:
-        """Is another object once an `exclusive` block has begun or ended."""
-        return self._exclusive.barrier
+    def epoch(self) -> object:
+        return self._exclusive.epoch
 
     def issue(
         self, kind: int, detail: int, payload: bytes | list[Any], ranks: Ranks, expiry_s: float = math.inf
