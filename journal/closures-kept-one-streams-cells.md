@@ -13,6 +13,8 @@ and it is looked for among the young objects before the whole heap. A commit als
 Filling other streams' cells is not enough by itself: a stream that is busy must keep its old value, and then so would the lambda. One cell for each command was rejected, since a thread
 in the middle of a method would never see a later `nonlocal` assignment. The young objects are listed in C, because a second reference to a tuple that another thread is building makes that thread fail.
 
+The count first missed a closure that a method made while its cell was becoming a variable, since the frame's own reference went as the closure's came. Such a command now always looks.
+
 A generator's frame cannot forward. One that is resumed on another stream, while its own is running a command, reads that command's value.
 
 **Tests.** tests/codec/test_overlap.py, from `test_a_running_command_keeps_its_variables_in_methods_closures_and_threads` on.

@@ -6,7 +6,7 @@
 
 **Cause.** When a method's class could not be pickled, the encoder sent the method alone. That is meant for a static method of a class that never travels.
 
-**Fix.** It does so only for a class that no command has used, and otherwise the call raises. "Never sent" would not do: the first try sends the class before it
+**Fix.** It does so only for a class that no command has used, and otherwise the call raises, and names the global. "Never sent" would not do: the first try sends the class before it
 meets the global, so a static method would have worked only once.
 
 **Test.** `test_a_method_of_a_class_in_use_is_refused_if_one_of_its_globals_cannot_travel`, in tests/codec/test_class_changes.py.

@@ -16,3 +16,5 @@ A snapshot at each command's start was rejected: it costs every command, and wou
 
 The first version listed the running commands once for globals and again for cells. Under load, a command that began between the two read one commit's global and another's cell
 (`test_under_load_each_command_reads_the_variables_of_just_one`).
+
+While a command is unpickled, only the threads that it has started see its values. An older thread would meet them half filled (the last two tests in that file).

@@ -150,7 +150,7 @@ def test_a_method_of_a_class_in_use_is_refused_if_one_of_its_globals_cannot_trav
     script["GUARD"] = None
     session.send(script["Layer"])
     script["GUARD"] = threading.Lock()
-    with pytest.raises(TypeError, match=r"cannot pickle"):
+    with pytest.raises(TypeError, match=r"(?s)cannot pickle.*Layer.*'GUARD'"):
         session.call(script["Layer"].double, 2)
 
 

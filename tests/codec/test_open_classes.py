@@ -1,5 +1,7 @@
 """Bugs in a script's classes that are still open. The README's known issues list them."""
 
+import importlib
+
 import pytest
 
 import oarlock
@@ -59,3 +61,33 @@ def test_a_generator_reads_the_closure_of_the_command_that_resumes_it(session, g
     got = other.call(lambda words, _: next(words), words, Model).get()
     gate.open()
     assert got == "new"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a function that a class holds has one __dict__"
+)
+def test_overlapping_commands_each_have_their_own_attributes_of_a_function_that_a_class_holds(session, gate):
+    script = run("""
+        def gain(wait=int): return wait() or gain.value
+        class Tools:
+            first = staticmethod(gain)
+        gain.value = 1
+    """)
+    session.send(script["Tools"])
+    slow = session.call(script["gain"], gate.wait)
+    until(lambda: gate.reached)
+    script["gain"].value = 2
+    session.stream().call(script["gain"]).get()
+    gate.open()
+    assert slow.get() == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing leads from the function to its module")
+def test_a_function_that_another_modules_factory_made_travels_by_name(tmp_path, monkeypatch):
+    (tmp_path / "open_factory.py").write_text("def sizer(rows): return lambda: len(rows)")
+    (tmp_path / "open_table.py").write_text("import open_factory\nROWS = []\nsize = open_factory.sizer(ROWS)")
+    monkeypatch.syspath_prepend(tmp_path)
+    table = importlib.import_module("open_table")
+    with oarlock.Session(1) as session:
+        session.send(lambda: table.ROWS.append(0))
+        assert session.call(table.size).get() == 1

@@ -2,8 +2,10 @@
 
 import gc
 import operator
+import queue
 import sys
 import textwrap
+import threading
 
 import pytest
 
@@ -101,6 +103,28 @@ def test_a_generator_sees_what_another_stream_has_brought(session, script):
     assert session.call(next, words).get() == "new"
 
 
+def test_a_closure_that_is_made_during_the_first_overlap_follows_its_variable(session, gate):
+    word = "first"
+
+    class Layer:
+        def __init__(self, wait=int):
+            wait()
+            self.hook = lambda: word
+
+    layer = session.call(Layer, gate.wait)
+    until(lambda: gate.reached)
+    other, word = session.stream(), "second"
+    other.call(id, Layer).get()
+    gate.open()
+    both = session.call(lambda layer: (queue.SimpleQueue(), queue.SimpleQueue()), layer)
+    session.send(lambda both: both[0].put(0) or both[1].get(), both)
+    other.call(lambda both: both[0].get(), both).get()
+    word = "third"
+    assert (
+        other.call(lambda layer, both, _: (layer.hook(), both[1].put(0))[0], layer, both, Layer).get() == word
+    )
+
+
 def test_a_closure_sees_what_a_method_assigns_on_another_stream(session, script):
     other, layer = open_stream(session), session.call(script["Layer"])
     for stream in (other, session, other):
@@ -147,7 +171,8 @@ def test_closures_and_generators_that_commands_leave_behind_cost_no_search_of_th
         gc.get_referrers = lambda *objects: gc.searches.append(0) or search(*objects)
 
     other, cls = open_stream(session), script["Layer"]
-    session.call(cls).get()
+    for stream in (session, other):  # A cell's first overlap may cost one.
+        stream.call(cls).get()
     session.send(count_searches)
     session.sync()
     kept = [each.call(*call) for each in (session, other) * 5 for call in [(cls,), (cls.words, None)]]
@@ -257,3 +282,33 @@ def test_under_load_each_command_reads_the_variables_of_just_one(session):
         by_ref.append(stream.call(lambda layer: layer.read(), layer))
     assert [ref.get() for ref in named] == [{number} for number in range(4000)]
     assert {len(ref.get()) for ref in by_ref} == {1}
+
+
+def test_a_thread_that_unpickling_starts_sees_the_commands_values(session):
+    script = run("""
+        from concurrent.futures import ThreadPoolExecutor
+        WORD = ["old"]
+        class Restored:
+            def __getstate__(self): return 1
+            def word(self): return WORD[0]
+            def __setstate__(self, _):
+                with ThreadPoolExecutor(1) as pool:
+                    self.seen = pool.submit(self.word).result()
+    """)
+    session.send(script["Restored"])
+    open_stream(session)
+    script["WORD"] = ["new"]
+    assert session.call(getattr, script["Restored"](), "seen").get() == "new"
+
+
+def test_a_thread_from_an_earlier_command_does_not_see_a_half_filled_value(session, script, gate):
+    def start(layer):
+        asked, answers = queue.SimpleQueue(), queue.SimpleQueue()
+        threading.Thread(target=lambda: answers.put(asked.get() or layer.word()), daemon=True).start()
+        return lambda: asked.put(None) or answers.get()
+
+    other, ask = open_stream(session), session.call(start, session.call(script["Layer"]))
+    session.send(len, script["change"](Unpickled(gate.wait)))
+    until(lambda: gate.reached)
+    assert other.call(ask).get() == "old"
+    gate.open()

@@ -187,13 +187,18 @@ def _variable_for_cell(method: FunctionType, index: int) -> Variable:
     variable.latest = namespace.first_stream or 0
     binders = [(stream, own) for stream, own in transactions.others() if id(watch.cell) in own]
     inside = None if variable.is_assigned else _stream_inside(methods)
-    variable.by_stream[variable.latest if inside is None else inside] = watch.cell
+    variable.by_stream[owner := variable.latest if inside is None else inside] = watch.cell
     watch.usual += 1
     _move_home(methods, {id(watch.cell): variable.home})
     if watch.gained() > 0:
         _adopt([watch])
+    is_in_a_frame = watch.gained() > 0
     for stream, own in binders:
         usage_of(stream, own).use(variable, stream)
+    if is_in_a_frame and (running := transactions.running.get(owner)) is not None:
+        # A frame may yet make a closure with the cell, whose count would then be the same as now.
+        (usage := usage_of(owner, running)).use(variable, owner)
+        usage.adopt, usage.cells[variable].usual = _adopt, 0
     return variable
 
 

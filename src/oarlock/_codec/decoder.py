@@ -22,7 +22,7 @@ from oarlock._codec.classes import ClassRecord
 from oarlock._codec.flat import unflatten
 from oarlock._codec.names import known_places, look_up
 from oarlock._codec.pickler import enum_member
-from oarlock._codec.transactions import DRAFT, Bindings, running
+from oarlock._codec.transactions import Bindings, running
 from oarlock._native import call_in_turn, call_positional
 
 POSITIONAL, FLAT, PICKLE, BLOCK = range(4)
@@ -177,7 +177,9 @@ class Decoder:
         A worker need not be able to load a class that it never uses.
         """
         records, failure = [self._classes.records[uid][0] for uid in uids], ""
-        own = running[self._stream] = {DRAFT: None}
+        own: Bindings = {}
+        running[self._stream] = own
+        transactions.begin_draft(own)
         try:
             load(
                 block,
@@ -242,7 +244,7 @@ class Decoder:
             function, resolve = self._function(name), self._resolve
             args = [resolve(arg[0]) if type(arg) is tuple else unflatten(arg, payload) for arg in flat]
         else:
-            own[DRAFT] = None
+            transactions.begin_draft(own)
             if form == PICKLE:
                 function, args, kwargs = pickle.loads(payload, buffers=self._seeds)
             else:

@@ -180,10 +180,15 @@ class _CallPickler(Pickler):
         except RecursionError as error:
             raise pickle.PicklingError("a value is nested too deeply to be sent") from error
         except (TypeError, pickle.PicklingError):
-            if not self.named_a_method:
+            try:
+                if not self.named_a_method:
+                    raise
+                # Such as a static method of a class that holds the session, and that no command has used.
+                self._again(value, methods_alone := True)
+            except (TypeError, pickle.PicklingError) as error:
+                for sent in self.classes[:]:
+                    _name_the_variable(sent, error)
                 raise
-            # Such as a static method of a class that holds the session, and that no command has used.
-            self._again(value, methods_alone := True)
         if not self.classes:
             return
         if self.functions and class_changes != self._sent.class_changes:
@@ -214,6 +219,19 @@ class _CallPickler(Pickler):
         scope: Any = Call(shared_scope, shared) if shared else {}
         self.methods_alone, self.shared, self.scope, self.constants = methods_alone, shared, scope, held
         self.dump(value)
+
+
+def _name_the_variable(sent: SentClass, error: Exception) -> None:
+    """If one of the class's is what could not be pickled, since the call itself need not mention it."""
+    for name, value in sent.variables.by_name():
+        try:
+            UidPickler().write(value)
+        except Exception as own:
+            if own.args == error.args:
+                return error.add_note(
+                    f"The methods of class {sent.cls.__qualname__} use {name!r}, so it goes with each call "
+                    "that names the class or a method. Make that value on the workers instead."
+                )
 
 
 class _QuickCallPickler(_CallPickler):

@@ -168,11 +168,15 @@ class Variables:
         expected.update(name for name in info.globals if name in info.assigned or not hasattr(builtins, name))
         self.slots += [(method_uid(record, method), method, slot) for slot in _variable_slots(running)]
 
+    def by_name(self) -> Iterator[tuple[str, Any]]:
+        for namespace, names, _ in self.namespaces.values():
+            yield from ((name, namespace.get(name)) for name in names)
+        for _, method, slot in self.slots:
+            yield slot if isinstance(slot, str) else method.__code__.co_freevars[slot], _read(method, slot)
+
     def may_be_traced_into_a_function(self) -> bool:
         """Whether a method may call `torch.compile`, or has a variable that is a script's function."""
-        values = [each.get(name) for each, names, _ in self.namespaces.values() for name in names]
-        values += [_read(method, slot) for _, method, slot in self.slots]
-        has_helper = any(type(value) is FunctionType and not name_of(value) for value in values)
+        has_helper = any(type(value) is FunctionType and not name_of(value) for _, value in self.by_name())
         return has_helper or any(info.may_compile for info in self._infos)
 
     def _make_plan(self) -> None:

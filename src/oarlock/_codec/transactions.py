@@ -13,7 +13,7 @@ from __future__ import annotations
 import os
 import threading
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from types import ModuleType
 from typing import Any, Protocol
 
@@ -28,7 +28,7 @@ running: dict[int, Bindings | None] = {}
 threads: dict[int, int] = {}
 """By stream, the thread that runs its commands."""
 DRAFT = "draft"
-"""In a command's bindings until it has been unpickled."""
+"""In a command's bindings until it has been unpickled, with the threads that are older than the command."""
 _READING = "reading"
 calling_stream: Callable[[], int] = int
 """The stream that the calling thread works for. A worker replaces it."""
@@ -77,10 +77,21 @@ def unpickling() -> Bindings:
     return own  # type: ignore[no-any-return]
 
 
+def begin_draft(own: Bindings) -> None:
+    own[DRAFT] = threading.enumerate() if len(decoders) > 1 else ()
+
+
+def _may_read_draft(stream: int, older: Collection[threading.Thread]) -> bool:
+    """A thread that an earlier command left running must not meet a value that is half filled."""
+    if threads[stream] == (ident := threading.get_ident()):
+        return True
+    return any(each.ident == ident and each not in older for each in threading.enumerate())
+
+
 def reading() -> Bindings | None:
     """Those of the command whose variables the calling thread reads, or None for the latest committed."""
     own = running.get(stream := calling_stream())
-    if own is None or (DRAFT in own and threads[stream] != threading.get_ident()):
+    if own is None or (DRAFT in own and not _may_read_draft(stream, own.get(DRAFT, ()))):
         return None
     if _READING not in own:
         with lock:  # A commit that began before this command did has pinned nothing for it, and must end.
