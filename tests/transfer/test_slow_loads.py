@@ -21,6 +21,7 @@ from oarlock._worker.staging import Staged
 from tests.support.processes import until
 from tests.support.proxy import proxied_session
 from tests.support.sessions import PROMISE_S, open_session, raises_within, works
+from tests.support.work import hold_the_gil
 
 
 @pytest.fixture
@@ -35,6 +36,7 @@ def slow_down_each_tensor(seconds):
     SliceReader.__init__ = lambda *arguments: time.sleep(seconds) or make(*arguments)
 
 
+@pytest.mark.long
 def test_a_worker_that_takes_long_to_list_a_checkpoints_tensors_is_not_silent(checkpoint):
     with oarlock.Session(1) as session:
         session.call(slow_down_each_tensor, (LINK_SILENCE_S + 2) / 100).get()
@@ -109,6 +111,7 @@ def lose_the_gil_before_staging(times):
 
 
 @pytest.mark.parametrize("layout", ["auto", "hosts"])
+@pytest.mark.long
 def test_steps_that_keep_the_gil_only_slow_a_push_down(layout, tmp_path):
     with open_session(2, layout) as session:
         session.send(lose_the_gil_before_staging, 50)
@@ -118,6 +121,7 @@ def test_steps_that_keep_the_gil_only_slow_a_push_down(layout, tmp_path):
 
 
 @pytest.mark.parametrize("direction", ["in", "out"])
+@pytest.mark.long
 def test_such_steps_do_not_hide_a_silent_link(tmp_path, direction):
     with pytest.raises(oarlock.LinkFailed, match="push"), proxied_session() as (session, proxy):
         first_push = proxy.connections
@@ -131,6 +135,7 @@ def test_such_steps_do_not_hide_a_silent_link(tmp_path, direction):
         raise caught.value
 
 
+@pytest.mark.long
 def test_a_receiver_that_is_stuck_is_still_found():
     def block_for_ever():
         Receiver._fetch = lambda *_: threading.Event().wait()
@@ -139,3 +144,18 @@ def test_a_receiver_that_is_stuck_is_still_found():
         session.call(block_for_ever).get()
         with raises_within(PROMISE_S, oarlock.LinkFailed):
             session.put(np.ones(1 << 20))
+
+
+@pytest.mark.long
+def test_a_push_outlasts_a_gil_that_both_of_its_ends_hold(gate):
+    def hold_at_the_next_push(seconds):
+        empty = Staged.empty
+        Staged.empty = lambda *arguments: gate.open() or hold_the_gil(seconds) or empty(*arguments)
+
+    with oarlock.Session(1) as session, ThreadPoolExecutor(1) as pool:
+        session.call(hold_at_the_next_push, 12).get()
+        push = pool.submit(session.put, np.ones(1 << 20))
+        gate.wait()
+        time.sleep(0.3)  # Some polls find nothing, and the monitor has yet to notice the worker's hold.
+        hold_the_gil(8)
+        assert session.call(np.sum, push.result()).get() == 1 << 20
