@@ -45,6 +45,7 @@ PUSHES = {
     "kept put": lambda session, ranks: session.put(Weights(100, 1 << 14, ranks), keep=True),
     "small scatter": lambda session, ranks: session.scatter([Weights(100, 1, ranks)] * 3),
     "large scatter": lambda session, ranks: session.scatter([Weights(100, 1 << 18, ranks)] * 3),
+    "large argument": lambda session, ranks: Weights(100, 1 << 20, ranks),
     "nested": lambda session, ranks: session.put(session.put(Weights(100, 1, ranks))),
 }
 
@@ -84,4 +85,11 @@ def test_a_session_lives_unless_one_command_both_has_and_lacks_the_value():
         with pytest.raises(oarlock.CommandError, match="lacks the module"):
             session.on([1, 2]).call(Model.swap, model, new).get()
         assert session.call(Model.step, model).get() == 3
+        works(session)
+
+
+def test_a_command_that_raises_on_one_worker_after_loading_a_large_argument_ends_nothing():
+    with open_session(3, "auto", on_error=lambda _: None) as session:
+        with pytest.raises(oarlock.CommandError, match="lacks the module"):
+            session.call(load_except_on, [1], np.ones(1 << 20)).get()
         works(session)

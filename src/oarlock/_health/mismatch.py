@@ -79,7 +79,7 @@ class MismatchFinder:
     def _unloaded(self, member: StreamHistory, command: int) -> Cause:
         text = (
             f"skipped {command_text(member, command)}, which other workers ran, so their states may differ. "
-            "To keep the session, call `sync()` between a push and its first use. "
+            "To keep the session, `put` or `scatter` the value, and `sync` before using it. "
             "This worker could not load the value"
         )
         if failure := member.failures.get(command):

@@ -106,7 +106,7 @@ class Raised(Struct):
     exception: bytes
     """Serialized, or empty if it cannot travel."""
     is_load: bool = False
-    """Whether it came from loading the value of a `put` or a `scatter`."""
+    """Whether it came from loading the value of a `put` or a `scatter`, or arguments that were pushed."""
 
 
 LAUNCH, RAISED = decoder_for(Launch), decoder_for(Raised)

@@ -67,6 +67,8 @@ class Executor:
         self._eager_until, self._mask_bytes = 0, (health.size + 7) // 8
         self._shares_cores, self._last_collective_in = health.table.node.count > health.table.node.cores, 0
         self._event_loop: Any = None
+        self._loading_in = 0
+        """A command whose pushed arguments have not been loaded yet."""
         self._span: tuple[str, int] | None = None
         """While a trace is recorded: the name of the function that is running, and when it began."""
         self._handlers: dict[int, Callable[[int, int, Payload], None]] = {
@@ -134,23 +136,27 @@ class Executor:
         return result
 
     def _evaluate(self, detail: int, payload: Any) -> Any:
-        if detail & STAGED:
+        if is_pushed := bool(detail & STAGED):
             detail, payload = detail ^ STAGED, self._take_staged(marshal.loads(payload))
+            self._loading_in = self._health.command
         health = self._health
         try:
-            if health.spans is not None:
-                self._decoder.on_call = self._begin_span
+            if is_pushed or health.spans is not None:
+                self._decoder.on_call = self._begin_call
             result = self._decoder.call(detail, payload)
             return self._complete(result) if type(result) is CoroutineType or health.pending else result
         finally:
+            self._decoder.on_call = None
             if self._span:
                 self._end_span(*self._span)
 
-    def _begin_span(self, function: Any) -> None:
-        self._span = str(getattr(function, "__qualname__", type(function).__name__)), now_ns()
+    def _begin_call(self, function: Any) -> None:
+        self._loading_in = 0
+        if self._health.spans is not None:
+            self._span = str(getattr(function, "__qualname__", type(function).__name__)), now_ns()
 
     def _end_span(self, name: str, started_ns: int) -> None:
-        self._span = self._decoder.on_call = None
+        self._span = None
         if (spans := self._health.spans) is not None:
             spans.append(("command", name, started_ns, now_ns()))
 
@@ -270,7 +276,7 @@ class Executor:
     def _report(self, number: int, error: BaseException, is_load: bool = False) -> Raised:
         health, raised = self._health, self._describe(number, error)
         is_skipped = isinstance(error, commands.InputFailed)
-        raised.is_load |= is_load and not is_skipped
+        raised.is_load |= (is_load or number == self._loading_in) and not is_skipped
         root, is_exhaustion = split_key(raised.root)[1], bool(exhaustion(error))
         health.failed.append(FailedCommand(number, raised.root))
         health.tell(Failure(health.rank, number, root, raised.traceback, health.stream, is_exhaustion))

@@ -1,0 +1,43 @@
+"""Known faults of pushes and loads."""
+
+import threading
+
+import numpy as np
+import pytest
+from safetensors.numpy import save
+
+import oarlock
+from tests.support.sessions import works
+from tests.transfer.test_right_weights import MIB, download, layers
+from tests.transfer.test_unloaded_values import Model, Weights, serving
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="safetensors has no checksums")
+@pytest.mark.parametrize(
+    ("gap", "how"),
+    [((MIB, MIB + 65536), "hole"), ((1_234_567, 7_654_321), "copied")],
+    ids=["a short hole", "written zeros at odd offsets"],
+)
+def test_any_missing_part_of_a_download_is_refused(tmp_path, gap, how):
+    download(tmp_path / "model.safetensors", save(layers()), gap, how)
+    with oarlock.Session(1) as session, pytest.raises(ValueError, match="hole"):
+        session.load_checkpoint(tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it fails on one worker, as if it had raised")
+def test_a_swap_with_a_small_argument_that_one_worker_cannot_load_mixes_nothing():
+    with oarlock.Session(3, on_error=lambda _: None) as session:
+        model = serving(session)
+        with pytest.raises(oarlock.CommandError):
+            session.call(Model.swap, model, Weights(100, 1, [1])).get()
+        total = session.call(Model.step, model).get()
+    assert total in (3, 300)
+
+
+@pytest.mark.xfail(strict=True, raises=oarlock.OutOfResources, reason="opening a stream cannot be undone")
+def test_a_session_outlives_a_stream_that_a_worker_has_no_thread_for():
+    with oarlock.Session(2) as session:
+        session.on(1).call(threading.stack_size, 1 << 60).get()
+        with pytest.raises(oarlock.ResourceExhausted):
+            session.stream().call(np.ones, 1).gather()
+        works(session)
