@@ -63,8 +63,9 @@ def test_patience_holds_while_set_up_hangs_and_the_next_call_tries_again(call):
     with Hanging(call == "replace") as set_up, oarlock.Supervisor(set_up, 1, patience_s=15) as supervisor:
         if call == "replace":
             supervisor.current()
-        with pytest.raises(TimeoutError, match="patience_s"):
+        with pytest.raises(TimeoutError, match="patience_s") as caught:
             ask()
+        assert isinstance(caught.value, oarlock.OarlockError)
         check_serves(ask())
         assert not set_up.has_returned
         set_up.__exit__()

@@ -262,8 +262,10 @@ class Scheduler(Generic[_T]):
         roster = self._roster
         if self.is_suspended or not self._backoff.is_over or self._moving in roster.retiring:
             return False
-        if not roster.serving:
-            return True
+        if (
+            not roster.serving
+        ):  # Nothing says how long the first set-up may take, but that somebody asks again.
+            return bool(self.waiters or not self._attempts or self._builder.longest_set_up_s is not None)
         if len(self.enders) > len(roster.retiring):  # A discarded session's slots are about to be free.
             return False
         return roster.needs_successor or (

@@ -33,6 +33,10 @@ _JOIN_S = 30.0
 _log = logging.getLogger("oarlock")
 
 
+class _NotSetUp(OarlockError, TimeoutError):
+    """Caught by a handler for the other errors that `current` raises when its patience is over."""
+
+
 def _log_failure(error: OarlockError) -> None:
     _log.warning("%s", error)
 
@@ -135,7 +139,7 @@ class Supervisor(Generic[_T]):
         if waiter.replica:
             return waiter.replica
         self._check_open()
-        raise waiter.error or TimeoutError(
+        raise waiter.error or _NotSetUp(
             f"no session was set up within {self._longest_wait_s:g} s: if set_up or the start needs longer, "
             "give the supervisor more patience_s"
         )
