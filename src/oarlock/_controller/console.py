@@ -104,10 +104,10 @@ class Console:
     def _note_progress(self) -> None:
         self._moved_at, self.has_dropped = time.monotonic(), False
 
-    def post(self, lines: bytes, on_loss: OnLoss = len) -> None:
+    def post(self, lines: bytes, on_loss: OnLoss = len, *, cannot_wait: bool = False) -> None:
         """Queues whole lines of UTF-8. The caller keeps to `is_full`."""
         with self._lock:
-            if self._spool or (self._queued_bytes >= MAX_WAITING_BYTES and self.is_stalled):
+            if self._spool or (self._queued_bytes >= MAX_WAITING_BYTES and (cannot_wait or self.is_stalled)):
                 self._spool.add(lines)
                 self._on_spooled_loss = on_loss
             else:

@@ -7,6 +7,7 @@ waits on disk. What exceeds that spool, or cannot be written, is counted.
 
 from __future__ import annotations
 
+import math
 import re
 import threading
 import time
@@ -19,7 +20,16 @@ from oarlock._io.channel import Channel
 from oarlock._io.frames import Frame, encode
 from oarlock._io.loop import Connection, Loop
 from oarlock._os.threads import start_thread
-from oarlock._protocol.output import DROPPED, EXITED, FINISHED, MAX_WAITING_BYTES, READING, STALL_S, STOPPED
+from oarlock._protocol.output import (
+    DROPPED,
+    EXITED,
+    FINISHED,
+    MAX_WAITING_BYTES,
+    READING,
+    SPOOLED,
+    STALL_S,
+    STOPPED,
+)
 from oarlock.errors import ChannelError, ResourceExhausted
 
 _MAX_LINE_BYTES = 1 << 16
@@ -45,7 +55,7 @@ class Output:
         self._links = [self._connect(rank, stream) for rank, stream in streams.items()]
         self._running, self._heard = set(self._links), threading.Event()
         self._holding_back, self._reassured_at = False, 0.0
-        self._limit_bytes = MAX_WAITING_BYTES
+        self._is_ending, self._unspooled_at = False, -math.inf
         self._dropped_bytes = self._reported_bytes = 0
         self._unwritten_bytes = dict.fromkeys(CONSOLES, 0)
         try:
@@ -96,6 +106,8 @@ class Output:
                     cut = last.start() if (last := _LAST_CHARACTER.search(rest, len(rest) - 4)) else len(rest)
                     lines, rest = [*lines, rest[:cut]], rest[cut:]
                 self._partial[rank, number] = rest
+                if kind == SPOOLED:
+                    self._unspooled_at = time.monotonic()
                 self._print(rank, number, lines)
         self._heard.set()
         if not self._holding_back and self._must_hold_back():
@@ -113,7 +125,11 @@ class Output:
             return
         if not any(each.has_dropped for each in CONSOLES.values()):
             self._report_dropped()
-        console.post(label + (b"\n" + label).join(lines) + b"\n", partial(self._count_unwritten, fd))
+        console.post(
+            label + (b"\n" + label).join(lines) + b"\n",
+            partial(self._count_unwritten, fd),
+            cannot_wait=self._hurries,
+        )
 
     def _count_unwritten(self, fd: int, lines: bytes) -> None:
         self._unwritten_bytes[fd] += len(_LABEL.sub(b"", lines))
@@ -123,9 +139,22 @@ class Output:
             self._reported_bytes = self._dropped_bytes
             _STDERR.post(b"oarlock: dropped %d bytes of workers' output while nothing read it\n" % count)
 
+    @property
+    def _is_unspooling(self) -> bool:
+        """Whether a host is sending a backlog from its disk, which would be lost with its relay."""
+        return time.monotonic() - self._unspooled_at < STALL_S
+
+    @property
+    def _hurries(self) -> bool:
+        """Then whatever the reader is not ready for goes to this machine's disk."""
+        return self._is_ending or self._is_unspooling
+
     def _must_hold_back(self) -> bool:
-        limit_bytes = self._limit_bytes
-        return any(each.waiting_bytes >= limit_bytes and not each.is_stalled for each in CONSOLES.values())
+        hurries = self._hurries
+        return any(
+            (each.is_full if hurries else each.waiting_bytes >= MAX_WAITING_BYTES) and not each.is_stalled
+            for each in CONSOLES.values()
+        )
 
     def _pace(self) -> None:
         self._holding_back, now = self._must_hold_back(), time.monotonic()
@@ -144,16 +173,14 @@ class Output:
         if not any(link.open for link in self._links):
             self._loop.stop()
 
-    def _make_room(self) -> None:
-        """For all that the relays and their sockets hold, since they are about to be killed."""
-        self._limit_bytes = MAX_WAITING_BYTES * (2 + len(self._links))
-
     def wait_for_stop(self, timeout_s: float, after_fault: bool) -> None:
         """Waits for what was printed before the generation ended. After a fault, not for silent hosts."""
         until = time.monotonic() + timeout_s
-        self._make_room()
-        while any(link.open for link in self._running.copy()) and time.monotonic() < until:
-            if not self._heard.wait(_QUIET_S) and after_fault:
+        self._is_ending = True
+        while any(link.open for link in self._running.copy()) and (
+            time.monotonic() < until or self._is_unspooling
+        ):
+            if not self._heard.wait(_QUIET_S) and after_fault and not self._is_unspooling:
                 break
             self._heard.clear()
 
@@ -165,8 +192,10 @@ class Output:
     def wait_for_exit(self, timeout_s: float) -> None:
         """Waits until every host's workers have exited, and then while a reader takes their output."""
         until = time.monotonic() + timeout_s
-        self._make_room()
+        self._is_ending = True
         self._thread.join(timeout_s)
+        while timeout_s and self._is_unspooling and self._thread.is_alive():
+            self._thread.join(_QUIET_S)
         for console in CONSOLES.values():
             console.wait_written(until)
 

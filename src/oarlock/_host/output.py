@@ -20,7 +20,16 @@ from oarlock._io.frames import encode
 from oarlock._io.loop import Connection, Loop
 from oarlock._os.linux import F_GETPIPE_SZ
 from oarlock._os.spool import Spool
-from oarlock._protocol.output import DROPPED, EXITED, FINISHED, MAX_WAITING_BYTES, STALL_S, STOPPED, TEXT
+from oarlock._protocol.output import (
+    DROPPED,
+    EXITED,
+    FINISHED,
+    MAX_WAITING_BYTES,
+    SPOOLED,
+    STALL_S,
+    STOPPED,
+    TEXT,
+)
 
 _BACKLOG_BYTES = 1 << 20
 _CHECK_S = 0.1
@@ -61,8 +70,12 @@ class OutputSender:
         if self._backlog_bytes:
             self._heard_at = time.monotonic()
 
+    @property
+    def _must_spool(self) -> bool:
+        return bool(self._spool) or (self._backlog_bytes > MAX_WAITING_BYTES and self._is_stalled)
+
     def _post(self, frame: bytes) -> None:
-        if self._spool or (self._backlog_bytes > MAX_WAITING_BYTES and self._is_stalled):
+        if self._must_spool:
             self._spool.add(frame)
         elif self._link:
             self._link.post(frame)
@@ -107,7 +120,7 @@ class OutputSender:
         if not data or not self._link:
             return 0
         if kept := self._drop_excess(source, data):
-            self._post(encode(TEXT, rank, fd, kept))
+            self._post(encode(SPOOLED if self._must_spool else TEXT, rank, fd, kept))
         is_behind = self._spool.overflow_bytes if self._spool else self._backlog_bytes > _BACKLOG_BYTES
         if is_behind and not self._paused:
             self._heard_at = min(self._heard_at, time.monotonic())
@@ -159,6 +172,13 @@ class OutputSender:
             while left_bytes > 0 and (count := read()):
                 left_bytes -= count
         self._report_dropped()
+
+    def after_spool(self, action: Callable[[], object]) -> None:
+        """Calls it now, or once a controller that is still taking spooled output has had it all."""
+        if self._spool and not self._is_stalled:
+            self._loop.after(STALL_S, lambda: self.after_spool(action))
+        else:
+            action()
 
     def finish(self, on_finished: Callable[[], object]) -> None:
         """Once the workers have gone: sends what they left, and calls back when the controller has it all."""

@@ -174,7 +174,7 @@ class WorkerPool:
         self._output.report_stopped(self._table.node.first)
         self._scripts.stop()
         self._loop.after(grace_s, lambda: self._kill(grace_s))
-        self._loop.after(grace_s + KILL_AFTER_S, on_gone)
+        self._loop.after(grace_s + KILL_AFTER_S, lambda: self._output.after_spool(on_gone))
         self._loop.after(0, self._finish_if_empty)
 
     def _finish_if_empty(self) -> None:

@@ -54,6 +54,7 @@ ANY_VERSION_ROUTES = frozenset({"status", "drain", "undrain", "stack"})
 
 _MAGIC, _TLS_MAGIC = b"OARLOCK\n", b"OARLOCK+"
 _NO_TUNNEL_MAGIC = b"OARLOCK!"
+_OLD_S = 0.25
 _REDIAL_PAUSES_S = 0.05, 0.1, 0.2, 0.4, 0.8, 0.8, 0.8, 0.8
 """A listener drops connections past its bounds, which one session's crowd can reach."""
 _GREETING_BYTES, _PROOF_BYTES = 96, 32
@@ -84,6 +85,10 @@ class Answer(msgspec.Struct):
 
 class PeerExhausted(ResourceExhausted):
     """The far end has reached a limit."""
+
+
+class _HungUpOnHello(PeerClosed):
+    """At once, it is the hello that was unwelcome. Only an old connection is dropped for a crowd."""
 
 
 HELLO, _ANSWER = decoder_for(Hello), decoder_for(Answer)
@@ -183,7 +188,10 @@ def _introduce(
     if not hmac.compare_digest(proof, _proof(secret, b"listener", theirs, ours)):
         raise Refused("the two ends have different secrets: give both the same OARLOCK_TOKEN or token file")
     Channel(stream).send(encode_hello(hello), watch)
-    return (yield from _read_answer(stream))
+    try:
+        return (yield from _read_answer(stream))
+    except PeerClosed as error:
+        raise _HungUpOnHello(str(error)) from None
 
 
 def _read_answer(stream: ByteStream) -> Generator[None, None, Answer]:
@@ -228,10 +236,12 @@ def dial(
             return _dial_once(address, secret, hello, watch, is_bulk)
         except (ChannelError, Refused) as error:
             # The far end gave up on this thread, which was held, as by the GIL. Time limits are the watch's.
-            if time.monotonic() - began_s >= HANDSHAKE_TIMEOUT_S and not isinstance(error, ChannelTimeout):
+            took_s, kind = time.monotonic() - began_s, type(error)
+            if took_s >= HANDSHAKE_TIMEOUT_S and kind is not ChannelTimeout:
                 continue
-            if not (pauses_s and isinstance(error, PeerClosed)):
-                raise type(error)(f"{socket.gethostname()} could not connect to {address}: {error}") from None
+            if not (pauses_s and (kind is PeerClosed or (kind is _HungUpOnHello and took_s > _OLD_S))):
+                kind = PeerClosed if kind is _HungUpOnHello else kind
+                raise kind(f"{socket.gethostname()} could not connect to {address}: {error}") from None
         until_s = time.monotonic() + pauses_s.pop(0) * (0.5 + os.urandom(1)[0] / 510)
         while time.monotonic() < until_s:
             time.sleep(SLICE_S)

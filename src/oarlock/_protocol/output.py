@@ -2,6 +2,8 @@
 
 TEXT = 32
 """Bytes as a worker wrote them. The frame's detail is its rank, and the number is its descriptor."""
+SPOOLED = 41
+"""Like `TEXT`, but it has waited on the host's disk, where more may be."""
 DROPPED = 34
 """The number is a count of bytes that the relay had to drop."""
 FINISHED = 35

@@ -25,6 +25,7 @@ from oarlock._io.secret import load_secret
 from oarlock._os.clocks import now_s
 from oarlock._store import protocol as p
 from oarlock._store.connection import StoreConnection, Unreachable
+from oarlock._store.dial_window import DialWindow
 from oarlock._store.unanswered import Unanswered
 from oarlock.errors import Cause, ChannelError, Refused, SessionEnded, StoreLost
 
@@ -87,7 +88,7 @@ class Store:
         self._unanswered: Unanswered | None = None
         self._status = _Status(generation, watch)
         self._idle: list[StoreConnection] = []
-        self._dialler: StoreConnection | None = None
+        self._dials = DialWindow()
         self._abandoned: set[int] = set()
         _stores.add(self)
         if not generation:
@@ -206,14 +207,14 @@ class Store:
         return connection
 
     def _await_turn_to_dial(self) -> StoreConnection:
-        """Hundreds of handshakes at once would each take too long. The one under way times the store."""
+        """Nothing is owed meanwhile: the dials under way time the store."""
         pause_s = 0.001
-        while (dialler := self._dialler) and dialler.is_dialling:
+        while not self._dials.has_room():
             time.sleep(pause_s := min(pause_s * 1.5, _LONGEST_PAUSE_S))
             self._status.check()
             if connection := self._idle_connection():
                 return connection
-        self._dialler = connection = self._new_connection()
+        self._dials.add(connection := self._new_connection())
         return connection
 
     def _put_back(self, connection: StoreConnection) -> None:
@@ -291,7 +292,7 @@ def _value(value: object) -> bytes:
 def _disown_connections() -> None:
     for store in _stores:
         store._idle.clear()
-        store._dialler = None
+        store._dials = DialWindow()
         store._after_fork()
     for connection in list(_connections):
         connection.disown()

@@ -59,13 +59,13 @@ class StoreConnection:
         self.id = self._number = 0
         self.in_doubt = self._unfinished = False
         """Whether the last request was a write that the store may or may not have applied, or may yet."""
-        self.moved_at = 0.0
-        self._dial_looked_at = now_s()
+        self.moved_at, self.first_dial_s = 0.0, math.inf
+        self._made_at = self._dial_looked_at = now_s()
         self._both_running = RunningClock(store_ran_at())
         self._store_ran_at, self._unanswered = store_ran_at, unanswered
-        self._silent_s = self._hold_s = self._backoff_s = 0.0
+        self._silent_s = self._silent_before_s = self._hold_s = self._backoff_s = 0.0
         self._overdue_s = _OVERDUE_S
-        self._most_moved_bytes = 0
+        self._most_moved_bytes = self._attempt_bytes = 0
         self._delay: ReplyDelay | None = None
 
     @property
@@ -75,8 +75,9 @@ class StoreConnection:
 
     def exchange(self, payload: bytes, is_write: bool, may_hold: bool = False) -> Frame:
         """Returns the reply. Raises `Unreachable`, `Refused`, `SessionEnded` or what the watch raises."""
-        if self._unfinished:
-            # A second Ctrl-C can interrupt the clean-up after the first.
+        # A second Ctrl-C can interrupt the clean-up after the first. The store may drop an idle connection.
+        is_old = now_s() - self.moved_at > p.IDLE_S / 2
+        if self._unfinished or (is_old and self._channel and self._channel.stream.rest(0)):
             self.close()
         self._unfinished, self._backoff_s = True, _SHORTEST_BACKOFF_S
         self._hold_s = p.MAX_HOLD_S * may_hold
@@ -135,7 +136,7 @@ class StoreConnection:
             raise CorruptFrame("the store did not open with a welcome")
         if self.in_doubt and client != self.id:
             raise Refused(p.FORGOTTEN)
-        self.id = client
+        self.first_dial_s, self.id = min(self.first_dial_s, now_s() - self._made_at), client
         # The request gets its own time, or after a slow handshake no attempt could ever be answered.
         self._tick()
         self._overdue_s = self._silent_s + _OVERDUE_S
@@ -143,6 +144,7 @@ class StoreConnection:
 
     def _attempt(self, channel: Channel, request: bytes) -> Frame:
         start_bytes, frames = channel.received_bytes, list[Frame]()
+        self._attempt_bytes, receipt_at = 0, math.inf
         if self._unanswered:
             self._unanswered.step(self)
         delay = self._delay if channel.post(request) and not self._hold_s else None
@@ -158,6 +160,9 @@ class StoreConnection:
                 break
             if (reply_bytes := channel.received_bytes - start_bytes) > HEADER_BYTES:
                 self._progress(len(request) + reply_bytes)
+                if (now := time.monotonic()) >= receipt_at:
+                    channel.post(encode(p.RECEIVING, reply_bytes, 0, b""))
+                receipt_at = now + p.RECEIPT_S if now >= receipt_at else min(receipt_at, now + p.RECEIPT_S)
             # Bytes that the kernel has taken may never arrive, so only the store's word is progress.
             events = select.POLLIN | select.POLLOUT if channel.unsent else select.POLLIN
             wait_ready(channel.stream.read_fd, events, self._check_after_poll, self._hold_s and _HOLD_SLICE_S)
@@ -172,16 +177,22 @@ class StoreConnection:
         return frames[0]
 
     def _progress(self, moved_bytes: int) -> None:
-        """Bytes that an earlier attempt also moved do not count, or retries could go on for ever."""
+        """Bytes that an earlier attempt also moved only stop the clock, or retries could go on for ever."""
         if moved_bytes > self._most_moved_bytes:
             self._begin_silence(moved_bytes)
+            self._silent_before_s = 0.0
+        elif moved_bytes > self._attempt_bytes:
+            if not self._attempt_bytes:
+                self._silent_before_s = self._silent_s
+            self._begin_silence(self._most_moved_bytes, self._silent_before_s)
+        self._attempt_bytes = moved_bytes
         self._watch()
 
-    def _begin_silence(self, moved_bytes: int) -> None:
-        self._most_moved_bytes, self.moved_at = moved_bytes, now_s()
-        self._silent_s, self._overdue_s = 0.0, _OVERDUE_S
+    def _begin_silence(self, moved_bytes: int, already_s: float = 0) -> None:
+        self._most_moved_bytes, self.moved_at = moved_bytes, now_s() - already_s
+        self._silent_s, self._overdue_s = already_s, already_s + _OVERDUE_S
         if self._unanswered:
-            self._unanswered.begin(self, self._hold_s)
+            self._unanswered.begin(self, self._hold_s - already_s)
 
     def _tick(self, after_poll: bool = False) -> None:
         self._watch()

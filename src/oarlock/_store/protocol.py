@@ -22,7 +22,8 @@ OK, MISSING, REFUSED, ENDED, WELCOME = range(1, 6)
 AGAIN = 6
 """The request has changed nothing, and never will. Ask again, under a new number."""
 RECEIVING = 7
-"""No reply, but a sign of life on a slow link. Its detail is how many bytes of the request have come."""
+"""No reply, but a sign of life on a slow link. Either end sends it while a large frame comes in.
+Its detail is how many bytes have come."""
 RESERVE = 8
 
 MAX_KEY_CHARS = 1024
@@ -31,6 +32,9 @@ MAX_KEYS = 4096
 """In one request."""
 SMALL_BYTES = 64 << 10
 """A request or reply of up to this size never waits for room."""
+RECEIPT_S = 0.25
+IDLE_S = 5.0
+"""A connection that has been unused for this long gives way, if the store has no room for a new one."""
 MAX_HOLD_S = 0.5
 """A wait is answered by then and asked again, so a live store is never silent for longer."""
 COUNTER_RANGE = range(-(1 << 63), 1 << 63)

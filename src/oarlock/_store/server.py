@@ -24,7 +24,6 @@ from oarlock._store.state import Limits, Reply, State
 from oarlock.errors import Cause, CorruptFrame, StoreLost
 
 _DETAIL_MASK = (1 << 32) - 1
-_RECEIPT_S = 0.25
 _STOPPED_S = 3.0
 
 
@@ -34,7 +33,7 @@ class _Client(Connection):
         self.id, self._server, self._parsed_bytes = client, server, 0
         self.replies_then = server._replies
         """How many replies the store had sent, when it last sent this client one."""
-        self.moved_at = self._receipt_at = 0.0
+        self.moved_at, self._receipt_at = time.monotonic(), 0.0
         self.on_drained = lambda: server._room.pop(self, None)
 
     def read(self) -> None:
@@ -46,12 +45,12 @@ class _Client(Connection):
     def _note_part(self, is_first: bool) -> None:
         part_bytes = self.channel.received_bytes - self._parsed_bytes
         self.moved_at = now = time.monotonic()
-        if self.channel.unsent or part_bytes > self._server._room.get(self, p.SMALL_BYTES):
+        if part_bytes > self._server._room.get(self, p.SMALL_BYTES):
             self._server._drop(self)
         elif is_first:
-            self._receipt_at = now + _RECEIPT_S
-        elif now >= self._receipt_at:
-            self._receipt_at = now + _RECEIPT_S
+            self._receipt_at = now + p.RECEIPT_S
+        elif now >= self._receipt_at and not self.channel.unsent:
+            self._receipt_at = now + p.RECEIPT_S
             self.post(encode(p.RECEIVING, part_bytes, 0, b""))
 
     def _flush(self) -> None:
@@ -64,15 +63,20 @@ class _Client(Connection):
         self.channel = Channel(self.channel.stream)
 
     def _serve(self, frames: list[Frame]) -> None:
+        self.moved_at = now = time.monotonic()
+        while frames[0][0] == p.RECEIVING:
+            self._parsed_bytes += HEADER_BYTES + len(frames.pop(0)[3])
+            if not frames:
+                return None
         if len(frames) > 1 or self.channel.unsent:
             raise CorruptFrame("a request came before the last reply was taken")
         kind, size_bytes, number, payload = frames[0]
         self._parsed_bytes += HEADER_BYTES + len(payload)
-        server, state, now = self._server, self._server._state, time.monotonic()
+        server, state = self._server, self._server._state
         server._room.pop(self, None)
         if kind == p.RESERVE:
             if has_room := server._has_room(size_bytes := min(size_bytes, HEADER_BYTES + MAX_PAYLOAD_BYTES)):
-                server._room[self], self.moved_at = size_bytes, now
+                server._room[self] = size_bytes
             return self.post(encode(p.OK if has_room else p.AGAIN, 0, number, b""))
         if expiry := state.handle(self.id, number, payload, now):
             self._loop.after(expiry - now, lambda: state.expire(self.id, expiry))
@@ -114,11 +118,19 @@ class StoreServer:
         if hello.route != p.ROUTE:
             return Answer(refusal=f"it is a store, and does not serve {hello.route[:64]!r}"), None
         previous = unpack(hello.body, p.RESUME) if hello.body else 0
-        if previous not in self._clients and len(self._clients) >= self._limits.connections:
+        if previous not in self._clients and not self._has_room_to_connect():
             return Answer(
                 refusal=f"the store is at its limit of {self._limits.connections} connections"
             ), None
         return Answer(self.generation), lambda stream: self._welcome(stream, previous)
+
+    def _has_room_to_connect(self) -> bool:
+        if len(self._clients) < self._limits.connections:
+            return True
+        stillest = min(self._clients.values(), key=lambda client: client.moved_at)
+        if is_idle := time.monotonic() - stillest.moved_at > p.IDLE_S:
+            self._drop(stillest)
+        return is_idle
 
     def _welcome(self, stream: ByteStream, previous: int) -> None:
         if superseded := self._clients.get(previous):
