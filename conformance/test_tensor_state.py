@@ -36,6 +36,39 @@ def test_a_tensor_that_is_freed_during_a_fetch_fails_it(session):
     assert session.call(abs, -1).get() == 1
 
 
+VIEWS = {
+    "columns": lambda base: base[:, 3:900:2],
+    "one column": lambda base: base[:, 5],
+    "permuted": lambda base: base.view(30, 20, 1000).permute(2, 0, 1)[::3, 1:, :7],
+    "expanded": lambda base: base[7].expand(50, 1000),
+    "conjugate": lambda base: torch.view_as_complex(base.view(600, 500, 2)).conj()[::2],
+    "negative": lambda base: torch.view_as_complex(base.view(600, 500, 2)).conj().imag,
+}
+
+
+@pytest.mark.parametrize("name", VIEWS)
+def test_a_view_is_never_read_from_memory_that_its_tensor_has_left(session, name):
+    """The storage moves between the look at its address and the first copy."""
+
+    def make(view):
+        from oarlock._codec import movable
+
+        base, copy, moves = torch.arange(600_000.0).view(600, 1000).clone(), movable.copy_if_mapped, []
+
+        def move_once(*arguments):
+            movable.copy_if_mapped = copy
+            moves.append(base.untyped_storage().resize_(base.nbytes * 2))
+            return copy(*arguments)
+
+        movable.copy_if_mapped = move_once
+        return view(base), moves
+
+    made = session.call(make, VIEWS[name])
+    got = session.call(lambda pair: pair[0], made).get()
+    assert session.call(lambda pair: len(pair[1]), made).get() == 1
+    assert torch.equal(got, VIEWS[name](torch.arange(600_000.0).view(600, 1000)))
+
+
 def test_a_subclass_keeps_its_slots(session):
     class Scaled(torch.Tensor):
         __slots__ = ("scale",)

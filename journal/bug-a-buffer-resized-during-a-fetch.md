@@ -16,6 +16,8 @@ different times. A tensor was held as a raw address, and an array as an object w
 - A resizable tensor in a reply is read a chunk at a time from wherever its storage is now. `resize_` runs without the GIL, so holding that is no help: the copy goes through `process_vm_readv`, for which a
   freed page is an error, and counts only if the storage has not moved meanwhile. `Tensor.numpy()` would pin the storage, but for ever.
 
+The first fix made a view with gaps contiguous before it guarded it, and an independent check of the fix, run by a model, crashed the worker inside that copy. Views are now gathered through the same guard, in `_codec/movable.py`.
+
 **Cost.** One more copy of large `bytearray`s, and of tensors that are fetched.
 
 **Tests.** The tests of resizing in tests/commands/test_whole_values.py and conformance/test_tensor_state.py.

@@ -12,6 +12,9 @@
 
 A spool with room does not count towards holding workers back. Otherwise a reader that resumed slowly would block them until it had read the whole spool.
 
+The first fix lost more than it saved, as an independent check of it, run by a model, showed. A relay's spool outlived the fixed time that the end of a generation waits, so it was killed with 85 MB, uncounted. Spooled text is now
+marked. While it comes, the controller moves it to its own disk whatever the reader's pace, and both ends wait for the last of it.
+
 **What is left.** Past 1 GiB, or with no disk, output is still dropped and counted. A program whose output nobody reads now waits at its exit, as `print` would, unless some was dropped. Behind a wrapper, a terminal or
 socket can still cut a write short unseen.
 

@@ -7,6 +7,7 @@ import random
 import sys
 import tempfile
 import threading
+import time
 
 import pytest
 
@@ -15,7 +16,7 @@ from oarlock._os import spool
 from tests.host.test_console import LINES, Wrapper, write_out
 from tests.support import sessions as rig
 from tests.support.fleet import kept_address
-from tests.support.processes import until
+from tests.support.processes import Process, until
 from tests.support.proxy import proxied_session
 
 ON_A_FULL_DISK = "sh", "-c", 'exec "$@" > /dev/full', "sh"
@@ -57,6 +58,39 @@ def test_a_broken_link_for_output_ends_the_generation():
         until(lambda: session.ending, 30)
         with pytest.raises(oarlock.LinkFailed, match=f"{proxy.address}.*output"):
             session.sync()
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("ending", ["close", "restart"])
+def test_what_waits_on_a_hosts_disk_arrives_though_the_session_ends_and_the_reader_is_slow(tmp_path, ending):
+    source = """
+        import pathlib, sys, oarlock
+
+        def flood(folder):
+            (folder / "begun").touch()
+            while not (folder / "paused").exists():
+                pass
+            for number in range(100_000):
+                print(f"{number:0999}")
+            (folder / "printed").touch()
+
+        session = oarlock.Session(1)
+        session.call(flood, pathlib.Path(sys.argv[1])).get()
+        session.close() if sys.argv[2] == "close" else session.restart().close()
+        assert not session.dropped_output_bytes
+    """
+    with rig.python(source, tmp_path, ending) as program:
+        until((tmp_path / "begun").exists, 60)
+        Process(program.pid).pause()
+        (tmp_path / "paused").touch()
+        with contextlib.suppress(AssertionError):
+            until((tmp_path / "printed").exists, 3.2)
+        Process(program.pid).resume()
+        lines, slow_until = 0, time.monotonic() + 10
+        while data := program.process.stdout.read(1 << 16):
+            lines += data.count(b"\n")
+            time.sleep(0.02 * (time.monotonic() < slow_until))
+        assert (program.output(), lines) == ("", 100_000)
 
 
 def test_an_endless_line_is_not_cut_inside_a_character(capfd):

@@ -6,13 +6,15 @@ import subprocess
 import sys
 import threading
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import oarlock
-from oarlock._store import client, connection
+from oarlock._store import client, connection, dial_window, protocol
 from tests.support import proxy
+from tests.support.processes import until
 from tests.support.store import StoreProcess
 
 
@@ -57,13 +59,14 @@ def test_threads_that_meet_again_and_again_keep_their_connections_until_they_sto
         assert len(store._idle) == 8
 
 
-def test_a_burst_of_threads_dials_in_turn(monkeypatch):
+@pytest.mark.parametrize("quick_s", [0, 600], ids=["slow dials", "quick dials"])
+def test_a_burst_of_threads_dials_in_turn_only_while_dials_are_slow(monkeypatch, quick_s):
     dial, under_way, counts = connection.dial, [], []
 
     def slow_dial(*how):
         under_way.append(None)
         counts.append(len(under_way))
-        time.sleep(0.05)
+        time.sleep(0.3 if quick_s else 0.05)
         under_way.pop()
         return dial(*how)
 
@@ -74,8 +77,10 @@ def test_a_burst_of_threads_dials_in_turn(monkeypatch):
 
     with StoreProcess() as server, server.client(timeout_s=60) as store, ThreadPoolExecutor(40) as pool:
         monkeypatch.setattr(connection, "dial", slow_dial)
+        monkeypatch.setattr(dial_window, "_QUICK_S", quick_s)
         list(pool.map(meet, range(40)))
-    assert sorted(counts)[len(counts) // 2] <= 4 and len(counts) >= 39
+    assert len(counts) >= 39
+    assert max(counts) > 2 if quick_s else sorted(counts)[len(counts) // 2] <= 4
 
 
 def test_a_crowd_may_each_wait_for_the_most_keys():
@@ -108,6 +113,56 @@ def test_a_write_lands_over_a_link_that_is_slow_and_steady():
         link.crawl(120, 250_000)
         store.set("k", value)
         assert server.client().get("k") == value
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("way", ["in", "out"])
+def test_a_slow_transfer_that_is_cut_near_its_end_finishes_on_the_next_connection(way):
+    value, passed_bytes = os.urandom(1 << 20), Counter()
+
+    def crawl_and_cut_once(piece, direction, number):
+        passed_bytes[number] += len(piece) * (direction == way)
+        time.sleep(len(piece) / 200_000)
+        return None if number == 0 and passed_bytes[number] > 900_000 else piece
+
+    with StoreProcess() as server, proxy.Proxy(server.address) as link:
+        store, direct = server.client(link.address), server.client()
+        link.piece_bytes, link.filter = lambda: 10_000, crawl_and_cut_once
+        writer, reader = (store, direct) if way == "in" else (direct, store)
+        writer.set("k", value)
+        assert reader.get("k") == value and link.connections > 1
+
+
+@pytest.mark.long
+def test_a_slow_reader_keeps_its_room_while_others_wait_for_it():
+    value = os.urandom(8 << 20)
+    with (
+        StoreProcess(buffered_bytes=9 << 20) as server,
+        proxy.Proxy(server.address) as link,
+        ThreadPoolExecutor() as pool,
+    ):
+        slow, other = server.client(link.address, timeout_s=60), server.client(timeout_s=60)
+        other.set("k", value)
+        pieces = []
+        link.piece_bytes = lambda: pieces.append(None) or 5_000
+        link.crawl(8)
+        reading = pool.submit(slow.get, "k")
+        until(lambda: len(pieces) > 10)
+        assert other.get("k") == reading.result() == value
+        assert link.connections == 1
+
+
+@pytest.mark.long
+def test_an_idle_connection_gives_way_and_its_client_goes_on():
+    with StoreProcess(connections=2, absent_clients=1) as server:
+        first, second = server.client(), server.client()
+        assert (first.add("n", 1), second.add("n", 1)) == (1, 2)
+        full = server.descriptors()
+        time.sleep(protocol.IDLE_S + 0.1)
+        with server.client() as third, server.client() as fourth:
+            assert (third.add("n", 1), fourth.add("n", 1)) == (3, 4)
+        until(lambda: server.descriptors() == full - 2)
+        assert first.add("n", 1) == 5
 
 
 def test_a_standalone_store_under_a_hard_descriptor_limit_names_it():

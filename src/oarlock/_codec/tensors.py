@@ -14,13 +14,11 @@ from typing import Any
 import numpy as np
 
 from oarlock import _compat
-from oarlock._codec.arrays import LazyArray, allocate
 from oarlock._codec.attributes import pickles_itself, restore, state_of
-from oarlock._os.pages import copy_if_mapped
+from oarlock._codec.movable import Movable
 
 _BITS = {1: "|u1", 2: "=u2", 4: "=u4", 8: "=u8", 16: "=c16"}
 """By size, a dtype that NumPy copies quickly and exactly."""
-_MOVES = 8
 
 
 def is_tensor(value: object) -> bool:
@@ -115,23 +113,14 @@ def _from_bits(
     return tensor.set_(storage.clone() if resizable else storage, 0, shape, strides)
 
 
-class _Movable(LazyArray):
-    """A contiguous tensor whose storage another thread may resize, which frees its memory without the GIL."""
-
-    def __init__(self, tensor: Any) -> None:
-        super().__init__(np.dtype(_BITS[tensor.element_size()]), tuple(tensor.shape))
-        self._storage, self._offset = tensor.untyped_storage(), tensor.storage_offset() * self.dtype.itemsize
-
-    def read(self, start: int, stop: int) -> memoryview:
-        storage, copy = self._storage, allocate(stop - start)
-        for _ in range(_MOVES):
-            place = storage.data_ptr(), storage.nbytes()
-            if place[1] < self._offset + stop:
-                break
-            is_copied = copy_if_mapped(place[0] + self._offset + start, copy)
-            if is_copied and place == (storage.data_ptr(), storage.nbytes()):
-                return copy
-        raise BufferError("a tensor was resized while it was being sent")
+def _movable_bits(tensor: Any) -> np.ndarray | Movable:
+    bits = Movable(tensor, np.dtype(_BITS[tensor.element_size()]))
+    if not (tensor.is_conj() or tensor.is_neg()):
+        return bits if tensor.is_contiguous() else bits.gathered()
+    strides = _dense_strides(bits.shape, list(range(tensor.ndim)))
+    copy = _from_bits(bits.gathered(), tensor.dtype, bits.shape, strides, False)
+    copy = copy.conj() if tensor.is_conj() else copy
+    return _bits_of(-copy if tensor.is_neg() else copy)
 
 
 def reduce_tensor(tensor: Any, may_move: bool = False, with_flags: bool = True) -> Any:
@@ -151,9 +140,8 @@ def reduce_tensor(tensor: Any, may_move: bool = False, with_flags: bool = True) 
         in_order = plain.permute(order)
         strides = plain.stride() if in_order.is_contiguous() else _dense_strides(plain.shape, order)
         resizable = with_flags and plain.untyped_storage().resizable()
-        bits: Any = _bits_of(in_order)
-        if may_move and resizable and bits.size:
-            bits = _Movable(in_order.resolve_conj().resolve_neg().contiguous())
+        is_movable = may_move and resizable and plain.numel() and plain.untyped_storage().nbytes()
+        bits = _movable_bits(in_order) if is_movable else _bits_of(in_order)
         data: Any = _from_bits, (bits, plain.dtype, tuple(plain.shape), strides, resizable)
     elif tensor.layout is not torch.strided and (tensor.requires_grad or kind is not torch.Tensor):
         # PyTorch's pickling of sparse tensors forgets `requires_grad`.
