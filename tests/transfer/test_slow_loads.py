@@ -44,7 +44,7 @@ def test_a_worker_that_takes_long_to_list_a_checkpoints_tensors_is_not_silent(ch
 
 
 @pytest.mark.parametrize("ending", ["fault", "close"])
-@pytest.mark.parametrize("phase", ["headers", "hashing", "sending"])
+@pytest.mark.parametrize("phase", ["headers", "inline", "hashing", "sending"])
 def test_a_stalled_disk_delays_no_error_restart_or_close(checkpoint, monkeypatch, phase, ending):
     stalled, recovered, threads = threading.Event(), threading.Event(), []
     owner, name = (checkpoints, "find_tensors") if phase == "headers" else (SliceReader, "read")
@@ -66,10 +66,11 @@ def test_a_stalled_disk_delays_no_error_restart_or_close(checkpoint, monkeypatch
         SliceReader.read = absent
 
     monkeypatch.setattr(owner, name, stall)
+    rule = {"w0": None, "*": oarlock.SKIP} if phase == "inline" else None
     with ThreadPoolExecutor(1) as pool, oarlock.Session(2) as session:
         try:
             session.call(lack_the_files).gather()
-            load = pool.submit(session.load_checkpoint, checkpoint)
+            load = pool.submit(session.load_checkpoint, checkpoint, rule)
             assert stalled.wait(30)
             with raises_within(10, oarlock.SessionEnded):
                 if ending == "close":

@@ -82,8 +82,9 @@ def test_a_session_lives_unless_one_command_both_has_and_lacks_the_value():
         model, new = serving(session), session.put(Weights(100, 1, [1, 2]))
         with pytest.raises(oarlock.CommandError, match="lacks the module"):
             session.sync()
-        with pytest.raises(oarlock.CommandError, match="lacks the module"):
-            session.on([1, 2]).call(Model.swap, model, new).get()
+        for ranks in ([1, 2], [1]):
+            with pytest.raises(oarlock.CommandError, match="lacks the module"):
+                session.on(ranks).call(Model.swap, model, new).get()
         assert session.call(Model.step, model).get() == 3
         works(session)
 

@@ -11,6 +11,7 @@ from oarlock._controller.commands.queue import CommandQueue
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.refs import Ref
 from oarlock._controller.transfer.push import Progress
+from oarlock._controller.transfer.shard_names import CheckpointShare
 from oarlock._protocol import commands
 from oarlock._protocol.commands import INLINE_BYTES
 
@@ -59,7 +60,9 @@ def place(
                 used += serialized.handles
             cost_bytes = serialized.size_bytes * len(owners)
             if cost_bytes <= room_bytes and not (keep and serialized.size_bytes >= MIN_KEPT_BYTES):
-                inline |= dict.fromkeys(owners, serialized.whole())
+                is_in_files = isinstance(serialized, CheckpointShare)
+                whole = queue.streams.pusher.read(serialized.whole) if is_in_files else serialized.whole()
+                inline |= dict.fromkeys(owners, whole)
                 room_bytes -= cost_bytes
             else:
                 queue.await_staging_room(owners)
