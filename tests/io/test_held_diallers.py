@@ -62,12 +62,20 @@ def test_a_name_server_that_never_answers_does_not_outlast_a_deadline(monkeypatc
         released.set()
 
 
-def sum_after_a_held_handshake():
+def sum_after_a_held_handshake(has_waited):
     finish, held = handshake._finish, []
+
+    def wait_a_while(watch):
+        """As if the far end were slow, so that the monitor sees the wait."""
+        for _ in range(40 * has_waited):
+            watch()
+            time.sleep(0.02)
 
     def finish_late(*arguments):
         if not held:
+            wait_a_while(arguments[-1])
             held.append(work.hold_the_gil(12))
+            wait_a_while(arguments[-1])
         return finish(*arguments)
 
     handshake._finish = finish_late
@@ -75,7 +83,8 @@ def sum_after_a_held_handshake():
 
 
 @pytest.mark.long
-def test_a_worker_that_is_held_through_its_first_handshake_dials_again():
+@pytest.mark.parametrize("has_waited", [False, True])
+def test_a_worker_that_is_held_through_its_first_handshake_dials_again(has_waited):
     with rig.open_session(2, "hosts") as session, session.busy(120):
-        totals, holds = zip(*session.call(sum_after_a_held_handshake).gather(), strict=True)
+        totals, holds = zip(*session.call(sum_after_a_held_handshake, has_waited).gather(), strict=True)
     assert totals == (2, 2) and any(holds)

@@ -225,6 +225,7 @@ class WaitGraph:
         for vertex in vertices:
             for wait, since in vertex.waits:
                 if wait.dialing is not None and not vertex.is_held:
+                    since = max(since, vertex.seen_held_at)
                     self.dials.append((wait.dialing, since))
                     explain = partial(causes.unanswered_dial, spec, vertex, wait, LINK_SILENCE_S)
                     yield Obligation(since, LINK_SILENCE_S, explain)
