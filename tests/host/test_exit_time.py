@@ -1,10 +1,15 @@
-"""A worker's exit gives its threads nearly all the time that it has."""
+"""A worker's exit gives its threads nearly all the time that it has, and keeps what they wrote."""
 
+import ctypes
+import os
+import subprocess
 import threading
+import time
 
 import pytest
 
 import oarlock
+from tests.support.processes import Process, until
 
 
 @pytest.mark.long
@@ -14,3 +19,63 @@ def test_a_thread_may_use_all_but_a_second_of_closes_time(tmp_path):
         session.call(lambda: threading.Timer(17, saved.touch).start()).get()
         session.close(28)
     assert saved.exists()
+
+
+def test_a_worker_that_computes_through_a_fault_keeps_what_it_wrote(tmp_path):
+    def work():
+        with open(tmp_path / f"log{oarlock.rank()}", "w") as log:
+            log.write("kept")
+            (tmp_path / f"ready{oarlock.rank()}").touch()
+            time.sleep(600)
+
+    with pytest.raises(oarlock.WorkerLost), oarlock.Session(2) as session:
+        ref, survivor = session.call(work), Process(session.members[0].pid)
+        until(lambda: len(list(tmp_path.glob("ready*"))) == 2)
+        Process(session.members[1].pid).kill()
+        until(lambda: not survivor.alive)
+        ref.gather()
+    assert (tmp_path / "log0").read_text() == "kept"
+
+
+LIBRARY = """
+#include <fcntl.h>
+#include <pthread.h>
+#include <stdatomic.h>
+#include <stdlib.h>
+#include <string.h>
+#include <time.h>
+static atomic_int is_exiting, has_ended;
+static pthread_key_t key;
+static char *path;
+int __cxa_thread_atexit_impl(void (*)(void *), void *, void *);
+static void begin_exit(void *unused) { is_exiting = 1; }
+static void end_thread(void *unused) {
+    while (!is_exiting) {}
+    for (clock_t start = clock(); clock() - start < CLOCKS_PER_SEC / 200;) {}
+    has_ended = 1;
+}
+static void clean_up(void) { if (has_ended) creat(path, 0600); }
+void on_main_thread(char *where) {
+    path = strdup(where);
+    pthread_key_create(&key, end_thread);
+    atexit(clean_up);
+    __cxa_thread_atexit_impl(begin_exit, 0, &key);
+}
+void on_other_thread(void) { pthread_setspecific(key, &key); }
+"""
+
+
+def test_exit_handlers_wait_for_a_thread_that_is_ending(tmp_path):
+    """As with OpenSSL, a thread has a native destructor. This one lasts until after `exit` has begun."""
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "lib.so"], input=LIBRARY.encode(), check=True
+    )
+
+    def work():
+        library = ctypes.CDLL(str(tmp_path / "lib.so"))
+        library.on_main_thread(ctypes.c_char_p(os.fsencode(tmp_path / "in order")))
+        threading.Thread(target=library.on_other_thread).start()
+
+    with oarlock.Session(1) as session:
+        session.call(work).get()
+    assert (tmp_path / "in order").exists()

@@ -12,6 +12,7 @@ import os
 import select
 import socket
 import time
+from collections.abc import Callable
 
 import msgspec
 
@@ -46,6 +47,8 @@ class WorkerHealth:
         self.cause: Cause | None = None
         self.pushes_in_hand: dict[object, float] = {}
         """For each push that does not wait for its link: since when this worker has not answered it."""
+        self.on_end: Callable[[], object] = lambda: None
+        """Called on a thread of its own, which has nothing else to do by then."""
 
     def start_heartbeats(self) -> None:
         native = self._words[BEAT_NS:], self.table.head[EXIT_AT_NS:], int(PING_S * 1000)
@@ -69,7 +72,7 @@ class WorkerHealth:
         poller = select.poll()
         poller.register(self._verdict_fd, select.POLLIN)
         poller.register(self._relay.fd, select.POLLHUP)
-        while True:
+        while not (self.cause or self.table.cause()):
             late_s = (now_ns() - self._words[PYTHON_BEAT_NS]) / 1e9 - _PYTHON_BEAT_S
             self._words[PUSH_IS_STARVED] = late_s > _SCARCE_GIL_S and self._owes_a_push_an_answer()
             self._words[PYTHON_BEAT_NS] = now_ns()
@@ -78,6 +81,7 @@ class WorkerHealth:
                 self._peek_at_verdict()
                 if fd == self._relay.fd:
                     self._end(explain_hangup(self.table.lease(), relay_lost(self.table.node), now_s()))
+        self.on_end()
 
     def _owes_a_push_an_answer(self) -> bool:
         with contextlib.suppress(MemoryError):

@@ -68,7 +68,11 @@ def run_worker(start: WorkerStart) -> NoReturn:
         health = start_health(spec, start.rank, start.table, start.relay, start.verdict_fd)
     except SessionEnded:
         shutdown.exit_normally(0)
-    streams, broken_threads = None, shutdown.note_broken_threads()
+    broken_threads = shutdown.note_broken_threads()
+    streams = deadline = None
+    health.worker.on_end = lambda: shutdown.flush_before_the_kill(
+        start.table.exit_left_s(health.cause), lambda: deadline is not None
+    )
     with contextlib.suppress(SessionEnded):
         try:
             _set_up_interpreter(start)

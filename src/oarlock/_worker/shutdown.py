@@ -27,12 +27,14 @@ from typing import Any, NoReturn
 
 from oarlock import _compat
 from oarlock._codec.decoder import release_classes
+from oarlock._native import await_threads_at_exit
 from oarlock._os.process_control import exit_as_c_does, flush_c_streams
 from oarlock._protocol import commands
 from oarlock.errors import SessionClosed
 
 _AFTER_THREADS_S = 1.0
 """Kept for `atexit` functions and finalizers."""
+_FLUSH_S = 0.5
 _ALARM_AGAIN_S = 0.1
 """In case another thread gets the signal."""
 _BUFFERED_FILES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
@@ -132,6 +134,7 @@ class _AfterExitHandlers:
         commands.held.clear()
         release_classes()
         gc.collect()
+        await_threads_at_exit()
         if survey.needs_teardown(_HOLD_NO_DATA | {*_BUFFERED_FILES}):
             # The relay's objects stay referenced from this stack, so none closes a reused descriptor.
             gc.unfreeze()
@@ -140,6 +143,13 @@ class _AfterExitHandlers:
         else:
             flush_files()
             exit_as_c_does(self._status)
+
+
+def flush_before_the_kill(left_s: float, has_left_commands: Callable[[], bool]) -> None:
+    """On another thread, once the generation has ended. A long command keeps the worker from exiting."""
+    time.sleep(max(left_s - _FLUSH_S, 0))
+    if not has_left_commands():
+        flush_files()
 
 
 def threads_deadline(left_s: float) -> float:
