@@ -147,8 +147,6 @@ def slowness(plan, rng):
         when = dict(point="follow", after_s=rng.uniform(2, 4), length_s=_pause_s(rng))
         add_fault(plan, "pause", _process(plan, rng), "passes", **when)
     else:
-        if how == "busy-gil":  # It would stop the worker's other streams too, which `busy` does not excuse.
-            plan["streams"] = 1
         length_s = rng.uniform(4, 6) if how == "sleep" else 11
         add_fault(plan, "delay", "worker", "passes", point="command", how=how, length_s=length_s)
 

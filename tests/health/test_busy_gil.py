@@ -1,7 +1,8 @@
-"""A GIL that is taken again and again hides no silent link, and gets no live one blamed."""
+"""A held GIL hides no silent link and no hang, and gets nothing healthy blamed."""
 
 import contextlib
 import threading
+import time
 
 import pytest
 
@@ -123,3 +124,53 @@ HEALTHY = """
 @pytest.mark.long
 def test_live_links_are_not_blamed():
     assert rig.run(HEALTHY) == "1 2\n"
+
+
+def hold_inside_busy(gate, seconds):
+    with oarlock.busy(60):
+        gate.wait()
+        work.hold_the_gil(seconds)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("where", ["computes", "waits", "is idle"])
+def test_a_gil_that_is_held_inside_busy_gets_no_other_stream_blamed(where, gate):
+    def step():
+        if oarlock.rank() == 0 and where == "computes":
+            gate.open()
+            time.sleep(1)
+        elif oarlock.rank() == 1 and where == "waits":
+            time.sleep(0.5)
+            gate.open()
+            time.sleep(1)
+        return [int(oarlock.allreduce(1)) for _ in range(2)]
+
+    with oarlock.Session(2) as session:
+        other = session.stream()
+        other.call(lambda: work.sum_once(1)).get()
+        session.on(0).send(hold_inside_busy, gate, 10)
+        until(lambda: gate.reached)
+        if where == "is idle":
+            gate.open()
+            time.sleep(0.5)
+        assert other.call(step).gather() == [[2, 2]] * 2
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("holder", ["the busy stream", "the hung stream"])
+def test_busy_on_one_stream_does_not_hide_a_hang_on_another(holder, gate):
+    def step():
+        if oarlock.rank() == 0 and holder == "the busy stream":
+            threading.Timer(0.2, gate.open).start()
+            work.block_forever()
+        elif oarlock.rank() == 0:
+            work.hold_the_gil(600)
+        oarlock.barrier()
+
+    with oarlock.Session(2) as session:
+        other = session.stream()
+        other.call(lambda: work.sum_once(1)).get()
+        session.on(0).send(hold_inside_busy, gate, 50)
+        until(lambda: gate.reached)
+        with pytest.raises(oarlock.WorkerStuck, match=r"rank 0 .* of stream 1"):
+            other.call(step).get(timeout_s=2 * rig.PROMISE_S)

@@ -1,8 +1,7 @@
-"""Hangs that are still reported late, and work that is still taken for a hang."""
+"""Hangs that are still reported late."""
 
 import asyncio
 import contextlib
-import time
 
 import pytest
 
@@ -32,22 +31,3 @@ def test_no_thread_hides_a_hang(hang):
         finally:
             with contextlib.suppress(oarlock.OarlockError):
                 session.close(0.1)
-
-
-@pytest.mark.xfail(strict=True, reason="nothing shows which stream holds the GIL", raises=oarlock.WorkerStuck)
-def test_a_gil_that_is_held_inside_busy_gets_no_other_stream_blamed(gate):
-    def hold():
-        with oarlock.busy(60):
-            gate.wait()
-            work.hold_the_gil(int(LONG_S))
-
-    def step():
-        oarlock.barrier()
-        if oarlock.rank() == 0:
-            gate.open()
-            time.sleep(STALL_S / 2)
-        oarlock.barrier()
-
-    with three_workers(stall_timeout_s=STALL_S) as session:
-        session.on(0).send(hold)
-        session.stream().call(step).get()

@@ -18,6 +18,7 @@ from oarlock._io.frames import decoder_for, first_frame, pack, unpack
 from oarlock._native import Counters
 from oarlock._os.pages import map_file
 from oarlock._os.silence import Silence
+from oarlock._os.thread_sleeps import count_sleeps
 from oarlock._protocol.commands import MAX_STREAMS
 from oarlock._protocol.health import CollectiveCounts, Lease, StreamReport, Wait, WorkerReport, total_times_s
 from oarlock._protocol.spec import Node
@@ -253,6 +254,9 @@ class StatusTable:
                 report.streams.append(self.row(row.rank, stream).report(done[stream][index]))
             if row.words[RUNS_ALONE] == ScriptStage.GONE:  # Its daemon threads may have been waiting.
                 report.streams[:] = [msgspec.structs.replace(each, waits=[]) for each in report.streams]
+            if report.holds_gil and any(each.busy for each in report.streams):
+                for each in report.streams:
+                    each.sleeps = count_sleeps(row.words[PID], self.row(row.rank, each.stream).words[THREAD])
             if row.words[RUNS_ALONE] and used > 1:
                 report.streams[:] = _as_one_command(report.streams)
             reports.append(report)

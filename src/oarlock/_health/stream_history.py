@@ -14,6 +14,7 @@ from oarlock._os.clocks import Pauses
 from oarlock._os.silence import HELD_BEATS
 from oarlock._protocol.health import HELD_NS, Failure, StreamReport, Wait, WorkerReport
 from oarlock._protocol.spec import Spec
+from oarlock._protocol.timing import PING_S
 
 UNUSED = StreamReport()
 
@@ -33,6 +34,8 @@ class StreamHistory:
         self.aside_moved_at = -math.inf
         """When a message last moved that the running command does not wait for."""
         self.holds_gil = self.starves_a_push = False
+        self.is_behind_busy = False
+        """Whether its thread waits for the GIL, while another stream of its worker is in `busy`."""
         self.held_since = math.inf
         """Since when its waits have been unable to end: the GIL is taken, or a waiting thread is stuck."""
         self.seen_held_at = -math.inf
@@ -79,7 +82,12 @@ class StreamHistory:
             self.moved_at, self.needed_since = clock.to_monitor(report.moved_ns), math.inf
             self._excused.forget_before(self.moved_at)
         start = max(before, self.moved_at)
-        if excused:
+        # A thread that has the GIL, or is blocked on anything else, does not keep waking to ask for it.
+        if not (report.sleeps and old.sleeps):
+            self.is_behind_busy = False
+        elif report.sleeps > old.sleeps or self.heard_at - before > PING_S / 2:
+            self.is_behind_busy = report.sleeps > old.sleeps and not report.busy
+        if excused or self.is_behind_busy:
             self._excused.add(start, self.heard_at)
         elif busy_ns > 0:
             # Only the amount is known. It goes at the end of the interval if `busy` still lasts.

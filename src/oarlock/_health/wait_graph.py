@@ -244,7 +244,8 @@ class WaitGraph:
         # Other threads give a waiting command no hope, unless it may be waiting, through a peer, for them.
         only_command = {vertex for vertex in vertices if vertex.waits_for_others} - serving
         for vertex in vertices:
-            if not (vertex.waits_for_others or vertex.waits_aside) or (vertex.is_held and vertex.report.busy):
+            is_excused = vertex.is_held and (vertex.report.busy or vertex.is_behind_busy)
+            if is_excused or not (vertex.waits_for_others or vertex.waits_aside):
                 vertex.hopeful_at = vertex.heard_at
             elif vertex in only_command:
                 began = min(since for wait, since in vertex.waits if not wait.aside)

@@ -117,6 +117,8 @@ class StreamReport(Struct, array_like=True):
     """For each rank, whether the last send to it was aside, and the last receive. Empty if none was."""
     aside_moved_ns: int = 0
     """When such a message last moved. That is not the command's progress."""
+    sleeps: int = 0
+    """How often its thread has slept. Counted only while the GIL is held and some stream is in `busy`."""
 
     @property
     def command(self) -> int:
