@@ -125,3 +125,6 @@ with one stream could be told from that bias.
 - Deleting a global, and importing a module into one, take effect at once. Neither can be half done.
 - A class's data attribute is set only when whole. But a method that replaces another is callable before its cells and defaults have arrived, so another stream can get
   `NameError` or `TypeError`. Changing a class that other streams use needs `exclusive`.
+
+Later fixes replaced parts of this design: [variables under a running command](variables-changed-under-a-running-command.md), [closures](closures-kept-one-streams-cells.md),
+[a stream that opens late](a-new-stream-read-a-half-filled-cell.md) and [replaced methods](a-replaced-method-was-half-built.md).

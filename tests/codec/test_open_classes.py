@@ -82,12 +82,14 @@ def test_overlapping_commands_each_have_their_own_attributes_of_a_function_that_
     assert slow.get() == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing leads from the function to its module")
-def test_a_function_that_another_modules_factory_made_travels_by_name(tmp_path, monkeypatch):
-    (tmp_path / "open_factory.py").write_text("def sizer(rows): return lambda: len(rows)")
-    (tmp_path / "open_table.py").write_text("import open_factory\nROWS = []\nsize = open_factory.sizer(ROWS)")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the program may have made it, and not the import"
+)
+def test_a_modules_function_from_a_factory_with_a_setting_uses_the_workers_globals(tmp_path, monkeypatch):
+    source = "ROWS = []\ndef sizer(extra): return lambda: len(ROWS) + extra\nsize = sizer(10)"
+    (tmp_path / "open_table.py").write_text(source)
     monkeypatch.syspath_prepend(tmp_path)
     table = importlib.import_module("open_table")
     with oarlock.Session(1) as session:
         session.send(lambda: table.ROWS.append(0))
-        assert session.call(table.size).get() == 1
+        assert session.call(table.size).get() == 11

@@ -1,5 +1,6 @@
 """What a worker can import is its own, even if the object does not know its name."""
 
+import functools
 import importlib
 import os
 import sys
@@ -10,7 +11,10 @@ import pytest
 import oarlock
 
 SOURCE = """
+    import functools, unnamed_factory
     ROWS = []
+    foreign = unnamed_factory.sizer(ROWS)
+    bound = functools.partial(len, ROWS)
     def traced(function):
         def wrapper(*args): return function(*args)
         return wrapper
@@ -29,7 +33,10 @@ SOURCE = """
         def size(): return len(ROWS)
     hook = None
     bare = lambda: len(ROWS)
-    made = counter()
+    def plain(): return lambda: len(ROWS)
+    made = plain()
+    replaced = counter(1)
+    clipped = functools.partial(min, 6, 9)
     chosen = counter()
     def choose(extra):
         global chosen
@@ -40,24 +47,28 @@ SOURCE = """
 @pytest.fixture
 def module(tmp_path, monkeypatch):
     (tmp_path / "unnamed_rows.py").write_text(textwrap.dedent(SOURCE))
+    (tmp_path / "unnamed_factory.py").write_text("def sizer(rows): return lambda: len(rows)")
     monkeypatch.syspath_prepend(tmp_path)
     yield importlib.import_module("unnamed_rows")
-    del sys.modules["unnamed_rows"]
+    del sys.modules["unnamed_rows"], sys.modules["unnamed_factory"]
 
 
 def test_a_modules_function_uses_the_workers_globals_however_it_was_made(module):
     functions = module.decorated, module.in_an_object, module.Table.size, module.bare, module.made
+    functions += module.foreign, module.bound
     with oarlock.Session(1) as session:
         session.send(module.add)
-        assert [session.call(each).get() for each in functions * 2] == [1] * 10
-        assert session.call(lambda: [each() for each in functions]).get() == [1] * 5
+        assert [session.call(each).get() for each in functions * 2] == [1] * 14
+        assert session.call(lambda: [each() for each in functions]).get() == [1] * 7
 
 
 def test_a_function_that_the_program_has_put_in_a_module_travels_by_value(module):
     module.choose(5)
-    module.hook = module.counter(7)
+    module.hook, module.replaced = module.counter(7), module.counter(8)
+    module.clipped = functools.partial(min, 2, 9)
+    functions = module.chosen, module.hook, module.replaced, module.clipped
     with oarlock.Session(1) as session:
-        assert [session.call(each).get() for each in (module.chosen, module.hook)] == [5, 7]
+        assert [session.call(each).get() for each in functions] == [5, 7, 8, 2]
 
 
 def test_the_environment_is_each_workers_own():
@@ -67,3 +78,13 @@ def test_the_environment_is_each_workers_own():
             ("0", b"0"),
             ("1", b"1"),
         ]
+
+
+def test_a_reloaded_modules_functions_are_found_again(module):
+    with oarlock.Session(1) as session:
+        session.send(module.add)
+        for _ in range(3):
+            assert [session.call(each).get() for each in (module.bare, module.foreign, module.bound)] == [
+                1
+            ] * 3
+            importlib.reload(module)
