@@ -15,7 +15,7 @@ from its table before its owner was told. `weakref.finalize` has one registry, w
 ## Fix
 
 `Fetch` has a lock that is entered and left natively, and waits on a `Latch`. A request is removed last, so that it can be
-settled again. Futures use the runtime's own finalizers.
+settled again. A future's finalizer is native.
 
 ## Test
 

@@ -9,11 +9,14 @@ from __future__ import annotations
 import ctypes
 import errno
 import mmap
+import operator
 import os
+from collections.abc import Callable
+from functools import partial
 
 import numpy as np
 
-from oarlock._compat import Finalizer
+from oarlock._compat import native_method
 from oarlock._os.linux import MADV_HUGEPAGE
 
 HUGE_BYTES = 2 << 20
@@ -39,11 +42,16 @@ def _map(address: int, size_bytes: int, flags: int, fd: int = -1, offset: int = 
     return mapped
 
 
-def _unmap(address: int, size_bytes: int) -> None:
-    """Drops the pages in steps first, since `munmap` would lock the address space for all of them."""
-    for start in range(0, size_bytes, _RELEASE_BYTES):
-        _libc.madvise(address + start, min(_RELEASE_BYTES, size_bytes - start), mmap.MADV_DONTNEED)
-    _libc.munmap(address, size_bytes)
+def _unmapper(address: int, size_bytes: int) -> Callable[[], object]:
+    """Drops the pages in steps first, since `munmap` would lock the address space for all of them.
+
+    What it returns runs no Python, because a Ctrl-C that landed in a finalizer would be lost.
+    """
+    steps = [
+        partial(_libc.madvise, address + start, min(_RELEASE_BYTES, size_bytes - start), mmap.MADV_DONTNEED)
+        for start in range(0, size_bytes, _RELEASE_BYTES)
+    ]
+    return partial(list, map(operator.call, [*steps, partial(_libc.munmap, address, size_bytes)]))
 
 
 def populate(memory: memoryview) -> None:
@@ -73,10 +81,13 @@ def map_file(fd: int, size_bytes: int, offset: int = 0) -> memoryview:
 class Pages:
     """Private memory, until a file is mapped over it."""
 
+    _unmap: Callable[[], object] = bool
+    __del__ = native_method("_unmap")
+
     def __init__(self, size_bytes: int, huge: bool = True) -> None:
         reserved_bytes = size_bytes + huge * HUGE_BYTES
         base = _map(0, reserved_bytes, _ANONYMOUS | (0 if huge else _MAP_NORESERVE))
-        Finalizer(self, _unmap, base, reserved_bytes)
+        self._unmap = _unmapper(base, reserved_bytes)
         self._address, self.size_bytes = base + huge * (-base % HUGE_BYTES), size_bytes
         self.__array_interface__ = {"data": (self._address, False), "shape": (size_bytes,), "typestr": "|u1"}
         if huge:

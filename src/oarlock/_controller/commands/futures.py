@@ -18,7 +18,7 @@ from concurrent.futures import Future
 from functools import partial
 from typing import Any, TypeAlias
 
-from oarlock._compat import Finalizer, asyncio_copy_made_by, is_awaited_in_vain, native_method
+from oarlock._compat import asyncio_copy_made_by, is_awaited_in_vain, native_method
 from oarlock._os.latch import Latch
 from oarlock._os.locks import interruptible
 from oarlock._os.threads import start_thread
@@ -126,9 +126,12 @@ class Fetch(Future[Any]):
         self._is_abandoned = False
         self.set_running_or_notify_cancel()
 
+    # Native, because a Ctrl-C that landed in Python here would be lost.
+    __del__ = native_method("_on_abandoned")
+
     def fail(self, error: BaseException, on_seen: Job, on_abandoned: Job) -> None:
         """Like `set_exception`. `on_abandoned` is called if this is cancelled or dropped."""
-        self._on_seen, self._on_abandoned = on_seen, Finalizer(self, on_abandoned)
+        self._on_seen, self._on_abandoned = on_seen, on_abandoned
         if self._is_abandoned:
             self._on_abandoned()
         self.set_exception(error)

@@ -1,0 +1,25 @@
+# Ctrl-C was lost in a finalizer
+
+Found by an independent check of the fixes to `close`, run by a model.
+
+## How it showed
+
+In a program that had closed an earlier session, about one early Ctrl-C in twelve was printed as "Exception ignored", and the
+program went on.
+
+## Cause
+
+The collector freed the old session's mappings on the main thread, in a slow Python finalizer. Python drops what a finalizer
+raises.
+
+## Fix
+
+A mapping is released by native calls alone, so a handler runs only afterwards. The same goes for a failed future.
+
+## Test
+
+tests/commands/test_native_finalizers.py.
+
+## What was rejected, and what remains
+
+A few finalizers of some microseconds are still Python, such as those of a set of ranks and of a store connection.
