@@ -16,6 +16,9 @@ raises.
 
 A mapping is released by native calls alone, so a handler runs only afterwards. The same goes for a failed future.
 
+That alone still lost 1 interrupt of 61, probably in the next Python finalizer of the same collection. So a session also lets go of
+its rings as it shuts down, on its owner's thread.
+
 ## Test
 
 tests/commands/test_native_finalizers.py.

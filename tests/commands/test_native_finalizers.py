@@ -33,6 +33,17 @@ def test_a_mapping_is_released_without_python():
     assert not is_mapped()
 
 
+def test_a_closed_session_leaves_no_mapping_for_the_collector():
+    def mappings():
+        return {line for line in Path("/proc/self/maps").read_text().splitlines() if "oarlock-" in line}
+
+    before = mappings()
+    with oarlock.Session(2) as session:
+        session.stream().call(int).get()
+        assert mappings() - before
+    assert not mappings() - before
+
+
 def test_a_failed_future_is_dropped_without_python(local, errors):
     box = [local.call(work.fail_on, [1]).fetch()]
     until(lambda: box[0].done() and sys.getrefcount(box[0]) == 2)

@@ -362,7 +362,7 @@ class Session(SessionCommands):
         self._log_levels.close()
         self._places.close()
         with contextlib.ExitStack() as steps:
-            steps.callback(self._streams.fetches.close)
+            steps.callback(self._streams.close)
             steps.callback(generation.clean_up)
             if not keep_slots:
                 steps.callback(self._placement.release)

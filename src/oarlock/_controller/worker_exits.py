@@ -15,10 +15,12 @@ if TYPE_CHECKING:
     from oarlock._controller.generation import Generation
 
 REMEDY = "wait for the work first, or give close a longer timeout_s"
+_TOO_SLOW = f"was killed before it had exited, or its host fell silent: {REMEDY}"
+"""The report of a kill at the limit can come too late to be told from silence."""
 _UNCLEAN: dict[int | None, str] = {
-    None: "was not heard to exit in time",
+    None: _TOO_SLOW,
     os.EX_TEMPFAIL: f"exited without waiting for all its threads, or the end broke one off: {REMEDY}",
-    -signal.SIGKILL: f"was killed before it had exited: {REMEDY}",
+    -signal.SIGKILL: _TOO_SLOW,
 }
 _LOOK_S = 0.002
 

@@ -74,6 +74,12 @@ class Streams:
                 self.queues += [queue]
         return queue
 
+    def close(self) -> None:
+        """After the end. The rings are unmapped now, and not by a collection on one of the user's threads."""
+        for sequencer in self.sequencers():
+            sequencer.write = len
+        self.fetches.close()
+
     def sequencers(self) -> list[Sequencer]:
         return [queue.sequencer for queue in self.queues]
 
