@@ -22,7 +22,7 @@ from .model import Row, Sampling, Shard, pages_for
 cloudpickle.register_pickle_by_value(model)
 
 LOAD_TIMEOUT_S = 600
-PATIENCE_S = 60
+PATIENCE_S = 600
 log = logging.getLogger("chat")
 
 

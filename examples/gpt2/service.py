@@ -17,7 +17,7 @@ from .engine import Engine
 
 MAX_FRUITLESS_RESTARTS = 3
 """A text that itself kills workers, as by exhausting their memory, must not restart the session for ever."""
-PATIENCE_S = 60
+PATIENCE_S = 600
 
 
 class Service:

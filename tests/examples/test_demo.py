@@ -27,7 +27,7 @@ sys.path.insert(0, str(ROOT))
 from examples.gpt2 import text  # noqa: E402
 from examples.gpt2.checkpoint import Checkpoint  # noqa: E402
 from examples.gpt2.engine import Engine  # noqa: E402
-from examples.gpt2.service import MAX_FRUITLESS_RESTARTS, PATIENCE_S, open_service  # noqa: E402
+from examples.gpt2.service import MAX_FRUITLESS_RESTARTS, open_service  # noqa: E402
 from examples.hosting import BadInput  # noqa: E402
 
 LAYERS, HEADS, WIDTH, POSITIONS, VOCABULARY = 2, 6, 24, 48, 256
@@ -159,7 +159,7 @@ def test_a_host_that_does_not_answer_at_the_start_is_not_waited_for(checkpoint):
         hosts, start_s = f"127.0.0.1:{unused.getsockname()[1]}", time.monotonic()
         with pytest.raises(oarlock.FleetFull), open_service(checkpoint, 1, hosts=hosts):
             pass
-    assert time.monotonic() - start_s < PATIENCE_S
+    assert time.monotonic() - start_s < 60
 
 
 def test_the_hosts_may_be_in_a_file(checkpoint, tmp_path, monkeypatch):
