@@ -13,4 +13,7 @@ if its threads had computed an HMAC, and in 0 of 3,288 if not. The worker's own 
 
 **Not kept.** Waiting in Python was not built. It gives up the GIL, so another thread could begin to end just after the last look.
 
+**Also.** A second check found the same crash when a daemon thread was in a matrix product as OpenBLAS was torn down. The same wait covers a
+product that ends within it.
+
 **Test.** `test_exit_handlers_wait_for_a_thread_that_is_ending` in tests/host/test_exit_time.py.

@@ -1,5 +1,6 @@
 """A worker's exit gives its threads nearly all the time that it has, and keeps what they wrote."""
 
+import atexit
 import ctypes
 import os
 import subprocess
@@ -79,3 +80,24 @@ def test_exit_handlers_wait_for_a_thread_that_is_ending(tmp_path):
     with oarlock.Session(1) as session:
         session.call(work).get()
     assert (tmp_path / "in order").exists()
+
+
+@pytest.mark.long
+@pytest.mark.skipif(not os.path.exists("/proc/self/schedstat"), reason="the kernel does not count such waits")
+def test_a_wait_for_a_core_does_not_use_up_closes_time(tmp_path):
+    def save():
+        os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
+        until_s = time.monotonic() + 6
+        for _ in range(8):
+            if not os.fork():
+                while time.monotonic() < until_s:
+                    pass
+                os._exit(0)
+        while time.monotonic() < until_s:
+            pass
+        (tmp_path / "saved").touch()
+
+    with oarlock.Session(1) as session:
+        session.call(lambda: bool(atexit.register(save))).get()
+        session.close(4)
+    assert (tmp_path / "saved").exists()

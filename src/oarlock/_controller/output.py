@@ -21,6 +21,7 @@ from oarlock._io.frames import Frame, encode
 from oarlock._io.loop import Connection, Loop
 from oarlock._os.threads import start_thread
 from oarlock._protocol.output import (
+    DELAYED,
     DROPPED,
     EXITED,
     FINISHED,
@@ -50,6 +51,8 @@ class Output:
         self._partial: dict[tuple[int, int], bytes] = {}
         self.stopped_ranks: set[int] = set()
         """The first rank of each host whose relay has said that its workers start no more commands."""
+        self.exit_delay_s = 0.0
+        """The most that a host has added to its workers' time to exit."""
         self.exit_codes: dict[int, int] = {}
         """By rank, of the workers that have gone."""
         self._links = [self._connect(rank, stream) for rank, stream in streams.items()]
@@ -95,6 +98,8 @@ class Output:
             elif kind == STOPPED:
                 self.stopped_ranks.add(rank)
                 self._running.discard(link)
+            elif kind == DELAYED:
+                self.exit_delay_s = max(self.exit_delay_s, number / 1000)
             elif kind == EXITED:
                 self.exit_codes[rank] = int(bytes(data))
             elif kind == DROPPED:

@@ -29,7 +29,7 @@ def await_all(generation: Generation, cause: Cause, owner: Owner) -> None:
     """For as long as `cause` allows them, unless somebody hurries the owner."""
     output, until = generation.output, time.monotonic() + max(cause.exit_grace_s, KILL_AFTER_S)
     while True:
-        left_s = min(until, owner.hurried_at + KILL_AFTER_S) + PING_S - time.monotonic()
+        left_s = min(until + output.exit_delay_s, owner.hurried_at + KILL_AFTER_S) + PING_S - time.monotonic()
         if left_s <= PING_S or output.is_finished:
             return output.wait_for_exit(max(left_s, 0))
         output.wait_for_exit(PING_S)

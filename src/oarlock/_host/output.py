@@ -21,6 +21,7 @@ from oarlock._io.loop import Connection, Loop
 from oarlock._os.linux import F_GETPIPE_SZ
 from oarlock._os.spool import Spool
 from oarlock._protocol.output import (
+    DELAYED,
     DROPPED,
     EXITED,
     FINISHED,
@@ -158,6 +159,10 @@ class OutputSender:
     def report_exit(self, rank: int, code: int) -> None:
         if self._link:
             self._post(encode(EXITED, rank, 0, b"%d" % code))
+
+    def report_delay(self, delay_s: float) -> None:
+        if self._link:
+            self._post(encode(DELAYED, 0, int(delay_s * 1000), b""))
 
     def report_stopped(self, first_rank: int) -> None:
         """On this link, which is the last that the controller reads, and behind all that was printed."""

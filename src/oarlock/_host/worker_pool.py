@@ -17,7 +17,8 @@ from collections.abc import Callable
 from typing import TextIO
 
 from oarlock._collectives.node_memory import create_node_memory
-from oarlock._health.status_table import JOINED, PID, Row, StatusTable
+from oarlock._health.status_table import EXIT_AT_NS, JOINED, PID, Row, StatusTable
+from oarlock._host.exit_clock import time_exit
 from oarlock._host.output import OutputSender
 from oarlock._host.processes import Forwarder, describe_exit, fork
 from oarlock._host.relay_start import RelayStart
@@ -173,8 +174,17 @@ class WorkerPool:
         self._on_gone = on_gone
         self._output.report_stopped(self._table.node.first)
         self._scripts.stop()
-        self._loop.after(grace_s, lambda: self._kill(grace_s))
-        self._loop.after(grace_s + KILL_AFTER_S, lambda: self._output.after_spool(on_gone))
+        exit_at_ns = self._table.head[EXIT_AT_NS]
+
+        def allow(delay_s: float) -> None:
+            self._table.head[EXIT_AT_NS] = exit_at_ns + int(delay_s * 1e9)
+            self._output.report_delay(delay_s)
+
+        def give_up() -> None:
+            self._kill(grace_s)
+            self._loop.after(KILL_AFTER_S, lambda: self._output.after_spool(on_gone))
+
+        time_exit(self._loop, self._ranks.keys(), grace_s, allow, give_up)
         self._loop.after(0, self._finish_if_empty)
 
     def _finish_if_empty(self) -> None:

@@ -14,6 +14,8 @@ READING = 37
 """From a controller that is holding output back only because its own reader is slow."""
 EXITED = 40
 """A worker has gone. The detail is its rank, and the payload its return code, as text."""
+DELAYED = 42
+"""The number is how many milliseconds the host has added to its workers' exit, as they waited for cores."""
 
 MAX_WAITING_BYTES = 16 << 20
 STALL_S = 2.0

@@ -87,7 +87,9 @@ class Attempt:
 
     def _wait(self, is_over: Callable[[], object], timeout_s: float) -> None:
         overdue = time.monotonic() + timeout_s
-        while not is_over() and time.monotonic() < min(overdue, self._stop.kill_at):
+        while not is_over() and time.monotonic() < min(
+            overdue + self._generation.output.exit_delay_s, self._stop.kill_at
+        ):
             if self._stop.number and not self._has_signalled and not self._session.ending:
                 self._has_signalled = True
                 name = signal.Signals(self._stop.number).name

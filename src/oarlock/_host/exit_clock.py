@@ -1,0 +1,47 @@
+"""Times the exit of a host's workers. After a close, their waits for a core do not count.
+
+Python's teardown takes seconds of a core with PyTorch, and a crowded machine is no reason to cut it short.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Collection
+from pathlib import Path
+
+from oarlock._io.loop import Loop
+from oarlock._protocol.timing import KILL_AFTER_S, PING_S, now_s
+
+_MOST_STRETCH = 20
+"""Times the grace, so that an exit which spins for ever on a crowded machine is still ended."""
+
+
+def time_exit(
+    loop: Loop,
+    pids: Collection[int],
+    grace_s: float,
+    on_delay: Callable[[float], object],
+    on_overdue: Callable[[], object],
+) -> None:
+    """`pids` stays that of the living workers. `on_delay` gets the time that has been added, as it grows."""
+    if grace_s <= KILL_AFTER_S:
+        return loop.after(grace_s, on_overdue)
+    due, before = now_s() + grace_s, {pid: _queued_s(pid) for pid in pids}
+
+    def look(delay_s: float) -> None:
+        longest_s = max((_queued_s(pid) - before[pid] for pid in pids if pid in before), default=0)
+        if (longest_s := min(longest_s, _MOST_STRETCH * grace_s)) > delay_s:
+            on_delay(delay_s := longest_s)
+        if (left_s := due + delay_s - now_s()) > 0:
+            loop.after(min(left_s, PING_S), lambda: look(delay_s))
+        else:
+            on_overdue()
+
+    loop.after(PING_S, lambda: look(0))
+
+
+def _queued_s(pid: int) -> float:
+    """Of its main thread, in all. Zero if the kernel does not say."""
+    try:
+        return int(Path(f"/proc/{pid}/schedstat").read_bytes().split()[1]) / 1e9
+    except (OSError, IndexError):
+        return 0
