@@ -8,6 +8,7 @@ import pytest
 import oarlock
 from tests.codec.scripts import run
 from tests.support import work
+from tests.support.processes import until
 
 SOURCES = {
     "a new type": """
@@ -101,6 +102,13 @@ def test_a_class_that_only_its_statement_can_make_is_refused_with_the_remedy(ses
         session.call(request).get()
 
 
+def living(session):
+    """Only by named functions, since a new definition would also tell workers what has gone."""
+    gc.collect()
+    session.send(gc.collect)
+    return session.call(work.Tracked.count).get()
+
+
 @pytest.mark.parametrize("place", ["closure", "attribute"])
 def test_a_dropped_class_lets_go_of_its_refs(session, place):
     def request():
@@ -115,9 +123,7 @@ def test_a_dropped_class_lets_go_of_its_refs(session, place):
 
     for _ in range(5):
         request()
-    gc.collect()
-    session.send(gc.collect)
-    assert session.call(work.Tracked.count).get() == 0
+    until(lambda: not living(session))
 
 
 def test_a_shares_class_lasts_until_its_scatter_has_been_issued():

@@ -11,7 +11,9 @@ import pytest
 
 import oarlock
 from tests.codec.scripts import run
+from tests.codec.test_hints import living
 from tests.codec.test_namespaces import Unpickled, waits
+from tests.support import work
 from tests.support.processes import until
 
 SCRIPT = """
@@ -312,3 +314,24 @@ def test_a_thread_from_an_earlier_command_does_not_see_a_half_filled_value(sessi
     until(lambda: gate.reached)
     assert other.call(ask).get() == "old"
     gate.open()
+
+
+def test_a_long_command_does_not_keep_the_closures_of_classes_that_come_and_go_beside_it(session, gate):
+    def request():
+        held = session.call(work.Tracked)
+
+        class Job:
+            def run(self):
+                return id(held)
+
+        for _ in range(2):
+            session.call(Job().run).get()
+
+    open_stream(session).send(gate.wait)
+    until(lambda: gate.reached)
+    for _ in range(5):
+        request()
+    try:
+        until(lambda: not living(session))
+    finally:
+        gate.open()

@@ -77,7 +77,7 @@ class Usage:
         self.cells: dict[Variable, Watch] = {}
         self.drafts: dict[Variable, Watch] = {}
         """Its stream's own cells will not do for those: any stream may resume a generator that holds one."""
-        self.late: set[Variable] = set()
+        self.late = weakref.WeakSet[Variable]()
         """Those that other streams have committed since it began."""
         self.copies: dict[Any, FunctionType] = {}
         """For each function that forwards, a copy with these cells."""
