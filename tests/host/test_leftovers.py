@@ -1,6 +1,7 @@
 """Slots and processes last for as long as their owner wants them, and no longer."""
 
 import contextlib
+import resource
 import signal
 import subprocess
 
@@ -12,12 +13,31 @@ from tests.support.fleet import leased
 from tests.support.processes import Process, part_of, survivors, until
 
 
+def start_unmarked_child():
+    def unmark():
+        resource.setrlimit(10, (100, 100))  # As `ulimit -x 100` does.
+
+    quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+    return subprocess.Popen(["sleep", "600"], start_new_session=True, preexec_fn=unmark, **quiet).pid
+
+
+@pytest.mark.parametrize("ending", ["close", "restart"])
+def test_a_child_that_has_left_its_group_and_lost_its_mark_is_killed(ending):
+    with oarlock.Session(1) as session:
+        child = Process(session.call(start_unmarked_child).get())
+        try:
+            with getattr(session, ending)() or contextlib.nullcontext():
+                assert survivors(lambda: [child], rig.PROMISE_S) == []
+        finally:
+            child.kill()
+
+
 def test_the_template_kills_a_child_that_has_lost_its_mark_when_agent_and_relay_are_killed():
     def start():
         return subprocess.Popen(["sleep", "600"], preexec_fn=forget).pid
 
     def forget():
-        __import__("resource").setrlimit(10, (100, 100))  # As `ulimit -x 100` does.
+        resource.setrlimit(10, (100, 100))  # As `ulimit -x 100` does.
 
     with contextlib.suppress(oarlock.SessionEnded), oarlock.Session(1) as session:
         child, guards = Process(session.call(start).get()), [part_of(session, k) for k in ("agent", "relay")]

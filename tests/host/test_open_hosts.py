@@ -3,7 +3,6 @@
 import contextlib
 import importlib
 import os
-import resource
 import signal
 import socket
 import subprocess
@@ -15,9 +14,10 @@ import pytest
 
 import oarlock
 from tests.host.test_environments import permitted
+from tests.host.test_leftovers import start_unmarked_child
 from tests.support import sessions as rig
 from tests.support.fleet import COMMAND, check_serves, cli, running
-from tests.support.processes import Process, survivors, until
+from tests.support.processes import Process, part_of, survivors, until
 
 
 @pytest.mark.xfail(
@@ -59,16 +59,11 @@ def test_a_module_from_an_earlier_path_is_the_controllers_when_another_imports_i
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing marks it as the generation's any more")
-def test_a_child_that_leaves_its_group_and_changes_its_limit_is_killed():
-    def start():
-        def unmark():
-            resource.setrlimit(10, (100, 100))  # As `ulimit -x 100` does.
-
-        quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
-        return subprocess.Popen(["sleep", "600"], start_new_session=True, preexec_fn=unmark, **quiet).pid
-
-    with oarlock.Session(1) as session:
-        child = Process(session.call(start).get())
+def test_a_child_that_leaves_its_group_and_changes_its_limit_is_killed_after_its_relay():
+    with contextlib.suppress(oarlock.SessionEnded), oarlock.Session(1) as session:
+        child = Process(session.call(start_unmarked_child).get())
+        part_of(session, "relay").kill()
+        until(lambda: session.ending)
     try:
         assert survivors(lambda: [child], 3) == []
     finally:

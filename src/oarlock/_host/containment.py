@@ -3,8 +3,8 @@
 A child can leave its process group, outlive its parent and clear its environment. But it inherits resource
 limits through all of that, and so its relay's mark.
 
-A process escapes only if it both leaves the relay's process group and changes its mark, or if it becomes
-another user.
+A living relay adopts orphans, so they are its descendants too. A process escapes only if it becomes
+another user, or if its relay is killed after it has both left the process group and changed its mark.
 """
 
 from __future__ import annotations
@@ -48,6 +48,31 @@ def signal_group(group: int, number: int) -> bool:
     except (ProcessLookupError, PermissionError):
         return False
     return True
+
+
+def _children(pid: int) -> list[int]:
+    found: list[int] = []
+    with contextlib.suppress(OSError):
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            with contextlib.suppress(OSError), open(f"/proc/{pid}/task/{thread}/children", "rb") as file:
+                found += map(int, file.read().split())
+    return found
+
+
+@spare_descriptors()
+def kill_strays(relay: int) -> None:
+    """Kills the descendants of a living relay that have left its process group, whatever their mark."""
+    killed: set[int] = set()
+    while True:
+        family, count = _children(relay), len(killed)
+        for pid in family:
+            family += _children(pid)
+            with contextlib.suppress(ProcessLookupError, PermissionError):
+                if pid not in killed and os.getpgid(pid) != relay:
+                    os.kill(pid, signal.SIGKILL)
+                    killed.add(pid)
+        if len(killed) == count:
+            return
 
 
 @spare_descriptors()

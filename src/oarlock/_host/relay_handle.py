@@ -46,7 +46,7 @@ class RelayHandle:
         self._heard_at = now_s()
         self._dying: set[int] | None = None
         self._cause: Cause | None = None
-        self._how, self._has_workers = "has died", False
+        self._how, self._has_workers, self._is_reaped = "has died", False, False
         self._ending: Cause | None = None
         self.closing_since: float | None = None
         """When the controller gave the workers a time of its own choosing in which to exit."""
@@ -64,7 +64,7 @@ class RelayHandle:
         self._cause = self._cause or cause
 
     def reaped(self, code: int) -> None:
-        self._how = describe_exit(code)
+        self._how, self._is_reaped = describe_exit(code), True
 
     def _hear(self) -> None:
         if not self._read():
@@ -122,6 +122,9 @@ class RelayHandle:
         if self.killed:
             return
         self.killed = True
+        # Before the hangup, on which the relay may exit. Once reaped, its number may be another's.
+        if self.pid and not self._is_reaped:
+            containment.kill_strays(self.pid)
         # After this, a relay that has yet to say that it has started cannot, and exits.
         with contextlib.suppress(OSError):
             self._socket.sock.shutdown(socket.SHUT_RDWR)

@@ -158,6 +158,7 @@ class Template:
                 order.spec, order.node, environment, order.secret, order.interface, link, agent, host_fds
             )
         )
+        containment.kill_strays(os.getpid())
         try:
             agent.try_send(Hello("exiting"))
         except ChannelError:  # The template may have been killed as well.
