@@ -2,7 +2,8 @@
 
 TLS ends in a tunnel process (see `tls_tunnel.py`), and what comes back is a plain socket. So it can be
 handed to another process or to native code, and needs no thread here and no GIL. A tunnel is started when
-one is needed. If it dies, its streams hang up, and the next connection starts another.
+one is needed. If it dies, its streams hang up, and the next connection starts another. So does one that finds
+it frozen.
 
 A tunnel is a new interpreter, unless its owner has said that it is safe to fork, which costs far less.
 """
@@ -11,13 +12,16 @@ from __future__ import annotations
 
 import array
 import contextlib
+import fcntl
 import functools
 import itertools
 import os
 import signal
 import socket
 import sys
+import termios
 import threading
+import time
 from collections.abc import Callable, Iterable
 from typing import ClassVar, TypeAlias
 
@@ -30,6 +34,8 @@ from oarlock.errors import ChannelError, Refused, ResourceExhausted
 _PROGRAM = os.path.join(os.path.dirname(os.path.abspath(__file__)), "tls_tunnel.py")
 _OWNERS_SIGNALS = signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT
 """A terminal or a service manager sends these to every process. The tunnel waits for its owner instead."""
+_FROZEN_S = 2.5
+"""A tunnel that has taken no waiting connection for this long gets no more. It keeps those that it has."""
 Fork: TypeAlias = Callable[[str, Iterable[int], Callable[[], object]], int]
 """Takes a child's name, the descriptors that it keeps and what it runs. Returns its pid."""
 
@@ -127,23 +133,30 @@ class _Tunnel:
         self._lock = interruptible(threading.Lock())
         self._control: ByteStream | None = None
         self._children: list[int] = []
+        self._unread_bytes, self._moved_at = 0, 0.0
+        """As of the last hand-over, and when the tunnel was last found to have taken a connection."""
         os.register_at_fork(after_in_child=self._disown)
 
     def hand_over(self, request: bytes, fds: list[int]) -> None:
         with self._lock:
-            if self._control:
+            if self._control and not self._is_frozen(self._control):
                 with contextlib.suppress(ConnectionError):  # It has retired or died.
                     return self._send(self._control, request, fds)
             self._send(self.start(), request, fds)
 
-    @staticmethod
-    def _send(control: ByteStream, request: bytes, fds: list[int]) -> None:
+    def _is_frozen(self, control: ByteStream) -> bool:
+        if _unread_bytes(control) < max(self._unread_bytes, 1):
+            self._moved_at = time.monotonic()
+        return time.monotonic() - self._moved_at > _FROZEN_S
+
+    def _send(self, control: ByteStream, request: bytes, fds: list[int]) -> None:
         with socket.socket(fileno=os.dup(control.write_fd)) as sock:
             sock.sendmsg(
                 [request],
                 [(socket.SOL_SOCKET, socket.SCM_RIGHTS, array.array("i", fds))],
                 socket.MSG_NOSIGNAL,
             )
+        self._unread_bytes = _unread_bytes(control)
 
     def start(self, stay: bool = False) -> ByteStream:
         self._close()
@@ -157,7 +170,7 @@ class _Tunnel:
                 self._children.append(_fork(fork, fd, stay) if fork else _spawn(fd))
             except BlockingIOError:
                 raise ResourceExhausted(f"cannot start a TLS tunnel: out of {tasks()}") from None
-            self._control = ByteStream.of(ours)
+            self._control, self._moved_at = ByteStream.of(ours), time.monotonic()
         return self._control
 
     def _close(self) -> None:
@@ -169,6 +182,10 @@ class _Tunnel:
         """A forked child gets a tunnel of its own, and must not keep its parent's alive."""
         self._close()
         self._lock, self._children = interruptible(threading.Lock()), []
+
+
+def _unread_bytes(control: ByteStream) -> int:
+    return int.from_bytes(fcntl.ioctl(control.write_fd, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
 
 
 def _spawn(control_fd: int) -> int:
