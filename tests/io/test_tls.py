@@ -177,7 +177,8 @@ def test_a_lost_worker_or_tunnel_is_an_error_in_time_and_a_restart_mends_it(vict
         finally:
             for target in targets:
                 target.resume()
-        rig.works(session.restart())
+        with session.restart() as restarted:
+            rig.works(restarted)
 
 
 @pytest.mark.long
