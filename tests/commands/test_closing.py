@@ -212,7 +212,7 @@ def test_a_finalizer_on_a_runtime_thread_can_close(name, monkeypatch):
         session.put(np.ones(8 << 20)) if name == "push" else session.call(print).get()
     until(lambda: outcomes and session.ending)
     session.close()
-    assert outcomes == [None]
+    assert set(outcomes) == {None}  # Several threads may push.
     assert not any(os.path.exists(f"/proc/{member.pid}") for member in session.members)
 
 

@@ -16,12 +16,15 @@ def rounds():
     '''Counts rounds. The first only warms up. A call's length varies, so the last place is tried thrice.'''
     return itertools.takewhile(lambda _: misses < 3, itertools.count())
 
-def interrupted(call):
+def ctrl_c():
+    raise KeyboardInterrupt
+
+def interrupted(call, handler=ctrl_c):
     global nth, misses
     places = itertools.count(1)
     def interrupt(frame, event, _):
         if event in ("call", "c_return") and frame is not here and next(places) == nth:
-            raise KeyboardInterrupt
+            handler()
     here, sys.unraisablehook = sys._getframe(), id
     try:
         sys.setprofile(interrupt)
@@ -161,6 +164,20 @@ def test_an_interrupted_search_for_slots_keeps_none():
                 placement.release()
                 other.acquire()  # A reservation that is only forgotten lapses after 6.5 s.
                 other.release()
+    """)
+
+
+def test_a_handler_can_close_at_each_place_in_a_block_that_waits_for_a_result():
+    sweep("""
+        def use():
+            with contextlib.suppress(oarlock.SessionClosed), session.exclusive():
+                session.call(list).get()
+        with oarlock.local_fleet(1, 1) as fleet:
+            for turn in rounds():
+                with oarlock.Session(1, hosts=fleet.hosts) as session:
+                    use()
+                    interrupted(use, session.close)
+                assert isinstance(session.ending, oarlock.SessionClosed)
     """)
 
 
