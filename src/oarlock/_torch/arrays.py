@@ -12,12 +12,23 @@ import numpy as np
 import torch
 
 from oarlock._codec.tensors import to_array
-from oarlock._collectives.buffers import writable
+from oarlock._collectives.buffers import contiguous, deliver, writable
+from oarlock._collectives.context import current_health
 
 
 def readable(tensor: Any) -> np.ndarray:
     """The tensor's elements along one axis. As with gloo, ranks agree on their number, not on a shape."""
-    return _real(to_array(_local(tensor))).ravel()
+    return flat(_real(to_array(_local(tensor))))
+
+
+def flat(array: np.ndarray) -> np.ndarray:
+    """A view along one axis if there is one, and otherwise a copy."""
+    return contiguous(array, _moved).ravel()
+
+
+def _moved() -> None:
+    """Changing a large tensor's layout takes seconds, which must show as progress."""
+    current_health().moved()
 
 
 def target(tensor: Any) -> np.ndarray:
@@ -48,14 +59,14 @@ def fill(
     if array.flags.c_contiguous:
         produce(array.reshape(shape))
     else:
-        array[...] = produce(None).reshape(array.shape)
+        deliver(produce(None).reshape(array.shape), array, _moved)
 
 
 def distribute(elements: np.ndarray, parts: Sequence[np.ndarray]) -> None:
     """Copies consecutive runs of `elements` into `parts`."""
-    flat, start = elements.reshape(-1), 0
+    source, start = elements.reshape(-1), 0
     for part in parts:
-        part[...] = flat[start : start + part.size].reshape(part.shape)
+        deliver(source[start : start + part.size].reshape(part.shape), part, _moved)
         start += part.size
 
 

@@ -17,7 +17,7 @@ from xxhash import xxh3_64_hexdigest
 
 from oarlock._collectives.context import current
 from oarlock._collectives.group import Group
-from oarlock._torch.arrays import check_alike, distribute, fill, readable, target
+from oarlock._torch.arrays import check_alike, distribute, fill, flat, readable, target
 from oarlock._torch.reduce_ops import operation
 from oarlock.errors import CollectiveMismatch
 
@@ -197,8 +197,8 @@ def _in_place(array: np.ndarray, collective: Callable[[Group, np.ndarray], objec
     """Has `collective` overwrite the elements of `array`, which it gets along one axis."""
 
     def run(group: Group) -> None:
-        collective(group, flat := array.ravel())
+        collective(group, elements := flat(array))
         if not array.flags.c_contiguous:
-            distribute(flat, [array])
+            distribute(elements, [array])
 
     return run
