@@ -12,6 +12,9 @@ about 70. It was timed by the clock.
 tells the controller. An exit that sleeps or blocks is killed as before. The price: on a crowded machine, `close` can take longer
 than its `timeout_s`.
 
+That left a quiet machine with little to spare, so a `close` with no `timeout_s` also adds up to 30 s in which the main thread computes.
+`test_a_default_close_waits_for_an_exit_that_computes` shows that.
+
 **Not kept.** The first guess was a thread at idle priority that held the exit up. There is none.
 
 **Test.** `test_a_wait_for_a_core_does_not_use_up_closes_time` in tests/host/test_exit_time.py.

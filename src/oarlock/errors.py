@@ -159,6 +159,8 @@ class Cause(msgspec.Struct, frozen=True):
     exit_grace_s: float = 0
     """How long workers may take to run `atexit` functions and finalizers, if longer than usual."""
     returncode: int | None = None
+    exit_work_s: float = 0
+    """How much of the time that an exiting worker computes is added to `exit_grace_s`."""
 
     @classmethod
     def of(cls, kind: type[SessionEnded], text: str, **where: Any) -> Cause:

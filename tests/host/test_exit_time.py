@@ -101,3 +101,17 @@ def test_a_wait_for_a_core_does_not_use_up_closes_time(tmp_path):
         session.call(lambda: bool(atexit.register(save))).get()
         session.close(4)
     assert (tmp_path / "saved").exists()
+
+
+@pytest.mark.long
+@pytest.mark.skipif(not os.path.exists("/proc/self/schedstat"), reason="the kernel does not count such work")
+def test_a_default_close_waits_for_an_exit_that_computes(tmp_path):
+    def save():
+        until_s = time.monotonic() + 10
+        while time.monotonic() < until_s:
+            pass
+        (tmp_path / "saved").touch()
+
+    with oarlock.Session(1) as session:
+        session.call(lambda: bool(atexit.register(save))).get()
+    assert (tmp_path / "saved").exists()

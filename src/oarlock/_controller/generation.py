@@ -215,8 +215,8 @@ class Generation:
         self.end(cause)
         self._raise()
 
-    def leave(self, text: str, exit_grace_s: float = 0) -> None:
-        cause = Cause.of(SessionClosed, text, exit_grace_s=exit_grace_s)
+    def leave(self, text: str, exit_grace_s: float = 0, exit_work_s: float = 0) -> None:
+        cause = Cause.of(SessionClosed, text, exit_grace_s=exit_grace_s, exit_work_s=exit_work_s)
         self.end(cause)
 
     def end(self, cause: Cause) -> None:

@@ -43,6 +43,10 @@ if TYPE_CHECKING:
 
 MAX_WORKERS = 512
 CLOSE_TIMEOUT_S = 7.0
+_UNSTATED_TIMEOUT_S = type("Unstated", (float,), {})(CLOSE_TIMEOUT_S)
+"""Known by its identity, which no number of the caller's has."""
+EXIT_WORK_S = 30.0
+"""What a default `close` adds for an exit that computes. After `torch.compile`, a teardown takes 4 s."""
 MAX_NAME_CHARS = 200
 _START_ATTEMPTS = 5
 _LONGEST_S = 1e6
@@ -213,8 +217,8 @@ class Session(SessionCommands):
             self._placement.suspected.add(self._spec.nodes[0].host)
             raise
 
-    def _leave(self, why: str, exit_grace_s: float = 0) -> None:
-        self._generation.leave(why, exit_grace_s)
+    def _leave(self, why: str, exit_grace_s: float = 0, exit_work_s: float = 0) -> None:
+        self._generation.leave(why, exit_grace_s, exit_work_s)
         self._placement.ending = self._generation.cause
 
     def __repr__(self) -> str:
@@ -246,16 +250,18 @@ class Session(SessionCommands):
         """
         return trace.record(self, self.members, path)
 
-    def close(self, timeout_s: float = CLOSE_TIMEOUT_S) -> None:
+    def close(self, timeout_s: float = _UNSTATED_TIMEOUT_S) -> None:
         """Gives earlier commands, and then the workers' exit, `timeout_s`. Then kills what is left.
 
         Raises `SessionEnded` if a command was left unfinished, or a worker did not exit cleanly. Otherwise
         it raises the first error that nobody has seen. In a signal handler or a finalizer it may return at
-        once, and the next call then waits and raises. `timeout_s` may be `math.inf`.
+        once, and the next call then waits and raises. `timeout_s` may be `math.inf`. If it is not given,
+        an exit may compute for 30 s more.
         """
+        work_s = EXIT_WORK_S if timeout_s is _UNSTATED_TIMEOUT_S else 0
         if not isinstance(timeout_s, numbers.Real) or math.isnan(timeout_s):
             raise ValueError(f"close needs a number of seconds, or math.inf, not {timeout_s!r}")
-        if not self._ask_owner(partial(self._close, min(max(float(timeout_s), 0), _LONGEST_S))):
+        if not self._ask_owner(partial(self._close, min(max(float(timeout_s), 0), _LONGEST_S), work_s)):
             return
         loss: OarlockError | None = None if vars(self._closers) else self._loss
         self._closers.is_told = True
@@ -300,7 +306,7 @@ class Session(SessionCommands):
         self._owner.hurried_at = min(self._owner.hurried_at, time.monotonic())
         self._generation.soon(partial(self._generation.leave, why))
 
-    def _close(self, timeout_s: float) -> None:
+    def _close(self, timeout_s: float, work_s: float) -> None:
         generation, overdue = self._generation, time.monotonic() + timeout_s
         was_told, was_read, loss = generation.end_seen, self._was_ending_read, None
         try:
@@ -311,7 +317,9 @@ class Session(SessionCommands):
                 loss = self.ending if generation.cause and self._has_unfinished_commands() else None
         finally:
             grace_s = max(overdue - time.monotonic(), KILL_AFTER_S)
-            self._shut_down("the controller closed the session", grace_s=grace_s, is_judged=True)
+            self._shut_down(
+                "the controller closed the session", grace_s=grace_s, work_s=work_s, is_judged=True
+            )
         if not was_told and (loss := loss or worker_exits.unclean(generation, was_read)):
             generation.end_seen = True
         self._loss = loss
@@ -350,7 +358,13 @@ class Session(SessionCommands):
             return successor
 
     def _shut_down(
-        self, why: str, *, grace_s: float = 0, keep_slots: bool = False, is_judged: bool = False
+        self,
+        why: str,
+        *,
+        grace_s: float = 0,
+        work_s: float = 0,
+        keep_slots: bool = False,
+        is_judged: bool = False,
     ) -> None:
         """Runs once, on the owner's thread. Workers get `grace_s` to exit by themselves.
 
@@ -369,7 +383,7 @@ class Session(SessionCommands):
             steps.callback(self._kill_workers)
             steps.callback(self._streams.pusher.close)
             steps.callback(generation.disconnect)
-            self._leave(why, grace_s)
+            self._leave(why, grace_s, work_s)
             cause = generation.cause
             assert cause
             if grace_s:

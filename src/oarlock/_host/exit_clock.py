@@ -1,4 +1,4 @@
-"""Times the exit of a host's workers. After a close, their waits for a core do not count.
+"""Times a host's workers' exit. After a close, their waits for a core do not count, nor `work_s` of work.
 
 Python's teardown takes seconds of a core with PyTorch, and a crowded machine is no reason to cut it short.
 """
@@ -19,17 +19,21 @@ def time_exit(
     loop: Loop,
     pids: Collection[int],
     grace_s: float,
+    work_s: float,
     on_delay: Callable[[float], object],
     on_overdue: Callable[[], object],
 ) -> None:
     """`pids` stays that of the living workers. `on_delay` gets the time that has been added, as it grows."""
-    if grace_s <= KILL_AFTER_S:
+    if grace_s <= KILL_AFTER_S and not work_s:
         return loop.after(grace_s, on_overdue)
-    due, before = now_s() + grace_s, {pid: _queued_s(pid) for pid in pids}
+    due, before = now_s() + grace_s, {pid: _times_s(pid) for pid in pids}
+
+    def excused_s(pid: int) -> float:
+        ran_s, queued_s = (now - then for now, then in zip(_times_s(pid), before[pid], strict=True))
+        return min(ran_s, work_s) + min(queued_s, _MOST_STRETCH * grace_s)
 
     def look(delay_s: float) -> None:
-        longest_s = max((_queued_s(pid) - before[pid] for pid in pids if pid in before), default=0)
-        if (longest_s := min(longest_s, _MOST_STRETCH * grace_s)) > delay_s:
+        if (longest_s := max((excused_s(pid) for pid in pids if pid in before), default=0)) > delay_s:
             on_delay(delay_s := longest_s)
         if (left_s := due + delay_s - now_s()) > 0:
             loop.after(min(left_s, PING_S), lambda: look(delay_s))
@@ -39,9 +43,10 @@ def time_exit(
     loop.after(PING_S, lambda: look(0))
 
 
-def _queued_s(pid: int) -> float:
-    """Of its main thread, in all. Zero if the kernel does not say."""
+def _times_s(pid: int) -> tuple[float, float]:
+    """For how long its main thread has run, and has waited for a core. Zero if the kernel does not say."""
     try:
-        return int(Path(f"/proc/{pid}/schedstat").read_bytes().split()[1]) / 1e9
-    except (OSError, IndexError):
-        return 0
+        ran_ns, queued_ns, *_ = Path(f"/proc/{pid}/schedstat").read_bytes().split()
+    except (OSError, ValueError):
+        return 0, 0
+    return int(ran_ns) / 1e9, int(queued_ns) / 1e9

@@ -153,7 +153,7 @@ class Relay:
         self._commands.stop()
         self._commands.tell_controller(Ended(cause))
         self._start.report_ending(cause)
-        self._pool.shut_down(self._table.exit_grace_s(cause), self._loop.stop)
+        self._pool.shut_down(self._table.exit_grace_s(cause), cause.exit_work_s, self._loop.stop)
 
     def _report_times(self) -> None:
         """For the agent's metrics."""

@@ -169,7 +169,7 @@ class WorkerPool:
             raise OSError(f"its fork helper {describe_exit(code)}")
         return rank
 
-    def shut_down(self, grace_s: float, on_gone: Callable[[], object]) -> None:
+    def shut_down(self, grace_s: float, work_s: float, on_gone: Callable[[], object]) -> None:
         """Gives workers whose lease has ended `grace_s` to exit. Calls back once their output is sent."""
         self._on_gone = on_gone
         self._output.report_stopped(self._table.node.first)
@@ -184,7 +184,7 @@ class WorkerPool:
             self._kill(grace_s)
             self._loop.after(KILL_AFTER_S, lambda: self._output.after_spool(on_gone))
 
-        time_exit(self._loop, self._ranks.keys(), grace_s, allow, give_up)
+        time_exit(self._loop, self._ranks.keys(), grace_s, work_s, allow, give_up)
         self._loop.after(0, self._finish_if_empty)
 
     def _finish_if_empty(self) -> None:
