@@ -156,6 +156,8 @@ def survivors(history, generation):
     if (owed := _first_owed(history, generation)) == math.inf or history.plan["recovery"] == "supervisor":
         return
     later = [each.start["begin"] for each in history.generations if each.epoch > generation.epoch]
+    # Once it knows of a fault, `restart()` lets survivors raise first.
+    later = [begin for begin in later if begin < _told_at(generation.controller)]
     kill_ordered = min(
         [*later, *(call["begin"] for call in generation.controller.calls("close"))], default=math.inf
     )
