@@ -10,7 +10,7 @@ SWEEP = """
 import concurrent.futures, contextlib, itertools, os, sys, tempfile, threading, time, oarlock
 from tests.support.processes import until
 
-nth = misses = 0
+nth, misses, stride = 0, 0, 1
 
 def rounds():
     '''Counts rounds. The first only warms up. A call's length varies, so the last place is tried thrice.'''
@@ -33,7 +33,7 @@ def interrupted(call, handler=ctrl_c):
         pass
     finally:
         sys.setprofile(None)
-    nth, misses = (nth + 1, 0) if next(places) > nth else (nth, misses + 1)
+    nth, misses = (nth + stride, 0) if next(places) > nth else (nth, misses + 1)
 """
 
 
@@ -167,8 +167,9 @@ def test_an_interrupted_search_for_slots_keeps_none():
     """)
 
 
-def test_a_handler_can_close_at_each_place_in_a_block_that_waits_for_a_result():
+def test_a_handler_can_close_throughout_a_block_that_waits_for_a_result():
     sweep("""
+        stride = 5  # Each place costs a session.
         def use():
             with contextlib.suppress(oarlock.SessionClosed), session.exclusive():
                 session.call(list).get()
