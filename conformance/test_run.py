@@ -322,3 +322,32 @@ def test_a_finished_rank_leaves_its_sends_and_breaks_no_link(run, hosts):
     with oarlock.local_fleet(hosts, 4 - hosts) as fleet:
         done = run(GROUPS + textwrap.dedent(source), "--workers", "3", "--hosts", ",".join(fleet.hosts))
     assert done.returncode == 0 and "[(1, 1.0), (2, 2.0), (2, 3.0)]" in done.stdout, done.stderr
+
+
+@pytest.mark.parametrize(
+    ("handler", "shown"),
+    [
+        ("signal.default_int_handler", "KeyboardInterrupt()"),
+        ("lambda *_: sys.exit(143)", "SystemExit(143)"),
+        ("lambda *_: sys.exit()", "SystemExit()"),
+        ("lambda *_: sys.exit('preempted')", "SystemExit('preempted')"),
+    ],
+)
+def test_an_interrupt_in_the_reducer_under_backward_reaches_the_script(run, handler, shown):
+    source = f"""
+        import signal
+        signal.signal(signal.SIGINT, {handler})
+        model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(3, 1))
+        loss = model(x).sum()
+        def extract(value, real=torch._jit_internal._extract_tensors):
+            if sys._getframe().f_back and sys._getframe(1).f_code.co_name == "_engine_run_backward":
+                signal.raise_signal(signal.SIGINT)
+            return real(value)
+        torch._jit_internal._extract_tensors = extract
+        try:
+            loss.backward()
+        except BaseException as error:
+            print(repr(error)[:60])
+    """
+    done = run(GROUPS + textwrap.dedent(source), "--workers", "1", "--preload", "torch")
+    assert (done.returncode, done.stdout) == (0, f"[rank 0] {shown}\n"), done.stderr

@@ -551,3 +551,30 @@ def guard_copied_globals(tracer: Any) -> None:
             return own, build(self, source)(own), of_item(source, name)
 
         cls.get_globals_source_and_value = source_and_value
+
+
+@functools.cache
+def restore_interrupts_in_backward() -> None:
+    """Has `backward` raise a signal handler's `KeyboardInterrupt` or `SystemExit` as itself.
+
+    DDP's native reducer reads our futures with Python, which lets handlers run. It keeps only their text.
+    """
+    autograd: Any = sys.modules["torch.autograd"]
+    run = autograd._engine_run_backward
+
+    @functools.wraps(run)
+    def run_backward(*args: Any, **kwargs: Any) -> Any:
+        try:
+            return run(*args, **kwargs)
+        except RuntimeError as error:
+            what = str(error).partition("\n\nAt:\n")[0].removeprefix("Cannot extract tensors from value: ")
+            kind, _, text = what.partition(": ")
+            if kind == "KeyboardInterrupt":
+                raise KeyboardInterrupt from None
+            if kind != "SystemExit":
+                raise
+            if text in ("<EMPTY MESSAGE>", "None"):
+                raise SystemExit from None
+            raise SystemExit(int(text) if text.removeprefix("-").isdecimal() else text) from None
+
+    autograd._engine_run_backward = autograd.graph._engine_run_backward = run_backward

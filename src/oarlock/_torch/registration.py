@@ -139,6 +139,7 @@ def _create_group(options: Any, backend_options: Any) -> Any:
         )
     if _streams:
         _streams.allow_stall(options.timeout)
+        _compat.restore_interrupts_in_backward()
     members, name = Members(ranks, options.group_rank), options.group_id
     return ProcessGroup(options.store, members, name, _label(name, ranks, is_default), is_default, _streams)
 
