@@ -12,6 +12,9 @@ it twice. ext4 calls preallocated space data once it has been read, so a second 
 **Fix.** Look for the zeros themselves, with a probe at each mebibyte. If there is a long run, a name that is a SHA-256 decides. Otherwise the run's ends do, among all the file's tensors: a model's zeros end with
 a tensor or a row, and a download's parts at round offsets. `SEEK_HOLE` and `FIEMAP` only say how strict to be. Always checking the SHA-256 would add about a second for each GB to every load, also after a fault.
 
-**What is left.** Under a name that is no hash, these look like good weights: a gap of under 1 MiB, one that covers exactly whole tensors, and written zeros with an end that is not at a round offset. Nothing in the format can tell them apart.
+An independent review of this fix, run by a model, found that it took no row of under 256 bytes for a row, and so refused a sparse copy of a narrow, padded tensor. The slack at a row's end now shrinks with the row.
+
+**What is left.** A good sparse copy is refused, with the remedy, if its long run of zeros ends inside a row, as in a vector, or by chance at a multiple of 4 KiB.
+Under a name that is no hash, these look like good weights: a gap of under 1 MiB, one that covers exactly whole tensors, and written zeros with an end that is not at a round offset. Nothing in the format can tell them apart.
 
 **Tests.** `test_a_download_with_a_part_missing_is_refused`, `test_a_good_sparse_copy_loads` and the three that follow them, in tests/transfer/test_right_weights.py.

@@ -8,7 +8,7 @@ from safetensors.numpy import save
 
 import oarlock
 from tests.support.sessions import works
-from tests.transfer.test_right_weights import MIB, download, layers
+from tests.transfer.test_right_weights import MIB, download, layers, write_sparsely
 from tests.transfer.test_unloaded_values import Model, Weights, serving
 
 
@@ -41,3 +41,12 @@ def test_a_session_outlives_a_stream_that_a_worker_has_no_thread_for():
         with pytest.raises(oarlock.ResourceExhausted):
             session.stream().call(np.ones, 1).gather()
         works(session)
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="it looks just like an unfinished download")
+def test_a_sparse_copy_of_a_vector_with_a_long_run_of_zeros_loads(tmp_path):
+    vector = np.ones(4 * MIB, "uint8")
+    vector[MIB : 3 * MIB] = 0
+    write_sparsely(tmp_path / "model.safetensors", save({"vector": vector}))
+    with oarlock.Session(1) as session:
+        assert np.array_equal(session.load_checkpoint(tmp_path).get()["vector"], vector)

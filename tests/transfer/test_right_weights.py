@@ -134,6 +134,8 @@ def test_allocated_space_is_refused_wherever_the_download_stopped(session, tmp_p
 def test_zero_tensors_and_long_rows_of_padding_load(session, tmp_path, is_sparse):
     tensors = layers() | {"pruned": np.ones((1024, 1024), "float32")}
     tensors["layers.0"][600:] = tensors["layers.1"][:] = tensors["pruned"][100:700] = 0
+    tensors["narrow"] = np.ones((60_000, 16), "float32")
+    tensors["narrow"][10_000:50_000] = 0
     write = write_sparsely if is_sparse else Path.write_bytes
     write(tmp_path / "model.safetensors", data := save(tensors))
     assert save(session.load_checkpoint(tmp_path).get()) == data

@@ -55,25 +55,22 @@ def refuse_holes(path: str, wanted: Collection[str]) -> None:
 
 def _is_missing_part(run: tuple[int, int], tensors: Collection[TensorSlice], is_written: bool) -> bool:
     cuts = [
-        (edge, tensor)
-        for edge in (run[0], run[1] - _SLACK_BYTES)
+        (edge, inward, tensor)
+        for edge, inward in zip(run, (1, -1), strict=True)
         for tensor in tensors
         if tensor.offset + _BLOCK_BYTES < edge < _span(tensor)[1] - _BLOCK_BYTES
     ]
     ends_with_rows = all(_is_between_rows(*cut) for cut in cuts)
-    if is_written:
-        return not ends_with_rows and all(_is_near_multiple(edge, _LONG_BYTES) for edge, _ in cuts)
-    return not ends_with_rows or any(_is_near_multiple(edge, _BLOCK_BYTES) for edge, _ in cuts)
+    unit_bytes = _LONG_BYTES if is_written else _BLOCK_BYTES
+    are_round = [-inward * edge % unit_bytes <= _SLACK_BYTES for edge, inward, _ in cuts]
+    return not ends_with_rows and all(are_round) if is_written else not ends_with_rows or any(are_round)
 
 
-def _is_between_rows(edge: int, tensor: TensorSlice) -> bool:
-    """Any edge is near the end of a short row, so that says nothing."""
+def _is_between_rows(edge: int, inward: int, tensor: TensorSlice) -> bool:
+    """Shorter rows get less slack, or any edge would be near the end of one."""
     row_bytes = tensor.stored_shape[-1] * dtype_named(tensor.stored_dtype).itemsize
-    return row_bytes >= 16 * _SLACK_BYTES and _is_near_multiple(edge - tensor.offset, row_bytes)
-
-
-def _is_near_multiple(offset: int, unit_bytes: int) -> bool:
-    return -offset % unit_bytes <= _SLACK_BYTES
+    slack_bytes = min(row_bytes // 16, _SLACK_BYTES)
+    return slack_bytes > 0 and inward * (tensor.offset - edge) % row_bytes <= slack_bytes
 
 
 def _span(tensor: TensorSlice) -> tuple[int, int]:
