@@ -16,5 +16,8 @@ polls or waits in native code, or that has any such thread.
 **Not kept.** Shortening the limit of the monitor's own search for cycles was rejected before it was built. Two ranks whose
 listening threads wait for each other would end a job whose main threads compute.
 
+**A fault of the fix.** A check by another model found that it ended a script whose main thread waited for an event that a signal handler would set.
+Such a main thread now counts as working, and so does any script with a handler for a signal that is not a request to stop.
+
 **Test.** tests/health/test_script_hangs.py, which also has healthy scripts that must go on, and
 `test_groups_that_wait_for_each_other_are_found` in conformance/test_run.py.

@@ -13,7 +13,7 @@ from tests.support import sessions as rig
 pytestmark = [pytest.mark.long, pytest.mark.xdist_group("script hangs")]
 
 HEAD = """\
-import os, pathlib, threading, time, numpy, oarlock
+import os, pathlib, signal, subprocess, threading, time, numpy, oarlock
 from concurrent.futures import ThreadPoolExecutor
 rank, large = oarlock.rank(), numpy.ones(1 << 22)
 def later(function, *arguments):
@@ -42,6 +42,11 @@ HEALTHY = {
     "a timer": "rank == 2 or (threading.Timer(11, oarlock.send, [1, 1 - rank]).start(), "
     "oarlock.recv(1 - rank))",
     "any thread": "rank == 2 or (thread(later, oarlock.send, 1, 1 - rank), oarlock.recv(1 - rank))",
+    "an alarm": "rank == 2 or (signal.signal(signal.SIGALRM, lambda *_: rank or oarlock.send(1, 1)), "
+    "signal.alarm(11), rank and (oarlock.recv(0), oarlock.send(1, 0)), rank or thread(oarlock.recv, 1))",
+    "a request to stop": "stop = threading.Event(); signal.signal(signal.SIGTERM, lambda *_: stop.set()); "
+    "rank == 2 or (child := subprocess.Popen(f'sleep 11; kill {os.getpid()}', shell=True), "
+    "thread(oarlock.recv, 1 - rank), stop.wait(), oarlock.send(1, 1 - rank), child.wait())",
     "keys": "later(oarlock.store().set, 'go', b'') if rank == 2 else ("
     "thread(lambda: (oarlock.store().wait(['go'], 60), oarlock.send(1, 1 - rank))), oarlock.recv(1 - rank))",
 }

@@ -5,6 +5,7 @@ It looks at their stacks. A thread that it does not understand counts as working
 
 from __future__ import annotations
 
+import signal
 import sys
 import threading
 import time
@@ -17,6 +18,7 @@ from oarlock._health.status_table import ALL_BLOCKED_NS, MAIN_WAIT_NS
 from oarlock._health.stream_health import StreamHealth
 from oarlock._protocol.timing import PING_S, now_ns
 
+_NOT_FOR_WORK = {signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT, signal.SIGCHLD}
 _WAITING_MODULES = "oarlock._collectives.", "oarlock._torch.process_group", "oarlock._torch.group_streams"
 
 
@@ -25,11 +27,20 @@ def watch_script(health: StreamHealth) -> None:
     while not health.cause:
         time.sleep(PING_S)
         blocked = _blocked_threads() if health.is_waiting() else {}
+        is_hopeless = blocked and all(blocked.values()) and not _may_act_on_a_signal(main)
         wait = health.wait_of(main) if blocked.get(main) else None
         words[MAIN_WAIT_NS] = wait.since_ns if wait else 0
-        words[ALL_BLOCKED_NS] = (
-            (words[ALL_BLOCKED_NS] or now_ns()) if blocked and all(blocked.values()) else 0
-        )
+        words[ALL_BLOCKED_NS] = (words[ALL_BLOCKED_NS] or now_ns()) if is_hopeless else 0
+
+
+def _may_act_on_a_signal(main: int) -> bool:
+    """It has a handler for one that is no request to stop, or its main thread awaits what any may set."""
+    if any(callable(signal.getsignal(number)) for number in signal.valid_signals() - _NOT_FOR_WORK):
+        return True
+    frames = traceback.walk_stack(innermost := sys._current_frames()[main])
+    modules = (str(frame.f_globals.get("__name__")) for frame, _ in frames)
+    caller = next((module for module in modules if module != "threading"), "")
+    return innermost.f_code.co_name == "wait" and not caller.startswith(("concurrent.futures", "oarlock."))
 
 
 def _blocked_threads() -> dict[int, bool]:
