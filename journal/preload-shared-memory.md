@@ -15,3 +15,7 @@ compiler and a `transformers` model that has run leave none.
 
 **Other attempts and costs.** Giving each worker a copy was not built: it would silently break a lock that was meant for all of
 them.
+
+The first version refused mutexes too. A check of the fix, run by a model, showed that this refused any preload that used `tqdm`, as
+`from_pretrained` does. A mutex holds no data, and no longer outlives its generation, so it is allowed:
+`test_a_mutex_is_allowed_and_a_dead_holder_does_not_block_the_next_generation`.

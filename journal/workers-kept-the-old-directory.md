@@ -20,3 +20,6 @@ The first version had two faults. A stream missed a change that another had carr
 been. And one stream's change moved another's earlier commands. So with several streams, each takes a directory of its own at its
 first change, by `unshare(CLONE_FS)`. Threads that were started earlier then stay behind, and where a container forbids that call,
 the streams still share one directory.
+
+A check of the fix, run by a model, found a third: directories were compared by name, so workers stayed in a folder that another had
+replaced. They are compared by inode and time of birth: `test_workers_enter_a_folder_that_has_taken_the_old_ones_name`.

@@ -63,6 +63,15 @@ def test_a_stream_keeps_its_directory_while_another_follows_a_later_change(gate,
         assert earlier.get() == expected
 
 
+def test_workers_enter_a_folder_that_has_taken_the_old_ones_name(folders, monkeypatch):
+    monkeypatch.chdir(folders[0])
+    with oarlock.Session(1) as session:
+        assert session.call(Path("data").read_text).get() == "a"
+        folders[0].rename(folders[0].with_name("old"))
+        os.chdir(folders[1].rename(folders[0]))
+        assert session.call(Path("data").read_text).get() == "b"
+
+
 def test_what_a_command_changed_outlasts_other_changes_by_the_controller(folders, monkeypatch):
     with oarlock.Session(1) as session:
         session.send(os.chdir, folders[0])

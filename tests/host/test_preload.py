@@ -100,13 +100,13 @@ def test_a_restart_imports_only_once_the_old_preload_has_let_go(preloading):
 @pytest.mark.parametrize(
     ("source", "text"),
     [
-        ("import multiprocessing; kept = multiprocessing.get_context('fork').Lock()", "shared memory"),
+        ("import multiprocessing; kept = multiprocessing.get_context('fork').Event()", "shared memory"),
         ("import multiprocessing; kept = multiprocessing.RawValue('i')", "shared memory"),
         ("import mmap; kept = mmap.mmap(-1, 100)", "shared memory"),
         ("from subprocess import *; kept = Popen('cat', stdin=PIPE, stdout=PIPE)", "a pipe"),
         ("from subprocess import *; kept = Popen('echo', stdout=PIPE); kept.wait()", "a pipe"),
     ],
-    ids=["lock", "value", "mapping", "helper", "unread output"],
+    ids=["event", "value", "mapping", "helper", "unread output"],
 )
 def test_what_workers_would_mix_up_is_refused_with_the_remedy(source, text, preloading):
     with pytest.raises(oarlock.Refused, match=f"left {text}.*out of preload"):
@@ -119,12 +119,24 @@ def test_harmless_pipes_and_mappings_are_allowed(preloading):
         (finished := sub.Popen("echo", stdout=sub.PIPE)).stdout.read(), finished.wait()
         log = sub.Popen("cat", stdin=sub.PIPE, stdout=sub.DEVNULL, bufsize=0)
         named = numpy.memmap(HERE / "table", mode="w+", shape=8)
-        dropped = [multiprocessing.get_context("fork").Lock()]
+        dropped = [multiprocessing.get_context("fork").Event()]
         dropped.append(dropped)
         del dropped
     """)
     with oarlock.Session(2, **options) as session:
         assert evaluate(session, "log.stdin.write(b'x'), len(named)") == [(1, 8)] * 2
+
+
+def test_a_mutex_is_allowed_and_a_dead_holder_does_not_block_the_next_generation(preloading):
+    options = preloading("""
+        import multiprocessing
+        locks = multiprocessing.get_context("fork").Lock(), multiprocessing.get_context("fork").RLock()
+    """)
+    take = "[each.acquire(False) for each in locks]"
+    with oarlock.Session(1, **options) as first:
+        assert evaluate(first, take) == [[True, True]]
+        with first.restart() as second:
+            assert evaluate(second, take) == [[True, True]]
 
 
 def test_each_worker_has_its_own_copy_of_a_pipe_that_leads_back_to_it(preloading):

@@ -7,8 +7,8 @@ may have come from a file that the path does not lead to.
 from __future__ import annotations
 
 import ctypes
-import functools
 import os
+import struct
 import sys
 import threading
 from collections.abc import Callable
@@ -18,15 +18,23 @@ from oarlock._controller.environment import located
 from oarlock._os.locks import interruptible
 from oarlock._protocol.environment import Environment, Place
 
-_PATH_BYTES = 4096
-# `os.getcwd` lets go of the GIL, which a busy thread would then keep for 5 ms.
-_getcwd = ctypes.PyDLL(None).getcwd
-_getcwd.restype = ctypes.c_char_p
-_directory = functools.partial(
-    _getcwd, ctypes.create_string_buffer(_PATH_BYTES), ctypes.c_size_t(_PATH_BYTES)
-)
-_Seen = tuple[bytes | None, list[str], int]
-_UNSEEN: _Seen = b"", [], 0
+_AT_FDCWD, _EMPTY_PATH_AND_DONT_SYNC, _INODE_AND_BIRTH = -100, 0x5000, 0x900
+_STATX_IDENTITY = struct.Struct("32xQ40xqI44xII")
+# `os.stat` lets go of the GIL, which a busy thread would then keep for 5 ms.
+_statx, _status = getattr(ctypes.PyDLL(None), "statx", None), ctypes.create_string_buffer(256)
+_Seen = tuple[tuple[int, ...], list[str], int]
+_UNSEEN: _Seen = (), [], 0
+
+
+def _directory() -> tuple[int, ...]:
+    """Its identity, since another folder may have taken its name."""
+    if _statx and not _statx(_AT_FDCWD, b"", _EMPTY_PATH_AND_DONT_SYNC, _INODE_AND_BIRTH, _status):
+        return _STATX_IDENTITY.unpack_from(_status)
+    try:
+        status = os.stat(".")
+    except OSError:
+        return ()
+    return status.st_ino, status.st_dev
 
 
 class PlaceTracker:
@@ -35,7 +43,7 @@ class PlaceTracker:
     def __init__(self, settings: Environment) -> None:
         self._settings, self._lock = settings, interruptible(threading.RLock())
         self._seen, self._modules = _UNSEEN, set(sys.modules)
-        self.start = located(settings)
+        self._first_directory, self.start = _directory(), located(settings)
         self.place = Place(0, self.start.directory, self.start.path_before, self.start.path_after)
         self._searched = module_files.Searched()
 
@@ -59,12 +67,12 @@ class PlaceTracker:
         with self._lock:
             if (seen := (_directory(), list(sys.path), len(sys.modules))) != self._seen:
                 modules = set(sys.modules)
-                if (place := self._find_place(modules)) != self.place:
+                if (place := self._find_place(seen[0], modules)) != self.place:
                     self.place = place._replace(version=place.version + 1)
                 self._seen, self._modules = seen, modules
             return self._seen, self.place
 
-    def _find_place(self, modules: set[str]) -> Place:
+    def _find_place(self, directory: tuple[int, ...], modules: set[str]) -> Place:
         """What the path alone hid at the start is left to it, as in any new interpreter."""
         old, now = self.place, located(self._settings)
         path, old_path = now.path_before + now.path_after, old.path_before + old.path_after
@@ -74,8 +82,9 @@ class PlaceTracker:
             self._note(place)
         else:
             modules = (modules - self._modules).union(module_files.imported_by_file())
+        identity = () if directory == self._first_directory else directory
         files = dict(old.files) | self._searched.shadowed_files(modules)
-        return place._replace(files=tuple(sorted(files.items())))
+        return place._replace(files=tuple(sorted(files.items())), identity=identity)
 
 
 class StreamPlace:

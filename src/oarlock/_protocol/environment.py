@@ -65,6 +65,8 @@ class Place(NamedTuple):
     """What the path had earlier."""
     files: tuple[tuple[str, str], ...] = ()
     """The controller's modules for which this path would find another file, with their own."""
+    identity: tuple[int, ...] = ()
+    """Tells apart directories that have had one name. Empty for the first."""
 
 
 class Preparing(Struct):

@@ -14,8 +14,10 @@ from oarlock._protocol.environment import Place
 
 _lock = threading.Lock()
 _CLONE_FS = 0x200
-_version, _directory = 0, b""
-"""The latest path's version, and the directory that was last given to the whole process."""
+_Directory = tuple[bytes, tuple[int, ...]]
+_version = 0
+_directory: _Directory = b"", ()
+"""The name and identity of the one that was last given to the whole process."""
 _stream = threading.local()
 """Has `directory` once a stream has one of its own."""
 _home = b""
@@ -25,7 +27,7 @@ _home = b""
 def begin(directory: bytes) -> None:
     """For a process that is still in the agent's directory."""
     global _directory, _home
-    _directory = directory
+    _directory = directory, ()
     with contextlib.suppress(OSError):
         _home = os.getcwdb()
     _enter(directory)
@@ -37,7 +39,7 @@ def _enter(directory: bytes) -> None:
             return os.chdir(each)
 
 
-def _follow_directory(directory: bytes, is_only_stream: bool) -> None:
+def _follow_directory(directory: _Directory, is_only_stream: bool) -> None:
     """Other streams may still have earlier commands to run, so they stay where they are if Linux allows."""
     global _directory
     if directory == getattr(_stream, "directory", _directory):
@@ -46,14 +48,14 @@ def _follow_directory(directory: bytes, is_only_stream: bool) -> None:
         _stream.directory = directory
     else:
         _directory = directory
-    _enter(directory)
+    _enter(directory[0])
 
 
 def follow(place: Place, is_only_stream: bool) -> None:
     """On a stream's own thread."""
     global _version
     with _lock:
-        _follow_directory(place.directory, is_only_stream)
+        _follow_directory((place.directory, place.identity), is_only_stream)
         if place.version <= _version:  # Another stream has brought it, or a later one.
             return
         _version = place.version

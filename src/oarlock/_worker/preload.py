@@ -115,13 +115,21 @@ def _nameless_shared_memory() -> set[tuple[str, str]]:
     return {each for each in shared if each[1].endswith(" (deleted)") or each[1].startswith("[anon_shmem")}
 
 
+def _mutex_addresses() -> set[int]:
+    if not (locks := sys.modules.get("multiprocessing.synchronize")):
+        return set()
+    found = [each for each in gc.get_objects() if issubclass(type(each), locks.Lock | locks.RLock)]
+    return {each._semlock.handle for each in found if hasattr(each, "_semlock")}
+
+
 def _refuse_shared_memory(before: set[tuple[str, str]]) -> None:
-    """Workers that shared it would mix their data, and copies would break a lock that is meant for all."""
+    """Workers that shared it would mix their data. A mutex holds none, and tqdm makes one."""
     if _nameless_shared_memory() - before:
         gc.collect()
-    if names := sorted({name for _, name in _nameless_shared_memory() - before}):
+    left, mutexes = _nameless_shared_memory() - before, _mutex_addresses()
+    if names := sorted({name for span, name in left if int(span.partition("-")[0], 16) not in mutexes}):
         raise Refused(
-            "preloading left shared memory, such as a multiprocessing lock or value, which a host's workers "
+            "preloading left shared memory, such as a multiprocessing value or queue, which a host's workers "
             f"would all write to: {', '.join(names)}. Make it in a command, or take its module out of preload"
         )
 
