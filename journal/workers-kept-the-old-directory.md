@@ -13,7 +13,7 @@ hides, so that a worker's own imports still match the controller's.
 **Test.** `tests/host/test_places.py`: `test_each_command_runs_in_the_directory_that_it_was_issued_in` and the tests of the path
 beside it.
 
-**Other attempts and costs.** It costs every command a system call, about a microsecond. An audit hook was not built: it runs
+**Other attempts and costs.** It costs every command a system call, one or two microseconds. An audit hook was not built: it runs
 before the change, misses native calls, and slows the whole program.
 
 The first version had two faults. A stream missed a change that another had carried, once the controller was back where it had
