@@ -13,6 +13,7 @@ it twice. ext4 calls preallocated space data once it has been read, so a second 
 a tensor or a row, and a download's parts at round offsets. `SEEK_HOLE` and `FIEMAP` only say how strict to be. Always checking the SHA-256 would add about a second for each GB to every load, also after a fault.
 
 An independent review of this fix, run by a model, found that it took no row of under 256 bytes for a row, and so refused a sparse copy of a narrow, padded tensor. The slack at a row's end now shrinks with the row.
+It also loaded a hole that began 2 KiB into a tensor, because any edge within 4 KiB of a tensor's end was ignored. That allowance is now only for a neighbour's own few zeros, at an offset that is not round.
 
 **What is left.** A good sparse copy is refused, with the remedy, if its long run of zeros ends inside a row, as in a vector, or by chance at a multiple of 4 KiB.
 Under a name that is no hash, these look like good weights: a gap of under 1 MiB, one that covers exactly whole tensors, and written zeros with an end that is not at a round offset. Nothing in the format can tell them apart.

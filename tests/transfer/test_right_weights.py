@@ -121,6 +121,30 @@ def test_a_missing_part_is_refused_however_it_is_stored_and_whatever_is_skipped(
             session.load_checkpoint(tmp_path, rule)
 
 
+@pytest.mark.parametrize(
+    ("first_bytes", "gap"),
+    [
+        (MIB - 2048, (MIB, 9 * MIB)),
+        (MIB - 2048, (MIB + 333, 9 * MIB)),
+        (MIB + 2048, (MIB, 9 * MIB)),
+        (2 * MIB + 2048, (0, 2 * MIB)),
+    ],
+)
+def test_a_hole_that_ends_close_to_a_tensors_end_is_refused(session, tmp_path, first_bytes, gap):
+    data = save({"a": np.ones(first_bytes, "uint8"), "b": np.ones(2 * MIB, "uint8")})
+    start = max(gap[0], 8 + int.from_bytes(data[:8], "little"))
+    download(tmp_path / "model.safetensors", data, (start, min(gap[1], len(data))), "hole")
+    with pytest.raises(ValueError, match=r"hole.*download it again"):
+        session.load_checkpoint(tmp_path)
+
+
+def test_a_zero_tensors_neighbours_may_have_a_few_zeros_of_their_own(session, tmp_path):
+    tensors = {name: np.ones(2 * MIB, "uint8") for name in "abc"}
+    tensors["a"][-1000:] = tensors["b"][:] = tensors["c"][:1000] = 0
+    write_sparsely(tmp_path / "model.safetensors", data := save(tensors))
+    assert save(session.load_checkpoint(tmp_path).get()) == data
+
+
 def test_allocated_space_is_refused_wherever_the_download_stopped(session, tmp_path):
     download(file := tmp_path / "model.safetensors", save(layers()), (1_234_567, 7_654_321), "allocated")
     with file.open() as opened:

@@ -58,12 +58,18 @@ def _is_missing_part(run: tuple[int, int], tensors: Collection[TensorSlice], is_
         (edge, inward, tensor)
         for edge, inward in zip(run, (1, -1), strict=True)
         for tensor in tensors
-        if tensor.offset + _BLOCK_BYTES < edge < _span(tensor)[1] - _BLOCK_BYTES
+        if tensor.offset + _SLACK_BYTES < edge < _span(tensor)[1] - _SLACK_BYTES
+        # A zero tensor's neighbour may begin or end with a few zeros of its own.
+        and (_overlap_bytes(run, _span(tensor)) > _BLOCK_BYTES or _is_round(edge, inward, _BLOCK_BYTES))
     ]
     ends_with_rows = all(_is_between_rows(*cut) for cut in cuts)
     unit_bytes = _LONG_BYTES if is_written else _BLOCK_BYTES
-    are_round = [-inward * edge % unit_bytes <= _SLACK_BYTES for edge, inward, _ in cuts]
+    are_round = [_is_round(edge, inward, unit_bytes) for edge, inward, _ in cuts]
     return not ends_with_rows and all(are_round) if is_written else not ends_with_rows or any(are_round)
+
+
+def _is_round(edge: int, inward: int, unit_bytes: int) -> bool:
+    return -inward * edge % unit_bytes <= _SLACK_BYTES
 
 
 def _is_between_rows(edge: int, inward: int, tensor: TensorSlice) -> bool:
