@@ -351,3 +351,18 @@ def test_an_interrupt_in_the_reducer_under_backward_reaches_the_script(run, hand
     """
     done = run(GROUPS + textwrap.dedent(source), "--workers", "1", "--preload", "torch")
     assert (done.returncode, done.stdout) == (0, f"[rank 0] {shown}\n"), done.stderr
+
+
+@pytest.mark.parametrize(
+    "ending", ["time.sleep(9); dist.recv(large, 1); print(large[-1])", "pass", "os._exit(0)"]
+)
+def test_a_send_that_nobody_waits_for_lasts_as_long_as_its_peers_script(run, ending):
+    source = f"""
+        import os
+        dist.isend(large := torch.full((1 << 22,), rank), 1 - rank)
+        if not rank:
+            large = large.clone()
+            {ending}
+    """
+    done = run(GROUPS + textwrap.dedent(source), "--preload", "torch")
+    assert done.returncode == 0 and ("tensor(1)" in done.stdout) == ("recv" in ending), done.stderr

@@ -11,8 +11,8 @@ into an exception on the main thread.
 
 **Fix.** A script that succeeds is finalized at once, as under Python. The process then shows its command as done from a C exit
 handler, and waits there for the generation's end. Heartbeats need no Python. `os._exit(0)` goes straight to that wait, and keeps
-the GIL. `oarlock run` watches the commands' counters, since such a worker answers nothing. The price: an `isend` that nobody
-waits for, and that the peer does not take within 5 s, is dropped, as gloo drops it.
+the GIL. `oarlock run` watches the commands' counters, since such a worker answers nothing. An `isend` that nobody has waited for is first given
+until its peer's script ends. Dropping it after 5 s, as at first, failed a late receiver.
 
 **Not kept.** Letting the process really exit was not built: its links would close, and a peer's receive from any source would
 then end the generation. The first version froze only `os._exit(0)`, from Python, and left a finished script's threads and alarms

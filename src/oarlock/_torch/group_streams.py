@@ -17,18 +17,16 @@ from typing import TYPE_CHECKING
 from xxhash import xxh3_64_hexdigest
 
 from oarlock._collectives import context
-from oarlock._collectives.nonblocking import Request
-from oarlock._health.status_table import MOVED_NS
+from oarlock._collectives.p2p import Transfer
 from oarlock._protocol.commands import MAX_STREAMS
 from oarlock._protocol.health import Wait
-from oarlock._protocol.timing import PING_S, now_ns
+from oarlock._protocol.timing import PING_S
 from oarlock._store.client import Store
 
 if TYPE_CHECKING:
     from oarlock._torch.operations import Members
 
-_UNWANTED_NS = 5_000_000_000
-"""A send that nobody has waited for ends with its script, as with gloo, once nothing moves for this long."""
+_ENDED_KEY = "oarlock.run/ended/{}"
 
 
 class GroupStreams:
@@ -38,7 +36,7 @@ class GroupStreams:
         self._groups = Counter[int]()
         """How many live groups use each stream."""
         self._lock = threading.Lock()
-        self.sends = weakref.WeakValueDictionary[int, Request]()
+        self.sends = weakref.WeakValueDictionary[int, Transfer]()
 
     def allow_stall(self, timeout: timedelta) -> None:
         """A group's timeout may lengthen the stall limit."""
@@ -85,12 +83,15 @@ class GroupStreams:
         with self._lock:
             self._groups[taken.health.stream] -= taken is not self._first
 
+    def say_ended(self) -> None:
+        """Lets the others give up their sends to this rank."""
+        self._first.store.set(_ENDED_KEY.format(self._first.health.rank), b"")
+
     def finish(self) -> None:
-        """Waits for the nonblocking collectives, as a command's end does, and for sends while they move."""
+        """Waits for the nonblocking collectives, as a command's end does, and for sends to live scripts."""
         for each in [self._first, *self._contexts.values()]:
             each.queue.drain()
-        words, began_ns = self._first.health.words, now_ns()
+        self.say_ended()
         for send in filter(None, (each() for each in self.sends.valuerefs())):
-            while not send.done and now_ns() - max(began_ns, words[MOVED_NS]) < _UNWANTED_NS:
+            while not send.done and not self._first.store.check([_ENDED_KEY.format(send.peers[0])]):
                 send.sleep(PING_S)
-                self._first.health.check()

@@ -28,6 +28,7 @@ from oarlock._health.stream_health import StreamHealth
 from oarlock._io.handshake import split_address
 from oarlock._os.threads import start_thread
 from oarlock._torch import registration
+from oarlock._torch.group_streams import GroupStreams
 from oarlock._worker.script_watch import watch_script
 from oarlock._worker.shutdown import exit_normally, flush_files
 from oarlock.errors import SessionEnded
@@ -57,7 +58,7 @@ def run_script(script: Script, restart_count: int) -> NoReturn:
     registration.ignore_master_address()
     if not script.keep_gloo:
         registration.replace_gloo(on_first_use=_announce)
-    os._exit = functools.partial(_exit, health)
+    os._exit = functools.partial(_exit, health, streams)
     signal.signal(signal.SIGINT, signal.default_int_handler)
     signal.signal(signal.SIGHUP, signal.SIG_DFL)
     status = _run(script, health)
@@ -114,12 +115,14 @@ def _announce() -> None:
         print("oarlock: CPU process groups use Oarlock in place of gloo (--gloo keeps gloo)", file=sys.stderr)
 
 
-def _exit(health: StreamHealth, status: int) -> NoReturn:
+def _exit(health: StreamHealth, streams: GroupStreams, status: int) -> NoReturn:
     """Scripts call `os._exit(0)` to skip a teardown that hangs. It must not count as a worker's death."""
     if status & 0xFF == 0 and health.is_original:
         for file in (sys.stdout, sys.stderr):  # torchrun's are unbuffered.
             with contextlib.suppress(Exception):
                 file.flush()
+        with contextlib.suppress(Exception):
+            streams.say_ended()
         _stay_after_exit(health, at_once=True)
     _exit_process(status)
 
