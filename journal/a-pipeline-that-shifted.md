@@ -6,6 +6,8 @@
 - **Cause.** Values pair with receives only by their order, and nothing told the other end that a command had failed.
 - **Fix.** Each value carries its command's number, and the sender's failures since its last value. The controller tells workers, in the order of
   commands, when the program has had an error. From these, `recv` ends the generation where the value may be another step's (_collectives/pairing.py).
+- **A first version** let 256 later failures at both ends push the one that mattered out of a stream's memory, which a model saw by reading. With a full
+  memory, failures at both ends no longer cancel.
 - **Tests.** tests/collectives/test_shifts.py plays pipelines that must be refused, and others that must go on.
 
 ## What was rejected

@@ -111,3 +111,8 @@ def test_a_pipeline_that_is_still_level_goes_on(program, gate):
 
 def test_values_with_tags_of_their_own_need_no_guess(gate):
     assert play("s0 r0 s1! s2 r2 s3 r3", gate, is_tagged=True) == ({0: 0, 2: 2, 3: 3}, None)
+
+
+def test_more_failures_than_a_stream_remembers_do_not_hide_a_shift(gate):
+    got, ending = play("s0 r0 s1! " + "b5! " * 256 + "s2 r1", gate)
+    assert (1 in got, type(ending)) == (False, oarlock.CollectiveMismatch)

@@ -277,13 +277,15 @@ def test_no_number_of_further_faults_keeps_a_death_from_the_workers():
         assert_everybody_knows_in_time(world, began, seed)
 
 
-def held_s(world):
+def held_s(world, holds):
     """Until the controller can read its links, an answer may be lying in one. So its holds must end."""
+    world.faults = [fault for fault in world.faults if holds or fault[0] != "gil"]
     world.faults = [(w, start, min(end, start + 20) if w == "gil" else end) for w, start, end in world.faults]
     return sum(end - start for what, start, end in world.faults if what == "gil")
 
 
-def test_no_number_of_further_faults_delays_the_error_after_a_silence():
+@pytest.mark.parametrize("holds", [False, True], ids=["without holds", "with holds"])
+def test_no_number_of_further_faults_delays_the_error_after_a_silence(holds):
     for seed, world in each_seed(300, streams=2):
         world.commands += [Command([[Work(0.1)]] * world.size) for _ in range(300)]
         world.run(began := world.chance.uniform(1, 3))
@@ -291,10 +293,11 @@ def test_no_number_of_further_faults_delays_the_error_after_a_silence():
         cut = world.chance.choice(["up", "down"]), world.chance.choice(ends)
         world.halt(world.chance.choice([cut, world.chance.choice(processes(world))]), began)
         add_faults(world, began)
-        assert_everybody_knows_in_time(world, began + (cut[1] == "controller") * held_s(world), seed)
+        assert_everybody_knows_in_time(world, began + (cut[1] == "controller" and held_s(world, holds)), seed)
 
 
-def test_no_number_of_further_faults_delays_the_error_after_a_silent_store_link():
+@pytest.mark.parametrize("holds", [False, True], ids=["without holds", "with holds"])
+def test_no_number_of_further_faults_delays_the_error_after_a_silent_store_link(holds):
     for seed, world in each_seed(200):
         chance = world.chance
         client = chance.choice([world.controller, chance.choice(world.workers)]).name
@@ -306,7 +309,7 @@ def test_no_number_of_further_faults_delays_the_error_after_a_silent_store_link(
         world.halt("store", began + chance.uniform(5, 12))
         if chance.random() < 0.5:
             add_faults(world, began)
-        assert_everybody_knows_in_time(world, began + (client == "controller") * held_s(world), seed)
+        assert_everybody_knows_in_time(world, began + (client == "controller" and held_s(world, holds)), seed)
 
 
 @pytest.mark.parametrize(

@@ -13,7 +13,7 @@ from collections import deque
 import msgspec
 from msgspec.structs import replace
 
-from oarlock._health.failed_commands import FailedCommand
+from oarlock._health.failed_commands import KEPT_FAILURES, FailedCommand
 from oarlock._health.stream_health import StreamHealth
 
 _NUMBER_BYTES, _RECENT_TAGS = 8, 1024
@@ -103,6 +103,8 @@ def _without_shared(
     theirs: list[FailedCommand], ours: list[FailedCommand], before: int
 ) -> tuple[list[FailedCommand], list[FailedCommand]]:
     """A step that failed at both ends, with no value under way, leaves them level."""
+    if KEPT_FAILURES in (len(theirs), len(ours)):
+        return theirs, ours  # An older one may have been forgotten, and these must stand in for it.
 
     def unmatched(failures: list[FailedCommand], others: list[FailedCommand]) -> list[FailedCommand]:
         earlier = [each for each in others if each.command < before]

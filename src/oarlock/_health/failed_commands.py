@@ -6,7 +6,7 @@ from collections import deque
 
 from msgspec import Struct
 
-_KEPT = 256
+KEPT_FAILURES = 256
 
 
 class FailedCommand(Struct, array_like=True):
@@ -25,7 +25,7 @@ class FailedCommands(deque[FailedCommand]):
     """Oldest first. Only the thread that runs the stream's commands uses it."""
 
     def __init__(self) -> None:
-        super().__init__(maxlen=_KEPT)
+        super().__init__(maxlen=KEPT_FAILURES)
 
     def note_told(self, root: int, was_raised: bool, command: int) -> None:
         for each in self:
