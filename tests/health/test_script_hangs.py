@@ -47,6 +47,9 @@ HEALTHY = {
     "a request to stop": "stop = threading.Event(); signal.signal(signal.SIGTERM, lambda *_: stop.set()); "
     "rank == 2 or (child := subprocess.Popen(f'sleep 11; kill {os.getpid()}', shell=True), "
     "thread(oarlock.recv, 1 - rank), stop.wait(), oarlock.send(1, 1 - rank), child.wait())",
+    "a late reader": "pid = oarlock.broadcast_object(os.getpid()); "
+    "rank == 1 and thread(later, lambda: (os.kill(pid, signal.SIGSTOP), oarlock.send(1, 0), time.sleep(1), "
+    "os.kill(pid, signal.SIGCONT))); rank == 2 or oarlock.recv(1 - rank); rank or oarlock.send(1, 1)",
     "keys": "later(oarlock.store().set, 'go', b'') if rank == 2 else ("
     "thread(lambda: (oarlock.store().wait(['go'], 60), oarlock.send(1, 1 - rank))), oarlock.recv(1 - rank))",
 }

@@ -48,6 +48,8 @@ class StreamHistory:
         """A command with a backlog behind it, and when another member was first idle or far ahead."""
         self.hopeful_at = clock.heard_at
         """When it, or somebody that it waits for, was last known to be able to move."""
+        self._seen_sent: dict[int, tuple[int, float]] = {}
+        """By peer: a message that this stream waits for, and when that peer first showed it as sent."""
         self._wrote_after = -math.inf
         """Its latest write to a link came after this."""
         self._beat, self._woke_ns = (0, 0), -math.inf
@@ -129,6 +131,11 @@ class StreamHistory:
             return bool(report.sent) and not self.is_held and 0 < wait.message <= report.sent[rank]
         left = report.entered.total(rank) - (not report.has_left)
         return report.done >= wait.command or left >= wait.entered.total(self.rank)
+
+    def first_seen_sent(self, peer: StreamHistory, message: int) -> float:
+        if self._seen_sent.get(peer.rank, (0, 0))[0] != message:
+            self._seen_sent[peer.rank] = message, peer.heard_at
+        return self._seen_sent[peer.rank][1]
 
     def owed_bytes_since(self, peer: StreamHistory, read_ns: int) -> float:
         """Since when it has tried in vain to read bytes that `peer` has written. Infinite if it has not."""

@@ -265,6 +265,9 @@ class WaitGraph:
                 waiters[peer].append(vertex)
             elif wait.message:
                 since = max(vertex.hopeful_at, vertex.seen_held_at, vertex.aside_moved_at)
+                if vertex.stall_limit_s(self._spec) > DEFAULT_STALL_S:
+                    # It may have been without hope for longer than a link gets, until another thread sent.
+                    since = max(since, vertex.first_seen_sent(peer, wait.message))
                 yield self._silent_link((vertex, wait, peer), since)
         for source in sorted(waiters, key=lambda vertex: -vertex.hopeful_at):
             reached = [source]
