@@ -99,3 +99,18 @@ def test_every_file_that_the_architecture_page_names_exists():
     files = [path.as_posix() for path in (ROOT / "src/oarlock").rglob("*")]
     assert named
     assert not [name for name in named if not any(file.endswith(f"/{name}") for file in files)]
+
+
+def test_the_known_issues_name_every_expected_failure_and_no_other_test():
+    sources = [
+        path.read_text("utf-8")
+        for folder in ("tests", "conformance")
+        for path in (ROOT / folder).rglob("test_*.py")
+    ]
+    marked = {
+        name
+        for source in sources
+        for name in re.findall(r"(?ms)^@pytest.mark.xfail.*?^def (test_\w+)", source)
+    }
+    pages = "".join((ROOT / page).read_text("utf-8") for page in ("README.md", "docs/known-issues.md"))
+    assert set(re.findall(r"`(test_\w+)`", pages)) == marked

@@ -1,0 +1,23 @@
+# What the fixes of 0.6.0 cost
+
+77c5e31 (0.5.0) and 093f4e8 took turns on an otherwise idle 32-core AMD EPYC virtual machine. Each cell has every run, in order. No step failed, and every answer was right.
+
+| Measure | 0.5.0 | With the fixes |
+|---|---|---|
+| `bench serve`, 16 workers on 2 hosts, 250 steps: p50, ms | 8.4, 7.5, 7.5 | 8.2, 8.0, 8.8 |
+| … p99, ms | 25.3, 24.9, 24.2 | 23.5, 25.1, 25.2 |
+| `bench commands`, 8 workers: thousands of sends a second | 855, 548, 432 | 338, 294, 222 |
+| … with the slowest form of a script's code | 76, 76, 82 | 40, 59, 61 |
+| … round trip, µs | 12, 17, 13 | 20, 21, 23 |
+| `bench recover --size 128MiB`, s | 0.19, 0.20, 0.21 | 0.22, 0.21, 0.21 |
+| … with kept shards | 0.16, 0.16, 0.16 | 0.17, 0.17, 0.16 |
+| `bench store`: thousands of gets a second | 40, 40, 38 | 35, 38, 36 |
+| `restart()` of 8 workers with `preload=["torch"]`, to the first answer, s | 0.15, 0.12, 0.18* | 2.4, 3.1*, 2.8* |
+| A second `load_checkpoint(keep=True)` of 1 GiB from the page cache, s | 0.03, 0.03, 0.10* | 0.26, 0.57*, 0.44* |
+| A sum of 32 KiB on 8 workers, µs | 24, 27, 63* | 26, 102*, 33* |
+| `get` of a tensor of 256 MiB, s | 0.26, 0.23, 0.28* | 0.24, 0.86*, 0.53* |
+
+\* The hypervisor held the machine's cores back for 15 to 25 s in all during that run, so the last two rows show no clear cost.
+
+Commands pay for following the controller's directory and path, for a second look at the lease, and for knowing their `exclusive` block. The shares were not measured apart. Restarts pay for importing
+a preload again, and loads for hashing again. Both of those caches were deleted because no test of their staleness could be complete.
