@@ -19,5 +19,6 @@
 
 \* The hypervisor held the machine's cores back for 15 to 25 s in all during that run, so the last two rows show no clear cost.
 
-Commands pay for following the controller's directory and path, for a second look at the lease, and for knowing their `exclusive` block. The shares were not measured apart. Restarts pay for importing
+Commands pay for following the controller's directory and path, for a second look at the lease, and for knowing their `exclusive` block. The shares were not measured apart, and
+a `statx` call for each command was added after these runs. Restarts pay for importing
 a preload again, and loads for hashing again. Both of those caches were deleted because no test of their staleness could be complete.
