@@ -206,3 +206,24 @@ def scatter_in_other_parts():
 def test_ranks_must_agree_on_the_parts_of_a_reduce_scatter(session):
     with pytest.raises(oarlock.CollectiveMismatch, match="reduce_scatter in parts"):
         session.call(scatter_in_other_parts).gather()
+
+
+def sum_behind_a_future_that_a_callback_completes():
+    first, second, third = (torch.full((4,), value) for value in (1.0, 10.0, 100.0))
+    dist.all_reduce(torch.ones(1), async_op=True).get_future().wait()
+    last = (ready := torch.futures.Future()).then(lambda _: dist.all_reduce(third))
+    if is_late := dist.get_rank() == 1:
+        oarlock.store().wait(["callback added"], 60)
+    works = [dist.all_reduce(each, async_op=True) for each in (first, second)]
+    if is_late:
+        works[0].wait()
+    works[0].get_future().then(lambda _: ready.set_result(None))
+    oarlock.store().set("callback added", b"")
+    works[1].wait(), last.wait()
+    return [int(each[0]) for each in (first, second, third)]
+
+
+def test_a_callback_that_another_sets_off_runs_behind_that_ones_collectives():
+    with oarlock.Session(2, preload=["torch"], stall_timeout_s=120) as session:
+        session.send(dist.init_process_group, "oarlock")
+        assert session.call(sum_behind_a_future_that_a_callback_completes).gather() == [[2, 20, 200]] * 2

@@ -17,5 +17,8 @@ completes after its callbacks.
 callback completes by hand. The second held every callback back until the earlier collectives had run, so `wait` could not cover
 it. Running the queue until an awaited future is done makes the order depend on timing again, if that future is another group's.
 
+An independent check of the fix, run by a model, got 110 again. A callback that completed a plain future set off an older callback, which went by its own, earlier count. It now goes by the later of the two
+(`test_a_callback_that_another_sets_off_runs_behind_that_ones_collectives`).
+
 **Test.** `test_a_callbacks_collective_has_one_place_on_every_rank`, `test_a_callback_may_wait_for_a_later_collective` and
 `test_a_wait_covers_the_callbacks` in conformance/test_backend_order.py.

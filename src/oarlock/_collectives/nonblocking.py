@@ -217,7 +217,8 @@ class CollectiveQueue:
         heapq.heappush(due, _Callback(number, behind, action))
         while due and (not calling or due[0].number < calling[-1].number):
             calling.append(callback := heapq.heappop(due))
-            outer, self._behind = self._behind, callback.behind
+            outer = self._behind
+            self._behind = max(outer, callback.behind)  # An older one may be set off by a newer one.
             try:
                 callback.action()
             finally:

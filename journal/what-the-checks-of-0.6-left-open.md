@@ -1,0 +1,24 @@
+# What the checks of 0.6.0's fixes left open
+
+**Found by** independent checks of failure detection and of supervisors, run by a model, on 448828a. None of these has had an attempt yet. Each has an expected failure, which the known issues name. The causes are from reading.
+
+| How it showed | In 0.5.0 | Cause |
+|---|---|---|
+| A receiver failed in a loop that issues `recv` first, and every later request got the previous one's answer. | Yes | `_collectives/pairing.py` doubts only a value that was sent no later than the failed command. |
+| A command failed between two of its values, and all later ones shifted. | Yes | It ignores a failed command that had already moved a value. |
+| With one tag for all values, a failed first step shifted the rest. | Yes | A tag's first use is taken for a tag of its own, and the failure is forgotten. |
+| `dist.send` and `dist.recv` shifted in a session. | Yes | `isend` and `irecv` do not use the pairing. |
+| An error in a command that never sends ended a pipeline. | No | Workers are told of one root for each error that the program gets, and not of those that `on_error` gets. |
+| A swap in one command for each rank, or of a class's attribute, mixed weights. | Yes | The barrier after a failed load spans only that command's ranks, and a failed definition sets none. |
+| A value that nobody could load ended a session with a slow rank. | No | That barrier is an ordinary wait. |
+| A thread's messages to rank 2 hid a hang from rank 1. | Yes | Other threads' movement is dated for the stream, and not for each peer. |
+| A wait for a pool's last send was called stuck. | No | Jobs that are queued ahead of the awaited one do not count. |
+| A script's cycle through a future was missed. | Yes | A thread in a future's wait counts as working. |
+| A standby stayed on the serving host after a drain was undone. | No | Placement now shares a host after any refusal, and nothing moves a standby back. |
+| A local supervisor had no standby after a switch. | No | None is built beside a retiring local session, which now stays for all of its time. |
+| `replace()` timed out behind a standby's set-up. | No | It waits for that set-up under its one deadline, and then discards it. |
+| An ending during a slow set-up was not reported. | No | An abandoned attempt's error is dropped. |
+
+The new ones are errors or delays. The fixes that caused them stay, because each of those removed a wrong answer, a hidden hang or an outage.
+
+Guessing from the order of commands which `recv` a value was meant for has now failed in both directions: it misses shifts, and it refuses good values. More cases will not mend that.
