@@ -1,6 +1,5 @@
 """Known faults of the backend. The known issues list these."""
 
-import contextlib
 import subprocess
 import sys
 import threading
@@ -65,27 +64,6 @@ def test_a_thread_may_use_its_own_group_across_commands_as_async_save_does():
             session.store.wait([f"went {rank}"], 60)
             session.call(lambda: threading.Event().wait(1)).gather()
         assert session.call(lambda pair: pair[0].join() or pair[1].item(), started).gather() == [2, 2]
-
-
-def send_step(step):
-    if not step:
-        raise ValueError("a bad step")
-    dist.send(torch.tensor([step]), 1)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only Oarlock's own send and recv are judged")
-def test_a_stage_that_fails_before_torchs_send_shifts_nothing():
-    got = []
-    with (
-        contextlib.suppress(oarlock.OarlockError),
-        oarlock.Session(2, preload=["torch"], stall_timeout_s=60, on_error=lambda _: None) as session,
-    ):
-        session.call(dist.init_process_group, "oarlock").gather()
-        session.on(0).send(send_step, 0)
-        answer = session.on(1).call(lambda: (dist.recv(into := torch.tensor([0]), 0), int(into))[1])
-        session.on(0).send(send_step, 1)
-        got.append(answer.get())
-    assert not got
 
 
 @pytest.mark.xfail(

@@ -8,17 +8,34 @@
   commands, when the program has had an error. From these, `recv` ends the generation where the value may be another step's (_collectives/pairing.py).
 - **A first version** let 256 later failures at both ends push the one that mattered out of a stream's memory, which a model saw by reading. With a full
   memory, failures at both ends no longer cancel.
-- **Tests.** tests/collectives/test_shifts.py plays pipelines that must be refused, and others that must go on.
+- **A second version** delivered unless the order of commands looked wrong. An independent check of failure detection, run by a model, shifted values in
+  six ways: a lagging pipeline's first step, a loop that issues `recv` first, a failure between two values, one tag for all, `dist.send`, and a `recv` left
+  waiting. It also ended a pipeline over an error in a command that never sends.
+- **The third** turns the burden round: after a failure, a value is refused unless something speaks for it. That alone would refuse many correct programs, so
+  it has two new kinds of evidence. _collectives/reach.py shows that a failed command could not have reached a `send` or `recv`. And each link counts the
+  values that its commands move, and notes whether one end has ever run ahead. Torch's messages are judged too, and those of a command's threads.
+- **Tests.** tests/collectives/test_shifts.py plays pipelines that must be refused, and others that must go on. See also test_reach.py there, and
+  conformance/test_backend_shifts.py. One new test first passed for the wrong reason: its last `recv` had no value, so the session stalled before any answer
+  was read. It now checks the error's text.
 
 ## What was rejected
 
 | Idea | Why not |
 |---|---|
 | Raise in the `recv`, and keep the value for the next | If the value was a retry, the next `recv` takes it, and the shift goes the other way in silence. |
-| Refuse after any failure | It ends programs that handle an error and send again. |
+| Raise in the `recv`, and drop the value | The program has then had an error, so the next value passes, and is still shifted. |
+| Refuse after any failure, or unless both calls were issued after the program got the error | It ends programs that send again, or send a marker, to a `recv` that is waiting. A consumer that loops in one command has no tag to give. |
 | Take a fetch of the failed command as a sign that the program knows | A future is fetched long before anybody reads it. |
+| Count a failure only if its function has been seen to send | A first call that fails has not been seen. |
+| Search only the code after the line that raised | In `if ok: send(x)`, `else: raise`, the skipped call comes before it. |
+| Judge every thread's values by the running command | A listener's `recv` is older than any error, so even a program that had the error was refused. |
 
-## What is left
+## What is left, and why no fix is possible
 
-A program that gets the sender's error, leaves the `recv` waiting and sends the next step's value issues the very same commands as one that tries again.
-So that one `recv` is answered. If it is issued after its `send` as a rule, the next is refused. Values of other threads have no command to be judged by.
+Each of these has a correct twin that issues the same commands, makes the same calls and fails at the same place. A runtime can only refuse both or pass both.
+
+| Shifts | Its correct twin | Now |
+|---|---|---|
+| The program gets the error, leaves a `recv` or a value behind, and goes on to the next step. | It tries the step again. | Both pass. After a `recv` was left waiting, the next is refused. |
+| The first command of a new pattern fails, such as a larger batch at the old size. | A usual batch fails after its last `send`. | Both pass. |
+| The first batch on a link fails between two values. | The first step fails after its only `recv`. | Both are refused. |

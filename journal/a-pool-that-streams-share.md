@@ -18,3 +18,6 @@ A pool that a program makes from its own threads and queue hands work over where
 | Refuse a thread that has outlived its command, or whose stream is idle | A lasting thread for each stream looks the same, and is correct. |
 | Give a thread the stream of whoever filled the queue that it last read | A stream's own thread that takes a batch or a buffer from a shared queue would move to another stream, and get a wrong sum where it is right today. |
 | Put that stream into the collective's tag, so that members who differ get an error | An engine's thread that takes several streams' requests from a queue on one rank, and broadcasts them, is correct, and would always mismatch. |
+
+No fix is possible that lets correct programs run. `test_a_programs_own_thread_may_sum_over_whichever_streams_items_come_first` keeps a running total of both
+streams' items, which is right in any order. It puts, gets and sums exactly as the expected failure does, and only the meaning of its sums differs.

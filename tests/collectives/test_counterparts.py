@@ -9,7 +9,7 @@ import signal
 import sys
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from multiprocessing.pool import ThreadPool
 
 import numpy as np
@@ -295,3 +295,25 @@ def test_a_thread_that_a_later_stream_starts_is_waited_for_at_close(tmp_path):
     with oarlock.Session(2) as session:
         session.stream().call(lambda: threading.Thread(target=save_at_the_end).start()).get()
     assert [path.read_text() for path in tmp_path.iterdir()] == ["False"] * 2
+
+
+def test_a_programs_own_thread_may_sum_over_whichever_streams_items_come_first():
+    """Its calls are those of a home-made pool that two streams share, so refusing that would refuse this."""
+
+    def make_counter():
+        def count():
+            so_far = 0
+            for tokens, future in iter(jobs.get, None):
+                future.set_result(so_far := so_far + total(tokens))
+
+        jobs = queue.SimpleQueue()
+        threading.Thread(target=count, daemon=True).start()
+        return jobs
+
+    def step(jobs, tokens):
+        jobs.put((tokens, future := Future()))
+        return future.result()
+
+    with oarlock.Session(2) as session:
+        sums = crosswise(session, step, session.call(make_counter))
+    assert max(max(each) for each in sums) == 202

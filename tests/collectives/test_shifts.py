@@ -5,8 +5,13 @@ step. ! makes it raise first, and ? afterwards; for b only at the sender (<) or 
 "raise" has the program get the last error, and "report" waits until `on_error` has it.
 """
 
+import asyncio
 import contextlib
+import functools
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
 
 import oarlock
@@ -73,6 +78,10 @@ def play(program, gate, is_tagged=False):
         "r0 s0 r1! s1 r2 s2",
         "b0 b1!> b2",
         "b0 b1!> raise b2",
+        "s0! b1",  # A pipeline that lags: in b1 the first stage sends step 1, and the second expects step 0.
+        "r0 s0 r1! s1 raise r2 s2",
+        "s0 s1 r0 s2! r1 report s3 r2",
+        "s0! report s1 r0",
     ],
 )
 def test_a_value_that_may_be_another_steps_is_never_delivered(program, gate):
@@ -101,6 +110,9 @@ def test_a_next_step_that_passed_for_a_retry_shifts_no_further(gate):
         "b0 b1! b2",
         "s0 r0 b1! s2 r2",
         "b0 b1? b2",
+        "b0! b1 b2",
+        "b0? b1 b2",
+        "s0 r0 s1 r1? s2 raise r2",
     ],
 )
 def test_a_pipeline_that_is_still_level_goes_on(program, gate):
@@ -116,3 +128,110 @@ def test_values_with_tags_of_their_own_need_no_guess(gate):
 def test_more_failures_than_a_stream_remembers_do_not_hide_a_shift(gate):
     got, ending = play("s0 r0 s1! " + "b5! " * 256 + "s2 r1", gate)
     assert (1 in got, type(ending)) == (False, oarlock.CollectiveMismatch)
+
+
+def on_a_thread(send):
+    (thread := threading.Thread(target=send)).start()
+    thread.join()
+
+
+def in_a_pool(send):
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(send).result()
+
+
+def through_asyncio(send):
+    asyncio.run(asyncio.to_thread(send))
+
+
+def send_parts(parts, tag, run):
+    for part in parts:
+        if not part:
+            raise ValueError("a bad part")
+        run(functools.partial(oarlock.send, part, 1, tag=tag))
+
+
+def is_refused(batches, gate, tags=(0, 0, 0), run=lambda send: send()):
+    """Each part has a `recv` of its own. A part of 0 cannot be sent, so its `recv` must get no other."""
+    with contextlib.suppress(oarlock.OarlockError), oarlock.Session(2, on_error=lambda _: None) as session:
+        session.send(gate.wait)
+        for batch, tag in zip(batches, tags, strict=False):
+            session.on(0).send(send_parts, batch, tag, run)
+            for _ in batch if batch is not batches[-1] else ():
+                answer = session.on(1).call(oarlock.recv, 0, tag=tag)
+        gate.open()
+        answer.get()
+        return False
+    return isinstance(session.ending, oarlock.CollectiveMismatch) and "own tag" in session.ending.cause
+
+
+@pytest.mark.parametrize(
+    ("batches", "tags"),
+    [
+        ([[1, 0], [3, 4]], (0, 0)),
+        ([[1, 2], [3, 0], [5, 6]], (0, 0, 0)),
+        ([[0], [2]], (7, 7)),
+        ([[1], [2], [0], [4]], (7, 7, 8, 8)),
+    ],
+    ids=["in the first batch", "in a later batch", "with one tag for all", "with a tag for each request"],
+)
+def test_no_failed_send_shifts_the_next_batch(gate, batches, tags):
+    assert is_refused(batches, gate, tags)
+
+
+@pytest.mark.parametrize("run", [on_a_thread, in_a_pool, through_asyncio])
+def test_a_value_that_a_command_sends_through_a_thread_is_not_shifted(gate, run):
+    assert is_refused([[1], [0], [3]], gate, run=run)
+
+
+def check(x):
+    import math
+
+    return math.sqrt(np.sum(x))
+
+
+class Checker:
+    def __init__(self):
+        self.weights = np.ones(3)
+
+    def run(self, x):
+        return check(self.weights * x)
+
+
+@pytest.mark.parametrize(
+    "command", [(int, "no number"), (check, -1), (Checker().run, -1)], ids=["builtin", "function", "method"]
+)
+@pytest.mark.parametrize("rank", [0, 1])
+def test_an_error_of_a_command_that_cannot_send_or_receive_ends_no_pipeline(gate, command, rank):
+    errors, answers = [], []
+    with oarlock.Session(2, on_error=errors.append) as session:
+        session.send(gate.wait)
+        for step in range(3):
+            session.on(rank).send(*command)
+            answers.append(session.on(1).call(oarlock.recv, 0))
+            session.on(0).send(oarlock.send, step, 1)
+        gate.open()
+        assert [each.get() for each in answers] == [0, 1, 2]
+        for _ in range(3):
+            with pytest.raises(oarlock.CommandError):
+                session.sync()
+
+
+class Unloadable:
+    def __reduce__(self):
+        return check, (-1,)
+
+
+@pytest.mark.parametrize("how", ["input", "argument", "count"])
+def test_a_stage_that_is_never_called_shifts_nothing(gate, how):
+    got = []
+    with contextlib.suppress(oarlock.OarlockError), oarlock.Session(2, on_error=lambda _: None) as session:
+        session.send(gate.wait)
+        first = session.on(0)
+        arguments = {"input": (first.call(check, -1), 1), "argument": (Unloadable(), 1), "count": ()}[how]
+        first.send(oarlock.send, *arguments)
+        answer = session.on(1).call(oarlock.recv, 0)
+        first.send(oarlock.send, 2, 1)
+        gate.open()
+        got.append(answer.get())
+    assert not got and isinstance(session.ending, oarlock.CollectiveMismatch)

@@ -30,7 +30,7 @@ from oarlock._collectives.buffers import deliver, describe, is_plain, writable
 from oarlock._collectives.links import Links
 from oarlock._collectives.messages import Header, Kind, Reader, Writer
 from oarlock._collectives.nonblocking import Driver, Request
-from oarlock._collectives.pairing import Pairing
+from oarlock._collectives.pairing import Pairing, Posting
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.byte_stream import SLICE_S
 from oarlock._protocol.health import Wait
@@ -53,7 +53,8 @@ class Transfer(Request):
         self.peers = peers
         """Once a receive has found its message, this is only the sender."""
         self.origin = b""
-        """For `Pairing`, in Oarlock's own scope."""
+        self.posting: Posting | None = None
+        """For `Pairing`, a send has the one and a receive the other."""
 
     def accepts(self, peer: int, scope: str, tag: int) -> bool:
         return self.scope == scope and peer in self.peers and (tag == self.tag or scope == _OWN_SCOPE)
@@ -117,9 +118,7 @@ class PointToPoint:
 
     def receive(self, rank: int, tag: int, out: Any) -> Any:
         into, tag = None if out is None else writable(out), _checked(tag)
-        kind, value, origin = self._receive(peer := self._peer(rank, "recv from"), rank, tag, into)
-        if shift := peer.pairing.find_shift(origin, tag):
-            self._health.fail(shift, CollectiveMismatch)
+        kind, value = self._receive(peer := self._peer(rank, "recv from"), rank, tag, into)
         if kind == "pickle":  # Only now, when the link is in step again, may rebuilding the value raise.
             value = load(value.data, on_progress=peer.reader.moved)
         if into is None or value is into:
@@ -129,7 +128,7 @@ class PointToPoint:
         self._check(rank, tag, into, tag, Header(_OWN_SCOPE, "array", array.dtype, array.shape))
         return deliver(array, out, peer.reader.moved)
 
-    def _receive(self, peer: _Peer, rank: int, tag: int, into: np.ndarray | None) -> tuple[Kind, Any, bytes]:
+    def _receive(self, peer: _Peer, rank: int, tag: int, into: np.ndarray | None) -> tuple[Kind, Any]:
         if peer.reading.acquire_idle():
             try:
                 if not self._unexpected:
@@ -139,18 +138,21 @@ class PointToPoint:
                         self._dispatch(rank, sent_tag, header, origin)
                         sent_tag, header, origin = peer.reader.read_header()
                     self._check(rank, tag, into, sent_tag, header)
+                    self._check_pairing(peer.pairing, origin, peer.pairing.posting(), _OWN_SCOPE, tag)
                     value = peer.reader.read_body(header, into)
                     self._health.leave_exchange("recv", entered_ns, peer.reader.note_caller())
-                    return header.kind, value, origin
+                    return header.kind, value
             finally:
                 peer.reading.release()
         self.wait(transfer := self._post_receive(into, (rank,), _OWN_SCOPE, tag))
-        return transfer.kind, transfer.buffer, transfer.origin
+        return transfer.kind, transfer.buffer
 
     def isend(self, array: np.ndarray, rank: int, scope: str, tag: int) -> Transfer:
         """Starts to send a C-contiguous array, which must not change until the transfer is done."""
         peer, tag = self._peer(rank, "send to"), _checked(tag)
-        peer.sends.append(transfer := Transfer(True, (rank,), scope, tag, "array", array))
+        transfer = Transfer(True, (rank,), scope, tag, "array", array)
+        transfer.origin = peer.pairing.origin()
+        peer.sends.append(transfer)
         peer.writer.note_caller()
         self._start(peer.writing)
         return transfer
@@ -260,6 +262,8 @@ class PointToPoint:
 
     def _post_receive(self, into: np.ndarray | None, ranks: Sequence[int], scope: str, tag: int) -> Transfer:
         transfer = Transfer(False, ranks, scope, tag, "array", into)
+        if len(ranks) == 1:  # One that takes any rank's value counts on no order.
+            transfer.posting = self._peers[ranks[0]].pairing.posting()
         with self._matching:
             for index, message in enumerate(self._unexpected):
                 if transfer.accepts(message.peer, message.header.scope, message.tag):
@@ -296,9 +300,16 @@ class PointToPoint:
 
     def _finish(self, transfer: Transfer, message: _Message) -> None:
         self._check(message.peer, transfer.tag, transfer.buffer, message.tag, message.header)
+        pairing = self._peers[message.peer].pairing
+        self._check_pairing(pairing, message.origin, transfer.posting, transfer.scope, transfer.tag)
         transfer.peers, transfer.kind, transfer.buffer = (message.peer,), message.header.kind, message.value
-        transfer.origin = message.origin
         transfer.complete()
+
+    def _check_pairing(
+        self, pairing: Pairing, origin: bytes, posting: Posting | None, scope: str, tag: int
+    ) -> None:
+        if shift := pairing.find_shift(origin, posting, (scope, tag)):
+            self._health.fail(shift, CollectiveMismatch)
 
     def _check(self, rank: int, tag: int, into: np.ndarray | None, sent_tag: int, header: Header) -> None:
         if tag != sent_tag:

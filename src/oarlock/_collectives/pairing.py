@@ -1,14 +1,17 @@
 """Notices when a failed command may have shifted one worker's values onto another's wrong `recv`. No I/O.
 
-Values pair with receives by their order alone. So a command that raises before its `send`, or its `recv`,
-shifts all later ones. Whether it would have made that call cannot be known, but the order of commands shows
-whether the program could have allowed for the failure. Each value therefore carries its command's number, and
-the sender's failures since its last one. A tag that no recent value had settles the matter itself.
+Values pair with receives by their order alone. So a command that raises before a `send` or a `recv` shifts
+all later ones, and whether it would have made that call cannot be known. Each value therefore carries its
+command's number, and the sender's failures since its last one. The first value after a failure at either end
+is delivered only if something speaks for it: its tag, what the link has done so far, or the program's having
+had the error.
 """
 
 from __future__ import annotations
 
+import threading
 from collections import deque
+from typing import NamedTuple, TypeAlias
 
 import msgspec
 from msgspec.structs import replace
@@ -16,86 +19,152 @@ from msgspec.structs import replace
 from oarlock._health.failed_commands import KEPT_FAILURES, FailedCommand
 from oarlock._health.stream_health import StreamHealth
 
-_NUMBER_BYTES, _RECENT_TAGS = 8, 1024
+Label: TypeAlias = tuple[str, int]
+"""A scope and a tag."""
+_NUMBER_BYTES, _RECENT_VALUES = 8, 1024
 _FAILURES = msgspec.msgpack.Decoder(list[FailedCommand])
 
 
+class _Started(threading.local):
+    command = 0
+    """The one that started this thread, or submitted the job that it runs."""
+
+
+started = _Started()
+
+
+def calling_command(health: StreamHealth) -> int:
+    """The running command, if the caller is part of it. A thread that has outlived its own gets zero."""
+    command = health.command
+    return command if health.is_command_thread() or started.command == command else 0
+
+
+class Posting(NamedTuple):
+    """A `recv`, as it began."""
+
+    command: int
+    failures: list[FailedCommand]
+
+
+class _End:
+    """How many values the commands at one end of a link have moved."""
+
+    __slots__ = ("command", "count", "usual")
+
+    def __init__(self) -> None:
+        self.command = self.count = 0
+        """Of the latest."""
+        self.usual = 0
+        """The most of any earlier one."""
+
+    def add(self, command: int) -> None:
+        if command == self.command:
+            self.count += 1
+        else:
+            self.command, self.count, self.usual = command, 1, max(self.usual, self.count)
+
+    def is_complete(self, command: int) -> bool:
+        return command == self.command and 0 < self.usual <= self.count
+
+
 class Pairing:
-    """For the values to and from one peer. Other threads' values belong to no command, and are not judged."""
+    """For the values to and from one peer. Those that belong to no command are not judged."""
 
     def __init__(self, health: StreamHealth, peer: int) -> None:
         self._health, self._peer = health, peer
-        self._sent_in = 0
-        self._last = 0, 0
-        """Of the last value received: the command that sent it, and the one that took it."""
-        self._tags = deque([0], maxlen=_RECENT_TAGS)
+        self._sent_in = self._posted_in = 0
+        self._sender, self._taker = _End(), _End()
+        """Of the values that have been received."""
+        self._recent: deque[tuple[Label, int]] = deque(maxlen=_RECENT_VALUES)
+        """With the command that sent each."""
+        self._has_lagged = False
+        """Whether one end has ever gone on to its next command before the other had begun on the last."""
         self._doubt: FailedCommand | None = None
         """A failure after which the program sent again to a `recv` that was still waiting."""
 
     def origin(self) -> bytes:
         """What goes with the value that the caller is about to send."""
-        health = self._health
-        if not health.is_command_thread():
+        if not (command := calling_command(self._health)):
             return b""
-        failures, self._sent_in = self._failures_since(self._sent_in), health.command
-        return health.command.to_bytes(_NUMBER_BYTES) + (
-            msgspec.msgpack.encode(failures) if failures else b""
-        )
+        failures, self._sent_in = self._failures_since(self._sent_in, command), command
+        return command.to_bytes(_NUMBER_BYTES) + (msgspec.msgpack.encode(failures) if failures else b"")
 
-    def _failures_since(self, command: int) -> list[FailedCommand]:
+    def posting(self) -> Posting | None:
+        """What goes with the `recv` that the caller is about to begin."""
+        if not (command := calling_command(self._health)):
+            return None
+        failures, self._posted_in = self._failures_since(self._posted_in, command), command
+        return Posting(command, failures)
+
+    def _failures_since(self, earlier: int, command: int) -> list[FailedCommand]:
         """Each one's `others` is cut down to the peer, if that has been given work since."""
-        if not (failures := (health := self._health).failed.since(command)):
-            return failures
-        peer = {self._peer}
-        works_now = health.targets is None or self._peer in health.targets
+        health = self._health
+        if earlier == command or not (failures := health.failed.since(earlier)):
+            return []
+        peer, targets = {self._peer}, health.targets
+        works_now = targets is None or self._peer in targets
         return [replace(f, others=peer if works_now else f.others & peer) for f in failures]
 
-    def find_shift(self, origin: bytes, tag: int) -> str | None:
-        """Says why the value that the caller has just received may be meant for another `recv`."""
-        health = self._health
-        if not origin or not health.is_command_thread():
+    def find_shift(self, origin: bytes, posting: Posting | None, label: Label) -> str | None:
+        """Says why a value that has just met its `recv` may be meant for another."""
+        if not origin or not posting:
             return None
-        sent_in, doubt, self._doubt = int.from_bytes(origin[:_NUMBER_BYTES]), self._doubt, None
+        sender, taker, shift = self._sender, self._taker, None
+        sent_in, (taken_in, ours) = int.from_bytes(origin[:_NUMBER_BYTES]), posting
         theirs = _FAILURES.decode(origin[_NUMBER_BYTES:]) if len(origin) > _NUMBER_BYTES else []
-        ours, shift = self._failures_since(self._last[1]), None
-        if (theirs or ours or doubt) and tag in self._tags:
-            shift = self._judge(sent_in, *_without_shared(theirs, ours, min(sent_in, health.command)), doubt)
-        self._last = sent_in, health.command
-        self._tags.append(tag)
+        doubt, self._doubt = self._doubt, None
+        if sent_in != sender.command and taken_in != taker.command:
+            self._has_lagged |= sent_in <= taker.command or taken_in <= sender.command
+        if (theirs or ours or doubt) and not self._is_settled_by(label):
+            shift = self._judge(sent_in, taken_in, theirs, ours, doubt)
+        sender.add(sent_in)
+        taker.add(taken_in)
+        self._recent.append((label, sent_in))
         return shift
+
+    def _is_settled_by(self, label: Label) -> bool:
+        """A new tag names its value only in a program whose last tag was one command's own."""
+        if not (recent := list(self._recent)):
+            return False
+        last_label, last_command = recent[-1]
+        return not any(each == label or (each == last_label and at != last_command) for each, at in recent)
 
     def _judge(
         self,
         sent_in: int,
+        taken_in: int,
         theirs: list[FailedCommand],
         ours: list[FailedCommand],
         doubt: FailedCommand | None,
     ) -> str | None:
-        health, taken_in, (sent_before, taken_before) = self._health, self._health.command, self._last
-        if sent_in == taken_in and sent_before == taken_before:
+        sender, taker, rank = self._sender, self._taker, self._health.rank
+        is_level = bool(self._recent) and not self._has_lagged
+        if is_level and sent_in == taken_in and sender.command == taker.command:
             return None
-        if doubt and taken_before < taken_in < sent_in != sent_before:
-            return self._explain(doubt, self._peer, sent_in)
+        if doubt and taker.command < taken_in < sent_in != sender.command:
+            return self._explain(doubt, self._peer, sent_in, taken_in)
+        if not self._has_lagged:
+            theirs, ours = _without_shared(theirs, ours, min(sent_in, taken_in))
         for each in theirs:
-            # One that had sent a value can have skipped another only if the same command still wants more.
-            if each.command > sent_before or taken_in == taken_before:
-                if _may_have_skipped_send(each, sent_in, taken_in):
-                    return self._explain(each, self._peer, sent_in)
-                if taken_in < each.raised_at and sent_before <= taken_before:
-                    self._doubt = each
+            if sender.is_complete(each.command) and not taker.is_complete(taken_in):
+                continue
+            if _may_have_skipped_send(each, sent_in, taken_in, is_level):
+                return self._explain(each, self._peer, sent_in, taken_in)
+            if taken_in < each.raised_at and sender.command <= taker.command:
+                self._doubt = each
         for each in ours:
-            if (each.command > taken_before or sent_in == sent_before) and _may_have_skipped_recv(
-                each, sent_in
-            ):
-                return self._explain(each, health.rank, sent_in)
+            if taker.is_complete(each.command) and not sender.is_complete(sent_in):
+                continue
+            if _may_have_skipped_recv(each, sent_in, is_level):
+                return self._explain(each, rank, sent_in, taken_in)
         return None
 
-    def _explain(self, failure: FailedCommand, rank: int, sent_in: int) -> str:
+    def _explain(self, failure: FailedCommand, rank: int, sent_in: int, taken_in: int) -> str:
         return (
             f"cannot tell whether the value that rank {self._peer} sent in command {sent_in} is meant for "
-            f"its recv in command {self._health.command}, because command {failure.command} failed on "
-            f"rank {rank}, perhaps before its {'send' if rank == self._peer else 'recv'}. To go on after "
-            "such a failure, give each value its own tag, such as its step"
+            f"its recv in command {taken_in}, because command {failure.command} failed on rank {rank}, "
+            f"perhaps before a {'send' if rank == self._peer else 'recv'}. To go on after such a failure, "
+            "give each value its own tag, such as its step, or get the error before issuing more"
         )
 
 
@@ -114,13 +183,18 @@ def _without_shared(
     return unmatched(theirs, ours), unmatched(ours, theirs)
 
 
-def _may_have_skipped_send(failure: FailedCommand, sent_in: int, taken_in: int) -> bool:
-    """A program that has had the error may send again, even to a `recv` that has been waiting since."""
+def _may_have_skipped_send(failure: FailedCommand, sent_in: int, taken_in: int, is_level: bool) -> bool:
+    """A program that has had the error may send again, even to a `recv` that has been waiting since.
+
+    `on_error` may have done no more than log it.
+    """
     if failure.raised_at:
         return taken_in <= failure.command and bool(failure.others)
-    return not failure.is_reported or taken_in < sent_in
+    return not (failure.told_at and is_level and sent_in <= taken_in)
 
 
-def _may_have_skipped_recv(failure: FailedCommand, sent_in: int) -> bool:
+def _may_have_skipped_recv(failure: FailedCommand, sent_in: int, is_level: bool) -> bool:
     """A program that has had the error may receive again, before it gives the sender more work."""
-    return not failure.is_reported or (sent_in <= failure.command and bool(failure.others))
+    if not (told_at := failure.raised_at or (is_level and failure.told_at)):
+        return True
+    return sent_in < told_at and bool(failure.others)

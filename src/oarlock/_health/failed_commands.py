@@ -1,4 +1,4 @@
-"""The latest commands that failed on one stream of a worker, and what the program has done since."""
+"""A stream's latest failed commands that could have sent or received, and what the program did next."""
 
 from __future__ import annotations
 
@@ -13,8 +13,8 @@ class FailedCommand(Struct, array_like=True):
     command: int
     root: int
     """The key of the command that raised, which is another if this one used its result."""
-    is_reported: bool = False
-    """Whether `on_error` had its error before the running command was issued."""
+    told_at: int = 0
+    """The command before which the program had its error, if only in `on_error`, or zero."""
     raised_at: int = 0
     """The command before which its error was raised to the program, or zero."""
     others: set[int] = set()
@@ -22,7 +22,7 @@ class FailedCommand(Struct, array_like=True):
 
 
 class FailedCommands(deque[FailedCommand]):
-    """Oldest first. Only the thread that runs the stream's commands uses it."""
+    """Oldest first. Only the thread that runs the stream's commands changes it."""
 
     def __init__(self) -> None:
         super().__init__(maxlen=KEPT_FAILURES)
@@ -30,7 +30,7 @@ class FailedCommands(deque[FailedCommand]):
     def note_told(self, root: int, was_raised: bool, command: int) -> None:
         for each in self:
             if each.root == root:
-                each.is_reported = True
+                each.told_at = each.told_at or command
                 each.raised_at = each.raised_at or command * was_raised
 
     def note_work_elsewhere(self, ranks: frozenset[int]) -> None:
@@ -40,6 +40,6 @@ class FailedCommands(deque[FailedCommand]):
             each.others |= ranks
 
     def since(self, command: int) -> list[FailedCommand]:
-        return (
-            [each for each in self if each.command >= command] if self and self[-1].command >= command else []
-        )
+        if not self or self[-1].command < command:
+            return []
+        return [each for each in list(self) if each.command >= command]

@@ -15,6 +15,7 @@ from typing import Any
 
 from oarlock._codec.decoder import POSITIONAL, Decoder
 from oarlock._collectives.context import current
+from oarlock._collectives.reach import could_have_exchanged
 from oarlock._health.failed_commands import FailedCommand
 from oarlock._health.status_table import ENTERED_IN
 from oarlock._health.stream_health import StreamHealth
@@ -59,9 +60,8 @@ class Executor:
         self, health: StreamHealth, source: ChannelSource, replier: Replier, receiver: Receiver
     ) -> None:
         self._health, self._source, self._replier, self._receiver = health, source, replier, receiver
-        # The lease is checked again after decoding, which can take any time.
         self._decoder, self._first_key = (
-            Decoder(resolve, health.moved, health.check),
+            Decoder(resolve, health.moved, self._before_call),
             key_of(health.stream, 0),
         )
         self._eager_until, self._mask_bytes = 0, (health.size + 7) // 8
@@ -69,6 +69,8 @@ class Executor:
         self._event_loop: Any = None
         self._loading_in = 0
         """A command whose pushed arguments have not been loaded yet."""
+        self._called_in = 0
+        """The latest command whose function was called."""
         self._span: tuple[str, int] | None = None
         """While a trace is recorded: the name of the function that is running, and when it began."""
         self._handlers: dict[int, Callable[[int, int, Payload], None]] = {
@@ -149,6 +151,11 @@ class Executor:
             self._decoder.on_call = None
             if self._span:
                 self._end_span(*self._span)
+
+    def _before_call(self) -> None:
+        """The lease is checked again after decoding, which can take any time."""
+        self._health.check()
+        self._called_in = self._health.command
 
     def _begin_call(self, function: Any) -> None:
         self._loading_in = 0
@@ -278,7 +285,8 @@ class Executor:
         is_skipped = isinstance(error, commands.InputFailed)
         raised.is_load |= (is_load or number == self._loading_in) and not is_skipped
         root, is_exhaustion = split_key(raised.root)[1], bool(exhaustion(error))
-        health.failed.append(FailedCommand(number, raised.root))
+        if not is_load and (number != self._called_in or could_have_exchanged(error)):
+            health.failed.append(FailedCommand(number, raised.root))
         health.tell(Failure(health.rank, number, root, raised.traceback, health.stream, is_exhaustion))
         if raised.is_load and not is_load:
             # Where the value did load, the command may have changed a worker's state, as a swap does.

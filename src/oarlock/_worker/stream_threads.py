@@ -15,7 +15,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from oarlock._collectives import context
+from oarlock._collectives import context, pairing
 
 _POOL_METHODS = "apply_async", "imap", "imap_unordered", "map", "map_async", "starmap", "starmap_async"
 _POOL_FUNCTIONS = "func", "callback", "error_callback"
@@ -31,15 +31,13 @@ def pass_streams_on() -> None:
         # That module is slow to import. Its pools start their threads as they are made.
         if pool_type := getattr(sys.modules.get("multiprocessing.pool"), "ThreadPool", None):
             _wrap_pool(pool_type)
-        if (health := context.current_health()).stream:
-            run = thread.run
+        run = _Job(thread.run)
 
-            def bind_and_run() -> None:
-                vars(thread).pop("run", None)  # Or the thread would refer to itself.
-                context.work_for(health)
-                run()
+        def bind_and_run() -> None:
+            vars(thread).pop("run", None)  # Or the thread would refer to itself.
+            run()
 
-            vars(thread)["run"] = bind_and_run
+        vars(thread)["run"] = bind_and_run
         original_start(thread)
 
     @functools.wraps(original_submit)
@@ -55,9 +53,11 @@ class _Job:
 
     def __init__(self, function: Callable[..., Any]) -> None:
         self._function, self._health = function, context.current_health()
+        self._command = pairing.calling_command(self._health)
 
     def __call__(self, /, *args: Any, **kwargs: Any) -> Any:
         context.work_for(self._health)
+        pairing.started.command = self._command
         return self._function(*args, **kwargs)
 
     def __reduce__(self) -> Any:

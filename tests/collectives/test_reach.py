@@ -1,0 +1,97 @@
+"""Which failed commands could have gone on to a `send` or a `recv`."""
+
+import functools
+import json
+import logging
+import queue
+import types
+
+import numpy as np
+import pytest
+
+import oarlock
+from oarlock._collectives.reach import could_have_exchanged
+
+log = logging.getLogger(__name__)
+forward = functools.partial(oarlock.send, to=1)
+helpers = types.ModuleType("helpers")
+helpers.forward = forward
+
+
+def fail():
+    raise ValueError
+
+
+def error_of(function, *arguments):
+    try:
+        function(*arguments)
+    except ValueError as error:
+        return error.with_traceback(error.__traceback__.tb_next)
+
+
+def hand_on(x):
+    oarlock.send(x, 1)
+
+
+class Stage:
+    def __call__(self):
+        return oarlock.recv(0)
+
+
+class LastStage(Stage):
+    pass
+
+
+def import_late():
+    fail()
+    import a_programs_module
+
+    a_programs_module.step()
+
+
+def import_a_library():
+    import decimal
+
+    log.info("%s", decimal.Decimal(1))
+    fail()
+
+
+def hold(_):
+    fail()
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        (lambda: oarlock.send(fail(), 1),),
+        (lambda: (fail(), hand_on(1)),),
+        (lambda: (fail(), forward(1)),),
+        (lambda: (fail(), helpers.forward(1)),),
+        (lambda: (fail(), [hand_on(x) for x in range(2)]),),
+        (lambda then=hand_on: fail(),),
+        (lambda jobs: jobs.put(fail()), queue.SimpleQueue()),
+        (import_late,),
+        (hold, {"stages": [LastStage()]}),
+        (hold, LastStage),
+        (hold, np.array([Stage()])),
+        (hold, (hand_on(x) for x in range(2))),
+        (hold, [[index] for index in range(100_000)]),
+    ],
+)
+def test_a_command_that_can_reach_one_could(command):
+    assert could_have_exchanged(error_of(*command))
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        (int, "x"),
+        (json.loads, "{"),
+        (fail,),
+        (import_a_library,),
+        (lambda: (oarlock.rank, oarlock.allreduce, np.ones(2) + np.ones(3)),),
+        (hold, {"weights": np.ones(1 << 20), "tokens": list(range(100_000))}),
+    ],
+)
+def test_any_other_could_not(command):
+    assert not could_have_exchanged(error_of(*command))
