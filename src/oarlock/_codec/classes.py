@@ -18,10 +18,10 @@ from collections.abc import Callable, Iterable, Iterator
 from types import FunctionType
 from typing import Any, NamedTuple
 
-from oarlock import _compat
 from oarlock._codec import cached, enums, skeletons
 from oarlock._codec.blocks import load
 from oarlock._codec.identity import WeakIdentityMap, new_uid
+from oarlock._compat.classes import reorder_attributes
 
 BASES, VIRTUAL_BASES, VIRTUAL_SUBCLASSES, ORDER = (
     "<bases>",
@@ -146,7 +146,7 @@ class ClassRecord:
             if any(self._is_due(name, version) for name, version in update.versions.items()):
                 load(update.block)  # It calls `assign` for each attribute.
         if (cls := self.existing()) is not None:
-            _compat.reorder_attributes(cls, self._order)
+            reorder_attributes(cls, self._order)
         self._applied_serial = serial
 
     def _is_due(self, name: str, version: int) -> bool:

@@ -15,7 +15,6 @@ from collections.abc import Callable, Iterable
 from types import AsyncGeneratorType, CellType, CoroutineType, FrameType, FunctionType, GeneratorType
 from typing import Any
 
-from oarlock import _compat
 from oarlock._codec import compiled, functions, namespaces, transactions
 from oarlock._codec.cells import (
     DEFAULTS,
@@ -29,6 +28,7 @@ from oarlock._codec.cells import (
 )
 from oarlock._codec.transactions import Bindings, Empty, lock, needs_draft, undo_log
 from oarlock._codec.variables import Usage, Variable, Watch, by_home, usage_of
+from oarlock._compat.bytecode import forwarding_code, nested_code
 from oarlock._native import young_objects
 
 _KEY = "_oarlock_copies"
@@ -48,7 +48,7 @@ class _Forwarder:
         self.find_variables()
         _templates.add(self.template)
         function.__kwdefaults__ = {**(function.__kwdefaults__ or {}), _KEY: self}
-        function.__code__ = _compat.forwarding_code(function.__code__, _KEY)
+        function.__code__ = forwarding_code(function.__code__, _KEY)
         vars(function).setdefault("__wrapped__", self.template)  # For `inspect.signature`.
 
     def find_variables(self) -> None:
@@ -150,7 +150,7 @@ def _adopt(watches: list[Watch]) -> None:
 
 def _stream_inside(methods: list[FunctionType]) -> int | None:
     """Another stream that is in the middle of one of them."""
-    codes = {id(code) for each in methods for code in _compat.nested_code(template_of(each).__code__)}
+    codes = {id(code) for each in methods for code in nested_code(template_of(each).__code__)}
     for stream, _ in transactions.others():
         frame = sys._current_frames().get(transactions.threads[stream])
         while frame and id(frame.f_code) not in codes:
@@ -177,7 +177,7 @@ def variable_at(method: FunctionType, slot: Slot) -> Variable:
 def _variable_for_cell(method: FunctionType, index: int) -> Variable:
     """The cell itself goes to the stream whose frames hold it."""
     name, methods = method.__code__.co_freevars[index], methods_sharing(method, index)
-    codes = [each for one in methods for each in [*_compat.nested_code(template_of(one).__code__)][1:]]
+    codes = [each for one in methods for each in [*nested_code(template_of(one).__code__)][1:]]
     namespace = method.__globals__[namespaces.KEY]
     variable = Variable(read(method, index), any(name in code.co_freevars for code in codes))
     variable.is_assigned = name in namespace.assigned
@@ -295,7 +295,7 @@ def fill_sharing(function: FunctionType, captured: functions.Captured) -> None:
             undo_log.setdefault(_IN_PLACE, []).extend(written)
             return functions.fill(function, captured)
         variables = [by_home.get(id(cell)) for cell in cells_of(function)]
-        nested = [*_compat.nested_code(function.__code__)][1:]
+        nested = [*nested_code(function.__code__)][1:]
         for name, variable, value in zip(function.__code__.co_freevars, variables, cells, strict=True):
             if variable:
                 variable.may_escape |= any(name in code.co_freevars for code in nested)

@@ -9,7 +9,7 @@ from __future__ import annotations
 import sys
 from types import CodeType
 
-from oarlock import _compat
+from oarlock._compat.bytecode import nested_code
 
 COMPILER = "torch._dynamo.convert_frame"
 """Nothing has been compiled unless this module has been imported."""
@@ -19,7 +19,7 @@ _is_torch_named = False
 def note_code(code: CodeType) -> bool:
     """For code that travels. Returns whether it may call `torch.compile`."""
     global _is_torch_named
-    names = {name.partition(".")[0] for each in _compat.nested_code(code) for name in each.co_names}
+    names = {name.partition(".")[0] for each in nested_code(code) for name in each.co_names}
     _is_torch_named |= "torch" in names
     return "compile" in names
 

@@ -18,11 +18,11 @@ from typing import Any
 
 import numpy as np
 
-from oarlock import _compat
 from oarlock._codec import methods
 from oarlock._codec.functions import DISPATCHING_CODE
 from oarlock._codec.names import name_of
 from oarlock._codec.pickler import Handle
+from oarlock._compat.classes import CLASS_TABLES, CLOSURE_CACHES
 from oarlock._native import is_plain
 
 _IMMUTABLE = (
@@ -62,7 +62,7 @@ _MODULES_OF_LABELS = frozenset({"typing", "typing_extensions", "annotationlib", 
 def mutable_parts(name: str, value: Any) -> list[Any]:
     """A guard can watch the rest: the entries of the standard library's tables, and functions' attributes."""
     remaining = [value]
-    if name in _compat.CLASS_TABLES and type(value) in (dict, list, set):
+    if name in CLASS_TABLES and type(value) in (dict, list, set):
         remaining = list(value.values() if type(value) is dict else value)
     found, seen = [], {}
     for each in remaining:
@@ -98,7 +98,7 @@ def _parts_of(value: Any) -> Iterable[Any] | None:
 def _sent_with(method: types.FunctionType) -> list[Any]:
     values, cells, attributes, _ = methods.fixed_part(method)
     by_name = values | dict(zip(method.__code__.co_freevars, cells, strict=True))
-    parts = [each for name, each in by_name.items() if name not in _compat.CLOSURE_CACHES]
+    parts = [each for name, each in by_name.items() if name not in CLOSURE_CACHES]
     for each in (attributes or {}).values():
         parts += each.values() if isinstance(each, dict) else [each]
     return parts

@@ -20,7 +20,6 @@ from functools import partial
 from types import FunctionType
 from typing import Any
 
-from oarlock import _compat
 from oarlock._codec import functions, methods
 from oarlock._codec.blocks import Block
 from oarlock._codec.classes import Export, registry
@@ -30,6 +29,7 @@ from oarlock._codec.names import head_of
 from oarlock._codec.pickler import Call, is_ordinary
 from oarlock._codec.snapshots import Snapshot, UidPickler, family_of, joined
 from oarlock._codec.values import Serialized
+from oarlock._compat.classes import function_annotations
 from oarlock._native import is_unchanged, make_guard
 
 MAX_ENTRIES, MAX_BYTES = 1024, 16 << 20
@@ -53,7 +53,7 @@ class SentFunction:
             _Pin(head_of(number)),
         )
         self._labels = functions.labels_of(function)
-        self._annotations = dict(_compat.function_annotations(function))
+        self._annotations = dict(function_annotations(function))
         self.classes: list[type] | None = None
         """Those in its annotations."""
         self.may_be_method = function.__qualname__.rpartition(".")[0][-1:] not in ">"
@@ -65,7 +65,7 @@ class SentFunction:
         """A quick sign that it serves a function. When that fails, `serves` decides."""
 
     def serves(self, function: FunctionType) -> bool:
-        annotations, namespace = _compat.function_annotations(function), function.__globals__
+        annotations, namespace = function_annotations(function), function.__globals__
         # Before the comparison, so that a change by another thread meanwhile makes it fail.
         seen = make_guard(functions.guarded(namespace, self._names), function)
         imports = functions.split_globals(namespace, self._names, [self.info])[1]

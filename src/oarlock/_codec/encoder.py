@@ -19,7 +19,6 @@ from typing import Any, NoReturn
 
 import numpy as np
 
-from oarlock import _compat
 from oarlock._codec import classes, closures, compiled, constants, functions, methods
 from oarlock._codec.arrays import bundled
 from oarlock._codec.blocks import Block, Body, Progress
@@ -31,6 +30,7 @@ from oarlock._codec.pickler import Call, Handle, Pickler, reduce_member
 from oarlock._codec.sharing import Shared, find_shared, shared_globals, shared_scope
 from oarlock._codec.snapshots import UidPickler
 from oarlock._codec.values import Canonical, Serialized
+from oarlock._compat.pickling import pickled, seeded_memo
 from oarlock._native import MARSHAL_VERSION, is_plain, is_unchanged, marshal_positional
 
 Encoded = tuple[int, bytes | list[Any] | Serialized, Sequence[Any], object]
@@ -54,7 +54,7 @@ _QUICK_BYTES = 64 << 10
 _NEW = copyreg.__newobj__  # type: ignore[attr-defined]
 _SIMPLE = (int, float, str, bytes, type(None), Handle, np.ndarray)
 _DEFINITIONS, _CLASS_FOR, _RESOLVE = _Seed(), _Seed(), _Seed()
-_MEMO, _PREFIX = _compat.seeded_memo(seeds(_DEFINITIONS, _CLASS_FOR, _RESOLVE))
+_MEMO, _PREFIX = seeded_memo(seeds(_DEFINITIONS, _CLASS_FOR, _RESOLVE))
 
 
 class _CallPickler(Pickler):
@@ -202,7 +202,7 @@ class _CallPickler(Pickler):
                 sent.is_used = True
             if sent.constants:
                 held |= sent.constants
-        if shared or (held and not held.keys().isdisjoint(_compat.pickled(self))):
+        if shared or (held and not held.keys().isdisjoint(pickled(self))):
             self._again(value, methods_alone, shared, held)
 
     def _may_share(self) -> bool:

@@ -9,7 +9,16 @@ from __future__ import annotations
 import enum
 from typing import Any
 
-from oarlock import _compat
+from oarlock._compat.classes import is_heap_type
+from oarlock._compat.enums import (
+    ENUM_TABLES,
+    add_enum_value,
+    enum_member_state,
+    enum_members,
+    enum_value_aliases,
+    enum_value_tables,
+    replace_enum_value,
+)
 
 PREFIX = "<enum>"
 """Begins the names of an enum's parts that are not in its `__dict__`, but are updated as attributes are."""
@@ -20,11 +29,11 @@ its `__new__`."""
 
 
 def describe(cls: type) -> Members:
-    base: Any = next(each for each in cls.__mro__ if not _compat.is_heap_type(each))
+    base: Any = next(each for each in cls.__mro__ if not is_heap_type(each))
     is_flag = issubclass(cls, enum.Flag)
     return [
         (name, member._value_ if is_flag else member._name_, base, _new_arguments(base, member))
-        for name, member in _compat.enum_members(cls).items()
+        for name, member in enum_members(cls).items()
     ]
 
 
@@ -51,40 +60,36 @@ def body(members: Members, is_flag: bool) -> dict[str, Any]:
 
 def attributes_of(cls: type, own: dict[str, Any]) -> dict[str, Any]:
     """What to send in place of the attributes `own`."""
-    members = _compat.enum_members(cls)
-    found = {
-        name: each for name, each in own.items() if name not in members and name not in _compat.ENUM_TABLES
-    }
+    members = enum_members(cls)
+    found = {name: each for name, each in own.items() if name not in members and name not in ENUM_TABLES}
     for name, member in members.items():
         if name == member._name_:
-            found |= {
-                f"{PREFIX}{name}.{key}": each for key, each in _compat.enum_member_state(member).items()
-            }
+            found |= {f"{PREFIX}{name}.{key}": each for key, each in enum_member_state(member).items()}
     names = tuple((name, member) for name, member in members.items() if name != member._name_)
-    found[_ALIASES] = names, tuple(_compat.enum_value_aliases(cls))
+    found[_ALIASES] = names, tuple(enum_value_aliases(cls))
     return found
 
 
 def guarded(cls: type) -> list[Any]:
     """The items of a guard that holds for as long as `attributes_of` finds the same parts."""
-    members = _compat.enum_members(cls)
-    return [members, *_compat.enum_value_tables(cls), *((vars(member),) for member in members.values())]
+    members = enum_members(cls)
+    return [members, *enum_value_tables(cls), *((vars(member),) for member in members.values())]
 
 
 def assign(cls: type, name: str, box: tuple[Any, ...]) -> None:
-    members = _compat.enum_members(cls)
+    members = enum_members(cls)
     if name == _ALIASES:
         for alias, member in box[0][0]:
             if alias not in members:
                 type.__setattr__(cls, alias, members.setdefault(alias, member))
         for value, member in box[0][1]:
-            _compat.add_enum_value(member, value)
+            add_enum_value(member, value)
         return
     owner, _, key = name.removeprefix(PREFIX).rpartition(".")
     state = vars(member := members[owner])
     if not box:
         state.pop(key, None)
     elif key == "_value_":
-        _compat.replace_enum_value(member, box[0])
+        replace_enum_value(member, box[0])
     else:
         state[key] = box[0]

@@ -7,8 +7,8 @@ from __future__ import annotations
 
 from typing import Any
 
-from oarlock import _compat
 from oarlock._codec.attributes import State, pickles_itself, restore, state_of
+from oarlock._compat.classes import is_heap_type
 
 
 def reduce_exception(error: BaseException) -> Any:
@@ -29,9 +29,7 @@ def reduce_exception(error: BaseException) -> Any:
 
 
 def _native_base(kind: type) -> Any:
-    return next(
-        each for each in kind.__mro__ if issubclass(each, BaseException) and not _compat.is_heap_type(each)
-    )
+    return next(each for each in kind.__mro__ if issubclass(each, BaseException) and not is_heap_type(each))
 
 
 def _rebuild(kind: type, for_new: tuple[Any, ...], arguments: tuple[Any, ...]) -> Any:

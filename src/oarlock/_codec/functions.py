@@ -15,10 +15,11 @@ from collections.abc import Iterable
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any
 
-from oarlock import _compat
 from oarlock._codec import compiled, namespaces
 from oarlock._codec.names import BY_VALUE_MODULES, load_module, name_of
 from oarlock._codec.transactions import Empty
+from oarlock._compat.bytecode import attributes_of, nested_code, variables_of
+from oarlock._compat.classes import annotations_of
 from oarlock._native import build_function
 
 Scope = dict[Any, Any]
@@ -43,9 +44,9 @@ class CodeInfo:
 
     def __init__(self, code: CodeType) -> None:
         self.code, self.may_compile = code, compiled.note_code(code)
-        self.globals, self.assigned = _compat.variables_of(code)
+        self.globals, self.assigned = variables_of(code)
         self._attributes = sorted(
-            ("" if owner in self.assigned else owner, name) for owner, name in _compat.attributes_of(code)
+            ("" if owner in self.assigned else owner, name) for owner, name in attributes_of(code)
         )
         self._submodules: dict[tuple[str, str], tuple[int, list[str]]] = {}
 
@@ -112,7 +113,7 @@ def describe(function: FunctionType) -> tuple[Any, ...]:
     """The arguments of the function's `Definition`."""
     namespace = function.__globals__
     module_globals = {name: namespace[name] for name in _MODULE_GLOBALS if name in namespace}
-    annotations = _compat.annotations_of(function)
+    annotations = annotations_of(function)
     return function.__code__, labels_of(function), annotations, module_globals, library_of(function)
 
 
@@ -128,7 +129,7 @@ class Definition:
         library: str,
         imports: Imports = (),
     ) -> None:
-        self.code, self._codes = code, list(_compat.nested_code(code))
+        self.code, self._codes = code, list(nested_code(code))
         self._namespace_uid: bytes | None = None
         self.module_globals = module_globals | {"__builtins__": vars(builtins)}
         self.library_globals = vars(load_module(library)) if library else None
@@ -156,7 +157,7 @@ class Definition:
             return
         if self._count_holders() > self._holders or compiled.has_seen(self._codes):
             self.parts[0] = compiled.unseen_copy(self.code)
-            self._codes = list(_compat.nested_code(self.parts[0]))
+            self._codes = list(nested_code(self.parts[0]))
             self._holders = self._count_holders()
         self._namespace_uid = uid
 

@@ -8,7 +8,7 @@ import weakref
 from collections.abc import Callable, Iterator
 from typing import Any, Generic, TypeVar
 
-from oarlock import _compat
+from oarlock._compat.finalizers import is_only_in
 
 _V = TypeVar("_V")
 
@@ -70,7 +70,7 @@ class _Sentinels:
     def _add(self, uid: bytes, value: object) -> bytes:
         if len(self._objects) >= self._sweep_at:
             # They cannot be weakly referenced.
-            for unused in [each for each in self._objects if _compat.is_only_in(self._objects, each)]:
+            for unused in [each for each in self._objects if is_only_in(self._objects, each)]:
                 del self._uids[id(self._objects.pop(unused))]
             self._sweep_at = max(1024, 2 * len(self._objects))
         self._objects[uid], self._uids[id(value)] = value, uid

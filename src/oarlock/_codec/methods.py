@@ -16,7 +16,6 @@ from collections.abc import Callable, Iterable, Iterator
 from types import FunctionType, ModuleType
 from typing import Any
 
-from oarlock import _compat
 from oarlock._codec import closures, functions, namespaces
 from oarlock._codec.cells import DEFAULTS, known_cells, name_cells, read
 from oarlock._codec.classes import ClassRecord, registry
@@ -25,6 +24,7 @@ from oarlock._codec.identity import WeakIdentityMap, all_classes, new_uid
 from oarlock._codec.names import load_module, name_of
 from oarlock._codec.namespaces import Namespace
 from oarlock._codec.transactions import Empty, lock
+from oarlock._compat.bytecode import is_generated
 from oarlock._native import import_into, is_plain, is_unchanged, make_guard
 
 Values = tuple[list[tuple[bytes, dict[str, Any]]], list[tuple[bytes, int | str, Any]], Any]
@@ -69,7 +69,7 @@ def method_uid(record: ClassRecord, method: FunctionType) -> bytes:
 
 def is_fixed(method: FunctionType) -> bool:
     """Whether the standard library made it. It then has no variables: what it captures is sent once."""
-    return _compat.is_generated(method) or bool(functions.library_of(method))
+    return is_generated(method) or bool(functions.library_of(method))
 
 
 def _is_constant(value: Any) -> bool:

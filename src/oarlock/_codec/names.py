@@ -13,12 +13,12 @@ import types
 from collections.abc import Iterator
 from typing import Any
 
-from oarlock import _compat
 from oarlock._codec.module_files import exact_name, import_exactly
 from oarlock._codec.unnamed import possible_names
+from oarlock._compat.pickling import SINGLETONS, modules_sent_by_value
 from oarlock._native import find_at
 
-BY_VALUE_MODULES = _compat.modules_sent_by_value()
+BY_VALUE_MODULES = modules_sent_by_value()
 _SCRIPTS = frozenset({"__main__", "__mp_main__"})
 _METHODS = (types.MethodType, types.BuiltinMethodType)
 _MAX_CACHED = 4096
@@ -76,7 +76,7 @@ def _candidates(value: Any) -> Iterator[str]:
         for package in _packages(type(value.__self__).__module__):
             yield f"{package}:{getattr(value, '__name__', '?')}"
     else:
-        yield from _compat.SINGLETONS.get((type(value).__module__, type(value).__name__), ())
+        yield from SINGLETONS.get((type(value).__module__, type(value).__name__), ())
 
 
 def name_of(value: Any) -> str | None:

@@ -15,7 +15,6 @@ from typing import Any, ClassVar
 
 import numpy as np
 
-from oarlock import _compat
 from oarlock._codec import closures, functions, hints
 from oarlock._codec.arrays import Bundle, LazyArray, Strided, is_simple, reduce_subclass, unbundle, view_array
 from oarlock._codec.blocks import Body, Progress
@@ -23,8 +22,11 @@ from oarlock._codec.exceptions import reduce_exception
 from oarlock._codec.identity import reduce_unique
 from oarlock._codec.names import look_up, name_of
 from oarlock._codec.tensors import is_tensor, reduce_tensor
+from oarlock._compat.classes import is_heap_type
+from oarlock._compat.enums import enum_members
+from oarlock._compat.pickling import SINGLETONS, cloudpickle_reducers
 
-_REDUCERS: dict[type, Callable[[Any], Any]] = _compat.cloudpickle_reducers() | {
+_REDUCERS: dict[type, Callable[[Any], Any]] = cloudpickle_reducers() | {
     CodeType: functions.reduce_code,
     MethodType: functions.reduce_method,
     functools.cached_property: functions.reduce_descriptor,
@@ -35,7 +37,7 @@ _REDUCERS: dict[type, Callable[[Any], Any]] = _compat.cloudpickle_reducers() | {
 _REDUCERS_BY_ID = {id(kind): reducer for kind, reducer in _REDUCERS.items()}
 _LETTERS = {type(np.dtype(letter)): letter for letter in "?bhilqBHILQefdgFDG"}
 """Much quicker to pickle than their dtypes."""
-_SINGLETON_CLASSES = frozenset(name for _, name in _compat.SINGLETONS)
+_SINGLETON_CLASSES = frozenset(name for _, name in SINGLETONS)
 
 
 class Handle:
@@ -118,7 +120,7 @@ class Pickler(pickle.Pickler):
         if issubclass(kind, type):
             if name := name_of(value):
                 return self.reduce_name(value, name)
-            return self.reduce_class(value) if _compat.is_heap_type(value) else NotImplemented
+            return self.reduce_class(value) if is_heap_type(value) else NotImplemented
         if issubclass(kind, _SPECIAL):
             return self._reduce_special(value)
         if kind is Call:
@@ -193,8 +195,8 @@ class Call:
 def reduce_member(member: enum.Enum) -> Any:
     """By name, since its value need not equal a copy of itself. A combination of flags has none."""
     cls, name = type(member), member._name_
-    return (enum_member, (cls, name)) if _compat.enum_members(cls).get(name) is member else NotImplemented
+    return (enum_member, (cls, name)) if enum_members(cls).get(name) is member else NotImplemented
 
 
 def enum_member(cls: type, name: str) -> Any:
-    return _compat.enum_members(cls)[name]
+    return enum_members(cls)[name]

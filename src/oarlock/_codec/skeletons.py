@@ -13,8 +13,8 @@ import types
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from oarlock import _compat
 from oarlock._codec import enums
+from oarlock._compat.classes import CLASS_CACHES, is_heap_type
 from oarlock._native import is_plain
 
 _FIXED = ("__module__", "__slots__", "__orig_bases__", "__doc__")
@@ -79,7 +79,7 @@ def build(
 
 @contextlib.contextmanager
 def _hooks_replaced(classes: list[type], replacement: Any) -> Iterator[None]:
-    hooks = [(cls, vars(cls)[_HOOK]) for cls in classes if _compat.is_heap_type(cls)]
+    hooks = [(cls, vars(cls)[_HOOK]) for cls in classes if is_heap_type(cls)]
     try:
         for cls, _ in hooks:
             if replacement is None:
@@ -95,7 +95,7 @@ def _hooks_replaced(classes: list[type], replacement: Any) -> Iterator[None]:
 def is_made_with_class(cls: type, name: str, value: Any) -> bool:
     """Whether an entry of the class's `__dict__` is one that its skeleton makes for itself."""
     is_slot = isinstance(value, types.MemberDescriptorType | types.GetSetDescriptorType)
-    return name in _compat.CLASS_CACHES or name == "__dict__" or (is_slot and value.__objclass__ is cls)
+    return name in CLASS_CACHES or name == "__dict__" or (is_slot and value.__objclass__ is cls)
 
 
 def _native_metaclass(cls: type) -> Any:

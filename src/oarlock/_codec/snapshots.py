@@ -17,7 +17,6 @@ from typing import Any, NamedTuple
 
 from xxhash import xxh3_128, xxh3_128_digest
 
-from oarlock import _compat
 from oarlock._codec import cached, cells, classes, constants, enums, functions, methods, skeletons
 from oarlock._codec.blocks import Block
 from oarlock._codec.classes import ClassRecord, Update, record_of, registry
@@ -26,6 +25,8 @@ from oarlock._codec.identity import all_classes
 from oarlock._codec.names import name_of
 from oarlock._codec.pickler import Call, Handle, Pickler
 from oarlock._codec.tensors import is_tensor, reduce_tensor
+from oarlock._compat.classes import CLASS_CACHES, CLASS_TABLES, annotations_of, virtual_subclasses
+from oarlock._compat.pickling import pickled
 from oarlock._native import is_plain, is_unchanged, make_guard
 
 _CACHED_FUNCTION = type(functools.cache(id))
@@ -175,11 +176,7 @@ def _virtual_bases(_token: object) -> dict[int, list[Any]]:
     """By a class's id, the importable abstract classes that it has been registered with."""
     found: dict[int, list[Any]] = {}
     for base in all_classes():
-        if (
-            issubclass(type(base), abc.ABCMeta)
-            and (registered := _compat.virtual_subclasses(base))
-            and name_of(base)
-        ):
+        if issubclass(type(base), abc.ABCMeta) and (registered := virtual_subclasses(base)) and name_of(base):
             for each in registered:
                 found.setdefault(id(each), []).append(base)
     return found
@@ -188,20 +185,20 @@ def _virtual_bases(_token: object) -> dict[int, list[Any]]:
 def _attributes_of(cls: type) -> dict[str, Any]:
     own = dict(vars(cls))
     found = {name: value for name, value in own.items() if not skeletons.is_made_with_class(cls, name, value)}
-    found["__annotations__"] = _compat.annotations_of(cls)
+    found["__annotations__"] = annotations_of(cls)
     found[classes.BASES] = cls.__bases__
-    found[classes.ORDER] = tuple(name for name in own if name not in _compat.CLASS_CACHES)
+    found[classes.ORDER] = tuple(name for name in own if name not in CLASS_CACHES)
     if bases := _virtual_bases(abc.get_cache_token()).get(id(cls)):
         found[classes.VIRTUAL_BASES] = tuple(
             base for base in bases if abc.ABCMeta.__subclasscheck__(base, cls)
         )
     if isinstance(cls, abc.ABCMeta):
-        found[classes.VIRTUAL_SUBCLASSES] = tuple(_compat.virtual_subclasses(cls))
+        found[classes.VIRTUAL_SUBCLASSES] = tuple(virtual_subclasses(cls))
     return enums.attributes_of(cls, found) if isinstance(cls, enum.EnumType) else found
 
 
 def _guarded(cls: type) -> tuple[Any, ...]:
-    tables = [(each,) for name in _compat.CLASS_TABLES if type(each := vars(cls).get(name)) is dict]
+    tables = [(each,) for name in CLASS_TABLES if type(each := vars(cls).get(name)) is dict]
     return cls, *tables, *(enums.guarded(cls) if isinstance(cls, enum.EnumType) else ())
 
 
@@ -303,11 +300,11 @@ class Snapshot:
     ) -> None:
         if not (entries := cached.entries(name, attributes[name].remembered)):
             return
-        rest = _compat.pickled(attributes[name].pickler)
+        rest = pickled(attributes[name].pickler)
         for entry, value in entries.items():
             mutable[entry] = mutable_parts(entry, value)
             own = self._inspect(entry, value, mutable[entry])
-            shared = tuple(each for key, (_, each) in _compat.pickled(own.pickler).items() if key in rest)
+            shared = tuple(each for key, (_, each) in pickled(own.pickler).items() if key in rest)
             if not mutable_parts("", shared):
                 attributes[entry] = own
                 continue

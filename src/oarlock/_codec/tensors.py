@@ -13,9 +13,9 @@ from typing import Any
 
 import numpy as np
 
-from oarlock import _compat
 from oarlock._codec.attributes import pickles_itself, restore, state_of
 from oarlock._codec.movable import Movable
+from oarlock._compat.torch_tensors import as_plain_tensor, as_tensor_subclass
 
 _BITS = {1: "|u1", 2: "=u2", 4: "=u4", 8: "=u8", 16: "=c16"}
 """By size, a dtype that NumPy copies quickly and exactly."""
@@ -53,7 +53,7 @@ def _is_dense(tensor: Any) -> bool:
 def _view(tensor: Any, dtype: np.dtype) -> np.ndarray:
     """The memory of a dense tensor, as elements of the same size. Every collective of tensors comes here."""
     if type(tensor) is not sys.modules["torch"].Tensor:
-        tensor = _compat.as_plain_tensor(tensor)
+        tensor = as_plain_tensor(tensor)
     if tensor.is_conj() or tensor.is_neg():
         tensor = tensor.resolve_conj().resolve_neg()  # A copy.
     address, storage = tensor.data_ptr(), tensor.untyped_storage()
@@ -135,7 +135,7 @@ def reduce_tensor(tensor: Any, may_move: bool = False, with_flags: bool = True) 
     if pickles_itself(kind, bases, ["__reduce_ex__"]):
         return NotImplemented
     if _is_dense(tensor):
-        plain = _compat.as_plain_tensor(tensor)
+        plain = as_plain_tensor(tensor)
         order = _memory_order(plain)
         in_order = plain.permute(order)
         strides = plain.stride() if in_order.is_contiguous() else _dense_strides(plain.shape, order)
@@ -145,7 +145,7 @@ def reduce_tensor(tensor: Any, may_move: bool = False, with_flags: bool = True) 
         data: Any = _from_bits, (bits, plain.dtype, tuple(plain.shape), strides, resizable)
     elif tensor.layout is not torch.strided and (tensor.requires_grad or kind is not torch.Tensor):
         # PyTorch's pickling of sparse tensors forgets `requires_grad`.
-        data = _same, (_compat.as_plain_tensor(tensor),)
+        data = _same, (as_plain_tensor(tensor),)
     else:
         return NotImplemented
     made = _rebuild, (*data, kind, tensor.requires_grad)
@@ -186,6 +186,6 @@ def _same(tensor: Any) -> Any:
 def _rebuild(make: Callable[..., Any], arguments: tuple[Any, ...], kind: type, requires_grad: bool) -> Any:
     tensor = make(*arguments)
     if kind is not type(tensor):
-        return _compat.as_tensor_subclass(kind, tensor, requires_grad)
+        return as_tensor_subclass(kind, tensor, requires_grad)
     tensor.requires_grad = requires_grad  # type: ignore[attr-defined]
     return tensor

@@ -13,7 +13,7 @@ from itertools import chain
 from types import FunctionType, ModuleType
 from typing import Any
 
-from oarlock import _compat
+from oarlock._compat.bytecode import results_assigned
 from oarlock._native import is_plain
 
 _MAX_WRAPPERS = 16
@@ -83,6 +83,6 @@ def _held_by(wrapper: Any) -> list[Any]:
 @functools.lru_cache(1024)
 def _made_at_import(module: ModuleType, _version: object) -> list[str]:
     try:
-        return _compat.results_assigned(module.__loader__.get_code(module.__name__))  # type: ignore[union-attr]
+        return results_assigned(module.__loader__.get_code(module.__name__))  # type: ignore[union-attr]
     except Exception:  # It has no code, or its file has gone.
         return []

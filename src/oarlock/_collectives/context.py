@@ -20,7 +20,7 @@ from oarlock._collectives.node_memory import NodeMemory
 from oarlock._collectives.nonblocking import CollectiveQueue
 from oarlock._collectives.p2p import PointToPoint
 from oarlock._collectives.uniform import Plans
-from oarlock._compat import is_foreign_thread
+from oarlock._compat.threads import is_foreign_thread
 from oarlock._health.stream_health import StreamHealth
 from oarlock._store.client import Store
 

@@ -17,7 +17,7 @@ from typing import Any, NoReturn
 
 import msgspec
 
-from oarlock._compat import holding
+from oarlock._compat.threads import holding
 from oarlock._controller.commands.links import CommandLinks, lost_link
 from oarlock._controller.commands.local_link import LocalLink
 from oarlock._controller.commands.results import Results

@@ -7,7 +7,7 @@ import logging
 import threading
 from collections.abc import Callable
 
-from oarlock._compat import log_level_cache
+from oarlock._compat.log_levels import log_level_cache
 from oarlock._os.locks import interruptible
 from oarlock._protocol.commands import LevelChanges
 from oarlock._protocol.environment import LogLevels

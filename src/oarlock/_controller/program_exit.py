@@ -13,7 +13,7 @@ import traceback
 from collections.abc import Callable
 from typing import Any
 
-from oarlock._compat import join_threads
+from oarlock._compat.program import join_threads
 from oarlock._native import fail_at_exit
 
 

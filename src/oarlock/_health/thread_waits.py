@@ -5,7 +5,7 @@ from __future__ import annotations
 import functools
 import threading
 
-from oarlock._compat import runs_awaited_job
+from oarlock._compat.threads import runs_awaited_job
 
 _joined: dict[int, threading.Thread] = {}
 """By the id of the thread that is in `join`."""

@@ -11,7 +11,7 @@ import os
 import time
 from collections.abc import Callable
 
-from oarlock._compat import Finalizer
+from oarlock._compat.finalizers import Finalizer
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.chunks import narrow
 from oarlock._io.frames import pack

@@ -9,7 +9,7 @@ from __future__ import annotations
 import sys
 from typing import Any, TypeVar, cast
 
-from oarlock._compat import native_method
+from oarlock._compat.finalizers import native_method
 
 _L = TypeVar("_L")
 

@@ -16,7 +16,7 @@ from functools import partial
 
 import numpy as np
 
-from oarlock._compat import native_method
+from oarlock._compat.finalizers import native_method
 from oarlock._os.linux import MADV_HUGEPAGE
 
 HUGE_BYTES = 2 << 20

@@ -5,7 +5,7 @@ from __future__ import annotations
 import threading
 from collections.abc import Callable
 
-from oarlock._compat import CheckedThread
+from oarlock._compat.threads import CheckedThread
 from oarlock._os.limits import tasks
 from oarlock.errors import ResourceExhausted
 

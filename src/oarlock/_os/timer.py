@@ -6,7 +6,7 @@ import ctypes
 import os
 import time
 
-from oarlock._compat import Finalizer
+from oarlock._compat.finalizers import Finalizer
 
 _libc = ctypes.PyDLL(None, use_errno=True)  # Python has its own timerfd calls only from 3.13 on.
 _Setting = ctypes.c_long * 4

@@ -16,8 +16,9 @@ from typing import Any
 
 import torch
 
-from oarlock import _compat
 from oarlock._collectives.nonblocking import CollectiveQueue, running_queue
+from oarlock._compat.torch_compiler import hide_from_compiler
+from oarlock._compat.torch_distributed import wrap_futures
 
 _queues: set[CollectiveQueue] = set()
 _numbers = itertools.count()
@@ -62,5 +63,5 @@ def _catch_up(future: Any) -> None:
         queue.drain()
 
 
-_then, _add_done_callback, _wait = _compat.wrap_futures(_attach, _wait_for)
-_compat.hide_from_compiler(_attach, _wait_for)
+_then, _add_done_callback, _wait = wrap_futures(_attach, _wait_for)
+hide_from_compiler(_attach, _wait_for)

@@ -20,11 +20,12 @@ from urllib.parse import parse_qsl, urlparse
 import torch
 import torch.distributed as dist
 
-from oarlock import _compat
 from oarlock._collectives.communicator import Communicator
 from oarlock._collectives.context import Context, current
 from oarlock._collectives.group import Group
 from oarlock._collectives.plan import Plan
+from oarlock._compat.torch_compiler import hide_from_compiler
+from oarlock._compat.torch_distributed import replace_all_reduce
 from oarlock._os.process_control import move_heap_to_huge_pages
 from oarlock._torch import operations
 from oarlock._torch.arrays import readable, target
@@ -305,8 +306,8 @@ def _all_reduce(tensor: Any, op: Any = _SUM, group: Any = None, async_op: bool =
 
 
 _has_torch_function = torch.overrides.has_torch_function_unary
-_compat.hide_from_compiler(ProcessGroup, _all_reduce)
-_torch_all_reduce, _coalescing = _compat.replace_all_reduce(_all_reduce)
+hide_from_compiler(ProcessGroup, _all_reduce)
+_torch_all_reduce, _coalescing = replace_all_reduce(_all_reduce)
 
 
 def _only(tensors: Any) -> Any:

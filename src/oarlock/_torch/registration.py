@@ -15,10 +15,16 @@ from importlib.machinery import ModuleSpec
 from types import ModuleType
 from typing import Any
 
-from oarlock import _compat
 from oarlock._collectives import api
 from oarlock._collectives.context import current
 from oarlock._collectives.handles import GroupHandle
+from oarlock._compat.torch_compiler import TRACER_MODULE, guard_copied_globals, hide_from_compiler
+from oarlock._compat.torch_distributed import (
+    C10D_MODULE,
+    override_device_backends,
+    rendezvous_handlers,
+    restore_interrupts_in_backward,
+)
 from oarlock._health.worker_store import WorkerStore
 from oarlock._store.client import Store
 from oarlock._torch.group_streams import GroupStreams
@@ -32,12 +38,12 @@ _made = Counter[tuple[str, ...]]()
 def install() -> None:
     """Registers the backend as soon as this process has imported torch, which may be now."""
     when_imported(_register)
-    when_imported(_compat.guard_copied_globals, _compat.TRACER_MODULE)
+    when_imported(guard_copied_globals, TRACER_MODULE)
 
 
 def ignore_master_address() -> None:
     """Makes `env://` use the session's store, whatever `MASTER_ADDR` says."""
-    when_imported(lambda _: _compat.rendezvous_handlers().update(env=_session_rendezvous))
+    when_imported(lambda _: rendezvous_handlers().update(env=_session_rendezvous))
 
 
 def replace_gloo(on_first_use: Callable[[], None]) -> None:
@@ -51,7 +57,7 @@ def replace_gloo(on_first_use: Callable[[], None]) -> None:
             first_use.pop()()
         return {"cpu": BACKEND}
 
-    when_imported(lambda _: _compat.override_device_backends(choose))
+    when_imported(lambda _: override_device_backends(choose))
 
 
 def separate_groups(follows_timeouts: bool) -> GroupStreams:
@@ -61,7 +67,7 @@ def separate_groups(follows_timeouts: bool) -> GroupStreams:
     return _streams
 
 
-def when_imported(action: Callable[[Any], None], name: str = _compat.C10D_MODULE) -> None:
+def when_imported(action: Callable[[Any], None], name: str = C10D_MODULE) -> None:
     """Calls `action` with one of torch's modules, once that exists."""
     if name in sys.modules:
         action(sys.modules[name])
@@ -105,14 +111,14 @@ def _register(c10d: Any) -> None:
         for name, each in vars(api).items()
         if getattr(each, "__module__", None) == api.__name__ and name not in ("rank", "size")
     ]
-    _compat.hide_from_compiler(*calls, GroupHandle, Store, WorkerStore)
-    from_environment = _compat.rendezvous_handlers()["env"]
+    hide_from_compiler(*calls, GroupHandle, Store, WorkerStore)
+    from_environment = rendezvous_handlers()["env"]
 
     def rendezvous(url: str, **options: Any) -> Iterator[tuple[Any, int, int]]:
         """`env://` is the default. Without `MASTER_ADDR` it would fail, so it uses the session's store."""
         return from_environment(url, **options) if "MASTER_ADDR" in os.environ else _session_rendezvous(url)
 
-    _compat.rendezvous_handlers()["env"] = rendezvous
+    rendezvous_handlers()["env"] = rendezvous
 
 
 def _session_rendezvous(url: str, **options: Any) -> Iterator[tuple[Any, int, int]]:
@@ -127,7 +133,7 @@ def _create_group(options: Any, backend_options: Any) -> Any:
 
     health, is_default = current().health, not options.global_ranks_in_group
     ranks = list(options.global_ranks_in_group) or list(range(health.size))
-    world_size = options.group_size if is_default else sys.modules[_compat.C10D_MODULE].get_world_size()
+    world_size = options.group_size if is_default else sys.modules[C10D_MODULE].get_world_size()
     if _streams and world_size == 1:  # A script may give each rank a world of its own.
         ranks = [health.rank]
     if len(ranks) != options.group_size or ranks[options.group_rank] != health.rank:
@@ -139,7 +145,7 @@ def _create_group(options: Any, backend_options: Any) -> Any:
         )
     if _streams:
         _streams.allow_stall(options.timeout)
-        _compat.restore_interrupts_in_backward()
+        restore_interrupts_in_backward()
     members, name = Members(ranks, options.group_rank), options.group_id
     return ProcessGroup(options.store, members, name, _label(name, ranks, is_default), is_default, _streams)
 

@@ -11,14 +11,15 @@ import numpy as np
 import torch
 import torch.distributed as dist
 
-from oarlock import _compat
 from oarlock._collectives.communicator import break_off
 from oarlock._collectives.context import Context
 from oarlock._collectives.nonblocking import Request, waiting_with_timeout
 from oarlock._collectives.p2p import PointToPoint, Transfer
+from oarlock._compat.torch_compiler import hide_from_compiler
+from oarlock._compat.torch_distributed import work_registry
 from oarlock._torch.futures import new_future
 
-_graphs_may_wait, _register_work, _wait_tensor = _compat.work_registry()
+_graphs_may_wait, _register_work, _wait_tensor = work_registry()
 _graph_inputs: dict[Any, list[Any]] = {}
 """The tensors of each operation that `wait_tensor` knows of, and that nobody has waited for."""
 
@@ -159,7 +160,7 @@ class TransferWork(dist.Work):  # type: ignore[misc]
     source_rank = _source_rank
 
 
-_compat.hide_from_compiler(Finished, CollectiveWork, TransferWork)
+hide_from_compiler(Finished, CollectiveWork, TransferWork)
 
 
 def _wait(wait: Callable[..., bool], request: Request, timeout: timedelta | None) -> None:

@@ -12,7 +12,7 @@ import select
 import time
 from collections.abc import Iterator
 
-from oarlock._compat import Finalizer
+from oarlock._compat.finalizers import Finalizer
 from oarlock._io.byte_stream import ByteStream, Watch, deadline, wait_ready
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.handshake import Hello

@@ -19,7 +19,7 @@ import numpy as np
 
 from oarlock._codec.values import allocate
 from oarlock._collectives.ring_transport import trim_rings
-from oarlock._compat import Finalizer
+from oarlock._compat.finalizers import Finalizer
 from oarlock._os.pages import Pages
 from oarlock._os.threads import start_thread
 

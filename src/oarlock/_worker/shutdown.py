@@ -25,8 +25,9 @@ from collections.abc import Callable, Set
 from importlib.machinery import ExtensionFileLoader
 from typing import Any, NoReturn
 
-from oarlock import _compat
 from oarlock._codec.decoder import release_classes
+from oarlock._compat import program
+from oarlock._compat.finalizers import Finalizer
 from oarlock._native import await_threads_at_exit
 from oarlock._os.process_control import exit_as_c_does, flush_c_streams
 from oarlock._protocol import commands
@@ -41,7 +42,7 @@ _BUFFERED_FILES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
 _HOLD_NO_DATA = frozenset({io.BufferedReader, io.FileIO, io.BytesIO, io.StringIO, socket.socket})
 """Their finalizers do no more than the kernel does at an exit."""
 _INERT_PACKAGES = sys.stdlib_module_names | {"numpy", "oarlock"}
-_TIDYING_MODULES = ("weakref", "_weakrefset", _compat.__name__)
+_TIDYING_MODULES = ("weakref", "_weakrefset", Finalizer.__module__)
 _TIDYING_BUILTINS = "_destroy", "_localdummy_destroyed"
 """Their callbacks only remove an entry from a weak container, an ABC's cache or a `threading.local`."""
 _DATABASES = ("sqlite3", "dbm")
@@ -171,7 +172,7 @@ def join_threads(deadline: float) -> bool:
     try:
         signal.setitimer(signal.ITIMER_REAL, max(deadline - time.monotonic(), _ALARM_AGAIN_S), _ALARM_AGAIN_S)
         try:
-            _compat.join_threads()
+            program.join_threads()
         finally:
             signal.setitimer(signal.ITIMER_REAL, 0)
     except BaseException as error:

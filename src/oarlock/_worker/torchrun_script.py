@@ -21,8 +21,9 @@ from dataclasses import dataclass
 from importlib.machinery import SourceFileLoader, SourcelessFileLoader
 from typing import Any, NoReturn
 
-from oarlock import _compat, _native
+from oarlock import _native
 from oarlock._collectives.context import current
+from oarlock._compat.program import join_threads, run_as_main, run_exit_functions
 from oarlock._health.status_table import ENDED, IDLE, MOVED_NS, RUNS_ALONE, ScriptStage
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.handshake import split_address
@@ -64,11 +65,11 @@ def run_script(script: Script, restart_count: int) -> NoReturn:
     status = _run(script, health)
     # Within the command, so that threads and exit handlers can use collectives.
     try:
-        _compat.join_threads()
+        join_threads()
     except BaseException:
         traceback.print_exc()
     _enter(ScriptStage.IN_EXIT_HANDLERS, health)
-    _compat.run_exit_functions()
+    run_exit_functions()
     flush_files()
     if not status and health.is_original:
         with contextlib.suppress(SessionEnded):
@@ -160,10 +161,10 @@ def _run_as_main(script: Script) -> None:
     path = os.path.join(os.getcwd(), script.name)
     if script.is_module:
         sys.path.insert(0, os.getcwd())
-        _compat.run_as_main(script.name, sets_argv=True)
+        run_as_main(script.name, sets_argv=True)
     elif pkgutil.get_importer(path):  # A folder or a zip file.
         sys.path.insert(0, path)
-        _compat.run_as_main("__main__", sets_argv=False)
+        run_as_main("__main__", sets_argv=False)
     else:
         sys.path.insert(0, os.path.dirname(os.path.realpath(path)))
         loader = (SourcelessFileLoader if path.endswith(".pyc") else SourceFileLoader)("__main__", path)
@@ -189,7 +190,7 @@ def _was_caught_by_runtime(error: BaseException) -> bool:
 
 def _show(error: BaseException) -> None:
     frames = error.__traceback__
-    while frames and frames.tb_frame.f_globals.get("__name__") in (__name__, _compat.__name__, "runpy"):
+    while frames and frames.tb_frame.f_globals.get("__name__") in (__name__, run_as_main.__module__, "runpy"):
         frames = frames.tb_next
     try:
         sys.excepthook(type(error), error.with_traceback(frames), frames)

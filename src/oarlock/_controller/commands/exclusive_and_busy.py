@@ -13,7 +13,8 @@ import time
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 
-from oarlock._compat import holding, native_method
+from oarlock._compat.finalizers import native_method
+from oarlock._compat.threads import holding
 from oarlock._native import Numbering
 from oarlock._os.locks import interruptible
 

@@ -18,7 +18,8 @@ from concurrent.futures import Future
 from functools import partial
 from typing import Any, TypeAlias
 
-from oarlock._compat import asyncio_copy_made_by, is_awaited_in_vain, native_method
+from oarlock._compat.asyncio_futures import asyncio_copy_made_by, is_awaited_in_vain
+from oarlock._compat.finalizers import native_method
 from oarlock._os.latch import Latch
 from oarlock._os.locks import interruptible
 from oarlock._os.threads import start_thread

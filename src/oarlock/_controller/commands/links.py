@@ -13,7 +13,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 from oarlock._codec.values import allocate
-from oarlock._compat import holding
+from oarlock._compat.threads import holding
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.results import Results
 from oarlock._controller.exhaustion import ending_for

@@ -7,7 +7,7 @@ from functools import partial
 from typing import Any, NoReturn, Protocol
 
 from oarlock._codec.values import Handle
-from oarlock._compat import native_method
+from oarlock._compat.finalizers import native_method
 from oarlock._controller.commands.async_bridge import AsyncBridge
 from oarlock._controller.commands.fetches import Fetches
 from oarlock._controller.commands.futures import Fetch

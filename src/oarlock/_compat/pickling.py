@@ -1,0 +1,49 @@
+"""The insides of `pickle` and cloudpickle, and objects that must not be pickled."""
+
+from __future__ import annotations
+
+import dataclasses
+import pickle
+import types
+from collections.abc import Callable, Sequence
+from typing import Any
+
+SINGLETONS: dict[tuple[str, str], tuple[str, ...]] = {
+    ("os", "_Environ"): ("os:environ", "os:environb"),
+    ("random", "Random"): ("random:_inst",),
+    ("numpy.random.mtrand", "RandomState"): ("numpy.random.mtrand:_rand",),
+    ("dataclasses", type(dataclasses.MISSING).__name__): ("dataclasses:MISSING",),
+    ("dataclasses", "_HAS_DEFAULT_FACTORY_CLASS"): ("dataclasses:_HAS_DEFAULT_FACTORY",),
+}
+"""By the module and name of their class, objects of which each process must use its own."""
+
+
+def seeded_memo(objects: Sequence[object]) -> tuple[Any, bytes]:
+    """Lets pickles refer to objects that they do not hold, at no cost in `persistent_id` or in imports.
+
+    Returns a value for `Pickler.memo`, and a prefix for what that pickler writes. The receiver passes its
+    own `objects` as the first `buffers` of `pickle.loads`, which never checks that they are buffers.
+    """
+    holder = pickle.Pickler(types.SimpleNamespace(write=len), 5)
+    holder.memo = {id(each): (index, each) for index, each in enumerate(objects)}
+    return holder.memo, (pickle.NEXT_BUFFER + pickle.MEMOIZE) * len(objects)
+
+
+def pickled(pickler: pickle.Pickler) -> dict[int, tuple[int, Any]]:
+    """By id, the objects that it has written, each after its index."""
+    return pickler.memo.copy()
+
+
+def modules_sent_by_value() -> set[str]:
+    """The live registry behind `cloudpickle.register_pickle_by_value`, since a copy at each call is slow."""
+    import cloudpickle
+
+    registry: set[str] = cloudpickle.cloudpickle._PICKLE_BY_VALUE_MODULES
+    return registry
+
+
+def cloudpickle_reducers() -> dict[type, Callable[[Any], Any]]:
+    """For properties, loggers, type variables, dict views and the like, which pickle alone refuses."""
+    import cloudpickle
+
+    return dict(cloudpickle.Pickler.dispatch_table.maps[0])

@@ -1,0 +1,22 @@
+"""What the interpreter does to run a program, and to end it."""
+
+from __future__ import annotations
+
+import atexit
+import threading
+
+
+def run_as_main(module: str, *, sets_argv: bool) -> None:
+    """What `python -m` calls. Unlike `runpy.run_module`, it uses the real `__main__`, and leaves it there."""
+    import runpy
+
+    runpy._run_module_as_main(module, sets_argv)  # type: ignore[attr-defined]
+
+
+def join_threads() -> None:
+    """Waits for non-daemon threads, as the interpreter does first when it exits. It then does not again."""
+    join, threading._shutdown = threading._shutdown, lambda: None  # type: ignore[attr-defined]
+    join()
+
+
+run_exit_functions = atexit._run_exitfuncs

@@ -1,0 +1,101 @@
+"""Starting threads, and telling what a thread holds or waits for."""
+
+from __future__ import annotations
+
+import inspect
+import sys
+import threading
+import types
+import weakref
+from collections.abc import Callable
+from typing import Any
+
+
+class _Started(threading.Event):
+    """What `Thread.start` waits for. The wait also ends once the new thread has dropped its `function`."""
+
+    function: Callable[[], object]
+
+    def __init__(self) -> None:
+        super().__init__()
+        # Bare, because Ctrl-C can leave an event's own lock held, or become a `RuntimeError` in it.
+        self._gate, self._flag = threading.Lock(), False
+        self._gate.acquire()
+
+    def set(self) -> None:
+        self._flag = True
+        self._gate.release()
+
+    def wait(self, timeout: float | None = None) -> bool:
+        while not (self._flag or self._gate.acquire(True, 0.01)) and self.function():
+            pass
+        return self._flag
+
+
+class CheckedThread(threading.Thread):
+    """Its `start` raises `MemoryError` whenever the system has no room for it.
+
+    Python's own waits for ever for a thread that was created but cannot allocate its first frame. Such a
+    thread runs no Python, but as it exits it drops the function that it was given.
+    """
+
+    @property
+    def _bootstrap(self) -> Any:
+        function = super()._bootstrap  # type: ignore[misc]
+        self._started.function = weakref.ref(function)
+        return function
+
+    def start(self) -> None:
+        self._started, table_lock = _Started(), threading._active_limbo_lock  # type: ignore[attr-defined]
+        was_held = table_lock._is_owned()
+        try:
+            super().start()
+        except RuntimeError as error:
+            if str(error) not in ("can't start new thread", "can't allocate lock"):
+                raise
+            raise MemoryError(str(error)) from None
+        finally:
+            # In Python 3.14, Ctrl-C can leave it held, and then no thread could start or end.
+            if table_lock._is_owned() and not was_held:
+                table_lock.release()
+        if not self._started.is_set():
+            threading._limbo.pop(self, None)  # type: ignore[attr-defined]
+            raise MemoryError("the thread exited before it could run Python")
+
+
+def is_foreign_thread() -> bool:
+    """Whether the calling thread was started by native code or `_thread`, and not by `threading`."""
+    return isinstance(threading.current_thread(), threading._DummyThread)
+
+
+def runs_awaited_job() -> bool:
+    """Whether the calling thread runs a `ThreadPoolExecutor`'s job, for whose future somebody is waiting."""
+    pools, frame = sys.modules.get("concurrent.futures.thread"), inspect.currentframe()
+    while pools and frame and frame.f_code is not pools._WorkItem.run.__code__:
+        frame = frame.f_back
+    if not (pools and frame and (job := frame.f_locals.get("self"))):
+        return False
+    if (future := job.future)._condition._waiters or future._waiters:
+        return True
+    # asyncio passes the result on from a callback, which holds the loop.
+    chained = [
+        each for each in future._done_callbacks if getattr(each, "__module__", "") == "asyncio.futures"
+    ]
+    return any(
+        each.__closure__[each.__code__.co_freevars.index("dest_loop")].cell_contents.is_running()
+        for each in chained
+    )
+
+
+def holding(lock: Any) -> Callable[[], bool]:
+    """Tells whether the calling thread holds an `RLock`, as it may in a signal handler or a finalizer."""
+    is_held: Callable[[], bool] = lock._is_owned
+    return is_held
+
+
+def waits_for_a_thread(innermost: types.FrameType) -> bool:
+    """Whether the thread with that frame waits, with no timeout, for a thread, an event or a pool's work."""
+    place = innermost.f_globals.get("__name__"), innermost.f_code.co_name
+    if place[0] == "threading" and place[1] in ("wait", "join", "_wait_for_tstate_lock", "_shutdown"):
+        return innermost.f_locals.get("timeout") in (None, -1)
+    return place == ("concurrent.futures.thread", "_worker")

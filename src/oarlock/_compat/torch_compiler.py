@@ -1,0 +1,48 @@
+"""What `torch.compile` traces, and how it guards it."""
+
+from __future__ import annotations
+
+import contextlib
+import types
+from typing import Any
+
+TRACER_MODULE = "torch._dynamo.symbolic_convert"
+
+
+def hide_from_compiler(*functions_and_classes: Any) -> None:
+    """`torch.compile` breaks its graph at a call of these, and compiles neither them nor what they call.
+
+    As `torch.compiler.disable` does, but with no wrapper, and without importing the compiler.
+    """
+    import torch
+
+    native = torch._C._dynamo.eval_frame
+    strategy = native._FrameExecStrategy(native._FrameAction.SKIP, native._FrameAction.SKIP)
+    for each in functions_and_classes:
+        for function in vars(each).values() if isinstance(each, type) else [each]:
+            if isinstance(function, types.FunctionType):
+                native.set_code_exec_strategy(function.__code__, strategy)
+                vars(function)["_torchdynamo_disable"] = True
+
+
+def guard_copied_globals(tracer: Any) -> None:
+    """Lets `torch.compile` trace into a function whose globals are a copy, and so have no `__spec__`.
+
+    It takes any globals but the outermost frame's for those of the module that they name. This gives them
+    the guards that it uses for globals with no name. A torch that lacks what this needs is left as it is.
+    """
+    with contextlib.suppress(AttributeError):
+        cls, build = tracer.InliningInstructionTranslator, tracer.VariableBuilder
+        original, of_global, of_item = (
+            cls.get_globals_source_and_value,
+            tracer.GlobalSource,
+            tracer.DictGetItemSource,
+        )
+
+        def source_and_value(self: Any, name: str) -> Any:
+            if "__spec__" in (own := self.f_globals) or "__name__" not in own:
+                return original(self, name)
+            source = of_global(self.output.install_global_by_id("___unnamed_scope", own))
+            return own, build(self, source)(own), of_item(source, name)
+
+        cls.get_globals_source_and_value = source_and_value

@@ -1,0 +1,97 @@
+"""Where Oarlock's backend hooks into `torch.distributed`, its futures and DDP."""
+
+from __future__ import annotations
+
+import functools
+import inspect
+import sys
+from collections.abc import Callable
+from typing import Any
+
+from oarlock._compat.torch_compiler import hide_from_compiler
+
+C10D_MODULE = "torch.distributed.distributed_c10d"
+"""Defines the process groups. The two functions below work as soon as its code has run."""
+
+
+def rendezvous_handlers() -> Any:
+    """Maps a URL's scheme to its handler. Torch's public function cannot replace one."""
+    return sys.modules["torch.distributed.rendezvous"]._rendezvous_handlers
+
+
+def override_device_backends(choose: Callable[[dict[str, str]], dict[str, str]]) -> None:
+    """From now on, a new process group gets `choose(asked_for)` as its backend for each type of device."""
+    config = sys.modules[C10D_MODULE].BackendConfig
+    asked_for = config.get_device_backend_map
+    config.get_device_backend_map = lambda self: choose(dict(asked_for(self)))
+
+
+def replace_all_reduce(body: Callable[..., Any]) -> tuple[Callable[..., Any], dict[Any, Any]]:
+    """Has `dist.all_reduce` call `body`, and keeps its identity, by which `torch.compile` knows it.
+
+    Returns torch's own body, and the groups that are coalescing. A torch whose function is not the expected
+    logging wrapper, around the same parameters, is left as it is.
+    """
+    c10d = sys.modules[C10D_MODULE]
+    original = inspect.unwrap(c10d.all_reduce)
+    if list(inspect.signature(original).parameters) == list(inspect.signature(body).parameters):
+        for cell in getattr(c10d.all_reduce, "__closure__", None) or ():
+            if cell.cell_contents is original:
+                cell.cell_contents = functools.wraps(original)(body)
+    return original, c10d._world.pg_coalesce_state
+
+
+def wrap_futures(attach: Callable[..., Any], wait: Callable[[Any], Any]) -> list[Callable[..., Any]]:
+    """Has every future's `then` and `add_done_callback` call `attach(torchs_own, future, callback)`.
+
+    `wait` replaces that method. Returns torch's own three. A subclass would not do, since `then` returns the
+    native class.
+    """
+    import torch
+
+    cls = torch._C.Future
+    own = [cls.then, cls.add_done_callback, cls.wait]
+    cls.then = lambda future, callback: attach(own[0], future, callback)
+    cls.add_done_callback = lambda future, callback: attach(own[1], future, callback)
+    cls.wait = wait
+    hide_from_compiler(cls.then, cls.add_done_callback)
+    return own
+
+
+def work_registry() -> tuple[Callable[[], bool], Callable[[Any, Any], None], Callable[[Any], Any]]:
+    """Whether `wait_tensor` must know of eager operations, how to tell it of one, and `wait_tensor` itself.
+
+    Torch's native groups tell it themselves. From Python, only a wait takes a tensor's entries out again.
+    """
+    import torch
+
+    native = torch._C._distributed_c10d
+    wait_tensor = torch.ops._c10d_functional.wait_tensor
+    return native._allow_inflight_collective_as_graph_input, native._register_work, wait_tensor
+
+
+@functools.cache
+def restore_interrupts_in_backward() -> None:
+    """Has `backward` raise a signal handler's `KeyboardInterrupt` or `SystemExit` as itself.
+
+    DDP's native reducer reads our futures with Python, which lets handlers run. It keeps only their text.
+    """
+    autograd: Any = sys.modules["torch.autograd"]
+    run = autograd._engine_run_backward
+
+    @functools.wraps(run)
+    def run_backward(*args: Any, **kwargs: Any) -> Any:
+        try:
+            return run(*args, **kwargs)
+        except RuntimeError as error:
+            what = str(error).partition("\n\nAt:\n")[0].removeprefix("Cannot extract tensors from value: ")
+            kind, _, text = what.partition(": ")
+            if kind == "KeyboardInterrupt":
+                raise KeyboardInterrupt from None
+            if kind != "SystemExit":
+                raise
+            if text in ("<EMPTY MESSAGE>", "None"):
+                raise SystemExit from None
+            raise SystemExit(int(text) if text.removeprefix("-").isdecimal() else text) from None
+
+    autograd._engine_run_backward = autograd.graph._engine_run_backward = run_backward
