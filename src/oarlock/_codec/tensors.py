@@ -15,7 +15,7 @@ import numpy as np
 
 from oarlock._codec.attributes import pickles_itself, restore, state_of
 from oarlock._codec.movable import Movable
-from oarlock._compat.torch_tensors import as_plain_tensor, as_tensor_subclass
+from oarlock._compat.torch_tensors import as_plain_tensor, as_tensor_subclass, completed
 
 _BITS = {1: "|u1", 2: "=u2", 4: "=u4", 8: "=u8", 16: "=c16"}
 """By size, a dtype that NumPy copies quickly and exactly."""
@@ -77,7 +77,7 @@ def to_array(tensor: Any) -> np.ndarray:
     It must not be used after the storage is resized. Raises `TypeError` unless the tensor is dense and on
     the CPU, with a dtype that NumPy or ml_dtypes has.
     """
-    if not _is_dense(tensor):
+    if not _is_dense(tensor := completed(tensor)):
         raise TypeError(
             f"only a dense CPU tensor is an array, not one that is {tensor.layout} on {tensor.device}"
         )
@@ -131,6 +131,8 @@ def reduce_tensor(tensor: Any, may_move: bool = False, with_flags: bool = True) 
     """
     import torch
 
+    if (inner := completed(tensor)) is not tensor:
+        return _rebuild, (_same, (as_plain_tensor(inner),), type(inner), tensor.requires_grad)
     kind, bases = type(tensor), (torch.Tensor, torch.nn.Parameter)
     if pickles_itself(kind, bases, ["__reduce_ex__"]):
         return NotImplemented

@@ -58,16 +58,24 @@ def wrap_futures(attach: Callable[..., Any], wait: Callable[[Any], Any]) -> list
     return own
 
 
-def work_registry() -> tuple[Callable[[], bool], Callable[[Any, Any], None], Callable[[Any], Any]]:
-    """Whether `wait_tensor` must know of eager operations, how to tell it of one, and `wait_tensor` itself.
+class WorkRegistry:
+    """The operations that `wait_tensor` knows of, by their memory. It keeps each until it has waited for it.
 
-    Torch's native groups tell it themselves. From Python, only a wait takes a tensor's entries out again.
+    Functional collectives and torch's native groups enter theirs themselves.
     """
-    import torch
 
-    native = torch._C._distributed_c10d
-    wait_tensor = torch.ops._c10d_functional.wait_tensor
-    return native._allow_inflight_collective_as_graph_input, native._register_work, wait_tensor
+    def __init__(self) -> None:
+        self._torch = sys.modules["torch"]
+        native = self._torch._C._distributed_c10d
+        self.wants_eager_operations: Callable[[], bool] = native._allow_inflight_collective_as_graph_input
+        self.add: Callable[[Any, Any], None] = native._register_work
+        self.size: Callable[[], int] = native._get_work_registry_size
+
+    def remove(self, tensor: Any) -> None:
+        """Waits for every operation on that memory, which is the only way. No mode or subclass sees it."""
+        torch = self._torch
+        with torch._C.DisableTorchFunction(), torch._C._DisableTorchDispatch(), torch.no_grad():
+            torch.ops._c10d_functional.wait_tensor(tensor)
 
 
 @functools.cache

@@ -2,7 +2,29 @@
 
 from __future__ import annotations
 
+import sys
 from typing import Any
+
+LAZY_RESULTS_MODULE = "torch.distributed._functional_collectives"
+
+
+def completed(tensor: Any) -> Any:
+    """A functional collective returns a wrapper at once. This waits, and returns the tensor inside it."""
+    if type(tensor) is not getattr(sys.modules.get(LAZY_RESULTS_MODULE), "AsyncCollectiveTensor", None):
+        return tensor
+    tensor.trigger_wait()
+    return tensor.elem
+
+
+def complete_before_pickling(lazy_results: Any) -> None:
+    """Torch would pickle such a wrapper without waiting, as in its own object collectives."""
+    reduce = (cls := lazy_results.AsyncCollectiveTensor).__reduce_ex__
+
+    def wait_and_reduce(tensor: Any, protocol: int) -> Any:
+        completed(tensor)
+        return reduce(tensor, protocol)
+
+    cls.__reduce_ex__ = wait_and_reduce
 
 
 def as_plain_tensor(tensor: Any) -> Any:

@@ -14,6 +14,7 @@ import torch
 from oarlock._codec.tensors import to_array
 from oarlock._collectives.buffers import contiguous, deliver, writable
 from oarlock._collectives.context import current_health
+from oarlock._compat.torch_tensors import completed
 
 
 def readable(tensor: Any) -> np.ndarray:
@@ -41,8 +42,7 @@ def _real(array: np.ndarray) -> np.ndarray:
 
 
 def _local(tensor: Any) -> Any:
-    if hasattr(tensor, "trigger_wait"):  # The result of a functional collective.
-        tensor = tensor.trigger_wait()
+    tensor = completed(tensor)
     if not tensor.is_cpu or tensor.layout is not torch.strided:
         raise RuntimeError(
             f"the oarlock backend takes dense tensors on the CPU, not {tensor.layout} on {tensor.device}"

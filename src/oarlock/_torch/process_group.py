@@ -32,7 +32,8 @@ from oarlock._torch.arrays import readable, target
 from oarlock._torch.group_streams import GroupStreams
 from oarlock._torch.operations import Collective, Members
 from oarlock._torch.reduce_ops import SUMS
-from oarlock._torch.work import CollectiveWork, Finished, TransferWork, show_to_graphs
+from oarlock._torch.work import CollectiveWork, Finished, TransferWork
+from oarlock._torch.work_registry import show_to_graphs
 from oarlock.store.torch import TorchStore
 
 _AllreduceOptions, _SUM, _Tensor = dist.AllreduceOptions, dist.ReduceOp.SUM, torch.Tensor

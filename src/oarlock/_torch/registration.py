@@ -25,6 +25,7 @@ from oarlock._compat.torch_distributed import (
     rendezvous_handlers,
     restore_interrupts_in_backward,
 )
+from oarlock._compat.torch_tensors import LAZY_RESULTS_MODULE, complete_before_pickling
 from oarlock._health.worker_store import WorkerStore
 from oarlock._store.client import Store
 from oarlock._torch.group_streams import GroupStreams
@@ -38,6 +39,7 @@ _made = Counter[tuple[str, ...]]()
 def install() -> None:
     """Registers the backend as soon as this process has imported torch, which may be now."""
     when_imported(_register)
+    when_imported(complete_before_pickling, LAZY_RESULTS_MODULE)
     when_imported(guard_copied_globals, TRACER_MODULE)
 
 

@@ -16,29 +16,8 @@ from oarlock._collectives.context import Context
 from oarlock._collectives.nonblocking import Request, waiting_with_timeout
 from oarlock._collectives.p2p import PointToPoint, Transfer
 from oarlock._compat.torch_compiler import hide_from_compiler
-from oarlock._compat.torch_distributed import work_registry
+from oarlock._torch import work_registry
 from oarlock._torch.futures import new_future
-
-_graphs_may_wait, _register_work, _wait_tensor = work_registry()
-_graph_inputs: dict[Any, list[Any]] = {}
-"""The tensors of each operation that `wait_tensor` knows of, and that nobody has waited for."""
-
-
-def show_to_graphs(work: Any, tensors: list[Any]) -> Any:
-    """Inside `allow_inflight_collective_as_graph_input_ctx`, has `wait_tensor` wait for `work`."""
-    if _graphs_may_wait():
-        _graph_inputs[work] = dense = [tensor for tensor in tensors if not tensor.is_sparse]
-        for tensor in dense:
-            _register_work(tensor, work)
-    return work
-
-
-def _hide_from_graphs(work: Any) -> None:
-    """Or torch would keep the tensors for ever. That waits for every operation on the same memory."""
-    for tensor in _graph_inputs.pop(work, ()):
-        others = (each for tensors in list(_graph_inputs.values()) for each in tensors)
-        if not any(each.untyped_storage() is tensor.untyped_storage() for each in others):
-            _wait_tensor(tensor)
 
 
 class Finished(dist.Work):  # type: ignore[misc]
@@ -70,6 +49,9 @@ class CollectiveWork(dist.Work):  # type: ignore[misc]
         self._settled_by_task: Any = None
         self._future: Any = None
         self._request = self._queue.submit(lambda: self._run(collective))
+        self.is_claimed = False
+        """Whether anybody has waited for it."""
+        work_registry.note_started(self)
 
     def _run(self, collective: Callable[[], object]) -> None:
         try:
@@ -94,6 +76,7 @@ class CollectiveWork(dist.Work):  # type: ignore[misc]
 
     def wait(self, timeout: timedelta | None = None) -> bool:
         """As with gloo, the callbacks of its future have then run too."""
+        self.is_claimed = True
         self._queue.driver.note_wait(self._request)
         if not self._request.done:
             _wait(self._queue.wait, self._request, timeout)
@@ -101,9 +84,12 @@ class CollectiveWork(dist.Work):  # type: ignore[misc]
             raise self._error
         if not self._finished:  # It was broken off before it began.
             self._health.check()
-        if _graph_inputs:
-            _hide_from_graphs(self)
+        work_registry.note_waited(self)
         return True
+
+    @property
+    def has_succeeded(self) -> bool:
+        return self._request.done and self._finished and self._error is None
 
     def is_completed(self) -> bool:
         if self._queue.is_running_here:
@@ -144,8 +130,7 @@ class TransferWork(dist.Work):  # type: ignore[misc]
         if (into := self._into) is not None:
             # NumPy skips a copy onto the very same memory.
             into[...], self._into = self._transfer.buffer.reshape(into.shape), None
-        if _graph_inputs:
-            _hide_from_graphs(self)
+        work_registry.note_waited(self)
         return True
 
     def is_completed(self) -> bool:

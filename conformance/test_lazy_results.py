@@ -1,0 +1,81 @@
+"""A functional collective, and so a tensor-parallel layer, returns its result before that is complete."""
+
+import gc
+import pickle
+import threading
+
+import pytest
+import torch
+import torch.distributed as dist
+from torch.distributed import _functional_collectives as functional
+from torch.distributed.device_mesh import DeviceMesh
+from torch.distributed.tensor import DTensor, Replicate
+
+import oarlock
+
+
+@pytest.fixture(scope="module", params=["oarlock", "gloo"])
+def session(request):
+    with oarlock.Session(2, preload=["torch"], stall_timeout_s=120) as session:
+        session.call(dist.init_process_group, request.param).gather()
+        yield session
+
+
+def early_sum():
+    """Rank 0 has it well before rank 1 takes part. It is 3."""
+    dist.barrier()
+    threading.Event().wait(0.3 * dist.get_rank())
+    return functional.all_reduce(torch.tensor([1.0 + dist.get_rank()]), "sum", dist.group.WORLD)
+
+
+def by_send(total):
+    return oarlock.recv(0) if oarlock.rank() else oarlock.send(total, 1) or total
+
+
+def by_torchs_objects(total):
+    dist.all_gather_object(totals := [None, None], total)
+    return totals[0]
+
+
+ROUTES = {
+    "fetch": lambda total: total,
+    "a view": lambda total: total.view(1, 1),
+    "send": by_send,
+    "an object collective": lambda total: oarlock.allgather_object({"total": total})[0]["total"],
+    "torch's object collective": by_torchs_objects,
+    "pickle": lambda total: pickle.loads(pickle.dumps(total)),
+    "a reduction": lambda total: oarlock.allreduce(total, "min"),
+    "a reduction in place": lambda total: oarlock.allreduce(total, "min", out=total),
+    "a broadcast": lambda total: oarlock.broadcast(total, 0),
+}
+
+
+@pytest.mark.parametrize("route", ROUTES)
+def test_a_lazy_result_leaves_its_worker_only_when_complete(session, route):
+    totals = session.call(lambda leave: leave(early_sum()), ROUTES[route]).gather()
+    assert [total.item() for total in totals] == [3, 3]
+
+
+def test_so_does_one_inside_a_dtensor(session):
+    def run():
+        mesh = DeviceMesh.from_group(dist.group.WORLD, "cpu")
+        whole = DTensor.from_local(early_sum(), mesh, [Replicate()], run_check=False)
+        return by_send(whole).to_local().item()
+
+    assert session.call(run).gather() == [3, 3]
+
+
+def test_a_lazy_result_still_requires_its_gradient(session):
+    ref = session.call(lambda: functional.all_reduce(torch.ones(1).requires_grad_(), "sum", dist.group.WORLD))
+    assert ref.get().requires_grad
+
+
+def test_lazy_results_that_nobody_uses_are_freed(torch_session):
+    def count():
+        gc.collect()
+        return sum(type(each).__name__ == "CollectiveWork" for each in gc.get_objects())
+
+    before = torch_session.call(count).gather()
+    for _ in range(50):
+        torch_session.call(lambda: functional.all_reduce(torch.ones(2), "sum", dist.group.WORLD)).get()
+    assert all(now <= then + 1 for now, then in zip(torch_session.call(count).gather(), before, strict=True))
