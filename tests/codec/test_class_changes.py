@@ -223,6 +223,21 @@ def test_a_classs_constant_is_one_object_with_an_argument_a_global_and_a_default
     )
 
 
+def test_a_change_to_an_equal_value_in_a_classs_constant_arrives(session):
+    run(
+        """
+        class Options: pass
+        class Model:
+            options = Options()
+        def read(options): return repr(options.gain), repr(Model.options.gain)
+        for gain in (1, 1.0, True, 0.0, -0.0, (1,), (1.0,)):
+            Model.options.gain = gain
+            assert s.call(read, Model.options).get() == (repr(gain),) * 2
+        """,
+        s=session,
+    )
+
+
 def test_an_argument_is_the_controllers_object_though_workers_have_changed_the_classs(session):
     run(
         """

@@ -1,7 +1,5 @@
 """Bugs in a script's classes that are still open. The README's known issues list them."""
 
-import importlib
-
 import pytest
 
 import oarlock
@@ -80,16 +78,3 @@ def test_overlapping_commands_each_have_their_own_attributes_of_a_function_that_
     session.stream().call(script["gain"]).get()
     gate.open()
     assert slow.get() == 1
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the program may have made it, and not the import"
-)
-def test_a_modules_function_from_a_factory_with_a_setting_uses_the_workers_globals(tmp_path, monkeypatch):
-    source = "ROWS = []\ndef sizer(extra): return lambda: len(ROWS) + extra\nsize = sizer(10)"
-    (tmp_path / "open_table.py").write_text(source)
-    monkeypatch.syspath_prepend(tmp_path)
-    table = importlib.import_module("open_table")
-    with oarlock.Session(1) as session:
-        session.send(lambda: table.ROWS.append(0))
-        assert session.call(table.size).get() == 11

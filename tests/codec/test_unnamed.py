@@ -41,6 +41,24 @@ SOURCE = """
     def choose(extra):
         global chosen
         chosen = counter(extra)
+    BY_NAME = {"half": lambda x: x / 2, "twice": lambda x: x * 2}
+    act = BY_NAME.get("half")
+    def scaled(function, by): return lambda *args: function(*args) * by[0]
+    def two(): return 2
+    def plus(extras): return lambda: len(ROWS) + extras["n"]
+    with_a_table = plus({"n": 20})
+    with_rows = functools.partial(lambda rows, extra: len(rows) + extra, ROWS, 30)
+    def once(make):
+        made, lock = [], __import__("threading").Lock()
+        def get():
+            with lock:
+                made[:] = made or [make()]
+                return made[0]
+        return get
+    @once
+    class Log(list): pass
+    @traced
+    def three(): return 3
 """
 
 
@@ -69,6 +87,57 @@ def test_a_function_that_the_program_has_put_in_a_module_travels_by_value(module
     functions = module.chosen, module.hook, module.replaced, module.clipped
     with oarlock.Session(1) as session:
         assert [session.call(each).get() for each in functions] == [5, 7, 8, 2]
+
+
+def test_a_modules_function_from_a_factory_with_a_setting_uses_the_workers_globals(module):
+    functions = module.replaced, module.with_a_table, module.with_rows
+    with oarlock.Session(1) as session:
+        session.send(module.add)
+        assert [session.call(each).get() for each in functions] == [2, 21, 31]
+        assert session.call(lambda own: own is module.replaced, module.replaced).get()
+
+        class Holder:
+            size = staticmethod(module.replaced)
+
+        assert session.call(lambda: Holder.size()).get() == 2
+
+
+def test_another_function_of_the_module_in_the_same_call_still_has_copies_of_its_globals(module):
+    with oarlock.Session(1) as session:
+        session.send(module.add)
+        for functions in ([module.replaced, module.counter(0)], [module.counter(0), module.replaced]):
+            assert session.call(lambda each: sorted(one() for one in each), functions).get() == [0, 2]
+
+
+def test_a_decorators_state_is_the_workers_own(module):
+    log = module.Log
+    with oarlock.Session(1) as session:
+        assert [session.call(lambda: log().append(0) or len(log())).get() for _ in range(2)] == [1, 2]
+
+
+def test_a_function_that_has_taken_anothers_place_in_its_module_arrives_as_itself(module):
+    module.act = module.BY_NAME["twice"]
+    with oarlock.Session(1) as session:
+        assert session.call(lambda act: act(4), module.BY_NAME["twice"]).get() == 8
+
+
+@pytest.mark.parametrize(("name", "by"), [("two", (10,)), ("two", [10]), ("three", (10,))])
+def test_a_wrapper_that_the_program_has_put_in_a_module_arrives(module, name, by):
+    setattr(module, name, wrapper := module.scaled(getattr(module, name), by))
+    with oarlock.Session(1) as session:
+        assert session.call(wrapper).get() == wrapper()
+
+
+def test_a_wrapper_with_state_around_a_decorated_function_must_be_on_the_workers_too(module):
+    def wrap():
+        module.three = module.scaled(module.three, [10])
+
+    wrap()
+    with oarlock.Session(1) as session:
+        with pytest.raises(oarlock.CommandError, match="Wrap it in both"):
+            session.call(module.three).get()
+        session.send(wrap)
+        assert session.call(module.three).get() == 30
 
 
 def test_the_environment_is_each_workers_own():

@@ -30,16 +30,25 @@ def is_constant(value: Any) -> bool:
         return False
     is_ordinary = all(PICKLE_HOOKS.isdisjoint(vars(each)) for each in kind.__mro__[:-1])
     is_only_a_dict = is_ordinary and kind.__new__ is object.__new__ and hasattr(value, "__weakref__")
-    return is_only_a_dict and all(map(_is_simple, vars(value).values()))
+    return is_only_a_dict and all(map(is_simple, vars(value).values()))
 
 
-def _is_simple(value: Any) -> bool:
+def is_simple(value: Any) -> bool:
     kind = type(value)
     return (
         is_plain(value)
         or issubclass(kind, type | enum.Enum)
-        or (kind is tuple and all(map(_is_simple, value)))
+        or (kind is tuple and all(map(is_simple, value)))
     )
+
+
+def are_same(one: Any, other: Any) -> bool:
+    """Whether no program could tell two constants apart. Equality takes 1 for 1.0, and 0.0 for -0.0."""
+    if one is other or type(one) is not type(other):
+        return one is other
+    if type(one) is tuple:
+        return len(one) == len(other) and all(map(are_same, one, other))
+    return repr(one) == repr(other) if type(one) is float else is_plain(one) and one == other
 
 
 def reduce_constant(value: Any, is_data: bool) -> tuple[Any, ...]:
@@ -54,7 +63,7 @@ def _remember(uid: bytes, value: Any) -> bytes:
 
 
 def _constant(uid: bytes, kind: type, state: dict[str, Any], is_data: bool) -> Any:
-    if type(own := _by_uid.get(uid)) is kind and is_constant(own) and vars(own) == state:
+    if type(own := _by_uid.get(uid)) is kind and are_same((*vars(own).items(),), (*state.items(),)):
         return own
     copy: Any = object.__new__(kind)
     vars(copy).update(state)

@@ -18,7 +18,7 @@ from typing import Any
 
 import numpy as np
 
-from oarlock._codec import methods
+from oarlock._codec import methods, module_functions
 from oarlock._codec.functions import DISPATCHING_CODE
 from oarlock._codec.names import name_of
 from oarlock._codec.pickler import Handle
@@ -83,7 +83,11 @@ def _parts_of(value: Any) -> Iterable[Any] | None:
     if is_plain(value) or kind is object or issubclass(kind, _IMMUTABLE) or name_of(value):
         return ()
     if kind is types.FunctionType:
-        return None if value.__code__ is DISPATCHING_CODE else _sent_with(value)
+        return (
+            None
+            if value.__code__ is DISPATCHING_CODE or module_functions.place_of(value)
+            else _sent_with(value)
+        )
     if kind in (types.MethodType, types.BuiltinFunctionType):
         return value.__self__, getattr(value, "__func__", None)
     if kind is dataclasses.Field:

@@ -19,7 +19,7 @@ from typing import Any, NoReturn
 
 import numpy as np
 
-from oarlock._codec import classes, closures, compiled, constants, functions, methods
+from oarlock._codec import classes, closures, compiled, constants, functions, methods, module_functions
 from oarlock._codec.arrays import bundled
 from oarlock._codec.blocks import Block, Body, Progress
 from oarlock._codec.decoder import BLOCK, FLAT, PICKLE, POSITIONAL, seeds
@@ -102,9 +102,11 @@ class _CallPickler(Pickler):
         """Takes the commonest cases first."""
         kind = type(value)
         if kind is FunctionType:
-            if value.__module__ != "__main__" and (name := name_of(value)):
+            if value.__module__ == "__main__":
+                return self.reduce_function(value)
+            if name := name_of(value):
                 return look_up, (name,)
-            return self.reduce_function(value)
+            return module_functions.reduce(value, self.scope) or self.reduce_function(value)
         if issubclass(kind, type):
             if value.__module__ == "__main__":
                 return self.reduce_class(value)

@@ -14,7 +14,6 @@ from collections.abc import Iterator
 from typing import Any
 
 from oarlock._codec.module_files import exact_name, import_exactly
-from oarlock._codec.unnamed import possible_names
 from oarlock._compat.pickling import SINGLETONS, modules_sent_by_value
 from oarlock._native import find_at
 
@@ -62,13 +61,6 @@ def _candidates(value: Any) -> Iterator[str]:
     module, path = getattr(value, "__module__", None), getattr(value, "__qualname__", None)
     if type(module) is str and type(path) is str:
         yield f"{module}:{path}"
-    if (
-        type(module) is str
-        and is_importable(module)
-        and callable(value)
-        and not isinstance(value, (type, *_METHODS))
-    ):
-        yield from possible_names(value)
     if id(value) in _TYPE_NAMES:
         yield _TYPE_NAMES[id(value)]
     elif isinstance(value, _METHODS):

@@ -15,7 +15,7 @@ from typing import Any, ClassVar
 
 import numpy as np
 
-from oarlock._codec import closures, functions, hints
+from oarlock._codec import closures, functions, hints, module_functions
 from oarlock._codec.arrays import Bundle, LazyArray, Strided, is_simple, reduce_subclass, unbundle, view_array
 from oarlock._codec.blocks import Body, Progress
 from oarlock._codec.exceptions import reduce_exception
@@ -116,7 +116,7 @@ class Pickler(pickle.Pickler):
                 return self.reduce_name(value, name)
             if value.__code__ is functions.DISPATCHING_CODE:
                 return functions.reduce_dispatching(value)
-            return self.reduce_function(closures.current(value))
+            return module_functions.reduce(value, self.scope) or self.reduce_function(closures.current(value))
         if issubclass(kind, type):
             if name := name_of(value):
                 return self.reduce_name(value, name)
@@ -130,6 +130,8 @@ class Pickler(pickle.Pickler):
             return self.reduce_name(value, name)
         if reducer := _REDUCERS_BY_ID.get(id(kind)):
             return reducer(value)
+        if may_have_name and (reduced := module_functions.reduce(value, self.scope)):
+            return reduced
         return reduce_tensor(value, self.may_be_resized) if is_tensor(value) else NotImplemented
 
     def _reduce_special(self, value: Any) -> Any:

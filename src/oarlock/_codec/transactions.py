@@ -17,6 +17,7 @@ from collections.abc import Callable, Collection
 from types import ModuleType
 from typing import Any, Protocol
 
+from oarlock._codec.constants import are_same
 from oarlock._native import is_plain
 
 Bindings = dict[Any, Any]
@@ -56,7 +57,7 @@ undo_log: dict[Holder, Any] = {}
 def needs_draft(old: Any, new: Any) -> bool:
     """False if no stream could tell that `new` came early: it is the same, or a constant's first value."""
     if is_plain(new):
-        return not (old is Empty or (type(old) is type(new) and (old is new or old == new)))
+        return not (old is Empty or are_same(old, new))
     return new is not old and not (old is Empty and issubclass(type(new), (type, ModuleType)))
 
 

@@ -1,56 +1,78 @@
 """Finds where a module keeps a function that does not say so: a lambda, a factory's, or a decorator's.
 
-Only a place that importing the module fills will do. What the program has put in it since, workers lack.
+Only a place that importing the module fills will do. The program may have put another function in it since,
+which nothing here can tell, so such a place is never a name by itself.
 """
 
 from __future__ import annotations
 
-import contextlib
 import functools
 import sys
-from collections.abc import Iterator
 from itertools import chain
 from types import FunctionType, ModuleType
 from typing import Any
 
+from oarlock._codec.functions import contents_of
+from oarlock._codec.names import is_importable, name_of
 from oarlock._compat.bytecode import results_assigned
-from oarlock._native import is_plain
+from oarlock._native import find_at
 
 _MAX_WRAPPERS = 16
+Key = tuple[str, Any]
+"""Where a wrapper holds something: the attribute, and the index or name in that."""
+Route = list[tuple[str, Key]]
+"""Leads from a decorator's result to what it wraps, through wrappers of these labels."""
 
 
-def possible_names(value: Any) -> Iterator[str]:
-    if type(value) in (FunctionType, functools.partial):
-        # Importing or reloading a module puts it last. Another thread's import cannot part these two steps.
-        last = next(chain.from_iterable(map(reversed, [sys.modules.values()])))
-        for owner, name in _places(
-            len(sys.modules), last if type(last) is ModuleType else None, _version(last)
-        ).get(id(value), ()):
-            module = sys.modules.get(owner)
-            if (
-                module
-                and _holds_only_state_of(module, value)
-                and name in _made_at_import(module, _version(module))
-            ):
-                yield f"{owner}:{name}"
-    # A decorator's result takes the name of what it wraps.
-    wrappers = [value]
-    for wrapper in wrappers:
-        for inner in _held_by(wrapper):
-            if type(inner) in (FunctionType, type) and "<" not in inner.__qualname__:
-                yield f"{inner.__module__}:{inner.__qualname__}"
-            elif callable(inner) and len(wrappers) < _MAX_WRAPPERS:
-                wrappers.append(inner)
+def parts_of(wrapper: Any) -> dict[Key, Any]:
+    groups: dict[str, Any] = {"__dict__": getattr(wrapper, "__dict__", {}).items()}
+    if type(wrapper) is FunctionType:
+        groups["__closure__"] = enumerate(map(contents_of, wrapper.__closure__ or ()))
+        groups["__defaults__"] = enumerate(wrapper.__defaults__ or ())
+        groups["__kwdefaults__"] = (wrapper.__kwdefaults__ or {}).items()
+    elif type(wrapper) is functools.partial:
+        groups |= {"args": enumerate((wrapper.func, *wrapper.args)), "keywords": wrapper.keywords.items()}
+    return {(group, key): each for group, items in groups.items() for key, each in list(items)}
 
 
-def _holds_only_state_of(module: ModuleType, value: Any) -> bool:
-    """One that holds a setting may be the program's replacement, as in `config.clip = partial(clip, 1)`."""
-    if type(value) is FunctionType:
-        held = [*_held_by(value), *(value.__defaults__ or ()), *(value.__kwdefaults__ or {}).values()]
-    elif not (held := [*value.args, *value.keywords.values()]):
-        return False
-    state = {id(each) for each in vars(module).copy().values() if not (is_plain(each) or callable(each))}
-    return state.issuperset(map(id, held))
+def label_of(wrapper: Any) -> str:
+    return wrapper.__code__.co_qualname if type(wrapper) is FunctionType else type(wrapper).__qualname__
+
+
+def decorated_place(value: Any) -> tuple[str, Route] | None:
+    """A decorator's result takes the name of what it wraps."""
+    wrappers: list[tuple[Any, Route]] = [(value, [])]
+    for wrapper, before in wrappers:
+        for key, inner in parts_of(wrapper).items():
+            if not callable(inner):
+                continue
+            route = [*before, (label_of(wrapper), key)]
+            is_defined = isinstance(inner, FunctionType | type) and "<" not in inner.__qualname__
+            if is_defined and (name := _name_at(inner.__module__, inner.__qualname__, value)):
+                return name, route
+            if not isinstance(inner, type) and len(wrappers) < _MAX_WRAPPERS:
+                wrappers.append((inner, route))
+    return None
+
+
+def assigned_place(value: Any) -> str | None:
+    """For a function or a partial that a module's code may have assigned to a global."""
+    # Importing or reloading a module puts it last. Another thread's import cannot part these two steps.
+    last = next(chain.from_iterable(map(reversed, [sys.modules.values()])))
+    known = _places(len(sys.modules), last if type(last) is ModuleType else None, _version(last))
+    places = known.get(id(value), [])
+    if type(value) is FunctionType and (home := sys.modules.get(value.__module__)):
+        names, own = _made_at_import(home, _version(home)), value.__globals__
+        places = places + [(value.__module__, name) for name in names if own.get(name) is value]
+    return next(filter(None, (_name_at(owner, name, value) for owner, name in places)), None)
+
+
+def _name_at(owner: str, path: str, value: Any) -> str | None:
+    if is_importable(owner) and find_at((owner, (*path.split("."),))) is value:
+        module = sys.modules[owner]
+        if path in _made_at_import(module, _version(module)) and (name := name_of(module)):
+            return name + path
+    return None
 
 
 def _version(module: Any) -> object:
@@ -63,21 +85,10 @@ def _places(*_imports: object) -> dict[int, list[tuple[str, str]]]:
     places: dict[int, list[tuple[str, str]]] = {}
     for owner, module in sys.modules.copy().items():
         for name, value in vars(module).copy().items() if type(module) is ModuleType else ():
-            if (type(value) is FunctionType and value.__qualname__ != name) or type(
-                value
-            ) is functools.partial:
+            kind = type(value)
+            if kind is functools.partial or (kind is FunctionType and value.__qualname__ != name):
                 places.setdefault(id(value), []).append((owner, name))
     return places
-
-
-def _held_by(wrapper: Any) -> list[Any]:
-    if type(wrapper) is not FunctionType:
-        return [] if isinstance(wrapper, type) else list(getattr(wrapper, "__dict__", {}).values())
-    held = []
-    for cell in wrapper.__closure__ or ():
-        with contextlib.suppress(ValueError):
-            held.append(cell.cell_contents)
-    return held
 
 
 @functools.lru_cache(1024)

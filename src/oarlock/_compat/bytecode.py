@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import dis
 import functools
+import inspect
 import itertools
 import types
 from collections.abc import Iterator
@@ -58,16 +59,17 @@ def attributes_of(code: types.CodeType) -> set[tuple[str, str]]:
     return found
 
 
-def results_assigned(module: types.CodeType) -> list[str]:
-    """The globals that a module's code sets to a function or a call's result, unless declared `global`."""
-    return [
-        store.argval
-        for before, store in itertools.pairwise(
-            each for each in dis.get_instructions(module) if each.opname != "EXTENDED_ARG"
-        )
-        if store.opname == "STORE_NAME"
-        and before.opname.startswith(("CALL", "MAKE_FUNCTION", "SET_FUNCTION"))
-    ]
+def results_assigned(body: types.CodeType, prefix: str = "") -> list[str]:
+    """The names that a module or its classes set to a lambda or a call's result, unless declared `global`."""
+    inner = [each for each in body.co_consts if isinstance(each, types.CodeType)]
+    instructions = (each for each in dis.get_instructions(body) if each.opname != "EXTENDED_ARG")
+    defined, found = {each.co_name for each in inner}, []
+    for before, store in itertools.pairwise(instructions):
+        makers = ("CALL",) if store.argrepr in defined else ("CALL", "MAKE_FUNCTION", "SET_FUNCTION")
+        if store.opname == "STORE_NAME" and before.opname.startswith(makers):
+            found.append(prefix + store.argval)
+    classes = [each for each in inner if not each.co_flags & inspect.CO_OPTIMIZED]
+    return found + [name for each in classes for name in results_assigned(each, f"{each.co_qualname}.")]
 
 
 @functools.lru_cache(256)
