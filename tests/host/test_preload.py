@@ -1,15 +1,20 @@
 """What a preloaded module read or made belongs to one generation, and its workers do not mix it up."""
 
+import contextlib
+import ctypes
 import os
+import signal
 import sqlite3
 import sys
 import textwrap
 from contextlib import closing
 
+import psutil
 import pytest
 
 import oarlock
 from tests.support import sessions as rig
+from tests.support.processes import until
 
 
 @pytest.fixture
@@ -105,8 +110,13 @@ def test_a_restart_imports_only_once_the_old_preload_has_let_go(preloading):
         ("import mmap; kept = mmap.mmap(-1, 100)", "shared memory"),
         ("from subprocess import *; kept = Popen('cat', stdin=PIPE, stdout=PIPE)", "a pipe"),
         ("from subprocess import *; kept = Popen('echo', stdout=PIPE); kept.wait()", "a pipe"),
+        ("import os; os.mkfifo(HERE / 'fifo'); kept = os.open(HERE / 'fifo', os.O_RDWR)", "a pipe"),
+        ("import socket as s, subprocess as p; a, b = s.socketpair(); p.Popen('cat', stdin=b)", "a socket"),
+        ("import multiprocessing; a, b = multiprocessing.Pipe(); a.send(1)", "a socket"),
+        ("import ctypes; kept = ctypes.CDLL(None).eventfd(0, 0)", "a descriptor"),
+        ("import tempfile; kept = tempfile.TemporaryFile()", "a temporary file"),
     ],
-    ids=["event", "value", "mapping", "helper", "unread output"],
+    ids=["event", "value", "mapping", "helper", "unread output", "fifo", "pair", "unread pair", "eventfd", "file"],
 )
 def test_what_workers_would_mix_up_is_refused_with_the_remedy(source, text, preloading):
     with pytest.raises(oarlock.Refused, match=f"left {text}.*out of preload"):
@@ -156,3 +166,89 @@ def test_unseeded_sequences_and_deviates_drawn_in_advance_differ_among_workers(p
     drawn = "[default_rng(each).random() for each in (root.spawn(1)[0], child, seeded)] + [legacy.normal()]"
     with oarlock.Session(3, **options) as session:
         assert [len(set(each)) for each in zip(*evaluate(session, drawn), strict=True)] == [3, 3, 1, 3]
+
+
+def test_a_generator_keeps_a_state_that_it_was_given_and_no_other(preloading):
+    options = preloading("""
+        import copy, pickle, random
+        from numpy.random import PCG64, SFC64, Generator, Philox, RandomState, default_rng
+        (restored := default_rng()).bit_generator.state = default_rng(1).bit_generator.state
+        (legacy := RandomState()).set_state(RandomState(1).get_state())
+        given = [restored, legacy, Generator(PCG64(1).jumped()), Generator(Philox(1).jumped())]
+        given += pickle.loads(pickle.dumps([random.Random(1), RandomState(1), Generator(SFC64(1))]))
+        (again := RandomState(1)).seed()
+        (used := RandomState()).random(1_000_000)
+        others = [again, used, Generator(PCG64().jumped()), Generator(SFC64())]
+        others.append(copy.deepcopy(random.Random()))
+    """)
+    with oarlock.Session(3, **options) as session:
+        draws = evaluate(session, "[each.random() for each in given + others]")
+    assert [len(set(each)) for each in zip(*draws, strict=True)] == [1] * 7 + [3] * 5
+
+
+def test_each_worker_has_its_own_copy_of_a_socket_pair(preloading):
+    options = preloading("import multiprocessing; (a, b), (c, d) = [multiprocessing.Pipe() for _ in 'ab']")
+    with oarlock.Session(3, **options) as session:
+        for rank in (2, 0, 1):
+            session.on(rank).call(lambda: sys.modules["loaded"].a.send(oarlock.rank())).get()
+        assert evaluate(session, "d.poll(), b.recv()") == [(False, rank) for rank in range(3)]
+
+
+def test_each_worker_has_its_own_event_loop(preloading):
+    options = preloading("""
+        import asyncio, time
+        loop = asyncio.new_event_loop()
+
+        async def naps():
+            return [await asyncio.to_thread(time.sleep, 0.002) for _ in range(50)]
+    """)
+    with oarlock.Session(4, **options) as session:
+        assert evaluate(session, "len(loop.run_until_complete(naps()))") == [50] * 4
+
+
+def test_each_worker_has_its_own_position_in_a_file_that_it_may_read(preloading, tmp_path):
+    (tmp_path / "table").write_text("abc")
+    with oarlock.Session(2, **preloading("table = open(HERE / 'table', 'r+b', 0); table.read(1)")) as session:
+        assert evaluate(session, "table.read(1)") == [b"b"] * 2
+
+
+@pytest.mark.parametrize("read", ["os.environ.get('RANK', 0)", "os.environ['WORLD_SIZE']"])
+def test_a_module_that_reads_its_rank_as_it_loads_is_refused(read, preloading):
+    with pytest.raises(oarlock.Refused, match=r"loaded reads [A-Z_]+, .* in a function"):
+        oarlock.Session(2, **preloading(f"import os; place = {read}")).close()
+
+
+def test_workers_have_the_signal_handlers_and_the_directory_that_a_module_chose(preloading, tmp_path):
+    options = preloading("""
+        import os, signal
+        heard = []
+        signal.signal(signal.SIGTERM, lambda number, _: heard.append(number))
+        os.chdir(HERE)
+    """)
+    with oarlock.Session(2, **options) as session:
+        evaluate(session, "signal.raise_signal(signal.SIGTERM)")
+        assert evaluate(session, "heard, os.getcwd()") == [([signal.SIGTERM], str(tmp_path))] * 2
+
+
+def test_a_modules_file_is_flushed_before_a_busy_worker_is_killed(preloading, tmp_path):
+    session = oarlock.Session(2, **preloading("log = open(HERE / 'log', 'a')"))
+    evaluate(session, "log.write('x')")
+    busy = session.on(1).call(lambda: ((tmp_path / "busy").touch(), ctypes.CDLL(None).sleep(60)))
+    until((tmp_path / "busy").exists)
+    os.kill(session.members[0].pid, signal.SIGKILL)
+    with pytest.raises(oarlock.WorkerLost), session:
+        busy.get()
+    assert (tmp_path / "log").read_text() == "x"
+
+
+@pytest.mark.parametrize("afterwards", ["pass", "raise ValueError"], ids=["loads", "fails"])
+def test_a_detached_process_that_a_module_starts_ends_with_its_template(afterwards, preloading, tmp_path):
+    options = preloading(f"""
+        import subprocess
+        (HERE / "pid").write_text(str(subprocess.Popen(["sleep", "60"], start_new_session=True).pid))
+        {afterwards}
+    """)
+    with rig.fleet_of(1) as hosts:
+        with contextlib.suppress(oarlock.Refused):
+            oarlock.Session(1, hosts=hosts, **options).close()
+        until(lambda: not psutil.pid_exists(int((tmp_path / "pid").read_text())))

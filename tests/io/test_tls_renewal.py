@@ -73,3 +73,17 @@ def test_two_authorities_are_trusted_side_by_side(places, tmp_path):
         run(place, NEW_KEY, SIGN)
         with oarlock.Session(2, hosts=hosts) as session:
             works(session)
+
+
+@pytest.mark.parametrize("options", [{}, {"preload": ["json"]}], ids=["old template", "new template"])
+def test_a_second_renewal_falls_back_on_the_latest_pair(places, tmp_path, options):
+    folders, hosts = places
+    oarlock.Session(2, hosts=hosts).close()
+    run(new := tmp_path / "next", *AUTHORITY)
+    for place in folders.values():
+        shutil.copytree(new, place, dirs_exist_ok=True)
+        run(place, NEW_KEY, SIGN)
+    oarlock.Session(2, hosts=hosts).close()
+    run(folders["agents"], NEW_KEY)
+    with oarlock.Session(2, hosts=hosts, **options) as session:
+        pushes(session)

@@ -93,6 +93,7 @@ class Agent:
             self._loop.on_readable(self._owner.fd, self._read_owner)
         self._launcher.templates.warm_up(self._secret, on_ready)
         self._loop.every(PING_S, self._tick)
+        self._loop.every(PING_S, tls.good_pair)  # An idle agent must see each renewal too.
         # "shared" is for an operator who wants no affinity set. journal/sharing-cores.md has what it costs.
         if os.environ.get("OARLOCK_CORES") != "shared":
             CoreShares(self._loop, lambda: [each.relay.mark for each in self._reservations if each.relay])

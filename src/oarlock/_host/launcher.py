@@ -16,6 +16,7 @@ from oarlock._host.relay_handle import RelayHandle
 from oarlock._host.relay_start import START_ERRORS, RelayOrder, refuse_launch
 from oarlock._host.reservations import Reservation, Reservations
 from oarlock._host.template_pool import Claim, TemplatePool
+from oarlock._io import tls
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.channel import Channel
 from oarlock._io.fd_passing import FdSocket
@@ -102,7 +103,9 @@ class Launcher:
     def _launch(self, reservation: Reservation, spec: Spec, node: Node, link: ByteStream) -> None:
         assert reservation.claim
         claim, mark, shared = reservation.claim, new_mark(spec.generation), self._host_fds
-        order = RelayOrder(spec, node, claim.environment, self._secret, self._interface, mark, list(shared))
+        order = RelayOrder(
+            spec, node, claim.environment, self._secret, self._interface, mark, list(shared), tls.good_pair()
+        )
         try:
             with contextlib.ExitStack() as undo:
                 ours, theirs = FdSocket.pair()

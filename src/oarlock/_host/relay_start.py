@@ -54,6 +54,7 @@ class RelayOrder(msgspec.Struct):
     interface: str
     mark: int
     host_fd_names: list[str]
+    tls_pair: bytes
 
 
 def refuse_launch(link: ByteStream, error: BaseException, who: str) -> str:

@@ -146,6 +146,7 @@ class Template:
             agent.try_send(Hello("started", body=b"%d" % os.getpid()))
         except ChannelError:
             return
+        tls.adopt_pair(order.tls_pair)
         environment = order.environment
         places.begin(environment.directory)
         if not environment.preload:  # Otherwise the path is this session's already, with what modules added.

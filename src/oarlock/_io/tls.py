@@ -70,6 +70,24 @@ def check_files() -> None:
             raise exhaustion(error.__context__ or error) or Refused(str(error)) from None
 
 
+def good_pair(path: str = "") -> bytes:
+    """The last certificate and key that matched, which a process that starts in mid-renewal cannot know."""
+    if not (path := path or folder()):
+        return b""
+    from oarlock._io.tls_tunnel import good_pairs, refresh
+
+    refresh(path)
+    return good_pairs.get(path, b"")
+
+
+def adopt_pair(pair: bytes) -> None:
+    """Takes another process's `good_pair`."""
+    if pair:
+        from oarlock._io.tls_tunnel import good_pairs
+
+        good_pairs[folder()] = pair
+
+
 def fork_tunnels(fork: Fork) -> None:
     """For a process with one thread and no user code. Its children, and their tunnels, inherit the setting.
 
@@ -121,9 +139,7 @@ def secure(network: ByteStream, folder: str, *, listening: bool, is_bulk: bool =
 
 def _request(folder: str, listening: bool) -> bytes:
     """A new tunnel cannot know the last good certificate and key, so its owner passes them on."""
-    from oarlock._io.tls_tunnel import good_pairs
-
-    return bytes([listening]) + os.fsencode(folder) + b"\0" + good_pairs.get(folder, b"")
+    return bytes([listening]) + os.fsencode(folder) + b"\0" + good_pair(folder)
 
 
 class _Tunnel:
@@ -160,8 +176,6 @@ class _Tunnel:
 
     def start(self, stay: bool = False) -> ByteStream:
         self._close()
-        with contextlib.suppress(Refused, ResourceExhausted):  # Or a renewal could fall back on a stale pair.
-            check_files()
         self._children = [pid for pid in self._children if not _reaped(pid)]
         ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         with ours, theirs:

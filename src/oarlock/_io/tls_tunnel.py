@@ -61,6 +61,12 @@ def load_context(folder: str, listening: bool) -> ssl.SSLContext:
         raise
 
 
+def refresh(folder: str) -> None:
+    """Without this, a renewal could fall back on a pair that an earlier one has replaced."""
+    with contextlib.suppress(ValueError, OSError, MemoryError, ImportError):
+        load_context(folder, listening=False)
+
+
 def _versions(paths: list[str]) -> tuple[int, ...]:
     try:
         return tuple(os.stat(path).st_ctime_ns for path in paths)
@@ -301,6 +307,8 @@ class _Tunnel:
                 owned_at = now
             if now - ticked_at > _TICK_S:
                 ticked_at = now
+                for folder in list(good_pairs):
+                    refresh(folder)
                 for task in {task for task in self._tasks.values() if task.waits[0] & select.POLLOUT}:
                     if task.abandoned:
                         self._end(task)

@@ -9,6 +9,7 @@ from msgspec import Struct
 from oarlock.errors import Cause, StoreLost
 
 Transport: TypeAlias = Literal["auto", "pipe", "tcp"]
+RANK_VARIABLES = "RANK", "WORLD_SIZE", "LOCAL_RANK", "LOCAL_WORLD_SIZE"
 
 
 class Node(Struct, frozen=True):
@@ -59,12 +60,8 @@ class Spec(Struct):
     def rank_variables(self, rank: int) -> dict[str, str]:
         """The environment variables by which libraries learn a worker's place, as `torchrun` sets them."""
         node = self.node_of(rank)
-        return {
-            "RANK": str(rank),
-            "WORLD_SIZE": str(self.size),
-            "LOCAL_RANK": str(rank - node.first),
-            "LOCAL_WORLD_SIZE": str(node.count),
-        }
+        values = rank, self.size, rank - node.first, node.count
+        return dict(zip(RANK_VARIABLES, map(str, values), strict=True))
 
     def store_lost(self, how: str) -> Cause:
         host = self.nodes[0].host
