@@ -116,7 +116,18 @@ def test_a_restart_imports_only_once_the_old_preload_has_let_go(preloading):
         ("import ctypes; kept = ctypes.CDLL(None).eventfd(0, 0)", "a descriptor"),
         ("import tempfile; kept = tempfile.TemporaryFile()", "a temporary file"),
     ],
-    ids=["event", "value", "mapping", "helper", "unread output", "fifo", "pair", "unread pair", "eventfd", "file"],
+    ids=[
+        "event",
+        "value",
+        "mapping",
+        "helper",
+        "unread output",
+        "fifo",
+        "pair",
+        "unread pair",
+        "eventfd",
+        "file",
+    ],
 )
 def test_what_workers_would_mix_up_is_refused_with_the_remedy(source, text, preloading):
     with pytest.raises(oarlock.Refused, match=f"left {text}.*out of preload"):

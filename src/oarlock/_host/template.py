@@ -70,11 +70,14 @@ class Template:
         """By the mark of each generation that it guards: the relay's process group, once known."""
         self._has_agent = True
 
-    def run(self) -> NoReturn:
+    def run(self, preload_mark: int) -> NoReturn:
         self._loop.on_readable(self._agent.fd, self._hear_agent)
         self._tell_agent("ready")
         run_through_shortages(self._loop.run, "a template", lambda _: None)
         preload.clean_up()
+        if preload_mark:  # The agent may have gone.
+            with contextlib.suppress(OSError):
+                containment.kill_marked(preload_mark)
         os.killpg(0, signal.SIGKILL)  # With any process that a preloaded module started.
         os._exit(0)
 
@@ -241,8 +244,8 @@ def load(settings: dict[str, Any], own_path: _OwnPath, started_at: float) -> Cal
     if modules := settings["preload"]:
         _enter(settings["directory"])
         sys.stdout, sys.stderr = _AgentsLog.text_file(1), _AgentsLog.text_file(2)
-        _or_refuse(lambda: processes.always_inherited.extend(preload.preload(modules)))
-        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+        with containment.marking_children(settings["preload_mark"]):
+            _or_refuse(lambda: processes.always_inherited.extend(preload.preload(modules)))
     importlib.invalidate_caches()  # Relays call it, and on newer Pythons the first call imports a lot.
     snapshot = ImportSnapshot(path)
     # A second attempt trusts the files, since a file server's clock may be ahead of this host's.
@@ -254,4 +257,4 @@ def load(settings: dict[str, Any], own_path: _OwnPath, started_at: float) -> Cal
     is_whole = settings["is_whole"] if settings["other_site"] else None
     template = Template(agent, own_path, None if is_torn else snapshot, is_whole)
     os.close(SETTINGS_FD)
-    return template.run
+    return lambda: template.run(settings["preload_mark"])

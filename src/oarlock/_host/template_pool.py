@@ -26,7 +26,7 @@ from pathlib import Path
 import msgspec
 
 from oarlock._host import template_boot
-from oarlock._host.containment import signal_group
+from oarlock._host.containment import kill_marked, new_preload_mark, signal_group
 from oarlock._host.processes import describe_exit, fork, is_stopped
 from oarlock._host.relay_start import START_ERRORS, RelayOrder, in_memory_file, read_memory_file
 from oarlock._io.fd_passing import FdSocket
@@ -74,6 +74,7 @@ class _Template:
     pid: int
     socket: FdSocket
     settings_fd: int
+    preload_mark: int
     claims: set[Claim] = field(default_factory=set)
     checking: deque[Claim] = field(default_factory=deque)
     """Those whose check it has yet to answer, in order."""
@@ -221,7 +222,8 @@ class TemplatePool:
             theirs.callback(far.close)
             ours.callback(near.close)
             # The template finds them as 3 and 4, so they must not be there already.
-            settings = theirs.enter_context(in_memory_file(_settings(claim)))
+            mark = new_preload_mark() if claim.environment.preload else 0
+            settings = theirs.enter_context(in_memory_file(_settings(claim, mark)))
             ours.callback(os.close, settings_fd := fcntl.fcntl(settings, fcntl.F_DUPFD_CLOEXEC, 5))
             theirs.callback(os.close, socket_fd := fcntl.fcntl(far.fd, fcntl.F_DUPFD_CLOEXEC, 5))
             moves = {socket_fd: 3, settings_fd: template_boot.SETTINGS_FD}
@@ -232,7 +234,7 @@ class TemplatePool:
                 arguments = [python, b"-c", _BOOT_COMMAND.encode()]
                 pid = os.posix_spawnp(python, arguments, variables, file_actions=actions, setpgroup=0)
             ours.pop_all()
-        template = self._by_pid[pid] = _Template(key, pid, near, settings_fd)
+        template = self._by_pid[pid] = _Template(key, pid, near, settings_fd, mark)
         self._loop.on_readable(near.fd, lambda: self._hear(template))
         return template
 
@@ -300,6 +302,9 @@ class TemplatePool:
         if not (template := self._by_pid.pop(pid, None)):
             return
         signal_group(pid, signal.SIGKILL)
+        if template.preload_mark:
+            with contextlib.suppress(OSError):
+                kill_marked(template.preload_mark)
         reason = read_memory_file(template.settings_fd).decode(errors="replace")
         os.close(template.settings_fd)
         self._loop.on_readable(template.socket.fd, None)
@@ -340,7 +345,7 @@ def _boot_here(moves: dict[int, int]) -> None:
     template_boot.boot()
 
 
-def _settings(claim: Claim) -> bytes:
+def _settings(claim: Claim, preload_mark: int) -> bytes:
     """What `template_boot` reads. Version 4 of `marshal` is one that every Python 3 since 3.4 knows."""
     environment, directory = claim.environment, b""
     with contextlib.suppress(OSError):
@@ -358,6 +363,7 @@ def _settings(claim: Claim) -> bytes:
         "other_site": _other_site(environment),
         "boot_command": _BOOT_COMMAND,
         "preload": environment.preload,
+        "preload_mark": preload_mark,
         "is_first_attempt": claim.attempts <= 2,
     }
     return marshal.dumps(settings, 4)

@@ -20,11 +20,14 @@ BUSY_CORES = 0.25
 
 def mark_of(pid: int) -> int | None:
     """It lasts until the process has been reaped. Another user's process has none that can be read."""
+    return limit if (limit := limit_of(pid)) >> 61 == 1 else None
+
+
+def limit_of(pid: int) -> int:
     try:
-        limit = prlimit(pid, RLIMIT_LOCKS)[0]
+        return prlimit(pid, RLIMIT_LOCKS)[0]
     except OSError:
-        return None
-    return limit if limit >> 61 == 1 else None
+        return 0
 
 
 def all_pids() -> list[int]:

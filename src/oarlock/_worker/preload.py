@@ -12,16 +12,18 @@ import ctypes
 import gc
 import importlib
 import os
+import signal
 import sys
 import threading
 import weakref
 from collections.abc import Iterator, Sequence
+from functools import partial
 from typing import Any
 
 from oarlock._protocol.spec import RANK_VARIABLES
 from oarlock._worker import preload_generators
 from oarlock._worker.preload_descriptors import Renewal, open_fds, plan_renewals
-from oarlock._worker.shutdown import flush_files, survey
+from oarlock._worker.shutdown import flush_files, remember_files, survey
 from oarlock.errors import Refused
 
 _OMP_PAUSE_HARD = 2
@@ -29,6 +31,8 @@ _THREAD_EXIT_S = 1.0
 
 _finalizers: list[weakref.finalize[Any, Any]] = []
 _renewals: list[Renewal] = []
+signal_handlers: dict[int, Any] = {}
+"""Those that the modules installed."""
 
 
 def preload(modules: Sequence[str]) -> list[int]:
@@ -36,12 +40,13 @@ def preload(modules: Sequence[str]) -> list[int]:
     fds_before, shared_before = open_fds(), _nameless_shared_memory()
     gc.freeze()  # From here on, the collector lists only what the modules made.
     survey.begin()
-    with preload_generators.noting_unseeded():
+    with preload_generators.noting_unseeded(), _leaving_to_workers():
         for name in modules:
             with _refusing_rank_variables(name):
                 importlib.import_module(name)
     _refuse_threads()
     _stop_openmp_threads()
+    remember_files()
     flush_files()
     survey.needs_teardown()  # A worker cannot list what it inherits.
     _finalizers.extend(each for each in gc.get_objects() if type(each) is weakref.finalize and each.atexit)
@@ -50,6 +55,25 @@ def preload(modules: Sequence[str]) -> list[int]:
         gc.collect()  # Or a worker could renew a descriptor that has been closed since.
     _renewals.extend(plan_renewals(opened := sorted(open_fds() - fds_before)))
     return opened
+
+
+@contextlib.contextmanager
+def _leaving_to_workers() -> Iterator[None]:
+    """The signal handlers and the directory that the modules choose are for workers, and not the template."""
+    before, directory = {each: signal.getsignal(each) for each in signal.valid_signals()}, _directory()
+    yield
+    for number, old in before.items():
+        if (new := signal.getsignal(number)) is not old and new is not None:
+            signal_handlers[number] = new
+            signal.signal(number, old or signal.SIG_DFL)
+    if (wakeup_fd := signal.set_wakeup_fd(-1)) >= 0:
+        _renewals.append(partial(signal.set_wakeup_fd, wakeup_fd))
+    if (chosen := _directory()) != directory:
+        _renewals.append(partial(os.chdir, chosen))
+
+
+def _directory() -> str:
+    return os.readlink("/proc/self/cwd")
 
 
 @contextlib.contextmanager
@@ -134,6 +158,8 @@ def separate() -> None:
         finalizer.atexit = False  # It may remove a temporary folder that other workers still need.
     for renew in _renewals:
         renew()
+    for number, handler in signal_handlers.items():
+        signal.signal(number, handler)
 
 
 def clean_up() -> None:

@@ -19,7 +19,7 @@ from typing import NoReturn, TypeAlias
 
 from oarlock.errors import Refused
 
-Renewal: TypeAlias = Callable[[], None]
+Renewal: TypeAlias = Callable[[], object]
 _EPOLL = "anon_inode:[eventpoll]"
 _HOLD_NOTHING = "anon_inode:[pidfd]", "anon_inode:[signalfd]"
 _EPOLL_EVENT = struct.Struct("=IQ" if platform.machine() == "x86_64" else "IQ")

@@ -91,10 +91,21 @@ def _acts_at_teardown(each: Any, harmless: Set[type]) -> bool:
         return True
 
 
+_preloads_files: weakref.WeakSet[Any] = weakref.WeakSet()
+
+
+def _open_files() -> list[Any]:
+    return [each for each in gc.get_objects() if issubclass(type(each), _BUFFERED_FILES)]
+
+
+def remember_files() -> None:
+    """For a template, whose objects a worker cannot list."""
+    _preloads_files.update(_open_files())
+
+
 def flush_files() -> None:
-    """Flushes C's streams, the standard ones, and every Python file that was opened since the fork."""
-    files: list[Any] = [sys.stdout, sys.stderr]
-    files += (each for each in gc.get_objects() if issubclass(type(each), _BUFFERED_FILES))
+    """Flushes C's streams, the standard ones, and every Python file that a preload or a command opened."""
+    files: list[Any] = [sys.stdout, sys.stderr, *_open_files(), *_preloads_files]
     files += sys.__stdout__, sys.__stderr__
     for each in files:
         with contextlib.suppress(Exception):
@@ -139,7 +150,7 @@ class _AfterExitHandlers:
         if survey.needs_teardown(_HOLD_NO_DATA | {*_BUFFERED_FILES}):
             # The relay's objects stay referenced from this stack, so none closes a reused descriptor.
             gc.unfreeze()
-            flush_files()  # Now those of preloaded modules too.
+            flush_files()
             _AfterCollection()
         else:
             flush_files()

@@ -1,0 +1,8 @@
+# A preload's generators lost the states that they were given
+
+- **Found by** an independent check of the operator's tools, run by a model.
+- **How it showed.** After `PCG64(42).jumped()`, `set_state` or unpickling at import, ranks that should have drawn alike diverged. After `RandomState().seed()`, all drew alike.
+- **Cause.** A generator counted as unseeded by how it was constructed. All of these construct with no seed, and then set the state.
+- **Fix.** `random.Random`'s `setstate` is watched. NumPy's classes cannot be patched, so the state itself is traced to a seed from the system: by PCG's increment or
+  Philox's key, and otherwise by searching that seed's first 67 million words.
+- **Test.** `test_a_generator_keeps_a_state_that_it_was_given_and_no_other` in tests/host/test_preload.py.
