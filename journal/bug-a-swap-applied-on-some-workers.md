@@ -8,13 +8,27 @@ worker, and every later step succeeded with a sum over two versions of the model
 **Cause.** A push is all or nothing only until its bytes are staged. Each worker unpickles them later, and skips the commands that use a value that it could not load. The steps used
 the model and not that value, so nothing made them fail.
 
-**Fix.** A worker that skips a command for this reason enters a barrier of that command's workers. If all of them skipped it, the barrier passes and the session lives. If one ran it,
+**Fix.** A worker that misses a command because it could not load something enters a barrier of all the workers that were sent that thing (`_worker/load_failures.py`). If none could load it, the barrier passes and the session lives. Otherwise
 the monitor sees a skipped collective and ends the generation, with the load's traceback. The worker that is behind runs nothing in between, so no sum can mix the two states. Workers whose load succeeded do nothing new.
-Arguments that are large enough to be pushed count as such a value too.
+
+| What was not loaded | Who must agree |
+|---|---|
+| A call's function or arguments, of any size | The call's ranks |
+| A value of `put` or `scatter` | The value's ranks, at its first use. If that is a command for fewer ranks, the controller first sends them all a `CHECK_LOAD`, unless it knows that all have loaded it. |
+| A change to a class | The ranks of the earlier commands that named the class, which the controller lists |
+
+The barrier makes no claim on a worker that has yet to reach it, so a rank in long work is not called stuck. The error is sent before the barrier, so it arrives in the meantime.
+
+**A first fix that fell short.** It covered only pushed values, among the ranks of the command that used them. An independent check of failure detection, run by a model, mixed weights with a small argument, with a class's attribute, and
+with one command for each rank. Its barrier was also an ordinary wait, so a value that nobody could load ended a session in which one rank was 7 s behind.
 
 **Fixes that were rejected.** Having `put` wait for the load, or a barrier in every `scatter`, deadlocks a program in which an earlier command waits for a later one. Loading when the bytes are staged runs imports and
-`__setstate__` out of order, and misses small values. Failing the other refs that the skipped command used misses state in globals.
+`__setstate__` out of order, and misses small values. Failing the other refs that the skipped command used misses state in globals. Letting the worker go on while the controller holds answers back leaves its files and
+its messages unguarded. Having it fail every command until the program has seen the error would fail good requests that were queued behind a bad one.
 
-**What is not covered.** A command that itself raises on some workers, or whose own small argument they cannot load, is reported as that command's failure. What it changed elsewhere stays changed.
+**What it costs.** A module that only some hosts have now ends the generation, where it was a `CommandError`. If nobody can load a command, and a rank's earlier command waits for a later one, that is a cycle of waits, which ends the generation.
+
+**What is not covered.** A command that itself raises on some workers is reported as that command's failure, and what it changed elsewhere stays changed. A swap that is a separate command and a separate value for each rank is such a case too: each
+value either loads on all of its ranks or on none, and nothing says that they belong together. Ending the session over any `on(0).call` with a missing module would be the only cure.
 
 **Tests.** tests/transfer/test_unloaded_values.py.

@@ -161,14 +161,14 @@ def _fail_on_rank_1():
 
 
 @pytest.mark.parametrize("change", ["WORD = value", "Layer.word = value"])
-def test_a_rank_that_cannot_take_a_subsets_change_says_so(session, change):
+def test_a_rank_that_cannot_take_a_subsets_change_says_so(change):
     script = run("WORD = ''\nclass Layer:\n def read(self): return WORD", value=Unpickled(_fail_on_rank_1))
-    session.send(script["Layer"])
-    exec(change, script)
-    session.on(0).send(script["Layer"])
-    with pytest.raises(oarlock.CommandError, match="not on this host") as raised:
-        session.sync()
-    assert raised.value.rank == 1
+    with pytest.raises(oarlock.CollectiveMismatch) as raised, oarlock.Session(2) as session:
+        session.send(script["Layer"])
+        exec(change, script)
+        session.on(0).send(script["Layer"])
+        session.call(int).gather()
+    assert raised.value.rank == 1 and "not on this host" in str(raised.value)
 
 
 def test_a_rank_need_not_load_a_class_until_it_is_given_an_object(session):

@@ -8,7 +8,6 @@ import pytest
 from safetensors.numpy import save
 
 import oarlock
-from tests.support.processes import until
 from tests.support.sessions import works
 from tests.transfer.test_right_weights import MIB, download, layers, write_sparsely
 from tests.transfer.test_unloaded_values import Model, Weights, serving
@@ -24,16 +23,6 @@ def test_any_missing_part_of_a_download_is_refused(tmp_path, gap, how):
     download(tmp_path / "model.safetensors", save(layers()), gap, how)
     with oarlock.Session(1) as session, pytest.raises(ValueError, match="hole"):
         session.load_checkpoint(tmp_path)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it fails on one worker, as if it had raised")
-def test_a_swap_with_a_small_argument_that_one_worker_cannot_load_mixes_nothing():
-    with oarlock.Session(3, on_error=lambda _: None) as session:
-        model = serving(session)
-        with pytest.raises(oarlock.CommandError):
-            session.call(Model.swap, model, Weights(100, 1, [1])).get()
-        total = session.call(Model.step, model).get()
-    assert total in (3, 300)
 
 
 @pytest.mark.xfail(strict=True, raises=oarlock.OutOfResources, reason="opening a stream cannot be undone")
@@ -54,28 +43,12 @@ def test_a_sparse_copy_of_a_vector_with_a_long_run_of_zeros_loads(tmp_path):
         assert np.array_equal(session.load_checkpoint(tmp_path).get()["vector"], vector)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="each command is judged among its own ranks only"
-)
-def test_a_swap_in_one_command_for_each_rank_mixes_nothing():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing ties the commands together")
+def test_a_swap_of_a_separate_value_for_each_rank_mixes_nothing():
     totals = []
     with contextlib.suppress(oarlock.OarlockError), oarlock.Session(3, on_error=lambda _: None) as session:
-        model, new = serving(session), session.put(Weights(100, 1 << 20, [1]))
+        model = serving(session)
         for rank in range(3):
-            session.on(rank).send(Model.swap, model, new)
+            session.on(rank).send(Model.swap, model, Weights(100, 1, [1]))
         totals.append(session.call(Model.step, model).get())
     assert set(totals) <= {3, 300}
-
-
-@pytest.mark.xfail(
-    strict=True, raises=oarlock.SessionEnded, reason="the others wait for it, as in a collective"
-)
-def test_a_value_that_nobody_can_load_ends_no_session_with_a_rank_in_long_work(gate):
-    with oarlock.Session(2, stall_timeout_s=1, on_error=lambda _: None) as session:
-        session.on(0).send(gate.wait)
-        used = session.call(len, session.put(Weights(100, 1, [0, 1])))
-        with contextlib.suppress(AssertionError):
-            until(lambda: session.ending, 20)
-        gate.open()
-        with pytest.raises(oarlock.CommandError):
-            used.get()

@@ -1,9 +1,14 @@
 """A value that only some workers can load never leaves a session serving from two versions of its state."""
 
+import contextlib
+from operator import methodcaller
+
 import numpy as np
 import pytest
 
 import oarlock
+from tests.codec.scripts import run
+from tests.support.processes import until
 from tests.support.sessions import open_session, works
 
 
@@ -39,12 +44,32 @@ def serving(session):
     return model
 
 
+@contextlib.contextmanager
+def ends_over_a_load(ranks, layout="auto"):
+    """The block must not get its answer."""
+    with (
+        contextlib.suppress(oarlock.CommandError),
+        open_session(3, layout, on_error=lambda _: None) as session,
+        pytest.raises(oarlock.CollectiveMismatch),
+    ):
+        yield session
+    assert isinstance(session.ending, oarlock.CollectiveMismatch) and session.ending.rank in ranks
+    assert "could not load" in str(session.ending) and "this host lacks the module" in str(session.ending)
+
+
+def forget_errors(session):
+    while True:
+        with contextlib.suppress(oarlock.CommandError):
+            return session.sync()
+
+
 PUSHES = {
     "small put": lambda session, ranks: session.put(Weights(100, 1, ranks)),
     "large put": lambda session, ranks: session.put(Weights(100, 1 << 20, ranks)),
     "kept put": lambda session, ranks: session.put(Weights(100, 1 << 14, ranks), keep=True),
     "small scatter": lambda session, ranks: session.scatter([Weights(100, 1, ranks)] * 3),
     "large scatter": lambda session, ranks: session.scatter([Weights(100, 1 << 18, ranks)] * 3),
+    "small argument": lambda session, ranks: Weights(100, 1, ranks),
     "large argument": lambda session, ranks: Weights(100, 1 << 20, ranks),
     "nested": lambda session, ranks: session.put(session.put(Weights(100, 1, ranks))),
 }
@@ -59,13 +84,10 @@ PUSHES = {
     ],
 )
 def test_no_step_succeeds_after_a_swap_that_some_workers_skipped(push, layout, swap, ranks):
-    with pytest.raises(oarlock.OarlockError), open_session(3, layout, on_error=lambda _: None) as session:
-        model, totals = serving(session), []
+    with ends_over_a_load(ranks, layout) as session:
+        model = serving(session)
         session.send(swap, model, PUSHES[push](session, ranks))
-        totals.append(session.call(Model.step, model).get())
-    assert not totals
-    assert isinstance(session.ending, oarlock.CollectiveMismatch) and session.ending.rank in ranks
-    assert "could not load" in str(session.ending) and "this host lacks the module" in str(session.ending)
+        session.call(Model.step, model).get()
 
 
 @pytest.mark.parametrize("push", PUSHES)
@@ -77,15 +99,101 @@ def test_a_swap_that_every_worker_skips_leaves_the_old_weights(push):
         assert session.call(Model.step, model).get() == 3
 
 
-def test_a_session_lives_unless_one_command_both_has_and_lacks_the_value():
+def test_a_value_that_some_workers_cannot_load_ends_nothing_until_it_is_used():
     with open_session(3, "auto", on_error=lambda _: None) as session:
-        model, new = serving(session), session.put(Weights(100, 1, [1, 2]))
+        model, _new = serving(session), session.put(Weights(100, 1, [1, 2]))
         with pytest.raises(oarlock.CommandError, match="lacks the module"):
             session.sync()
-        for ranks in ([1, 2], [1]):
-            with pytest.raises(oarlock.CommandError, match="lacks the module"):
-                session.on(ranks).call(Model.swap, model, new).get()
         assert session.call(Model.step, model).get() == 3
+        works(session)
+
+
+def swap_each(session, model, new, order, stream):
+    for rank in order:
+        (stream or session).on(rank).send(Model.swap, model, new)
+    return (stream or session).call(Model.step, model)
+
+
+@pytest.mark.parametrize("on_another_stream", [False, True])
+@pytest.mark.parametrize("order", [(0, 1, 2), (1, 0, 2)])
+@pytest.mark.parametrize("push", ["small put", "large scatter"])
+def test_a_swap_in_one_command_for_each_rank_mixes_nothing(push, order, on_another_stream):
+    with ends_over_a_load([1]) as session:
+        model, stream = serving(session), on_another_stream and session.stream()
+        swap_each(session, model, PUSHES[push](session, [1]), order, stream).get()
+
+
+def test_a_swap_for_each_rank_mixes_nothing_after_the_program_has_had_the_error():
+    with ends_over_a_load([1]) as session:
+        model, new = serving(session), session.put(Weights(100, 1, [1]))
+        with pytest.raises(oarlock.CommandError):
+            session.sync()
+        swap_each(session, model, new, range(3), None).get()
+
+
+def test_a_rank_that_skipped_its_swap_runs_nothing_while_the_values_stream_is_behind(gate):
+    with ends_over_a_load([1]) as session:
+        model, stream, new = serving(session), session.stream(), session.put(Weights(100, 1, [1]))
+        session.on(1).send(gate.wait)
+        until(lambda: gate.reached)
+        total = swap_each(session, model, new, range(3), stream)
+        with pytest.raises(TimeoutError):
+            total.get(timeout_s=1)
+        gate.open()
+        total.get()
+
+
+@pytest.mark.parametrize("on_another_stream", [False, True])
+def test_a_swap_for_each_rank_of_a_value_that_nobody_can_load_leaves_the_old_weights(on_another_stream):
+    with open_session(3, "auto", on_error=lambda _: None) as session:
+        model, stream = serving(session), on_another_stream and session.stream()
+        new = session.put(Weights(100, 1, [0, 1, 2]))
+        assert swap_each(session, model, new, range(3), stream).get() == 3
+        with pytest.raises(oarlock.CommandError, match="lacks the module"):
+            session.sync()
+
+
+LAYER = """
+class Layer:
+    weights = [1]
+    def step(self): return int(self.weights[0])
+"""
+ROUTES = ["send(Layer)", "on(0).send(Layer)", "on(1).send(Layer)", "scatter([Layer()] * 3)"]
+
+
+@pytest.mark.parametrize("route", ROUTES)
+def test_a_swap_of_a_classs_attribute_mixes_nothing(route):
+    with ends_over_a_load([1]) as session:
+        script = run(LAYER, s=session, new=Weights(100, 1, [1]))
+        layer = session.call(script["Layer"])
+        exec(f"Layer.weights = new\ns.{route}", script)
+        session.call(methodcaller("step"), layer).gather()
+
+
+@pytest.mark.parametrize("users", [[0], [0, 2], [0, 1, 2]])
+@pytest.mark.parametrize("route", ["on(0).send(Layer)", "on(0).scatter([Layer()])"])
+def test_a_classs_change_that_none_of_its_users_can_load_leaves_the_old_class(route, users):
+    with open_session(3, "auto", on_error=lambda _: None) as session:
+        script = run(LAYER, s=session, new=Weights(100, 1, users))
+        layer = session.on(users).call(script["Layer"])
+        exec(f"Layer.weights = new\ns.{route}\ns.{route}", script)
+        assert session.on(users).call(methodcaller("step"), layer).gather() == [1] * len(users)
+        with pytest.raises(oarlock.CommandError, match="lacks the module"):
+            session.sync()
+        works(session)
+        forget_errors(session)
+
+
+@pytest.mark.parametrize("layout", ["auto", "hosts"])
+def test_a_value_that_nobody_can_load_ends_no_session_with_a_rank_in_long_work(gate, layout):
+    with open_session(3, layout, stall_timeout_s=2, on_error=lambda _: None) as session:
+        session.on(0).send(gate.wait)
+        used = session.call(len, Weights(100, 1, [0, 1, 2]))
+        with pytest.raises(oarlock.CommandError, match="lacks the module"):
+            used.get(timeout_s=60)
+        with pytest.raises(AssertionError):
+            until(lambda: session.ending, 5)
+        gate.open()
         works(session)
 
 

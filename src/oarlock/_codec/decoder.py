@@ -119,6 +119,8 @@ class Decoder:
         self._resolve, self._on_progress, self._before_call = resolve, on_progress, before_call
         self.on_call: Callable[[Any], object] | None = None
         """Gets each function just before it runs."""
+        self.stale_users: list[int] | None = None
+        """If `define` has raised over a change to classes, the ranks that were using those."""
         self._definitions, self._classes = _Definitions(), _Classes()
         self._seeds = seeds(self._definitions, self._classes.__getitem__, resolve)
         transactions.add_stream(self)
@@ -134,6 +136,7 @@ class Decoder:
         return stream
 
     def define(self, block: Any) -> None:
+        self.stale_users = None
         definitions, exports, first_values, variables, dropped = load(block)
         for number in dropped:
             for table in (self._definitions, self._definitions.blocks):
@@ -141,7 +144,8 @@ class Decoder:
         self._definitions.blocks.update(definitions)
         if exports:
             self._update(exports, first_values)
-        for uids, values in variables:
+        for uids, values, users in variables:
+            self.stale_users = users
             self._bind(uids, values)
 
     def drop_class(self, uid: bytes) -> None:

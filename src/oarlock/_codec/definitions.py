@@ -91,6 +91,8 @@ class SentClass:
         self.constants = {id(one): one for each in family for one in each.constants}
         self.is_used = self.is_confirmed = False
         """Confirmed: workers that cannot load it have been asked to say so."""
+        self.named_to: frozenset[int] | None = None
+        """The ranks of the latest command that named it."""
         self.is_ordinary = is_ordinary(self.cls)
         """Whether its instances are left to pickle itself."""
         own = [each.cls for each in family]
@@ -224,7 +226,7 @@ class Definitions:
         definitions: dict[int, bytes] | None = None,
         exports: Sequence[Export] = (),
         first_values: Sequence[bytes] = (),
-        variables: Sequence[tuple[dict[bytes, bool], bytes]] = (),
+        variables: Sequence[tuple[dict[bytes, bool], bytes, list[int]]] = (),
         handles: Sequence[Any] = (),
     ) -> None:
         """`handles` are those that the workers will resolve as they read it."""

@@ -12,6 +12,7 @@ import enum
 import functools
 import marshal
 import pickle
+import weakref
 from abc import get_cache_token
 from collections.abc import Callable, Sequence
 from types import FunctionType, ModuleType
@@ -35,6 +36,8 @@ from oarlock._native import MARSHAL_VERSION, is_plain, is_unchanged, marshal_pos
 
 Encoded = tuple[int, bytes | list[Any] | Serialized, Sequence[Any], object]
 """A form, a payload, the refs in it, and an object to keep alive until the command has been issued."""
+ClassUsers = weakref.WeakKeyDictionary[classes.ClassRecord, set[int]]
+"""For each class, the ranks of the commands that have named it."""
 
 
 class NotQuick(Exception):
@@ -269,12 +272,18 @@ class Encoder:
 
     That command must wait for the payload's `handles`, of which some workers may hold nothing.
     `drop_class` has them call `Decoder.drop_class` soon. It must not block, since the collector calls it.
+    `users` is shared by the encoders of all the streams to those `size` workers.
     """
 
     def __init__(
-        self, define: Callable[[Serialized], None], drop_class: Callable[[bytes], None], inline_bytes: int
+        self,
+        define: Callable[[Serialized], None],
+        drop_class: Callable[[bytes], None],
+        inline_bytes: int,
+        size: int,
+        users: ClassUsers,
     ) -> None:
-        self._sent = Definitions(define, drop_class)
+        self._sent, self._size, self._users = Definitions(define, drop_class), size, users
         tables = known_names, self._sent.bare, BY_VALUE_MODULES
         self.positional = functools.partial(marshal_positional, *tables, inline_bytes - _HEAD_BYTES)
         """Takes the rest of the arguments of `marshal_positional`."""
@@ -286,11 +295,11 @@ class Encoder:
         fn: Any,
         args: tuple[Any, ...],
         kwargs: dict[str, Any],
-        everyone: bool,
+        ranks: frozenset[int],
         limit_bytes: int,
         is_quick: bool = False,
     ) -> Encoded:
-        """A payload that is not `Serialized` is at most `limit_bytes`. `everyone` is false for a subset.
+        """A payload that is not `Serialized` is at most `limit_bytes`.
 
         With `is_quick`, it may raise `NotQuick`.
         """
@@ -312,9 +321,11 @@ class Encoder:
             pickler = (_QuickCallPickler if is_quick else _CallPickler)(self._sent)
         try:
             pickler.pickle((fn, args, kwargs))
-            if pickler.classes and not everyone:
-                also = pickler.shared and shared_globals(pickler.functions, pickler.shared)
-                self._send_variables(pickler.classes, also)
+            if pickler.classes:
+                if len(ranks) < self._size:
+                    also = pickler.shared and shared_globals(pickler.functions, pickler.shared)
+                    self._send_variables(pickler.classes, also)
+                self._note_users(pickler.classes, ranks)
             text = pickler.text
             if not pickler.buffers and len(text) == 1 and len(whole := _PREFIX + text[0]) <= limit_bytes:
                 return PICKLE, whole, pickler.handles, pickler.pins
@@ -354,17 +365,25 @@ class Encoder:
             return None
         return form, with_tail(head, tail) if tail else head, refs, pin
 
-    def serialize(self, value: Any, canonical: bool = False) -> Serialized:
-        """A value for `load` on some of the workers, in a command that is issued after this returns."""
+    def serialize(self, value: Any, ranks: frozenset[int], canonical: bool = False) -> Serialized:
+        """A value for `load` on `ranks`, in a command that is issued after this returns."""
         pickler = _CanonicalSharePickler() if canonical else _SharePickler()
         serialized = Serialized.of(pickler.write(bundled(value)), pickler.handles, canonical)
         if pickler.classes:
             named = _CallPickler(self._sent)
             named.pickle(pickler.classes)
             self._send_variables(named.classes)
+            self._note_users(named.classes, ranks)
             serialized.handles = pickler.handles + named.handles
             serialized.pins = named.pins
         return serialized
+
+    def _note_users(self, named: list[SentClass], ranks: frozenset[int]) -> None:
+        for sent in named:
+            if sent.named_to is not ranks:
+                for each in sent.family:
+                    self._users.setdefault(each.record, set()).update(ranks)
+                sent.named_to = ranks
 
     def _send_variables(self, named: list[SentClass], also: methods.Values | None = None) -> None:
         """Gives all workers the variables that a command captures for only some: its classes', and `also`.
@@ -376,6 +395,10 @@ class Encoder:
             pickler = _CallPickler(self._sent)
             pickler.pickle(([sent.cls for sent in due], also and Call(methods.bind, None, also)))
             uids = {sent.uid: has_variables[sent.uid] for sent in due}
-            self._sent.send(variables=[(uids, Block(pickler.written()).whole())], handles=pickler.handles)
+            users = set[int]().union(
+                *(self._users.get(one.record, ()) for sent in due for one in sent.family)
+            )
+            variables = uids, Block(pickler.written()).whole(), list(users)
+            self._sent.send(variables=[variables], handles=pickler.handles)
         for sent in due:
             sent.is_confirmed = True

@@ -78,12 +78,12 @@ class MismatchFinder:
 
     def _unloaded(self, member: StreamHistory, command: int) -> Cause:
         text = (
-            f"skipped {command_text(member, command)}, which other workers ran, so their states may differ. "
-            "To keep the session, `put` or `scatter` the value, and `sync` before using it. "
-            "This worker could not load the value"
+            f"could not load what {command_text(member, command)} needed, though other workers could, so "
+            "their states may differ. To keep the session, `put` or `scatter` a value, and `sync` before "
+            "using it"
         )
         if failure := member.failures.get(command):
-            text += f":\n{failure.traceback}"
+            text += f". It raised:\n{failure.traceback}"
         return blame(self._spec, CollectiveMismatch, member.rank, command, text)
 
     def _differed(self, member: StreamHistory, waits: dict[int, Wait], now: float) -> Cause | None:

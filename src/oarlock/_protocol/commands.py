@@ -18,6 +18,8 @@ from oarlock._protocol.spec import Spec
 # Commands. The frame's number is the command's. SUBSET and BUSY wrap another command.
 # CONFIGURE carries `LevelChanges`, or a `Place` with the session's count of streams as its detail.
 SEND, CALL, DEFINE, SCATTER, FETCH, FREE, DISCARD, SYNC, AFTER, SUBSET, BUSY, CONFIGURE = range(1, 13)
+CHECK_LOAD = 13
+"""Names a value that some of its workers are about to use. Those that could not load it must all be alike."""
 BATCH = 15
 """To a relay: an empty frame which says that the next `number` bytes are commands of the stream `detail`."""
 # Replies. The detail is the worker's rank. The number is a fetch's id, or for the last three, a key.
@@ -105,8 +107,6 @@ class Raised(Struct):
     type_name: str
     exception: bytes
     """Serialized, or empty if it cannot travel."""
-    is_load: bool = False
-    """Whether it came from loading the value of a `put` or a `scatter`, or arguments that were pushed."""
 
 
 LAUNCH, RAISED = decoder_for(Launch), decoder_for(Raised)
@@ -116,8 +116,8 @@ FROM_RELAY = decoder_for(Launched | Ack | Ended)
 class InputFailed(Exception):
     """A command used the result of one that failed."""
 
-    def __init__(self, raised: Raised) -> None:
-        self.raised = raised
+    def __init__(self, key: int, raised: Raised) -> None:
+        self.key, self.raised = key, raised
 
 
 held: dict[int, Any] = {}
@@ -129,7 +129,7 @@ failed: dict[int, Raised] = {}
 def resolve(key: int) -> Any:
     """What a `Ref` turns into on a worker."""
     if key in failed:
-        raise InputFailed(failed[key])
+        raise InputFailed(key, failed[key])
     return held[key]
 
 

@@ -75,6 +75,11 @@ class Wait(Struct, frozen=True, array_like=True):
     aside: bool = False
     """It is a send or a receive, on a thread that the running command does not wait for."""
 
+    @property
+    def is_demanding(self) -> bool:
+        """Whether each of `peers` owes it progress. No program asks for the wait after a failed load."""
+        return not self.any_of and not self.what.endswith(UNLOADED_LABEL)
+
 
 class StreamReport(Struct, array_like=True):
     """One stream of one worker."""

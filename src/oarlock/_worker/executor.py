@@ -9,12 +9,11 @@ import marshal
 import threading
 import traceback
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from types import CoroutineType
 from typing import Any
 
 from oarlock._codec.decoder import POSITIONAL, Decoder
-from oarlock._collectives.context import current
 from oarlock._collectives.reach import could_have_exchanged
 from oarlock._health.failed_commands import FailedCommand
 from oarlock._health.status_table import ENTERED_IN
@@ -29,6 +28,7 @@ from oarlock._protocol.commands import (
     PUT,
     SEND,
     STAGED,
+    InputFailed,
     Raised,
     failed,
     held,
@@ -37,11 +37,12 @@ from oarlock._protocol.commands import (
     split_key,
 )
 from oarlock._protocol.environment import Place
-from oarlock._protocol.health import UNLOADED_LABEL, Failure
+from oarlock._protocol.health import Failure
 from oarlock._protocol.timing import now_ns
-from oarlock._worker import places
+from oarlock._worker import load_failures, places
 from oarlock._worker.command_source import ChannelSource
 from oarlock._worker.exceptions import describe
+from oarlock._worker.load_failures import Unloaded, unloaded
 from oarlock._worker.receiver import Receiver
 from oarlock._worker.replies import Replier
 from oarlock.errors import Cause, SessionEnded
@@ -67,8 +68,6 @@ class Executor:
         self._eager_until, self._mask_bytes = 0, (health.size + 7) // 8
         self._shares_cores, self._last_collective_in = health.table.node.count > health.table.node.cores, 0
         self._event_loop: Any = None
-        self._loading_in = 0
-        """A command whose pushed arguments have not been loaded yet."""
         self._called_in = 0
         """The latest command whose function was called."""
         self._span: tuple[str, int] | None = None
@@ -86,6 +85,7 @@ class Executor:
             commands.AFTER: self._after,
             commands.SUBSET: self._subset,
             commands.BUSY: self._busy,
+            commands.CHECK_LOAD: self._check_load,
         }
 
     def run(self) -> None:
@@ -138,13 +138,12 @@ class Executor:
         return result
 
     def _evaluate(self, detail: int, payload: Any) -> Any:
-        if is_pushed := bool(detail & STAGED):
+        if detail & STAGED:
             detail, payload = detail ^ STAGED, self._take_staged(marshal.loads(payload))
-            self._loading_in = self._health.command
         health = self._health
         try:
-            if is_pushed or health.spans is not None:
-                self._decoder.on_call = self._begin_call
+            if health.spans is not None:
+                self._decoder.on_call = self._begin_span
             result = self._decoder.call(detail, payload)
             return self._complete(result) if type(result) is CoroutineType or health.pending else result
         finally:
@@ -157,10 +156,8 @@ class Executor:
         self._health.check()
         self._called_in = self._health.command
 
-    def _begin_call(self, function: Any) -> None:
-        self._loading_in = 0
-        if self._health.spans is not None:
-            self._span = str(getattr(function, "__qualname__", type(function).__name__)), now_ns()
+    def _begin_span(self, function: Any) -> None:
+        self._span = str(getattr(function, "__qualname__", type(function).__name__)), now_ns()
 
     def _end_span(self, name: str, started_ns: int) -> None:
         self._span = None
@@ -182,7 +179,7 @@ class Executor:
         try:
             held[key] = result = self._evaluate(detail & ~(PREFETCH | PUT), payload)
         except BaseException as error:
-            failed[key] = self._report(number, error, is_load=bool(detail & PUT))
+            failed[key] = (self._report_value if detail & PUT else self._report_call)(number, error)
             return
         if detail & PREFETCH:
             self._eager_until = number + _EAGER_COMMANDS
@@ -195,13 +192,21 @@ class Executor:
             block = inline.get(self._health.rank) or self._take_staged(transfer)
             held[self._first_key + number] = self._decoder.load(block)
         except BaseException as error:
-            failed[self._first_key + number] = self._report(number, error, is_load=True)
+            failed[self._first_key + number] = self._report_value(number, error)
 
     def _define(self, detail: int, number: int, payload: Payload) -> None:
         try:
             self._decoder.define(self._take_staged(marshal.loads(payload)) if detail & STAGED else payload)
         except BaseException as error:
-            self._report_unnamed(number, error)
+            self._report(number, error)
+            self._replier.release(self._first_key + number)
+            users = self._decoder.stale_users
+            load_failures.agree(self._targets() if users is None else {*users, self._health.rank})
+
+    def _check_load(self, detail: int, number: int, payload: Payload) -> None:
+        if value := unloaded.get(key := marshal.loads(payload)):
+            self._tell_monitor(number, failed[key])
+            load_failures.agree_on(value)
 
     def _free(self, detail: int, number: int, payload: Payload) -> None:
         for key in marshal.loads(payload):
@@ -217,6 +222,7 @@ class Executor:
             held.pop(key, None)
             if key in failed:
                 del failed[key]
+                unloaded.pop(key, None)
                 self._replier.release(key)
 
     def _fetch(self, detail: int, number: int, payload: Payload) -> None:
@@ -276,29 +282,43 @@ class Executor:
         if isinstance(error, SessionEnded) and error.generation == health.spec.generation:
             # The store's client can hear of the end before the relay does. That is no error of the command.
             health.end(Cause.behind(error))
-        if isinstance(error, commands.InputFailed):
+        if isinstance(error, InputFailed):
             return error.raised
         return describe(error, health.rank, self._first_key + number)
 
-    def _report(self, number: int, error: BaseException, is_load: bool = False) -> Raised:
-        health, raised = self._health, self._describe(number, error)
-        is_skipped = isinstance(error, commands.InputFailed)
-        raised.is_load |= (is_load or number == self._loading_in) and not is_skipped
-        root, is_exhaustion = split_key(raised.root)[1], bool(exhaustion(error))
-        if not is_load and (number != self._called_in or could_have_exchanged(error)):
-            health.failed.append(FailedCommand(number, raised.root))
+    def _targets(self) -> Collection[int]:
+        return self._health.targets or range(self._health.size)
+
+    def _tell_monitor(self, number: int, raised: Raised, is_exhaustion: bool = False) -> None:
+        health, root = self._health, split_key(raised.root)[1]
         health.tell(Failure(health.rank, number, root, raised.traceback, health.stream, is_exhaustion))
-        if raised.is_load and not is_load:
-            # Where the value did load, the command may have changed a worker's state, as a swap does.
-            # This worker must then go no further, and the monitor sees that the barrier cannot be passed.
-            current().group(health.targets or range(health.size), UNLOADED_LABEL).barrier()
+
+    def _report(self, number: int, error: BaseException, is_value: bool = False) -> Raised:
+        health, raised = self._health, self._describe(number, error)
+        if not is_value and (number != self._called_in or could_have_exchanged(error)):
+            health.failed.append(FailedCommand(number, raised.root))
+        self._tell_monitor(number, raised, bool(exhaustion(error)))
         self._replier.failure(commands.FAILURE, self._first_key + number, raised)
         if health.pending:
             health.pending()
         return raised
 
+    def _report_value(self, number: int, error: BaseException) -> Raised:
+        if not isinstance(error, InputFailed) or error.key in unloaded:
+            unloaded[self._first_key + number] = Unloaded(self._targets())
+        return self._report(number, error, is_value=True)
+
+    def _report_call(self, number: int, error: BaseException) -> Raised:
+        raised = self._report(number, error)
+        if number != self._called_in:
+            if not isinstance(error, InputFailed):
+                load_failures.agree(self._targets())
+            elif error.key in unloaded:
+                load_failures.agree_after_skip(self._health, error.key, self._targets())
+        return raised
+
     def _report_unnamed(self, number: int, error: BaseException) -> None:
-        self._report(number, error)
+        self._report_call(number, error)
         self._replier.release(self._first_key + number)
 
 

@@ -14,7 +14,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
 from typing import Any
 
-from oarlock._codec.encoder import Encoder, NotQuick
+from oarlock._codec.encoder import ClassUsers, Encoder, NotQuick
 from oarlock._codec.values import Serialized
 from oarlock._collectives.links import is_far
 from oarlock._controller.commands.async_bridge import AsyncBridge
@@ -52,6 +52,7 @@ class Streams:
         self.exclusive, self.busy = Exclusive(self.fetches.callbacks.settle_while_blocked), Busy()
         self.queues: list[CommandQueue] = []
         self.open_transfers: set[int] = set()
+        self.class_users = ClassUsers()
         self._opening = interruptible(threading.RLock())
         generation.health.issued = lambda: [queue.sequencer.number for queue in self.queues]
         try:
@@ -94,9 +95,9 @@ class CommandQueue:
         self.plain_ref = partial(Ref, self)
         """Takes the number and the ranks of a command that used no refs."""
         self.bridge: AsyncBridge = AsyncBridge(streams.exclusive)
-        self.encoder = Encoder(self._define, self.sequencer.freed.append, INLINE_BYTES)
+        spec, drop_class = streams.generation.spec, self.sequencer.freed.append
+        self.encoder = Encoder(self._define, drop_class, INLINE_BYTES, spec.size, streams.class_users)
         self.positional = partial(self.encoder.positional, Ref)
-        spec = streams.generation.spec
         is_near = not any(is_far(spec, node.first) for node in spec.nodes)
         self._inline_bytes = INLINE_BYTES
         if is_near and spec.transport == "auto":
@@ -116,7 +117,7 @@ class CommandQueue:
         try:  # Not `naming_limits`, which would cost every command a microsecond.
             # The code that the payload names stays defined for as long as `_pins` lives.
             form, payload, refs, _pins = self.encoder.encode(
-                fn, args, kwargs, not ranks.mask, self._room(ranks), not may_block.get()
+                fn, args, kwargs, ranks.members, self._room(ranks), not may_block.get()
             )
             remote = self.admit(refs, ranks) if refs else None
             if isinstance(payload, Serialized):
@@ -225,11 +226,26 @@ class CommandQueue:
                 if ref.queue is not self:
                     self._order_after(ref, ranks)
                 if len(ref.holders.order) > len(ranks.order):
+                    self._check_load(ref)
                     remote.append(ref)
                     continue
             if ref.inputs:
                 remote.append(ref)
         return remote
+
+    def _check_load(self, ref: Ref) -> None:
+        """A command for some of a value's ranks does not show whether the others could load it."""
+        if ref.is_unchecked_load:
+            if self._may_have_failed(ref):
+                sequencer = ref.queue.sequencer
+                sequencer.issue(commands.CHECK_LOAD, 0, marshal.dumps(ref.key), sequencer.everyone)
+            ref.is_unchecked_load = False
+
+    def _may_have_failed(self, ref: Ref) -> bool:
+        """`done` is read before the failures, which are written first."""
+        return (
+            ref.holders.lowest(self._results.done) < ref.command or ref.key in self._results.failures.by_key
+        )
 
     def _check_owner(self, ref: Ref) -> None:
         if ref.queue.fetches is not self.fetches:
@@ -257,9 +273,7 @@ class CommandQueue:
         involved = ranks.members
         for ref in remote:
             ref.forget_confirmed_inputs()
-            # `done` is read before the failures, which are written first.
-            is_open = ref.holders.lowest(results.done) < ref.command or ref.key in results.failures.by_key
-            if is_open:
+            if is_open := self._may_have_failed(ref):
                 needs.append((ref.command, ref.holders))
             if earlier := ref.inputs:
                 inputs[earlier] = None

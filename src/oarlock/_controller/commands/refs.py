@@ -21,7 +21,17 @@ from oarlock._protocol.commands import PREFETCH_BYTES, resolve
 class Ref(Handle):
     """One command's result on each worker that ran it. The values are freed when the ref is dropped."""
 
-    __slots__ = ("__weakref__", "_release", "command", "holders", "inputs", "involved", "key", "queue")
+    __slots__ = (
+        "__weakref__",
+        "_release",
+        "command",
+        "holders",
+        "inputs",
+        "involved",
+        "is_unchecked_load",
+        "key",
+        "queue",
+    )
     resolve = staticmethod(resolve)  # type: ignore[assignment]
 
     def __init__(self, queue: RefOwner, command: int, holders: Ranks) -> None:
@@ -32,6 +42,8 @@ class Ref(Handle):
         """Succeeds once the commands that fed this one have, on the ranks that do not hold this."""
         self.involved = holders
         """The holders, and those other ranks."""
+        self.is_unchecked_load = False
+        """Whether it names a value from the controller, which no command for fewer ranks has used yet."""
 
     # Native, because Ctrl-C can land in a Python function, and would be lost along with the release.
     __del__ = native_method("_release")

@@ -26,6 +26,7 @@ def put(queue: CommandQueue, ranks: Ranks, value: Any, keep: bool) -> Ref:
     if keep:
         return place(queue, ranks, [(lambda: value, ranks.order)], keep)
     ref: Ref = queue.command(commands.CALL, ranks, commands.identity, (bundled(value),), {}, commands.PUT)
+    ref.is_unchecked_load = True
     return ref
 
 
@@ -53,7 +54,7 @@ def place(
     room_bytes = 0 if progress else INLINE_BYTES
     with queue.transfer() as transfer:
         for take, owners in shares:
-            serialized = _serialize(queue, take(), keep)
+            serialized = _serialize(queue, take(), owners, keep)
             pins.append(serialized.pins)
             if serialized.handles:
                 queue.admit(serialized.handles, queue.sets.of(owners))
@@ -77,12 +78,18 @@ def place(
         number = queue.sequencer.issue(commands.SCATTER, 0, marshal.dumps((transfer, inline)), ranks)
     if staged_bytes:
         queue.note_staged(number, staged_bytes)
-    return queue.ref(number, ranks, used)
+    ref = queue.ref(number, ranks, used)
+    ref.is_unchecked_load = True
+    return ref
 
 
-def _serialize(queue: CommandQueue, value: Any, canonical: bool) -> Serialized:
+def _serialize(queue: CommandQueue, value: Any, owners: list[int], canonical: bool) -> Serialized:
     """A checkpoint's shares come ready-made."""
-    return value if isinstance(value, Serialized) else queue.encoder.serialize(value, canonical)
+    return (
+        value
+        if isinstance(value, Serialized)
+        else queue.encoder.serialize(value, frozenset(owners), canonical)
+    )
 
 
 def _one_each(order: list[int], values: Iterable[Any]) -> Iterator[Share]:
