@@ -9,3 +9,7 @@
 **Fix.** A standby shares the serving hosts whenever the others have no room, unless a retiring session is about to free some.
 
 **Test.** `tests/fleet/test_supervisor_hosts.py`: `test_a_standby_shares_the_serving_host_when_the_other_is_of_no_use`.
+
+**What that broke.** A later check undid the drain, and the standby stayed on the serving host, where one fault takes both. The supervisor
+now keeps asking the other hosts for room, within its back-off and without reporting a refusal, and drops the sharing standby once a better
+one is set up. The test is `test_a_standby_returns_to_its_own_host_after_a_drain_is_undone`.

@@ -7,11 +7,21 @@ though `retire_timeout_s` was 60.
 
 **Cause.** An old session that had been idle for 1 s was taken to be unused.
 
-**Fix.** It stays for `retire_timeout_s`. On a fleet, the next standby is set up meanwhile if there is room. The idle second
-remains only where a caller is waiting for its slots.
+**First fix.** It stayed for `retire_timeout_s`, and the idle second remained only where its slots were needed. A later check found what
+that cost: every drain took a minute, a local supervisor had no standby meanwhile, and a drain that needed a restart still cut requests.
 
-**Test.** `tests/fleet/test_supervisor_waits.py`: `test_a_request_may_pause_after_a_switch`.
+**Fix.** `set_up` gets a second object for the session, which the runtime refers to only weakly, and which every stream, target and `Ref`
+keeps alive. When that has gone, nobody can issue a command, and the session is closed. If it had gone before the switch, the program
+reaches its workers in another way, and the session stays. A local standby is set up once the old session has gone or is seen to stay.
 
-**Other attempts and costs.** Counting live `Ref`s, or the threads that last called `current()`, was not built: both miss
-requests. A drain now takes `retire_timeout_s`. A drain that must restart the session still cuts such a request, since waiting
-would stop every other for a minute.
+Where callers wait for the slots, references are not enough: a loop still holds the last request's session while it asks for the next. So
+each `current()` also leaves a loan in its thread's or task's context. The session is closed once it is unreferenced, or no loan is left.
+
+**Test.** `tests/fleet/test_retirement.py`, and `test_a_request_may_pause_after_a_switch` in `tests/fleet/test_supervisor_waits.py`.
+
+**Other attempts and costs.** Counting live `Ref`s alone, or threads alone, was not built: both miss requests. Loans still miss one that
+was handed to another thread. Its reference cannot be told from the loop's stale one, and honouring both would stop every caller for a
+minute, so that case keeps an expected failure. A program that keeps a reference and has a thread that lately asked and is now idle makes
+callers wait during a restart, for up to `retire_timeout_s`. Each `Ref` has one more field.
+
+A drain after `replace()` does not hurry the retiring session. That is right: the new one serves meanwhile, so nobody waits.

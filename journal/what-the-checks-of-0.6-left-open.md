@@ -14,10 +14,6 @@
 | A thread's messages to rank 2 hid a hang from rank 1. | Yes | Other threads' movement is dated for the stream, and not for each peer. |
 | A wait for a pool's last send was called stuck. | No | Jobs that are queued ahead of the awaited one do not count. |
 | A script's cycle through a future was missed. | Yes | A thread in a future's wait counts as working. |
-| A standby stayed on the serving host after a drain was undone. | No | Placement now shares a host after any refusal, and nothing moves a standby back. |
-| A local supervisor had no standby after a switch. | No | None is built beside a retiring local session, which now stays for all of its time. |
-| `replace()` timed out behind a standby's set-up. | No | It waits for that set-up under its one deadline, and then discards it. |
-| An ending during a slow set-up was not reported. | No | An abandoned attempt's error is dropped. |
 
 The new ones are errors or delays. The fixes that caused them stay, because each of those removed a wrong answer, a hidden hang or an outage.
 

@@ -40,7 +40,7 @@ def served_weights(supervisor):
 
 
 def await_standby(supervisor):
-    return until(lambda: list(supervisor._roster.standbys), 30)[0].session
+    return until(lambda: list(supervisor._roster.standbys), 30)[0].session._streams.fetches.borrowed()
 
 
 @contextlib.contextmanager

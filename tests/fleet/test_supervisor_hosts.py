@@ -42,7 +42,7 @@ def drain(host):
 
 
 def moved_off(supervisor, host):
-    until(lambda: leased([host]) == [0], 30, "the host to empty")
+    until(lambda: supervisor.current() and leased([host]) == [0], 30, "the host to empty")
     check_serves(session := supervisor.current())
     return hosts_of(session)
 
@@ -268,3 +268,20 @@ def test_a_local_agent_that_dies_as_it_loads_is_a_lost_host(tmp_path, monkeypatc
     with pytest.raises(oarlock.HostLost, match="local agent"):
         oarlock.Session(1)
     assert {each.pid for each in descendants()} <= before
+
+
+def test_a_standby_returns_to_its_own_host_after_a_drain_is_undone():
+    sessions = SetUps()
+    with (
+        oarlock.local_fleet(2, 2) as fleet,
+        oarlock.Supervisor(sessions, 1, hosts=fleet.hosts, standby=1, on_failure=id) as supervisor,
+    ):
+        supervisor.current()
+        until(lambda: len(sessions) == 2, 60)
+        cli("drain", other := hosts_of(sessions[1])[0])
+        until(lambda: len(sessions) == 3, 60)
+        cli("drain", other, "--undo")
+        until(lambda: any(hosts_of(each) == [other] and not each.ending for each in sessions[2:]), 10)
+        until(lambda: sessions[2].ending, 30, "the standby that shared a host to be closed")
+        until(lambda: leased(fleet.hosts) == [1, 1], 30)
+        assert len(sessions) == 4

@@ -1,19 +1,22 @@
 """Neither a `set_up` that hangs nor a signal handler holds a supervisor up, and no request is cut short."""
 
 import asyncio
+import contextlib
 import itertools
 import os
 import signal
 import sys
 import threading
 import time
+from functools import partial
 
 import pytest
 
 import oarlock
+from oarlock._controller.supervision import scheduler
 from tests.support import sessions as rig
 from tests.support.fleet import check_serves, cli, hosts_of, leased
-from tests.support.processes import until
+from tests.support.processes import Process, until
 
 
 class Hanging:
@@ -212,3 +215,79 @@ def test_a_forked_child_neither_closes_nor_waits_for_its_parents_supervisor():
     """
     with rig.python(source) as program:
         assert program.output(60) == "True\nTrue 1\n"
+
+
+@pytest.mark.long
+def test_a_replacement_is_not_charged_with_the_old_standbys_set_up():
+    begun = []
+
+    def set_up(session):
+        begun.append(session)
+        time.sleep(7)
+
+    with oarlock.Supervisor(set_up, 1, standby=1, patience_s=12) as supervisor:
+        supervisor.current()
+        until(lambda: len(begun) == 2, 60)
+        supervisor.replace()
+        assert len(begun) >= 3
+
+
+@pytest.mark.long
+def test_the_ending_of_a_set_up_that_seemed_hung_is_reported():
+    sessions, failures, has_returned = [], [], threading.Event()
+
+    def set_up(session):
+        sessions.append(session)
+        if len(sessions) == 2:
+            time.sleep(7)
+            Process(session.members[0].pid).kill()
+            time.sleep(2)
+            has_returned.set()
+
+    with oarlock.Supervisor(set_up, 1, on_failure=failures.append) as supervisor:
+        supervisor.current()
+        supervisor.replace()
+        has_returned.wait(60)
+        until(lambda: failures, 5)
+    assert [type(each) for each in failures] == [oarlock.WorkerLost]
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("hanging", ["set_up", "on_failure"])
+def test_no_number_of_hung_calls_stops_a_supervisor(hanging, monkeypatch):
+    def call(name, result):
+        if name == hanging and has_served and next(hangs) < 10:
+            released.wait(200)
+        return result
+
+    monkeypatch.setattr(scheduler, "_HUNG_S", 0.05)
+    hangs, released, has_served = itertools.count(), threading.Event(), False
+    options = {"patience_s": 10, "on_failure": partial(call, "on_failure")}
+    with rig.fleet_of(12) as hosts:  # noqa: SIM117
+        with oarlock.Supervisor(partial(call, "set_up"), 1, hosts=hosts, **options) as supervisor:
+            try:
+                session, has_served = supervisor.current(), True
+                for _ in range(10 if hanging == "on_failure" else 1):
+                    session = successor_of(session, supervisor)
+            finally:
+                released.set()
+
+
+def successor_of(session, supervisor):
+    def ask():
+        with contextlib.suppress(oarlock.OarlockError):
+            return supervisor.current()
+
+    Process(session.members[0].pid).kill()
+    until(lambda: session.ending)
+    check_serves(successor := until(ask, 80))
+    return successor
+
+
+@pytest.mark.long
+def test_a_set_up_that_hangs_does_not_keep_the_only_slots():
+    options = {"patience_s": 10, "placement_timeout_s": 0.5, "on_failure": id}
+    with rig.fleet_of(1) as hosts, Hanging(1) as set_up:  # noqa: SIM117
+        with oarlock.Supervisor(set_up, 1, hosts=hosts, **options) as supervisor:
+            successor_of(supervisor.current(), supervisor)
+            set_up.__exit__()

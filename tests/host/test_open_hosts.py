@@ -16,24 +16,8 @@ import oarlock
 from tests.host.test_environments import permitted
 from tests.host.test_leftovers import start_unmarked_child
 from tests.support import sessions as rig
-from tests.support.fleet import COMMAND, check_serves, cli, running
+from tests.support.fleet import COMMAND, running
 from tests.support.processes import Process, part_of, survivors, until
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=oarlock.SessionClosed,
-    reason="a drain that must restart the session takes one that is idle for 1 s to be unused",
-)
-@pytest.mark.usefixtures("patient_placement")
-def test_a_request_may_pause_during_a_drain_that_needs_a_restart():
-    with rig.fleet_of(1, 1, 1) as hosts, oarlock.Supervisor(lambda session: session, 2, hosts=hosts) as sup:
-        session = sup.current()
-        cli("drain", hosts[0])
-        until(lambda: not sup._roster.serving or sup._roster.serving.session is not session)
-        with contextlib.suppress(AssertionError):
-            until(lambda: session.ending, 30)
-        check_serves(session)
 
 
 @pytest.mark.xfail(

@@ -14,6 +14,7 @@ import secrets
 import sys
 import threading
 import time
+import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import partial
@@ -411,6 +412,17 @@ class Session(SessionCommands):
     def _usual_grace_s(self) -> float:
         """A worker in a command cannot exit, so only idle workers are worth a long wait."""
         return CLOSE_TIMEOUT_S if self._is_idle() else KILL_AFTER_S
+
+    def _lend(self) -> Self:
+        """This session as a second object, which nothing in the runtime refers to. Call it only once."""
+        borrowed = object.__new__(type(self))
+        borrowed.__dict__ = self.__dict__
+        self._streams.fetches.borrowed = weakref.ref(borrowed)
+        return borrowed
+
+    def _is_borrowed(self) -> bool:
+        """Whether anybody still has what `_lend` returned, or a stream, a target or a ref made since."""
+        return self._streams.fetches.borrowed() is not None
 
     def _is_suspect(self) -> bool:
         return self._generation.health.is_suspect

@@ -35,7 +35,7 @@ def drain(
             holders = [each.name or each.controller for each in now.leases]
             raise TimeoutError(
                 f"{connector.host} still runs {holders!a}: a session moves only if it has a supervisor, "
-                "and its host list has room elsewhere, and it leaves after its retire_timeout_s"
+                "and its host list has room elsewhere, and it may stay for its retire_timeout_s"
             )
         time.sleep(_POLL_S)
         now = connector.query(Hello("status"), HOST_STATUS, ANSWER_S)

@@ -23,6 +23,7 @@ class Ref(Handle):
 
     __slots__ = (
         "__weakref__",
+        "_borrowed",
         "_release",
         "command",
         "holders",
@@ -37,6 +38,7 @@ class Ref(Handle):
     def __init__(self, queue: RefOwner, command: int, holders: Ranks) -> None:
         self.key = key = holders.first_key + command
         self._release = partial(queue.sequencer.freed.append, key)
+        self._borrowed = queue.fetches.borrowed()
         self.queue, self.command, self.holders = queue, command, holders
         self.inputs: Request | None = None
         """Succeeds once the commands that fed this one have, on the ranks that do not hold this."""

@@ -8,7 +8,7 @@ import math
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Generic, TypeVar
 
 from oarlock._controller.placement.host_list import HostList
@@ -16,7 +16,7 @@ from oarlock._controller.placement.placement import FleetPlacement, SupervisedHo
 from oarlock._controller.placement.suspects import Suspects
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.blame import Blame
-from oarlock._controller.supervision.roster import Replica
+from oarlock._controller.supervision.roster import Replica, hosts_of
 from oarlock._protocol.spec import Node
 from oarlock.errors import ChannelError, FleetFull, OarlockError, Refused, ResourceExhausted, SessionEnded
 
@@ -57,16 +57,21 @@ class Attempt(Job, Generic[_T]):
     """At first a spent one to restart, if there is any, and then the one that is being set up."""
     avoid: frozenset[str]
     is_outage: bool
-    is_beside_retiring: bool
-    """Slots will soon be free, so it settles for nothing less than what it wants."""
+    can_wait: bool
+    """Slots will soon be free, or it is only to better a standby. So it settles for no less than it wants."""
     draining: Replica[_T] | None
     """The replica to find room for, should a second session not fit."""
     is_abandoned: bool = False
+    _reporting: threading.Lock = field(default_factory=threading.Lock)
     replica: Replica[_T] | None = None
     has_room_to_move: bool = False
     error: BaseException | None = None
     gave_up: BaseException | None = None
     """What `on_failure` raised."""
+
+    def claim_report(self) -> bool:
+        """True once: for its own thread as it fails, or for the scheduler as that abandons it."""
+        return self._reporting.acquire(blocking=False)
 
 
 class Builder(Generic[_T]):
@@ -101,14 +106,14 @@ class Builder(Generic[_T]):
             try:
                 attempt.replica = self._build(attempt)
             except FleetFull:
-                if attempt.is_beside_retiring and not attempt.is_outage and attempt.avoid:
+                if attempt.can_wait and not attempt.is_outage and attempt.avoid:
                     return
-                if attempt.is_beside_retiring or not self._reserve_room(attempt.draining):
+                if attempt.can_wait or not self._reserve_room(attempt.draining):
                     raise
                 attempt.has_room_to_move = True
         except BaseException as error:
             attempt.error = error
-        if isinstance(attempt.error, RETRIED) and not (self.is_closed or attempt.is_abandoned):
+        if isinstance(attempt.error, RETRIED) and not self.is_closed and attempt.claim_report():
             try:
                 with attempt.in_users_code():
                     self._on_failure(attempt.error)
@@ -121,16 +126,16 @@ class Builder(Generic[_T]):
             self._hosts = self._options["hosts"] = SupervisedHosts(host_list, suspected=self._suspected)
         if hosts := self._hosts:
             hosts.avoid, hosts.is_outage = attempt.avoid, attempt.is_outage
-            hosts.may_share = not attempt.is_beside_retiring
+            hosts.may_share = not attempt.can_wait
         session = attempt.session = self._start_somewhere(attempt.session)
         if self.is_closed:
             raise RuntimeError("the supervisor is closed")
         if hosts:
             _note_placement(hosts, session._placement.nodes)
-        began, used = time.monotonic(), [member.host for member in session.members]
+        began, used = time.monotonic(), hosts_of(session)
         try:
             with attempt.in_users_code():
-                value = self._set_up(session)
+                value = self._set_up(session._lend())
                 session.sync()
         except BaseException as error:
             self.blame.set_up_failed(error, session.ending, used)

@@ -7,13 +7,18 @@ starts to serve.
 
 from __future__ import annotations
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
 from oarlock._controller.session import Session
+from oarlock._controller.supervision.retirement import Loans, Retiree
 from oarlock.errors import SessionEnded
 
 _T = TypeVar("_T")
+
+
+def hosts_of(session: Session) -> list[str]:
+    return [member.host for member in session.members]
 
 
 @dataclass(eq=False)
@@ -24,8 +29,7 @@ class Replica(Generic[_T]):
     value: _T
     version: int
     ready_at: float
-    is_hurried: bool = False
-    """Somebody waits for its slots, so it retires as soon as it is idle."""
+    loans: Loans = field(default_factory=Loans)
 
     @property
     def is_draining(self) -> bool:
@@ -33,7 +37,7 @@ class Replica(Generic[_T]):
 
     @property
     def hosts(self) -> list[str]:
-        return [member.host for member in self.session.members]
+        return hosts_of(self.session)
 
     @property
     def is_sound(self) -> bool:
@@ -49,11 +53,11 @@ class Roster(Generic[_T]):
         """The versions that calls of `replace` still wait for."""
         self.serving: Replica[_T] | None = None
         self.standbys: list[Replica[_T]] = []
-        self.retiring: list[Replica[_T]] = []
+        self.retiring: list[Retiree] = []
         """No longer handed out, but their commands may still be running."""
         self.spent: list[Session] = []
         """Of no more use, except that `restart` reuses their slots and kept shards."""
-        self.endings: list[tuple[SessionEnded, Replica[_T]]] = []
+        self.endings: list[tuple[SessionEnded, Replica[_T] | Retiree]] = []
         """Not yet reported."""
 
     def review(self) -> None:
@@ -63,11 +67,19 @@ class Roster(Generic[_T]):
         self.standbys = [each for each in self.standbys if not self.discard_if_ended(each)]
         self._discard_standbys([each for each in self.standbys if each.version < self.version])
         if self.standbys and (successor := self._successor()):
-            self.retiring += [self.serving] if self.serving else []
             self.standbys.remove(successor)
-            self.serving = successor
+            self.switch_to(successor)
         self._discard_standbys([each for each in self.standbys if each.is_draining])
+        self.standbys = sorted(self.standbys, key=self.shares_a_host)
         self._discard_standbys(self.standbys[self._standbys_wanted + self._must_move :])
+
+    def switch_to(self, successor: Replica[_T] | None) -> None:
+        if old := self.serving:
+            self.retiring.append(Retiree(old.session, old.value, old.loans, old.ready_at))
+        self.serving = successor
+
+    def shares_a_host(self, standby: Replica[_T]) -> bool:
+        return self.serving is not None and not set(self.serving.hosts).isdisjoint(standby.hosts)
 
     def _successor(self) -> Replica[_T] | None:
         sound = next((each for each in self.standbys if each.is_sound), None)
@@ -78,7 +90,7 @@ class Roster(Generic[_T]):
     def _is_outdated(self, replica: Replica[_T]) -> bool:
         return replica.version < max(self.replacements, default=0)
 
-    def discard_if_ended(self, replica: Replica[_T]) -> bool:
+    def discard_if_ended(self, replica: Replica[_T] | Retiree) -> bool:
         if ending := replica.session.ending:
             self.endings.append((ending, replica))
             self.spent.append(replica.session)

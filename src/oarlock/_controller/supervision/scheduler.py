@@ -15,14 +15,15 @@ import queue
 import threading
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import Generic, TypeVar
 
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.backoff import Backoff
 from oarlock._controller.supervision.builder import RETRIED, Attempt, Builder, Job, discard
-from oarlock._controller.supervision.roster import Replica, Roster
+from oarlock._controller.supervision.retirement import Retiree
+from oarlock._controller.supervision.roster import Replica, Roster, hosts_of
 from oarlock._os.threads import start_thread
 from oarlock.errors import FleetFull, ResourceExhausted, SessionClosed, SessionEnded
 
@@ -30,12 +31,11 @@ _T = TypeVar("_T")
 POLL_S = 0.05
 _STABLE_S = 10.0
 """A session that was ready for this long resets the back-off."""
-_QUIET_S = 1.0
-"""A retiring session whose slots are needed is closed once it has had nothing to do for this long."""
 _HUNG_S = 5.0
 """The program's code may have hung after this, and twice the time of the longest set-up that succeeded.
 Set-ups that run side by side each get as many times longer."""
-_MAX_JOBS = 8
+_MAX_SET_UPS = 8
+"""That may hold a session each."""
 _log = logging.getLogger("oarlock")
 
 
@@ -44,8 +44,11 @@ class Waiter(Generic[_T]):
     """A call of `current` or `replace`. `wake` is called once it has a `replica`, or `is_final`."""
 
     wake: Callable[[], object]
-    overdue: float
+    patience_s: float
     replaces: bool = False
+    since: float = field(default_factory=time.monotonic)
+    """When its patience began to run. It does not while a set-up that it came too late for is in the way."""
+    arrived_at_version: int = 0
     has_left: bool = False
     version: int = 0
     replica: Replica[_T] | None = None
@@ -56,15 +59,17 @@ class Waiter(Generic[_T]):
 
 class Scheduler(Generic[_T]):
     def __init__(
-        self, roster: Roster[_T], builder: Builder[_T], first_set_up_s: float, retire_timeout_s: float
+        self, roster: Roster[_T], builder: Builder[_T], longest_wait_s: float, retire_timeout_s: float
     ) -> None:
         self._roster, self._builder = roster, builder
-        self._first_set_up_s, self._retire_timeout_s = first_set_up_s, retire_timeout_s
+        self._longest_wait_s, self._retire_timeout_s = longest_wait_s, retire_timeout_s
+        self._give_up_after_s = longest_wait_s
+        """For a set-up that is in the way of another. It doubles, so one that is only slow gets through."""
         self._inbox: queue.SimpleQueue[Callable[[], object]] = queue.SimpleQueue()
         self._owning = threading.Lock()
         self._outage_backoff, self._spare_backoff = Backoff(), Backoff()
         self._unreported: list[SessionEnded] = []
-        self._moving: Replica[_T] | None = None
+        self._moving: Retiree | None = None
         """It has room to leave a draining host, and the next attempt is its restart."""
         self.thread: threading.Thread | None = None
         self.pid, self.has_stopped = 0, False
@@ -92,6 +97,10 @@ class Scheduler(Generic[_T]):
     @property
     def _attempts(self) -> list[Attempt[_T]]:
         return [job for job in self.jobs if isinstance(job, Attempt) and not job.is_abandoned]
+
+    @property
+    def _set_ups(self) -> list[Attempt[_T]]:
+        return [each for each in self._attempts if not each.error]
 
     def _run(self) -> None:
         if not self._owning.acquire(blocking=False):  # Several callers may have started a thread at once.
@@ -133,10 +142,11 @@ class Scheduler(Generic[_T]):
             self._backoff.reset()
             if self._builder.is_local:  # No slots limit how many sessions would pile up.
                 self._hurry_retiring()
+        waiter.arrived_at_version = self._roster.version
 
     def _hurry_retiring(self) -> None:
-        for replica in self._roster.retiring:
-            replica.is_hurried = True
+        for retiree in self._roster.retiring:
+            retiree.is_hurried = True
 
     def _turn(self) -> None:
         roster = self._roster
@@ -149,16 +159,25 @@ class Scheduler(Generic[_T]):
             if time.monotonic() - replica.ready_at >= _STABLE_S:
                 self._outage_backoff.reset()
                 self._spare_backoff.reset()
-            self._builder.blame.ended(ending, replica.hosts)
+            self._builder.blame.ended(ending, hosts_of(replica.session))
             self._note_failure(ending)
         for waiter in self.waiters:
-            if roster.serving and roster.serving.version >= waiter.version:
-                waiter.replica, waiter.is_final = roster.serving, True
-                waiter.wake()
+            self._attend(waiter)
         with contextlib.suppress(ResourceExhausted):  # The next turn tries again.
             self._end_sessions()
         if self._is_free():
             self._start_job()
+
+    def _attend(self, waiter: Waiter[_T]) -> None:
+        serving = self._roster.serving
+        outdated = [each for each in self._attempts if each.version < waiter.arrived_at_version]
+        if serving and serving.version >= waiter.version:
+            waiter.replica, waiter.is_final = serving, True
+            waiter.wake()
+        elif not all(map(self._seems_hung, outdated)):
+            waiter.since = time.monotonic()
+        elif self._moving:
+            self._moving.is_hurried = True
 
     def _note_failure(self, error: BaseException) -> None:
         self._backoff.fail()
@@ -170,8 +189,8 @@ class Scheduler(Generic[_T]):
 
     def _end_sessions(self) -> None:
         roster = self._roster
-        for replica in roster.retiring:
-            self._end(replica.session, partial(self._retire, replica))
+        for retiree in roster.retiring:
+            self._end(retiree.session, partial(self._retire, retiree))
         spare = len(roster.spent) - roster.missing
         may_stay = not (roster.serving or self.is_suspended)  # Its slots may be the only ones to be had.
         for index, session in enumerate(list(roster.spent)):
@@ -180,8 +199,22 @@ class Scheduler(Generic[_T]):
                 roster.spent.remove(session)
         for attempt in filter(self._seems_hung, self._attempts):
             if (held := attempt.session) and not self._is_of_use(attempt, held):
-                self._end(held, partial(self._discard, held))
-                attempt.is_abandoned = True
+                self._abandon(attempt, held)
+        if len(self._set_ups) >= _MAX_SET_UPS:
+            self._give_up_on_oldest_set_up()
+
+    def _abandon(self, attempt: Attempt[_T], session: Session) -> None:
+        if attempt.claim_report() and (ending := session.ending):
+            self._unreported.append(ending)
+        self._end(session, partial(self._discard, session))
+        attempt.is_abandoned = True
+
+    def _give_up_on_oldest_set_up(self) -> None:
+        for attempt in filter(self._seems_hung, self._set_ups[:1]):
+            if attempt.session and time.monotonic() - attempt.in_users_code_since > self._give_up_after_s:
+                _log.warning("set_up has taken over %g s, so its session is ended", self._give_up_after_s)
+                self._abandon(attempt, attempt.session)
+                self._give_up_after_s *= 2
 
     def _is_of_use(self, attempt: Attempt[_T], session: Session) -> bool:
         is_in_the_way = session._placement.is_draining and self._roster.serving
@@ -197,40 +230,37 @@ class Scheduler(Generic[_T]):
         finally:
             self._inbox.put(partial(self.enders.pop, session))
 
-    def _retire(self, replica: Replica[_T]) -> None:
+    def _retire(self, retiree: Retiree) -> None:
         """On its own thread. Lets those who still hold the session finish with it, and then ends it."""
-        session, overdue = replica.session, time.monotonic() + self._retire_timeout_s
-        issued, active_at = -1, 0.0
-        while not session.ending and (now := time.monotonic()) < overdue:
-            if not session._is_idle() or issued != session._commands_issued():
-                issued, active_at = session._commands_issued(), now
-            if replica.is_hurried and now - active_at >= _QUIET_S and not session._is_suspect():
-                break
-            time.sleep(POLL_S)
-            if self._builder.is_closed:
-                return
+        session = retiree.session
+        loan_s = min(self._retire_timeout_s, self._longest_wait_s / 2)  # Those who wait need a set-up too.
+        retiree.await_last_use(self._retire_timeout_s, loan_s, lambda: self._builder.is_closed)
+        if self._builder.is_closed:
+            return
         had_ended, was_idle = bool(session.ending), session._is_idle()
         try:
             if not had_ended:
                 session._end("the supervisor moved on to another session", keep_slots=True)
         finally:
-            self._inbox.put(partial(self._retired, replica, had_ended, was_idle))
+            self._inbox.put(partial(self._retired, retiree, had_ended, was_idle))
             if self._builder.is_closed:  # The message may have come too late.
                 discard(session)
 
-    def _retired(self, replica: Replica[_T], had_ended: bool, was_idle: bool) -> None:
-        del self.enders[replica.session]
-        self._roster.retiring.remove(replica)
-        if not (had_ended and self._roster.discard_if_ended(replica)):
-            self._roster.spent.append(replica.session)
-            if not was_idle and (ending := replica.session.ending):
+    def _retired(self, retiree: Retiree, had_ended: bool, was_idle: bool) -> None:
+        del self.enders[retiree.session]
+        self._roster.retiring.remove(retiree)
+        if not (had_ended and self._roster.discard_if_ended(retiree)):
+            self._roster.spent.append(retiree.session)
+            if not was_idle and (ending := retiree.session.ending):
                 self._unreported.append(ending)
-        if not replica.is_hurried:
+        if retiree is self._moving:
+            self._moving = None
+        elif not retiree.is_hurried:
             self._spare_backoff.reset()
 
     def _seems_hung(self, job: Job) -> bool:
         longest_s = self._builder.longest_set_up_s
-        limit_s = self._first_set_up_s if longest_s is None else _HUNG_S + 2 * longest_s
+        limit_s = self._longest_wait_s if longest_s is None else _HUNG_S + 2 * longest_s
         return time.monotonic() - job.in_users_code_since > limit_s * len(self.jobs)
 
     def _is_free(self) -> bool:
@@ -239,7 +269,7 @@ class Scheduler(Generic[_T]):
         is_replacing = any(each.version in roster.replacements for each in self._attempts)
         if roster.serving and is_replacing and not self._unreported:
             return False
-        return len(self.jobs) < _MAX_JOBS and all(map(self._seems_hung, self.jobs))
+        return all(map(self._seems_hung, self.jobs))
 
     def _start_job(self) -> None:
         roster = self._roster
@@ -253,24 +283,27 @@ class Scheduler(Generic[_T]):
                 session=roster.spent.pop() if roster.spent else None,
                 avoid=frozenset() if roster.needs_successor else roster.hosts_in_use(),
                 is_outage=not serving,
-                is_beside_retiring=bool(roster.retiring),
+                can_wait=bool(roster.retiring) or not roster.missing,
                 draining=serving if serving and serving.is_draining else None,
             )
             self._start(attempt, partial(self._builder.attempt, attempt))
 
     def _wants_attempt(self) -> bool:
         roster = self._roster
-        if self.is_suspended or not self._backoff.is_over or self._moving in roster.retiring:
+        if self.is_suspended or not self._backoff.is_over or self._moving:
             return False
-        if (
-            not roster.serving
-        ):  # Nothing says how long the first set-up may take, but that somebody asks again.
+        if len(self._set_ups) >= _MAX_SET_UPS:
+            return False
+        if not roster.serving:
+            # Nothing says how long the first set-up may take, but that somebody asks again.
             return bool(self.waiters or not self._attempts or self._builder.longest_set_up_s is not None)
         if len(self.enders) > len(roster.retiring):  # A discarded session's slots are about to be free.
             return False
-        return roster.needs_successor or (
-            roster.missing > 0 and not (roster.retiring and self._builder.is_local)
-        )
+        if not self._builder.is_local:
+            return roster.missing > 0 or (any(map(roster.shares_a_host, roster.standbys)) and not self.jobs)
+        # No slots limit one machine, so a standby leaves the old session time to give its memory back.
+        has_room = len(roster.retiring) <= 1 and all(each.is_lingering for each in roster.retiring)
+        return roster.needs_successor or (roster.missing > 0 and has_room)
 
     def _start(self, job: Job, work: Callable[[], object]) -> None:
         """If no thread can start, an attempt has failed, and endings are only logged."""
@@ -307,9 +340,9 @@ class Scheduler(Generic[_T]):
             roster.spent.insert(0, job.session)
         if job.error:
             self._fail(job, job.error)
-        elif job.has_room_to_move and (replica := job.draining) and roster.serving in [replica]:
-            replica.is_hurried, self._moving, roster.serving = True, replica, None
-            roster.retiring.append(replica)
+        elif job.has_room_to_move and roster.serving is job.draining:
+            roster.switch_to(None)
+            self._moving = roster.retiring[-1]
         else:
             self._backoff.fail()
 
@@ -322,6 +355,8 @@ class Scheduler(Generic[_T]):
         self._note_failure(error)
         if isinstance(error, FleetFull) and (attempt.is_outage or any(each.replaces for each in concerned)):
             self._hurry_retiring()
+            if attempt.is_outage and self._builder.longest_set_up_s is not None:
+                self._give_up_on_oldest_set_up()
         if attempt.gave_up and concerned:
             self.is_suspended = not self._roster.serving
         elif attempt.gave_up:
@@ -330,7 +365,8 @@ class Scheduler(Generic[_T]):
             _log.error("the supervisor could not set up a session", exc_info=error)
         for waiter in concerned:
             waiter.error = attempt.gave_up or error
-            if attempt.gave_up or not isinstance(error, RETRIED) or time.monotonic() >= waiter.overdue:
+            is_overdue = time.monotonic() >= waiter.since + waiter.patience_s
+            if attempt.gave_up or not isinstance(error, RETRIED) or is_overdue:
                 waiter.is_final = True
                 waiter.wake()
         if not all(each.is_final for each in waiting):

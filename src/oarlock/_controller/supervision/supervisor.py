@@ -1,7 +1,7 @@
 """Keeps a session set up and serving. It repeats the set-up, and never a command.
 
-This is the side that the program's threads run. They take no lock and change nothing: they read which session
-serves, or else send the scheduler one message and wait on a bare lock.
+This is the side that the program's threads run. They take no lock: they read which session serves and note a
+loan of it, or else send the scheduler one message and wait on a bare lock.
 """
 
 from __future__ import annotations
@@ -15,11 +15,13 @@ import os
 import threading
 import time
 from collections.abc import Callable, Iterator
+from contextvars import ContextVar
 from types import TracebackType
 from typing import Any, Generic, Self, TypeVar
 
 from oarlock._controller.session import CLOSE_TIMEOUT_S, Session
 from oarlock._controller.supervision.builder import Builder
+from oarlock._controller.supervision.retirement import Loan
 from oarlock._controller.supervision.roster import Replica, Roster
 from oarlock._controller.supervision.scheduler import POLL_S, Scheduler, Waiter
 from oarlock._os.threads import start_thread
@@ -69,6 +71,7 @@ class Supervisor(Generic[_T]):
         self._patience_s, self._longest_wait_s = patience_s, max(patience_s, _LEAST_WAIT_S)
         self._roster, self._builder = Roster[_T](standby), Builder(set_up, on_failure, workers, options)
         self._scheduler = Scheduler(self._roster, self._builder, self._longest_wait_s, retire_timeout_s)
+        self._loan: ContextVar[Loan | None] = ContextVar("oarlock_loan")
 
     def current(self) -> _T:
         """What `set_up` returned for the session that serves. If there is none, blocks until there is.
@@ -76,29 +79,35 @@ class Supervisor(Generic[_T]):
         Waits through endings and a full fleet for `patience_s`, then raises the last error, or `TimeoutError`
         if a `set_up` is still running. Any other error is raised at once. The next call tries again.
         """
-        return (self._serving() or self._wait(replaces=False)).value
+        return self._lend(self._serving() or self._wait(replaces=False))
 
     async def current_async(self) -> _T:
         """`current`, without blocking the event loop."""
         if serving := self._serving():
-            return serving.value
+            return self._lend(serving)
         loop, woken = asyncio.get_running_loop(), asyncio.Event()
 
         def wake() -> None:
             with contextlib.suppress(RuntimeError):  # The loop has closed.
                 loop.call_soon_threadsafe(woken.set)
 
-        with self._asking(wake, replaces=False) as waiter, contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(self._longest_wait_s):
-                await woken.wait()
-        return self._outcome(waiter).value
+        with self._asking(wake, replaces=False) as waiter:
+            while not woken.is_set() and (left_s := self._left_s(waiter)):
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(left_s):
+                        await woken.wait()
+        return self._lend(self._outcome(waiter))
 
     def replace(self) -> _T:
         """Discards the standbys, runs `set_up` on a new session, and switches to it. Returns as `current`.
 
         The old session serves until then, and goes on serving if this raises.
         """
-        return self._wait(replaces=True).value
+        return self._lend(self._wait(replaces=True))
+
+    def _lend(self, replica: Replica[_T]) -> _T:
+        self._loan.set(replica.loans.take())
+        return replica.value
 
     def _serving(self) -> Replica[_T] | None:
         """The replica that serves, unless the scheduler may have something to do about it."""
@@ -115,8 +124,12 @@ class Supervisor(Generic[_T]):
     def _wait(self, *, replaces: bool) -> Replica[_T]:
         (woken := threading.Lock()).acquire()
         with self._asking(woken.release, replaces=replaces) as waiter:
-            woken.acquire(timeout=min(self._longest_wait_s, threading.TIMEOUT_MAX))
+            while (left_s := self._left_s(waiter)) and not woken.acquire(timeout=left_s):
+                pass
         return self._outcome(waiter)
+
+    def _left_s(self, waiter: Waiter[_T]) -> float:
+        return min(max(waiter.since + self._longest_wait_s - time.monotonic(), 0), threading.TIMEOUT_MAX)
 
     @contextlib.contextmanager
     def _asking(self, wake: Callable[[], object], *, replaces: bool) -> Iterator[Waiter[_T]]:
@@ -127,7 +140,8 @@ class Supervisor(Generic[_T]):
             serving = self._roster.serving
             if replaces or not ((serving and not serving.session.ending) or self._roster.standbys):
                 raise RuntimeError("set_up and on_failure cannot wait for the session that they hold up")
-        waiter = Waiter[_T](wake, time.monotonic() + self._patience_s, replaces)
+        self._loan.set(None)
+        waiter = Waiter[_T](wake, self._patience_s, replaces)
         try:
             self._scheduler.ask(waiter)
             self._check_open()
@@ -184,8 +198,8 @@ class Supervisor(Generic[_T]):
         """The scheduler ends those that nobody was given."""
         with contextlib.ExitStack() as steps:
             steps.callback(self._await_threads, with_jobs=error is None)
-            for replica in self._roster.retiring:
-                steps.callback(_close_retiring, replica.session, kind, error, traceback)
+            for retiree in self._roster.retiring:
+                steps.callback(_close_retiring, retiree.session, kind, error, traceback)
             if serving := self._roster.serving:
                 steps.callback(serving.session.__exit__, kind, error, traceback)
 

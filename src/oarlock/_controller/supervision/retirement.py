@@ -1,0 +1,82 @@
+"""Decides when a session that is no longer handed out has been finished with.
+
+A program never says that a request is over. What it still refers to shows whether it can use the session at
+all. Failing that, its loans suggest whether it will, which is acted on only while somebody needs the slots.
+"""
+
+from __future__ import annotations
+
+import gc
+import math
+import time
+import weakref
+from collections.abc import Callable
+
+from oarlock._controller.session import Session
+
+_POLL_S = 0.05
+_QUIET_S = 1.0
+"""Before its time is up, a session must have had nothing to do for this long."""
+
+
+class Loan:
+    """One call of `current`. It lasts until its thread or task asks again, or ends."""
+
+
+class Loans:
+    """Those of one session. Any thread may take one, in one step."""
+
+    def __init__(self) -> None:
+        self._taken_at: dict[weakref.ref[Loan], float] = {}
+
+    def take(self) -> Loan:
+        loan = Loan()
+        self._taken_at[weakref.ref(loan, self._taken_at.pop)] = time.monotonic()
+        return loan
+
+    @property
+    def latest_at(self) -> float:
+        return max(self._taken_at.copy().values(), default=-math.inf)
+
+
+class Retiree:
+    """A session whose commands may still be running. `value` is what `set_up` returned for it."""
+
+    def __init__(self, session: Session, value: object, loans: Loans, ready_at: float) -> None:
+        self.session, self._value, self._loans, self.ready_at = session, value, loans, ready_at
+        self.is_hurried = False
+        """Somebody waits for its slots."""
+        self.is_lingering = False
+        """It has been idle, but the program may come back to it."""
+        self._collect_at, self._collect_every_s = 0.0, _QUIET_S
+        # Otherwise the program reaches the workers in some way of its own, which nothing here can see.
+        self._is_traceable = session._is_borrowed()
+
+    def await_last_use(self, timeout_s: float, loan_s: float, should_stop: Callable[[], bool]) -> None:
+        """A loan that is older than `loan_s` is no longer taken for a request."""
+        session, overdue = self.session, time.monotonic() + timeout_s
+        issued, active_at = -1, 0.0
+        while not (session.ending or should_stop()) and (now := time.monotonic()) < overdue:
+            if self._is_busy(issued):
+                issued, active_at = session._commands_issued(), now
+            elif now - active_at >= _QUIET_S and not session._is_suspect():
+                is_done = (self.is_hurried and now - self._loans.latest_at > loan_s) or self._is_forgotten()
+                if is_done and not self._is_busy(issued):  # A last command may have come meanwhile.
+                    return
+                self.is_lingering = True
+            time.sleep(_POLL_S)
+
+    def _is_busy(self, issued: int) -> bool:
+        return not self.session._is_idle() or issued != self.session._commands_issued()
+
+    def _is_forgotten(self) -> bool:
+        if not self._is_traceable:
+            return False
+        self._value = None
+        # A collection pauses the whole program, so cycles are looked for only while its callers wait anyway.
+        is_due = self.is_hurried and gc.isenabled() and time.monotonic() >= self._collect_at
+        if is_due and self.session._is_borrowed():
+            gc.collect()
+            self._collect_at = time.monotonic() + self._collect_every_s
+            self._collect_every_s *= 2
+        return not self.session._is_borrowed()

@@ -1,0 +1,137 @@
+"""An old session stays while the program may use it, and no longer."""
+
+import asyncio
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+import pytest
+
+import oarlock
+from tests.support import sessions as rig
+from tests.support.fleet import check_serves, cli, hosts_of, leased
+from tests.support.processes import until
+
+pytestmark = pytest.mark.usefixtures("patient_placement")
+PAUSE_S = 2.5
+
+
+def with_weights(session):
+    return session, session.put(7)
+
+
+def request(session, weights):
+    assert session.call(lambda x: x + 1, weights).get() == 8
+    assert session.on(0).call(lambda: abs(weights)).fetch().result() == 7
+
+
+def supervised(set_up, workers, hosts):
+    return oarlock.Supervisor(set_up, workers, hosts=hosts, retire_timeout_s=600, placement_timeout_s=0.5)
+
+
+def test_a_drain_does_not_wait_for_a_session_that_the_program_has_let_go_of():
+    with rig.fleet_of(1, 1) as hosts, supervised(with_weights, 1, hosts) as supervisor:
+        request(*supervisor.current())
+        for _ in range(2):  # The second has room only once the replaced session has gone.
+            host = hosts_of(supervisor.current()[0])[0]
+            assert cli("drain", host, "--wait", "--timeout", "30").returncode == 0
+            cli("drain", host, "--undo")
+            request(*supervisor.replace())
+
+
+def seven(workers):
+    return workers.call(abs, 7).get()
+
+
+HOLDINGS = {
+    "ref": lambda session, weights: weights.get,
+    "result": lambda session, weights: session.call(abs, weights).get,
+    "target": lambda session, _: partial(seven, session.on(0)),
+    "stream": lambda session, _: partial(seven, session.stream()),
+    "aio": lambda _, weights: lambda aio=weights.aio: asyncio.run(aio.get()),
+}
+
+
+@pytest.mark.parametrize("holding", HOLDINGS)
+def test_a_session_stays_until_the_last_way_to_use_it_has_gone(holding):
+    with rig.fleet_of(2) as hosts, supervised(with_weights, 1, hosts) as supervisor:
+        use = HOLDINGS[holding](*supervisor.current())
+        supervisor.replace()
+        time.sleep(PAUSE_S)
+        assert use() == 7
+        del use
+        until(lambda: leased(hosts) == [1], 30)
+
+
+def test_a_session_that_is_used_by_other_means_stays():
+    with rig.fleet_of(2) as hosts, supervised(lambda session: session.members, 1, hosts) as supervisor:
+        supervisor.current()
+        supervisor.replace()
+        time.sleep(PAUSE_S)
+        assert leased(hosts) == [2]
+
+
+def test_a_local_supervisor_has_a_standby_soon_after_a_replacement():
+    sessions = []
+    with oarlock.Supervisor(sessions.append, 1, standby=1, retire_timeout_s=600) as supervisor:
+        supervisor.current()
+        until(lambda: supervisor._roster.standbys, 60)
+        supervisor.replace()
+        until(lambda: len(sessions) == 4, 30)
+        check_serves(sessions[0])
+
+
+def start_a_restart(supervisor, host):
+    cli("drain", host)
+    until(lambda: not supervisor._roster.serving, 30)
+
+
+def test_a_request_may_pause_during_a_drain_that_needs_a_restart():
+    with (
+        rig.fleet_of(1, 1, 1) as hosts,
+        ThreadPoolExecutor(1) as others,
+        supervised(lambda session: session, 2, hosts) as supervisor,
+    ):
+        session = supervisor.current()
+        start_a_restart(supervisor, hosts[0])
+        waiting = others.submit(supervisor.current)
+        time.sleep(PAUSE_S)
+        check_serves(session)
+        assert supervisor.current() is waiting.result() is not session
+
+
+def test_a_task_may_pause_during_a_drain_that_needs_a_restart():
+    async def main():
+        session = await supervisor.current_async()
+        start_a_restart(supervisor, hosts[0])
+        waiting = asyncio.create_task(supervisor.current_async())
+        await asyncio.sleep(PAUSE_S)
+        check_serves(session)
+        assert await supervisor.current_async() is await waiting
+
+    with rig.fleet_of(1, 1, 1) as hosts, supervised(lambda session: session, 2, hosts) as supervisor:
+        asyncio.run(main())
+
+
+def in_a_cycle(session):
+    (cycle := [session]).append(cycle)
+    return cycle
+
+
+@pytest.mark.parametrize("over", ["thread has ended", "thread is idle", "only a cycle is left"])
+def test_a_restart_waits_for_no_request_that_is_over(over):
+    set_up = in_a_cycle if "cycle" in over else with_weights
+    with (
+        rig.fleet_of(1, 1, 1) as hosts,
+        ThreadPoolExecutor(2) as pool,
+        supervised(set_up, 2, hosts) as supervisor,
+    ):
+        kept = []
+        if "ended" in over:
+            (thread := threading.Thread(target=lambda: kept.append(supervisor.current()))).start()
+            thread.join()
+        else:
+            check_serves(supervisor.current()[0])
+        start_a_restart(supervisor, hosts[0])
+        assert hosts[0] not in hosts_of(pool.submit(supervisor.current).result(40)[0])
