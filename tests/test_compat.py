@@ -2,9 +2,7 @@
 
 import _thread
 import abc
-import asyncio
 import collections
-import concurrent.futures
 import copy
 import dataclasses
 import enum
@@ -29,9 +27,8 @@ from oarlock._compat.enums import enum_member_state, enum_members, enum_value_al
 from oarlock._compat.finalizers import is_only_in, native_method
 from oarlock._compat.log_levels import log_level_cache
 from oarlock._compat.pickling import SINGLETONS, cloudpickle_reducers, modules_sent_by_value, seeded_memo
-from oarlock._compat.threads import holding, is_foreign_thread, runs_awaited_job
+from oarlock._compat.threads import holding, is_foreign_thread
 from tests.support import sessions as rig
-from tests.support.processes import until
 
 
 def compiled(source):
@@ -142,23 +139,6 @@ def test_a_thread_that_threading_did_not_start_is_known():
     seen = queue.Queue()
     _thread.start_new_thread(lambda: seen.put(is_foreign_thread()), ())
     assert (seen.get(), is_foreign_thread()) == (True, False)
-
-
-def test_a_job_knows_whether_its_future_is_awaited():
-    def job():
-        until(runs_awaited_job)
-
-    async def in_a_loop():
-        await asyncio.to_thread(job)
-
-    with concurrent.futures.ThreadPoolExecutor(1) as pool:
-        unawaited = pool.submit(runs_awaited_job)
-        until(unawaited.done)
-        assert (unawaited.result(), runs_awaited_job()) == (False, False)
-        pool.submit(job).result()
-        concurrent.futures.wait([waited := pool.submit(job)])
-        waited.result()
-    asyncio.run(in_a_loop())
 
 
 def test_a_native_finalizer_runs():

@@ -1,8 +1,9 @@
-"""Other threads' messages cannot hide a hung command, and do not get a working one blamed."""
+"""Other threads cannot hide a hung command, and do not get a working one blamed."""
 
 import asyncio
 import contextlib
 import importlib
+import queue
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -56,6 +57,8 @@ ASIDES = {
     "sends": lambda: start(report, 2),
     "listens": lambda: start(oarlock.recv, 2),
     "a job that nobody awaits sends": lambda: ThreadPoolExecutor(1).submit(report, 2),
+    "a job that another thread awaits sends": lambda: start(ThreadPoolExecutor(1).submit(report, 2).result),
+    "does collectives": lambda: start(keep_working),
 }
 NEEDS = {
     "a sum": lambda: oarlock.group([0, 1]).allreduce(1),
@@ -90,6 +93,156 @@ def test_another_threads_messages_do_not_hide_a_deadlock(aside):
         session.on(2).send(keep_working)
         with pytest.raises(oarlock.WorkerStuck, match="cycle of waits"):
             session.on([0, 1]).call(deadlock).get(timeout_s=rig.PROMISE_S)
+
+
+def test_a_job_whose_future_an_event_loop_holds_does_not_hide_a_hang():
+    async def hang():
+        asyncio.get_running_loop().run_in_executor(None, report, 2)
+        await asyncio.Event().wait()
+
+    with three_workers(stall_timeout_s=STALL_S) as session, pytest.raises(oarlock.WorkerStuck) as caught:
+        ref = session.on([0, 1]).call(lambda: asyncio.run(hang()) if oarlock.rank() else NEEDS["a sum"]())
+        ref.get(timeout_s=rig.PROMISE_S)
+    assert caught.value.rank == 1
+
+
+def meet(ranks, seconds=600):
+    """The last member is slow, so that the others mostly wait."""
+    for _ in range(int(seconds * 2)):
+        time.sleep(0.5 * (oarlock.rank() == ranks[-1]))
+        oarlock.group(ranks).barrier()
+
+
+@pytest.mark.parametrize("need", [*NEEDS, "the end of the command"])
+def test_another_threads_collectives_with_a_third_rank_do_not_hide_a_hang(need):
+    def step():
+        oarlock.barrier()
+        if oarlock.rank() == 0:
+            return NEEDS.get(need, int)()
+        if oarlock.rank() == 2:
+            return meet([1, 2])
+        start(meet, [1, 2])
+        work.block_forever()
+
+    with three_workers(stall_timeout_s=STALL_S) as session, pytest.raises(oarlock.WorkerStuck) as caught:
+        session.call(step).gather(timeout_s=rig.PROMISE_S)
+    assert caught.value.rank == 1
+
+
+def chat(peer):
+    while True:
+        oarlock.send("ping", peer)
+        oarlock.recv(peer)
+        time.sleep(0.5 * (oarlock.rank() == 2))
+
+
+@pytest.mark.parametrize("command", ["hangs", "waits for the first rank"])
+@pytest.mark.parametrize("threads", ["one", "two"])
+def test_a_threads_messages_to_one_rank_hide_no_hang_from_another(threads, command):
+    def step():
+        if oarlock.rank() == 0:
+            return oarlock.recv(1), oarlock.recv(1)
+        if oarlock.rank() == 2:
+            return chat(1)
+        start(lambda: (oarlock.send("settings", 0), chat(2) if threads == "one" else start(chat, 2)))
+        return work.block_forever() if command == "hangs" else oarlock.recv(0)
+
+    with three_workers(stall_timeout_s=STALL_S) as session, pytest.raises(oarlock.WorkerStuck) as caught:
+        session.call(step).get(timeout_s=rig.PROMISE_S)
+    assert caught.value.rank == 1 if command == "hangs" else "cycle of waits" in caught.value.cause
+
+
+def on_an_engine(function, *arguments):
+    """The command cannot be seen to wait for that thread."""
+    results = queue.SimpleQueue()
+    start(lambda: results.put(function(*arguments)))
+    return results.get()
+
+
+@pytest.mark.parametrize("fault", ["hangs", "deadlocks"])
+def test_a_third_threads_messages_hide_no_fault_of_threads_that_do_collectives(fault):
+    def engine():
+        if fault == "hangs" and oarlock.rank() == 1:
+            work.block_forever()
+        oarlock.group(sorted([oarlock.rank(), (oarlock.rank() + 1) % 3])).barrier()
+
+    def step():
+        start(report, (oarlock.rank() + 1) % 3)
+        on_an_engine(engine)
+
+    with three_workers(stall_timeout_s=STALL_S) as session, pytest.raises(oarlock.WorkerStuck) as caught:
+        session.call(step).get(timeout_s=rig.PROMISE_S)
+    assert caught.value.rank == 1 if fault == "hangs" else "cycle of waits" in caught.value.cause
+
+
+def test_threads_that_do_collectives_may_wait_for_each_other_and_put_off_the_command_timeout():
+    def engine():
+        if oarlock.rank():
+            meet([1, 2], LONG_S)
+        return int(oarlock.allreduce(1))
+
+    def step():
+        with oarlock.busy(600) if oarlock.rank() == 0 else contextlib.nullcontext():
+            return on_an_engine(engine)
+
+    with three_workers(stall_timeout_s=STALL_S, command_timeout_s=STALL_S + 1) as session:
+        assert session.call(step).gather() == [3] * 3
+
+
+@pytest.mark.parametrize("collective", [oarlock.allreduce, oarlock.broadcast], ids=lambda each: each.__name__)
+def test_a_thread_that_shares_a_collective_with_a_command_answers_to_it(collective):
+    def step():
+        if oarlock.rank() == 2:
+            with oarlock.busy(600):
+                time.sleep(LONG_S)
+        value = work.pattern(8 * rig.MB) // 4
+        return len(on_an_engine(collective, value) if oarlock.rank() == 1 else collective(value))
+
+    with three_workers(stall_timeout_s=STALL_S, transport="tcp") as session:
+        assert len(set(session.call(step).gather())) == 1
+
+
+def test_a_command_that_waits_for_a_pools_last_send_is_not_stuck():
+    def step(count):
+        if oarlock.rank() == 0:
+            with ThreadPoolExecutor(1) as pool:
+                [pool.submit(oarlock.send, bytes(4 * rig.MB), 1) for _ in range(count)][-1].result()
+        for _ in range(count * (oarlock.rank() == 1)):
+            oarlock.recv(0)
+            time.sleep(0.25)
+        oarlock.barrier()
+
+    with three_workers(stall_timeout_s=STALL_S) as session:
+        assert session.call(step, int(4 * LONG_S)).gather() == [None] * 3
+
+
+def test_a_thread_that_deals_values_out_may_wait_for_one_rank_while_another_waits_for_it():
+    def deal():
+        for rank in (0, 2, 0, 2, 0):
+            oarlock.send(bytes(8 * rig.MB), rank)
+
+    def step():
+        if oarlock.rank() == 1:
+            return on_an_engine(deal)
+        oarlock.recv(1)
+        with oarlock.busy(600):
+            time.sleep(LONG_S * (oarlock.rank() == 2))
+        return len([oarlock.recv(1) for _ in range(1 + (oarlock.rank() == 0))])
+
+    with three_workers(stall_timeout_s=STALL_S) as session:
+        assert session.call(step).gather() == [2, None, 1]
+
+
+def test_a_busy_command_may_be_waited_for_by_the_rank_that_its_thread_listens_to():
+    def step():
+        if oarlock.rank() == 0:
+            return oarlock.send(oarlock.recv(1), 1)
+        listener = start(oarlock.recv, 0)
+        work_and_send(0, LONG_S)
+        return listener.join()
+
+    with three_workers(stall_timeout_s=STALL_S) as session:
+        assert session.on([0, 1]).call(step).gather() == [None] * 2
 
 
 def test_another_threads_messages_do_not_put_off_the_command_timeout():

@@ -20,6 +20,7 @@ from functools import partial
 from typing import Any, NoReturn
 
 import numpy as np
+from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from oarlock._codec.values import allocate
@@ -170,7 +171,7 @@ class Communicator(Runner):
             self._resources.memory.enter(self._borrower, tag)
 
     def _leave(self) -> None:
-        """After borrowed slots or a wait, during a trace, or without the lease."""
+        """After borrowed slots or a wait, during a trace, without the lease, or off the command's thread."""
         if self._borrower:
             self._resources.memory.leave()
         self.health.leave_exchange(self.running.what, self.entered_ns)
@@ -211,4 +212,4 @@ class Communicator(Runner):
         wait = Wait(
             command, what, peers, entered, self._members, read_ns=read_ns or {}, since_ns=self.entered_ns
         )
-        self.health.stall(wait)
+        self.health.stall(replace(wait, aside=self.health.is_aside()))

@@ -22,11 +22,12 @@ from oarlock._codec.values import allocate
 from oarlock._collectives.buffers import new_tensor
 from oarlock._collectives.communicator import break_off
 from oarlock._collectives.links import Links
-from oarlock._collectives.nonblocking import on_helper_thread
 from oarlock._collectives.ring_transport import RingTransport
 from oarlock._collectives.socket_transport import CHUNK_BYTES, SocketTransport
+from oarlock._health.rounds import Round
 from oarlock._health.status_table import HAS_ASIDE, HAS_SENT
 from oarlock._health.stream_health import StreamHealth
+from oarlock._health.thread_waits import on_helper_thread
 from oarlock._protocol.health import Wait
 
 Kind: TypeAlias = Literal["array", "tensor", "pickle"]
@@ -60,23 +61,31 @@ class _Direction:
         self._stream: SocketTransport | RingTransport | None = None
         self._awaited = 0
         """The number of the message that a reader waits for."""
-        self._is_aside = False
-        """For the last thread that started or awaited a message. The helper thread works for that one."""
+        self._index = 2 * peer + self.reads
+        self._round: Round | None = None
+        """Of the last thread that started or awaited a message, if it was aside. The helper works for it."""
 
-    def note_caller(self) -> bool:
-        """Returns whether what the calling thread does here is aside (see stream_health.py)."""
+    def note_caller(self) -> list[int]:
+        """The directions that the calling thread serves, if what it does here is aside (stream_health.py)."""
         health = self._health
-        if (aside := health.is_aside()) != self._is_aside and not on_helper_thread():
-            self._is_aside = health.row.aside[2 * self._peer + self.reads] = aside
+        round_ = health.round() if health.is_aside() else None
+        if round_ is not self._round and not on_helper_thread():
+            self._round, health.row.aside[self._index] = round_, bool(round_)
             health.words[HAS_ASIDE] = 1
-        return self._is_aside
+        return [self._index, *self._round.directions] if self._round else []
+
+    def _begin_message(self) -> None:
+        if self.note_caller() and self._round:
+            self._round.take_turn(self._index)
 
     def moved(self) -> None:
-        self._health.moved(aside=self.note_caller())
+        self._health.message_moved(self.note_caller())
 
     def show_wait(self) -> None:
-        health, peer, what = self._health, self._peer, f"{self.verb} rank {self._peer}"
-        health.stall(Wait(health.command, what, [peer], message=self._awaited, aside=self.note_caller()))
+        health, what, serves = self._health, f"{self.verb} rank {self._peer}", self.note_caller()
+        health.stall(
+            Wait(health.command, what, [self._peer], message=self._awaited, aside=bool(serves), serves=serves)
+        )
 
     def _on_progress(self, moved: bool = False) -> None:
         if moved:
@@ -97,6 +106,7 @@ class Writer(_Direction):
         health, on_progress = self._health, self._on_progress
         opening = len(origin).to_bytes(_LENGTH_BYTES) + origin
         try:
+            self._begin_message()
             if (stream := self._stream) is None:
                 stream = self._stream = self._links.outbound(self._peer)
             health.row.sent[self._peer] = number = health.row.sent[self._peer] + 1
@@ -131,6 +141,7 @@ class Reader(_Direction):
     def read_header(self) -> tuple[int, Header, bytes]:
         """The next message's tag, header and origin. `read_body` must follow."""
         try:
+            self._begin_message()
             if (stream := self._stream) is None:
                 stream = self._stream = self._links.inbound(self._peer, self._on_progress)
             tag, packed = stream.receive_header(self._on_progress)

@@ -21,6 +21,7 @@ from typing import NamedTuple
 
 from oarlock._collectives.communicator import break_off
 from oarlock._health.stream_health import StreamHealth
+from oarlock._health.thread_waits import HELPER_NAME
 from oarlock._io.byte_stream import SLICE_S
 from oarlock._os.threads import start_thread
 from oarlock._os.timer import Timer
@@ -29,13 +30,8 @@ from oarlock.errors import SessionEnded
 _PROMPT_S = 0.001
 """A wait that begins this soon after its operation started is prompt."""
 _AT_ONCE_NS, _DEFERRED_NS = 1, 5_000_000
-HELPER_NAME = "oarlock-nonblocking"
 waiting_with_timeout: set[int] = set()
 """The threads that will go on, whether or not their requests complete."""
-
-
-def on_helper_thread() -> bool:
-    return threading.current_thread().name == HELPER_NAME
 
 
 class Request:
@@ -206,6 +202,7 @@ class CollectiveQueue:
             request.complete()
         else:
             self._last, self._health.pending = request, self.drain
+            self._health.submitter = threading.get_ident()
             self.submitted += 1
             self._tasks.append((task, request))
             self.driver.start()

@@ -205,8 +205,8 @@ class PointToPoint:
                 peer = self._peers[ranks[0]]
                 (peer.writer if transfer.is_send else peer.reader).show_wait()
             else:
-                what, aside = "recv from any rank", health.is_aside()
-                health.stall(Wait(health.command, what, list(ranks), any_of=True, aside=aside))
+                what, aside, serves = "recv from any rank", health.is_aside(), health.round().directions
+                health.stall(Wait(health.command, what, list(ranks), any_of=True, aside=aside, serves=serves))
             transfer.sleep(min(SLICE_S, left_s))
         health.stop_waiting()
 

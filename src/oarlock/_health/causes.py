@@ -57,7 +57,8 @@ def _stuck(spec: Spec, vertex: StreamHistory, limit: str) -> Cause:
     details = ", waiting for keys in the store" if any(wait.for_keys for wait, _ in vertex.waits) else ""
     if vertex.aside_moved_at > vertex.moved_at or vertex.waits_aside:
         details += (
-            ". Another thread's messages count only while the command waits in its `join` or for its future"
+            ". Another thread's messages count only while the command waits in its `join` or for its future, "
+            "as do its collectives with other ranks"
         )
     details += ". One of its threads was holding the GIL" if vertex.holds_gil else ""
     text = f"{verb} {command_text(vertex, command)} for {limit}{details}. {_REMEDY}"
@@ -72,7 +73,7 @@ def stalled(spec: Spec, vertex: StreamHistory, why: str | tuple[int, Wait]) -> C
 
 def timed_out(spec: Spec, vertex: StreamHistory) -> Cause:
     limit = f"command_timeout_s={spec.command_timeout_s:g}"
-    for wait in [wait for wait, _ in vertex.waits if not wait.aside][:1]:
+    for wait in [wait for wait, _ in vertex.waits if wait.entered or not wait.aside][:1]:
         if not wait.for_keys:
             limit += f", waiting for {ranks_text(wait.peers) + ' in ' if wait.peers else ''}{wait.what}"
     return _stuck(spec, vertex, limit)

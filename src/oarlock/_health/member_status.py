@@ -101,14 +101,14 @@ class StatusKeeper:
         return [self._member(streams, slowdown, now) for streams, slowdown in by_rank]
 
     def _member(self, streams: Sequence[StreamHistory], slowdown: float, now: float) -> MemberStatus:
-        vertex = min((s for s in streams if not s.report.idle), key=lambda s: s.moved_at, default=streams[0])
+        vertex = min((s for s in streams if not s.report.idle), key=lambda s: s.worked_at, default=streams[0])
         report, wait = vertex.report, next(iter(vertex.report.waits), None)
         return MemberStatus(
             vertex.rank,
             self._spec.node_of(vertex.rank).host,
             "waiting" if wait else "idle" if report.idle else "busy" if report.busy else "running",
             report.command,
-            round(now - vertex.moved_at, 2),
+            round(now - vertex.worked_at, 2),
             wait.what if wait else "",
             wait.peers if wait else [],
             vertex.stream,

@@ -48,8 +48,8 @@ SCHEDSTAT_FD, _QUEUED_NS, _PROBES, _PROBE_SPEEDS, _LAP_FROM_NS = range(33, 38)
 """These and the next four belong to native/stopwatch.c."""
 _STORE_SINCE_NS, _STORE_LOOKED_NS, _STORE_BEATS = range(42, 45)
 """Of the process: the `Silence` of its oldest request to the store. The first is zero if there is none."""
-ASIDE_MOVED_NS, HAS_ASIDE, IN_COLLECTIVE = range(45, 48)
-"""The first two are about messages of threads that the command does not wait for."""
+ASIDE_COLLECTIVE_NS, HAS_ASIDE, IN_COLLECTIVE = range(45, 48)
+"""The first two are about threads that the command does not wait for."""
 PUSH_IS_STARVED = 48
 """Of the process: `WorkerReport.starves_a_push`."""
 _PAIRS = 56
@@ -92,9 +92,10 @@ class Row:
         self.sent = self.words[_PAIRS + 2 * size : _PAIRS + 3 * size]
         self.link_bytes = self.words[_PAIRS + 3 * size : _PAIRS + 5 * size]
         """For each peer: bytes read, and bytes written."""
-        self.aside = memory[8 * (_PAIRS + 5 * size) :][: 2 * size]
+        self.served_ns = self.words[_PAIRS + 5 * size : _PAIRS + 7 * size]
+        self.aside = memory[8 * (_PAIRS + 7 * size) :][: 2 * size]
         """For each peer: whether the last send to it was aside, and whether the last receive from it was."""
-        self._note = memory[8 * (_PAIRS + 5 * size) + 2 * size :]
+        self._note = memory[8 * (_PAIRS + 7 * size) + 2 * size :]
         self._waits: list[Wait] = []
 
     def mark_starting(self) -> None:
@@ -155,7 +156,7 @@ class Row:
             )
         entered, has_left = self.entered(), not words[IN_COLLECTIVE]  # In this order.
         idle, awake_ns, blocked_ns = words[IDLE], words[AWAKE_NS], words[BLOCKED_NS]
-        moved_ns, now = words[MOVED_NS], now_ns()
+        has_aside, moved_ns, now = words[HAS_ASIDE], words[MOVED_NS], now_ns()
         lap_ns = (now - words[_LAP_FROM_NS]) * (awake_ns < 0 <= blocked_ns)
         awake_ns, blocked_ns = awake_ns + now * (awake_ns < 0), blocked_ns + now * (blocked_ns < 0)
         return StreamReport(
@@ -179,8 +180,9 @@ class Row:
             main_wait_ns=words[MAIN_WAIT_NS],
             blocked_ns=words[ALL_BLOCKED_NS],
             has_left=has_left,
-            aside=self.aside.tobytes() if words[HAS_ASIDE] else b"",
-            aside_moved_ns=words[ASIDE_MOVED_NS],
+            aside=self.aside.tobytes() if has_aside else b"",
+            served_ns=self.served_ns.tolist() if has_aside else [],
+            aside_collective_ns=words[ASIDE_COLLECTIVE_NS],
         )
 
 
@@ -206,7 +208,7 @@ class StatusTable:
     """Maps the table of `node` from `fd`, which stays the caller's. `size` is the session's."""
 
     def __init__(self, fd: int, node: Node, size: int) -> None:
-        self._row_bytes = 8192 + -(-74 * size // 128) * 128
+        self._row_bytes = 8192 + -(-90 * size // 128) * 128
         rows_at = _HEAD_BYTES + 2 * _CAUSE_BYTES
         total_bytes = rows_at + MAX_STREAMS * node.count * self._row_bytes
         os.ftruncate(fd, total_bytes)

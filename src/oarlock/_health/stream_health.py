@@ -1,8 +1,8 @@
 """What the runtime calls, on one stream of a worker, to show progress and waits and to obey the lease.
 
 - Progress is finishing a command or a collective, or moving or serializing bytes. Any thread may show it.
-- But a message is *aside* if its thread is not the command's, nor one that the command waits for. It then
-  counts only towards the peer at its other end, so that it cannot hide a command that has hung.
+- But what a thread does is *aside* if it is not the command's, nor one that the command waits for. That is
+  shown apart, so that it cannot hide a command that has hung (`StreamHistory.served_at`).
 - Each thread has its own wait, which lasts from its first `stall` until that thread moves or stops waiting.
 - Only the thread that runs the stream's commands can be `busy`, or wait for keys on the stream's behalf.
 """
@@ -15,14 +15,15 @@ import os
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from typing import NoReturn, TypeAlias
 
 from msgspec.structs import replace
 
 from oarlock._health.failed_commands import FailedCommands
+from oarlock._health.rounds import Round
 from oarlock._health.status_table import (
-    ASIDE_MOVED_NS,
+    ASIDE_COLLECTIVE_NS,
     AWAKE_NS,
     BLOCKED_NS,
     ENTERED_IN,
@@ -36,7 +37,7 @@ from oarlock._health.status_table import (
     THREAD,
     StatusTable,
 )
-from oarlock._health.thread_waits import is_awaited_by
+from oarlock._health.thread_waits import on_helper_thread, waits_for
 from oarlock._health.worker_health import WorkerHealth
 from oarlock._io.byte_stream import SLICE_S
 from oarlock._io.fd_passing import FdSocket
@@ -76,10 +77,12 @@ class StreamHealth:
         """Who got the current command, if not everybody."""
         self.pending: Callable[[], None] | None = None
         """If set, the executor calls it before it finishes a command, to wait for work in the background."""
+        self.submitter = 0
+        """The thread that added to that work last."""
         self.spans: deque[Span] | None = None
         """While a trace is being recorded: what this stream has done."""
         self.failed = FailedCommands()
-        self._thread = 0
+        self._thread, self._local = 0, threading.local()
         self._waits: dict[int, Wait] = {}
         """By thread."""
         self._busy_until_ns: list[int] = []
@@ -104,9 +107,15 @@ class StreamHealth:
         return threading.get_ident() == self._thread
 
     def is_aside(self) -> bool:
-        """Whether the calling thread's messages are. All the threads of a script are part of it."""
-        thread = self._thread
-        return threading.get_ident() != thread and not self.words[RUNS_ALONE] and not is_awaited_by(thread)
+        """Whether what the calling thread does is. All the threads of a script are part of it."""
+        if (thread := threading.get_ident()) == self._thread or self.words[RUNS_ALONE]:
+            return False
+        return not waits_for(self._thread, (self.submitter or self._thread) if on_helper_thread() else thread)
+
+    def round(self) -> Round:
+        """The calling thread's."""
+        found: Round = vars(self._local).get("round") or vars(self._local).setdefault("round", Round())
+        return found
 
     def calling_stream(self) -> StreamHealth | None:
         """The stream whose commands the calling thread runs, if any."""
@@ -172,9 +181,19 @@ class StreamHealth:
 
     # Progress.
 
-    def moved(self, *, aside: bool = False) -> None:
-        """Between commands there is none to hide, so nothing is `aside`."""
-        self.words[ASIDE_MOVED_NS if aside and not self.words[IDLE] else MOVED_NS] = now_ns()
+    def moved(self) -> None:
+        """Between commands there is none to hide, so nothing counts as aside."""
+        self.words[ASIDE_COLLECTIVE_NS if not self.words[IDLE] and self.is_aside() else MOVED_NS] = now_ns()
+        if self._waits:
+            self.stop_waiting()
+
+    def message_moved(self, serves: Sequence[int]) -> None:
+        """`serves` has the directions of the calling thread's `Round` if it is aside, and is else empty."""
+        now = now_ns()
+        for direction in serves:
+            self.row.served_ns[direction] = now
+        if not serves or self.words[IDLE]:
+            self.words[MOVED_NS] = now
         if self._waits:
             self.stop_waiting()
 
@@ -203,10 +222,13 @@ class StreamHealth:
         """Starts to count time as waiting, in a send or a receive. Returns the time, for `leave_exchange`."""
         return set_stopwatch(self.words, BLOCKED_NS, True)
 
-    def leave_exchange(self, what: str, entered_ns: int, aside: bool = False) -> None:
-        """Shows progress, and checks the lease. native/runner.c does the same after a collective."""
+    def leave_exchange(self, what: str, entered_ns: int, serves: Sequence[int] | None = None) -> None:
+        """Shows progress, and checks the lease. A collective has no `serves`, and may do this natively."""
         now = set_stopwatch(self.words, BLOCKED_NS, False)
-        self.moved(aside=aside)
+        if serves is None:
+            self.moved()
+        else:
+            self.message_moved(serves)
         if self.spans is not None:
             self.spans.append(("collective", what, entered_ns, now))
         if not self._leased() or self.worker.cause:

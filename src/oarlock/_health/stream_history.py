@@ -31,8 +31,8 @@ class StreamHistory:
         self.waits: list[DatedWait] = []
         self.failures: dict[int, Failure] = {}
         self.heard_at = self.moved_at = clock.heard_at
-        self.aside_moved_at = -math.inf
-        """When a message last moved that the running command does not wait for."""
+        self.aside_moved_at = self._aside_collective_at = -math.inf
+        """When anything last moved that the running command does not wait for, and when a collective did."""
         self.holds_gil = self.starves_a_push = False
         self.is_behind_busy = False
         """Whether its thread waits for the GIL, while another stream of its worker is in `busy`."""
@@ -50,6 +50,8 @@ class StreamHistory:
         """When it, or somebody that it waits for, was last known to be able to move."""
         self._seen_sent: dict[int, tuple[int, float]] = {}
         """By peer: a message that this stream waits for, and when that peer first showed it as sent."""
+        self._entered_before = UNUSED.entered
+        """Its counts before they last changed, which tell who is in its latest collective."""
         self._wrote_after = -math.inf
         """Its latest write to a link came after this."""
         self._beat, self._woke_ns = (0, 0), -math.inf
@@ -73,8 +75,13 @@ class StreamHistory:
         is_waking, self.held_since = not self.is_held and worker.beat_ns - self._woke_ns <= HELD_NS, math.inf
         if worker.beat_ns - ran_ns > HELD_NS and not is_waking:
             self.held_since, self.seen_held_at = clock.to_monitor(ran_ns), self.heard_at
-        if report.aside_moved_ns != old.aside_moved_ns:
-            self.aside_moved_at = clock.to_monitor(report.aside_moved_ns)
+        if report.aside_collective_ns != old.aside_collective_ns:
+            self._aside_collective_at = clock.to_monitor(report.aside_collective_ns)
+            self.aside_moved_at = max(self.aside_moved_at, self._aside_collective_at)
+        if report.entered != old.entered:
+            self._entered_before = old.entered
+        if report.served_ns != old.served_ns:
+            self.aside_moved_at = max(self.aside_moved_at, clock.to_monitor(max(report.served_ns, default=0)))
         if report.written_bytes != old.written_bytes:
             self._wrote_after = before
         busy_ns = report.excused_ns
@@ -109,11 +116,45 @@ class StreamHistory:
     def waits_aside(self) -> bool:
         return any(wait.aside for wait, _ in self.waits)
 
-    def may_serve_aside(self, rank: int, wait: Wait) -> bool:
-        """Whether what `rank` waits for may be up to another thread than this stream's command."""
-        if wait.aside or wait.entered or not (aside := self.report.aside):
-            return wait.aside
-        return bool(aside[2 * rank + (not wait.message and not wait.any_of)])
+    @property
+    def has_threads(self) -> bool:
+        """Whether it has shown anything aside."""
+        return self.aside_moved_at > -math.inf or self.waits_aside
+
+    @property
+    def worked_at(self) -> float:
+        """When its command, or any thread's collective, last moved."""
+        return max(self.moved_at, self._aside_collective_at)
+
+    def served_at(self, rank: int, wait: Wait | None = None) -> float:
+        """When one of its other threads last moved towards ending that wait of `rank`, or its command."""
+        collectives, direction = self._serves_with_collectives(rank, wait), self._aside_direction(rank, wait)
+        if wait and wait.aside and not wait.entered:
+            return self.aside_moved_at
+        return max(
+            self._aside_collective_at if collectives else -math.inf,
+            -math.inf if direction is None else self.clock.to_monitor(self.report.served_ns[direction]),
+        )
+
+    def waits_serving(self, rank: int, wait: Wait | None = None) -> list[Wait]:
+        """The waits of those threads."""
+        if not (aside := [own for own, _ in self.waits if own.aside]) or (
+            wait and wait.aside and not wait.entered
+        ):
+            return aside
+        collectives, direction = self._serves_with_collectives(rank, wait), self._aside_direction(rank, wait)
+        return [own for own in aside if (collectives if own.entered else direction in own.serves)]
+
+    def _serves_with_collectives(self, rank: int, wait: Wait | None) -> bool:
+        """Any may be what another rank's thread waits for. A command waits only for those that it shares."""
+        return bool(wait and wait.aside) or self.report.entered.total(rank) > self._entered_before.total(rank)
+
+    def _aside_direction(self, rank: int, wait: Wait | None) -> int | None:
+        """The direction that the wait needs, if the last message in it was aside."""
+        if not wait or wait.entered or not self.report.aside:
+            return None
+        direction = 2 * rank + (not wait.message and not wait.any_of)
+        return direction if self.report.aside[direction] else None
 
     def stall_limit_s(self, spec: Spec) -> float:
         return max(spec.stall_timeout_s, self.report.stall_ns / 1e9)
@@ -132,9 +173,14 @@ class StreamHistory:
         left = report.entered.total(rank) - (not report.has_left)
         return report.done >= wait.command or left >= wait.entered.total(self.rank)
 
-    def first_seen_sent(self, peer: StreamHistory, message: int) -> float:
-        if self._seen_sent.get(peer.rank, (0, 0))[0] != message:
-            self._seen_sent[peer.rank] = message, peer.heard_at
+    def read_aside_at(self, rank: int) -> float:
+        """When a thread that reads from `rank` aside last moved."""
+        served_ns = self.report.served_ns
+        return self.clock.to_monitor(served_ns[2 * rank + 1]) if served_ns else -math.inf
+
+    def first_seen_sent(self, peer: StreamHistory, wait: Wait) -> float:
+        if self._seen_sent.get(peer.rank, (0, 0))[0] != wait.message:
+            self._seen_sent[peer.rank] = wait.message, peer.heard_at
         return self._seen_sent[peer.rank][1]
 
     def owed_bytes_since(self, peer: StreamHistory, read_ns: int) -> float:
@@ -143,7 +189,7 @@ class StreamHistory:
         if not read or not written or written[self.rank] <= read[peer.rank]:
             return math.inf
         # Writing is progress, but a report can fall between a write and the progress that follows it.
-        latest_write = max(peer.moved_at, peer._wrote_after)
+        latest_write = max(peer.worked_at, peer._wrote_after)
         count, written_at = self._unread.get(peer.rank, (-1, math.inf))
         written_at = min(latest_write, written_at if count == read[peer.rank] else math.inf)
         self._unread[peer.rank] = read[peer.rank], written_at

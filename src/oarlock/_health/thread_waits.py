@@ -1,36 +1,110 @@
-"""Tells whether a command is waiting for another thread, whose messages are then the command's own."""
+"""Tells whether a command is waiting for another thread, whose work is then the command's own.
+
+It follows waits backwards: from a thread to its job's future, and from either to whoever waits for it.
+"""
 
 from __future__ import annotations
 
 import functools
 import threading
+import weakref
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any, TypeAlias
 
-from oarlock._compat.threads import runs_awaited_job
+from oarlock._compat.threads import name_waiting_threads, waiters_of
+from oarlock._protocol.timing import PING_S, now_s
 
-_joined: dict[int, threading.Thread] = {}
-"""By the id of the thread that is in `join`."""
+HELPER_NAME = "oarlock-nonblocking"
+_Node: TypeAlias = Any
+"""A thread's id, or a future of either kind."""
 
 
-def track_joins() -> None:
-    """Call it once in a worker. Python has no hook for this, so it wraps `Thread.join`."""
-    original = threading.Thread.join
+class _Backlog:
+    """A pool's unfinished jobs. Whoever waits for one that is queued waits for those that are running."""
+
+    def __init__(self) -> None:
+        self.jobs: dict[Future[Any], None] = {}
+        self._waiters: set[_Node] = set()
+        self._looked_at = 0.0
+
+    def waiters(self) -> set[_Node]:
+        """As of a moment ago, since there may be thousands of jobs."""
+        if now_s() - self._looked_at > PING_S:
+            queued = [job for job in list(self.jobs) if not job.running()]
+            self._waiters, self._looked_at = {each for job in queued for each in _waiters(job)}, now_s()
+        return self._waiters
+
+
+_awaited: dict[int, _Node] = {}
+"""By the id of the thread that waits."""
+_jobs = weakref.WeakValueDictionary[int, Future[Any]]()
+"""By the id of the thread that ran it last."""
+_backlogs = weakref.WeakKeyDictionary[Future[Any], _Backlog]()
+
+
+def on_helper_thread() -> bool:
+    return threading.current_thread().name == HELPER_NAME
+
+
+def track_waits() -> None:
+    """Call it once in a worker. Python has no hook for this, so it wraps the methods."""
+    _track(threading.Thread, "join", lambda thread: thread.ident)
+    _track(Future, "result", lambda future: future)
+    _track(Future, "exception", lambda future: future)
+    name_waiting_threads()
+    original_submit: Callable[..., Any] = ThreadPoolExecutor.submit
+    original_begin = Future.set_running_or_notify_cancel
+
+    @functools.wraps(original_submit)
+    def submit(pool: ThreadPoolExecutor, /, *args: Any, **kwargs: Any) -> Any:
+        job = original_submit(pool, *args, **kwargs)
+        backlog = _backlogs[job] = vars(pool).setdefault("_oarlock_backlog", _Backlog())
+        backlog.jobs[job] = None
+        job.add_done_callback(backlog.jobs.pop)
+        return job
+
+    @functools.wraps(original_begin)
+    def begin(job: Future[Any]) -> bool:
+        _jobs[threading.get_ident()] = job
+        return original_begin(job)
+
+    ThreadPoolExecutor.submit = submit  # type: ignore[method-assign, assignment]
+    Future.set_running_or_notify_cancel = begin  # type: ignore[method-assign, assignment]
+
+
+def _track(cls: type, name: str, node_of: Callable[[Any], _Node]) -> None:
+    original = getattr(cls, name)
 
     @functools.wraps(original)
-    def join(thread: threading.Thread, timeout: float | None = None) -> None:
+    def wait(self: Any, timeout: float | None = None) -> Any:
         try:
-            _joined[threading.get_ident()] = thread
-            original(thread, timeout)
+            _awaited[threading.get_ident()] = node_of(self)
+            return original(self, timeout)
         finally:
-            _joined.pop(threading.get_ident(), None)
+            _awaited.pop(threading.get_ident(), None)
+            del self  # Or a job's error would refer to itself, through this frame.
 
-    threading.Thread.join = join  # type: ignore[method-assign, assignment]
+    setattr(cls, name, wait)
 
 
-def is_awaited_by(waiter: int | None) -> bool:
-    """Whether the thread with that id is joining the caller, perhaps through others, or its job is wanted."""
-    for _ in range(len(_joined)):
-        if not (thread := _joined.get(waiter or 0)):
-            break
-        if (waiter := thread.ident) == threading.get_ident():
-            return True
-    return runs_awaited_job()
+def _waiters(node: _Node) -> Iterator[_Node]:
+    yield from (thread for thread, awaited in _awaited.copy().items() if awaited == node)
+    if not isinstance(node, int):
+        yield from waiters_of(node)
+    elif (job := _jobs.get(node)) and job.running():
+        yield job
+        if backlog := _backlogs.get(job):
+            yield from backlog.waiters()
+
+
+def waits_for(waiter: int, thread: int) -> bool:
+    """Whether one thread waits for the other, or for its job, directly or not."""
+    seen, paths = {thread}, [_waiters(thread)]
+    while paths and waiter not in seen:
+        if (node := next(paths[-1], None)) is None:
+            paths.pop()
+        elif node not in seen:
+            seen.add(node)
+            paths.append(_waiters(node))
+    return waiter in seen

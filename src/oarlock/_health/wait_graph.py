@@ -4,7 +4,7 @@ A vertex is one stream of one worker. A vertex that is waited for, and does not 
 progress. Waits that lead to no such vertex are a dead end: a cycle, or a link that has gone silent. Hosts
 report at different moments, so no conclusion is drawn from less than a whole limit without change.
 
-Messages that a vertex's command does not wait for are *aside*. Their progress and their waits answer only for
+Threads that a vertex's command does not wait for are *aside*. Their progress and their waits answer only for
 what may be up to those threads, and never for what its command owes.
 """
 
@@ -41,6 +41,25 @@ def _await(awaited: _Awaited, vertex: StreamHistory, since: float, why: _Why) ->
     if is_earliest := vertex not in awaited or since < awaited[vertex][0]:
         awaited[vertex] = since, why
     return is_earliest
+
+
+def _steps_to_follow(
+    vertices: list[StreamHistory], steps: list[Step]
+) -> tuple[list[Step], dict[StreamHistory, float]]:
+    """Threads that are aside matter only as far as they serve a waiter. Also gives when they last did."""
+    served_at, serving = defaultdict[StreamHistory, float](lambda: -math.inf), set[int]()
+    if not (with_threads := {each for each in vertices if each.has_threads}):
+        return steps, served_at
+    for vertex, wait, peer in steps:
+        if wait.aside and not wait.entered and vertex.waits_for_others:
+            continue
+        if wait.aside and wait.entered and not vertex.waits_for_others:
+            serving.add(id(wait))
+            served_at[vertex] = max(served_at[vertex], vertex.worked_at)
+        if peer in with_threads:
+            served_at[peer] = max(served_at[peer], peer.served_at(vertex.rank, wait))
+            serving.update(map(id, peer.waits_serving(vertex.rank, wait)))
+    return [step for step in steps if not step[1].aside or id(step[1]) in serving], served_at
 
 
 class WaitGraph:
@@ -94,7 +113,7 @@ class WaitGraph:
         return any(
             report.stream in self._busy_streams if wait.for_keys else bool(self._busy_streams)
             for wait in report.waits
-            if (wait.for_keys or wait.peers or wait.streams) and not wait.aside
+            if (wait.for_keys or wait.peers or wait.streams) and (wait.entered or not wait.aside)
         )
 
     def mismatch(self, now: float) -> Cause | None:
@@ -105,10 +124,9 @@ class WaitGraph:
         vertices = [vertex for members in self.streams.values() for vertex in members]
         self._busy_streams = {vertex.stream for vertex in vertices if vertex.report.busy}
         steps = [step for vertex in vertices if vertex.waits for step in self._steps(vertex)]
-        awaited, awaited_aside = self._awaited(vertices)
+        awaited = self._awaited(vertices)
         self._known_until = known_until
-        stalls = [*self._stalls(awaited, aside=False), *self._stalls(awaited_aside, aside=True)]
-        found = [*self._links(vertices), *stalls, *self._dead_ends(vertices, steps)]
+        found = [*self._links(vertices), *self._stalls(awaited), *self._dead_ends(vertices, steps)]
         return [*found, *script_hangs(self._spec, self.streams), *self._timeouts(now)]
 
     def _steps(self, vertex: StreamHistory) -> Iterator[Step]:
@@ -117,10 +135,8 @@ class WaitGraph:
             yield from ((vertex, wait, members[peer]) for peer in wait.peers)
             yield from ((vertex, wait, self.streams[stream][vertex.rank]) for stream in wait.streams)
 
-    def _awaited(self, vertices: list[StreamHistory]) -> tuple[_Awaited, _Awaited]:
-        """Those whose commands hold others up, and those where any thread may be the one."""
+    def _awaited(self, vertices: list[StreamHistory]) -> _Awaited:
         awaited: _Awaited = {}
-        awaited_aside: _Awaited = {}
         collectives: set[object] = set()
         waits = [
             (since, vertex, wait) for vertex in vertices for wait, since in vertex.waits if wait.is_demanding
@@ -128,22 +144,23 @@ class WaitGraph:
         for since, vertex, wait in sorted(waits, key=lambda each: each[0]):
             members, peers = self.streams[vertex.stream], wait.peers
             # A collective needs every member that has not entered it, whichever of them the wait names.
-            if wait.entered and (key := (vertex.stream, wait.command, *wait.group)) not in collectives:
+            key = vertex.stream, wait.command, wait.aside, *wait.group
+            if wait.entered and key not in collectives:
                 collectives.add(key)
                 ranks, counts = wait.group or range(len(members)), wait.entered
                 absent = (r for r in ranks if members[r].report.entered.total(vertex.rank) < counts.total(r))
                 peers = [*peers, *absent]
-            for peer in peers:
-                owing = awaited_aside if members[peer].may_serve_aside(vertex.rank, wait) else awaited
-                if members[peer] not in owing and not members[peer].has_passed(vertex.rank, wait):
-                    owing[members[peer]] = since, (vertex.rank, wait)
+            for peer in map(members.__getitem__, peers):
+                if peer in awaited and awaited[peer][0] <= since:
+                    continue
+                if not peer.has_passed(vertex.rank, wait) and not peer.waits_serving(vertex.rank, wait):
+                    _await(awaited, peer, max(since, peer.served_at(vertex.rank, wait)), (vertex.rank, wait))
         for members in self.streams.values():
             self._await_laggards(members, awaited)
         for stream, ranks, since in self.full_queues:
             self._await_full_queues(self.streams.get(stream, []), ranks, since, awaited)
         self._pass_to_streams_ahead(awaited)
-        self._pass_to_streams_ahead(awaited_aside)
-        return awaited, awaited_aside
+        return awaited
 
     def _pass_to_streams_ahead(self, awaited: _Awaited) -> None:
         """A stream that is behind another passes on the waits for itself, and starts none."""
@@ -171,7 +188,9 @@ class WaitGraph:
                 # They may have moved again since they finished, which was not before the last look.
                 vertex.left_behind = command, min(*moved, self._known_until + 2 * PING_S)
             why = "the others had finished that command, which held a collective"
-            _await(awaited, vertex, vertex.left_behind[1], why)
+            ranks = [m.rank for m in members if m.report.done >= command] if vertex.has_threads else []
+            if not any(map(vertex.waits_serving, ranks)):
+                _await(awaited, vertex, max([vertex.left_behind[1], *map(vertex.served_at, ranks)]), why)
 
     def _await_full_queues(
         self, members: list[StreamHistory], ranks: list[int], since: float, awaited: _Awaited
@@ -186,13 +205,11 @@ class WaitGraph:
                 vertex.outrun = command, min(moved)
             _await(awaited, vertex, max(since, vertex.outrun[1]), "commands queued up behind it")
 
-    def _stalls(self, awaited: _Awaited, aside: bool) -> Iterator[Obligation]:
+    def _stalls(self, awaited: _Awaited) -> Iterator[Obligation]:
         spec = self._spec
         for vertex, (since, why) in awaited.items():
-            if vertex.waits_for_others or (aside and vertex.waits_aside):
+            if vertex.waits_for_others:
                 continue
-            if aside:
-                since = max(since, vertex.aside_moved_at)
             if any(not wait.for_keys and not wait.aside for wait, _ in vertex.waits):
                 # It waits for a link, which has its own obligation, unless it is held up itself.
                 since = max(since, vertex.held_since)
@@ -209,13 +226,13 @@ class WaitGraph:
         for stream, members in self.streams.items():
             issued = max(*self.issued[stream : stream + 1], 0, *(member.report.done for member in members))
             for vertex in members:
-                needed_since, limit_s = -math.inf, spec.command_timeout_s
+                needed_since, limit_s = vertex.worked_at, spec.command_timeout_s
                 if vertex.report.idle:
                     if vertex.report.done >= issued:
                         continue
                     needed_since = vertex.needed_since = min(vertex.needed_since, now)
-                if deadline(vertex.moved_at, limit_s) < now + END_S:
-                    limit_s += _WAITERS_ALLOWANCE_S * vertex.waits_for_others
+                if deadline(vertex.worked_at, limit_s) < now + END_S:
+                    limit_s += _WAITERS_ALLOWANCE_S * (vertex.waits_for_others or vertex.waits_aside)
                     explain = partial(causes.timed_out, spec, vertex)
                     yield Obligation(vertex.owes_progress_since(needed_since), limit_s, explain, stream)
 
@@ -238,37 +255,27 @@ class WaitGraph:
         explain = partial(causes.silent_link, self._spec, *step, self._link_limit_s)
         return Obligation(since, self._link_limit_s, explain)
 
-    def _dead_ends(self, vertices: list[StreamHistory], steps: list[Step]) -> Iterator[Obligation]:
+    def _dead_ends(self, vertices: list[StreamHistory], all_steps: list[Step]) -> Iterator[Obligation]:
         """A waiter has hope while anybody that it waits for, directly or not, is free to move."""
-        serving = {peer for v, wait, peer in steps if not wait.aside and peer.may_serve_aside(v.rank, wait)}
-        # Other threads give a waiting command no hope, unless it may be waiting, through a peer, for them.
-        only_command = {vertex for vertex in vertices if vertex.waits_for_others} - serving
+        steps, served_at = _steps_to_follow(vertices, all_steps)
+        waiting: dict[StreamHistory, int] = {}
+        for vertex, wait, _ in steps:
+            waiting[vertex] = min(wait.since_ns, waiting.get(vertex, wait.since_ns))
         for vertex in vertices:
-            is_excused = vertex.is_held and (vertex.report.busy or vertex.is_behind_busy)
-            if is_excused or not (vertex.waits_for_others or vertex.waits_aside):
+            if vertex not in waiting or (vertex.is_held and (vertex.report.busy or vertex.is_behind_busy)):
                 vertex.hopeful_at = vertex.heard_at
-            elif vertex in only_command:
-                began = min(since for wait, since in vertex.waits if not wait.aside)
-                vertex.hopeful_at = max(vertex.hopeful_at, vertex.moved_at, began)
             else:
-                began = min(since for _, since in vertex.waits)
-                vertex.hopeful_at = max(vertex.hopeful_at, vertex.moved_at, vertex.aside_moved_at, began)
+                began = vertex.clock.to_monitor(waiting[vertex])
+                vertex.hopeful_at = max(vertex.hopeful_at, vertex.moved_at, served_at[vertex], began)
         waiters = defaultdict(list)
         for vertex, wait, peer in steps:
-            if wait.aside and vertex in only_command:
-                continue
-            if wait.any_of and not (peer.waits_for_others or peer.waits_aside):
+            if wait.any_of and peer not in waiting:
                 # No one of them is waited for, so it is their progress that gives hope.
-                aside_at = peer.aside_moved_at if peer.may_serve_aside(vertex.rank, wait) else -math.inf
+                aside_at = peer.served_at(vertex.rank, wait)
                 vertex.hopeful_at = max(vertex.hopeful_at, peer.owes_progress_since(), aside_at)
             elif not (wait.peers and peer.has_passed(vertex.rank, wait)):
                 waiters[peer].append(vertex)
-            elif wait.message:
-                since = max(vertex.hopeful_at, vertex.seen_held_at, vertex.aside_moved_at)
-                if vertex.stall_limit_s(self._spec) > DEFAULT_STALL_S:
-                    # It may have been without hope for longer than a link gets, until another thread sent.
-                    since = max(since, vertex.first_seen_sent(peer, wait.message))
-                yield self._silent_link((vertex, wait, peer), since)
+        yield from self._late_messages(all_steps)
         for source in sorted(waiters, key=lambda vertex: -vertex.hopeful_at):
             reached = [source]
             while reached:
@@ -277,15 +284,23 @@ class WaitGraph:
                         vertex.hopeful_at = source.hopeful_at
                         reached.append(vertex)
         if steps:
-            vertex = min(
-                (step[0] for step in steps), key=lambda n: n.hopeful_at + n.stall_limit_s(self._spec)
-            )
-            explain = partial(self._explain_dead_end, vertex, only_command)
+            vertex = min(waiting, key=lambda each: each.hopeful_at + each.stall_limit_s(self._spec))
+            explain = partial(self._explain_dead_end, vertex, steps)
             yield Obligation(vertex.hopeful_at, vertex.stall_limit_s(self._spec), explain, vertex.stream)
 
-    def _explain_dead_end(self, vertex: StreamHistory, only_command: set[StreamHistory]) -> Cause:
+    def _late_messages(self, steps: list[Step]) -> Iterator[Obligation]:
+        """Those that have been sent, and do not arrive."""
+        for vertex, wait, peer in steps:
+            if wait.message and peer.has_passed(vertex.rank, wait):
+                since = max(vertex.moved_at if wait.aside else vertex.hopeful_at, vertex.seen_held_at)
+                if wait.aside or vertex.stall_limit_s(self._spec) > DEFAULT_STALL_S:
+                    # It may have been without hope for longer than a link gets, until another thread sent.
+                    since = max(since, vertex.first_seen_sent(peer, wait))
+                yield self._silent_link((vertex, wait, peer), max(since, vertex.read_aside_at(peer.rank)))
+
+    def _explain_dead_end(self, vertex: StreamHistory, all_steps: list[Step]) -> Cause:
         def steps_of(waiter: StreamHistory) -> list[Step]:
-            return [step for step in self._steps(waiter) if not (step[1].aside and waiter in only_command)]
+            return [step for step in all_steps if step[0] is waiter]
 
         reached, frontier = {vertex}, [vertex]
         while frontier:

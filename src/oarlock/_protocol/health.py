@@ -73,7 +73,9 @@ class Wait(Struct, frozen=True, array_like=True):
     looked_ns: int = 0
     """When its thread last showed it. One that is really waiting does so after every time slice."""
     aside: bool = False
-    """It is a send or a receive, on a thread that the running command does not wait for."""
+    """Its thread is one that the running command does not wait for."""
+    serves: list[int] = []
+    """If so, in a send or a receive: the directions of that thread's round (_health/rounds.py)."""
 
     @property
     def is_demanding(self) -> bool:
@@ -120,8 +122,10 @@ class StreamReport(Struct, array_like=True):
     """Whether it has finished the last collective that it entered."""
     aside: bytes = b""
     """For each rank, whether the last send to it was aside, and the last receive. Empty if none was."""
-    aside_moved_ns: int = 0
-    """When such a message last moved. That is not the command's progress."""
+    served_ns: list[int] = []
+    """Likewise, when a message last moved on a thread with that direction in its round."""
+    aside_collective_ns: int = 0
+    """When a collective that was aside last moved."""
     sleeps: int = 0
     """How often its thread has slept. Counted only while the GIL is held and some stream is in `busy`."""
 
@@ -140,7 +144,7 @@ class StreamReport(Struct, array_like=True):
             all(0 <= rank < size for rank in ranks)
             and all(0 <= index < streams for index in indices)
             and all(len(numbers) in (0, size) for numbers in by_rank)
-            and len(self.aside) in (0, 2 * size)
+            and len(self.aside) == len(self.served_ns) in (0, 2 * size)
         )
 
 

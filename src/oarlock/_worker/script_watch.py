@@ -12,10 +12,11 @@ import time
 import traceback
 from types import FrameType
 
-from oarlock._collectives.nonblocking import HELPER_NAME, waiting_with_timeout
+from oarlock._collectives.nonblocking import waiting_with_timeout
 from oarlock._compat.threads import waits_for_a_thread
 from oarlock._health.status_table import ALL_BLOCKED_NS, MAIN_WAIT_NS
 from oarlock._health.stream_health import StreamHealth
+from oarlock._health.thread_waits import HELPER_NAME
 from oarlock._protocol.timing import PING_S, now_ns
 
 _NOT_FOR_WORK = {signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT, signal.SIGCHLD}

@@ -13,7 +13,7 @@ import zlib
 from oarlock._codec import transactions
 from oarlock._collectives.context import bind_stream, current_health, require_streams
 from oarlock._health.stream_health import StreamHealth
-from oarlock._health.thread_waits import track_joins
+from oarlock._health.thread_waits import track_waits
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.handshake import Hello
 from oarlock._native import set_home
@@ -56,7 +56,7 @@ class Streams:
     def run(self) -> None:
         """Runs stream 0 on this thread. Raises `SessionEnded`, or `ChannelError` if its channel fails."""
         _choose_home(self._health)
-        track_joins()
+        track_waits()
         pass_streams_on()
         self._first.run()
 

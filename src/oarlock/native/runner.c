@@ -7,7 +7,8 @@
 
 enum { WHAT, MAKE_STEPS, SCHEDULES, RECOUNTS, PLAN_FIELDS }; /* As in plan.py. */
 enum { STEPS, SCRATCH_MEMORY, FINGERPRINT, UNLINKED, SCHEDULE_FIELDS };
-enum { MOVED_NS = 8, WAITING = 10, IN_COLLECTIVE = 47 }; /* As in status_table.py. */
+/* As in status_table.py. */
+enum { MOVED_NS = 8, WAITING = 10, THREAD = 26, RUNS_ALONE = 27, IN_COLLECTIVE = 47 };
 enum { DTYPE, SHAPE, COMMAND, PENDING, SPANS, CAUSE, NAMES };
 static PyObject *names[NAMES];
 #define Owned __attribute__((cleanup(disown))) PyObject
@@ -93,10 +94,13 @@ static bool run_alone(Runner *self, PyObject *const *plan, Py_buffer *source, Py
         return break_off(self);
     if (plan[RECOUNTS] == Py_True) *cores = MAX_MEMBERS - call.shortage;
 
-    int64_t now = left_ns = words[MOVED_NS] = set_stopwatch(words, BLOCKED_NS, false);
+    int64_t now = left_ns = set_stopwatch(words, BLOCKED_NS, false);
+    bool is_commands = words[RUNS_ALONE] || words[THREAD] == (int64_t)PyThreadState_Get()->native_thread_id;
+    if (is_commands) words[MOVED_NS] = now;
     words[IN_COLLECTIVE] = false;
-    bool is_usual = !self->borrows_slots && !words[WAITING] && *(_Atomic int64_t *)self->lease.buf > now &&
-                    is_none(self->health, SPANS) && is_none(self->worker, CAUSE);
+    bool is_usual = is_commands && !self->borrows_slots && !words[WAITING] &&
+                    *(_Atomic int64_t *)self->lease.buf > now && is_none(self->health, SPANS) &&
+                    is_none(self->worker, CAUSE);
     if (PyErr_Occurred() || (!is_usual && !call_hook(self, "_leave", NULL))) return false;
     return !call.flag || PyErr_Format(PyExc_OverflowError,
                                       "the result of %S does not fit its type: pass a wider one", plan[WHAT]);
