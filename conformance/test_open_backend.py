@@ -64,23 +64,3 @@ def test_a_thread_may_use_its_own_group_across_commands_as_async_save_does():
             session.store.wait([f"went {rank}"], 60)
             session.call(lambda: threading.Event().wait(1)).gather()
         assert session.call(lambda pair: pair[0].join() or pair[1].item(), started).gather() == [2, 2]
-
-
-@pytest.mark.xfail(
-    strict=True, raises=subprocess.TimeoutExpired, reason="a thread in a future counts as working"
-)
-def test_a_cycle_of_waits_through_a_future_is_reported(tmp_path):
-    (script := tmp_path / "s.py").write_text(
-        "import torch, torch.distributed as dist\n"
-        "dist.init_process_group('gloo')\n"
-        "print('ready', flush=True)\n"
-        "x = torch.ones(1)\n"
-        "dist.all_reduce(x, async_op=True).get_future().wait() if dist.get_rank() else dist.recv(x, 1)\n"
-    )
-    command = [sys.executable, "-m", "oarlock", "run", "-n", "2", "--preload", "torch", script]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as run:
-        try:
-            assert run.stdout.readline() and run.stdout.readline()
-            assert run.wait(12) == 1
-        finally:
-            run.terminate()

@@ -19,5 +19,10 @@ listening threads wait for each other would end a job whose main threads compute
 **A fault of the fix.** A check by another model found that it ended a script whose main thread waited for an event that a signal handler would set.
 Such a main thread now counts as working, and so does any script with a handler for a signal that is not a request to stop.
 
+**Two more kinds,** found by an independent check of failure detection, run by a model. A thread in a future's wait, or in DDP's backward pass, counted as working, since its
+stack ends in native code. The kernel now answers for it: it is blocked if it and every native thread have stayed in a private futex with no timeout from one look to the next.
+Trusting the stack alone was rejected, because a native thread may be working towards that future. And a script that had ended, but kept its command open for an unreceived `isend`,
+did not count as finished. It now shows that it has ended. conformance/test_script_waits.py has both, and healthy scripts beside them.
+
 **Test.** tests/health/test_script_hangs.py, which also has healthy scripts that must go on, and
 `test_groups_that_wait_for_each_other_are_found` in conformance/test_run.py.

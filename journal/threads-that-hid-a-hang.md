@@ -10,5 +10,21 @@
 - **Rejected.** Counting the threads that the running command started: the reporter is often one. Looking at the command's frames to see what it waits for:
   `sys._current_frames` can deadlock on Python 3.11.
 - **Cost.** A command that waits on a queue for its own thread's messages, while others wait for it for 7 s, now needs `busy`. The error says so.
-- **Left.** A job that loops for ever still hides a hang if a running event loop holds its future, and so does a thread that keeps doing collectives.
-- **Tests.** tests/health/test_other_threads.py, in both directions.
+- **Tests.** tests/health/test_other_threads.py, in both directions, and tests/health/test_thread_waits.py.
+
+## What the first fix missed
+
+An independent check of failure detection, run by a model, found the first three. The rest came from reading for the same mistakes.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Once a thread had sent to one rank, its messages to another hid the hang from the first. | Such messages had one date for all peers. | Each direction has a date, and each thread a *round* of the directions that it uses. Coming back to one drops those that it passed over. |
+| A command that waited for a pool's last send was called stuck. | Only the awaited job counted. | So does every running job of a pool in which the awaited one is queued. |
+| A looping job hid a hang while an event loop held its future, or any other thread waited for it. | Any waiter would do. | Waits are followed through threads, futures and tasks, and must lead to the command's thread. |
+| A thread that kept doing collectives hid a hang. | They always counted as the command's. | They are aside too. They answer to their members, to other ranks' threads and to the command timeout. |
+| A command in `busy` was reported in a cycle, if its thread listened to the rank that waited for it. | The thread's wait stood for the whole stream. | A wait that is aside is followed only if it serves a waiter. |
+
+- **Rejected.** Dating each peer alone would end a thread that deals values out, while one receiver is busy. Treating collectives just as messages would let a reporter
+  hide a hung engine thread, and would end a server whose command only waits for its engine.
+- **Cost.** A collective on another thread than the command's leaves through Python, and no longer natively.
+- **What cannot be told.** A thread that has sent to a rank, and then waits in one `recv` for a healthy third, may be about to pass that value on. The debt goes to the third.

@@ -11,9 +11,6 @@
 | An error in a command that never sends ended a pipeline. | No | Workers are told of one root for each error that the program gets, and not of those that `on_error` gets. |
 | A swap in one command for each rank, or of a class's attribute, mixed weights. | Yes | The barrier after a failed load spans only that command's ranks, and a failed definition sets none. |
 | A value that nobody could load ended a session with a slow rank. | No | That barrier is an ordinary wait. |
-| A thread's messages to rank 2 hid a hang from rank 1. | Yes | Other threads' movement is dated for the stream, and not for each peer. |
-| A wait for a pool's last send was called stuck. | No | Jobs that are queued ahead of the awaited one do not count. |
-| A script's cycle through a future was missed. | Yes | A thread in a future's wait counts as working. |
 
 The new ones are errors or delays. The fixes that caused them stay, because each of those removed a wrong answer, a hidden hang or an outage.
 

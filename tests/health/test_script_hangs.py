@@ -55,9 +55,10 @@ HEALTHY = {
 }
 
 
-def outcome(folder, source):
+def outcome(folder, source, *options):
     (folder / "s.py").write_text(HEAD + source)
-    with rig.Program(sys.executable, "-m", "oarlock", "run", "-n", "3", "s.py", cwd=folder) as program:
+    command = sys.executable, "-m", "oarlock", "run", "-n", "3", *options, "s.py"
+    with rig.Program(*command, cwd=folder) as program:
         has_spoken = select.select([program.process.stderr], [], [], 60)[0]
         spoke_at = time.monotonic()
         assert has_spoken, "it hangs"

@@ -2,9 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
-import functools
-import sys
 import threading
 import types
 import weakref
@@ -67,48 +64,6 @@ class CheckedThread(threading.Thread):
 def is_foreign_thread() -> bool:
     """Whether the calling thread was started by native code or `_thread`, and not by `threading`."""
     return isinstance(threading.current_thread(), threading._DummyThread)
-
-
-def name_waiting_threads() -> None:
-    """Has `concurrent.futures.wait` and `as_completed` note which thread calls them, for `waiters_of`."""
-    base: Any = sys.modules["concurrent.futures._base"]
-    install = base._create_and_install_waiters
-
-    def install_and_name(*arguments: Any) -> Any:
-        (waiter := install(*arguments)).thread = threading.get_ident()
-        return waiter
-
-    base._create_and_install_waiters = install_and_name
-
-
-def waiters_of(future: Any) -> list[Any]:
-    """The threads, by id, and the other futures that wait for a future of either kind, except in `result`."""
-    if not hasattr(future, "get_loop"):
-        threads = [vars(each).get("thread") for each in future._waiters[:] if each.event._cond._waiters]
-        return list(filter(None, [*threads, *map(asyncio_copy_made_by, future._done_callbacks[:])]))
-    if not (thread := getattr(future.get_loop(), "_thread_id", threading.main_thread().ident)):
-        return []
-    return list(filter(None, (_woken_by(callback, thread) for callback, _ in list(future._callbacks or ()))))
-
-
-def _woken_by(callback: Any, loops_thread: int) -> Any:
-    """For a callback of an asyncio future. Any of asyncio's own that is not known here wakes the loop."""
-    is_future, owner = sys.modules["asyncio"].isfuture, getattr(callback, "__self__", None)
-    if is_future(owner):
-        return owner
-    arguments = callback.args if isinstance(callback, functools.partial) else ()
-    function = callback.func if arguments else callback
-    module, name = (str(getattr(function, each, "")) for each in ("__module__", "__name__"))
-    if not module.startswith("asyncio.") or name == "_call_check_cancel":
-        return None
-    if module == "asyncio.taskgroups":
-        return getattr(owner, "_on_completed_fut", None)
-    held = list(filter(is_future, arguments))
-    for variable, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
-        if variable in ("outer", "waiter", "destination"):
-            with contextlib.suppress(ValueError):  # Its own thread has yet to fill it.
-                held.append(cell.cell_contents)
-    return held[0] if held else loops_thread
 
 
 def holding(lock: Any) -> Callable[[], bool]:

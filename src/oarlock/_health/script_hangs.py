@@ -45,7 +45,7 @@ def script_hangs(spec: Spec, streams: dict[int, list[StreamHistory]]) -> Iterato
 
 
 def _has_finished(member: StreamHistory) -> bool:
-    return member.report.runs_alone and member.report.idle
+    return member.report.script_has_ended or (member.report.runs_alone and member.report.idle)
 
 
 def _needs_the_finished(member: StreamHistory, wait: Wait, ranks: list[StreamHistory]) -> bool:

@@ -52,6 +52,8 @@ ASIDE_COLLECTIVE_NS, HAS_ASIDE, IN_COLLECTIVE = range(45, 48)
 """The first two are about threads that the command does not wait for."""
 PUSH_IS_STARVED = 48
 """Of the process: `WorkerReport.starves_a_push`."""
+SCRIPT_HAS_ENDED = 49
+"""Of a script: `StreamReport.script_has_ended`."""
 _PAIRS = 56
 
 _HEAD_BYTES, _CAUSE_BYTES = 256, 1 << 16
@@ -179,6 +181,7 @@ class Row:
             runs_alone=bool(words[RUNS_ALONE]),
             main_wait_ns=words[MAIN_WAIT_NS],
             blocked_ns=words[ALL_BLOCKED_NS],
+            script_has_ended=bool(words[SCRIPT_HAS_ENDED]),
             has_left=has_left,
             aside=self.aside.tobytes() if has_aside else b"",
             served_ns=self.served_ns.tolist() if has_aside else [],

@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, TypeAlias
 
-from oarlock._compat.threads import name_waiting_threads, waiters_of
+from oarlock._compat.asyncio_futures import name_waiting_threads, waiters_of
 from oarlock._protocol.timing import PING_S, now_s
 
 HELPER_NAME = "oarlock-nonblocking"

@@ -113,11 +113,13 @@ class StreamReport(Struct, array_like=True):
     """Of `computing_ns`, how much it was queued for a core, and how much is too recent for that to be known.
     Then the number of probes of its core's speed, and the sum of those speeds."""
     runs_alone: bool = False
-    """Its one command is a script of `oarlock run`. The next two are zero otherwise."""
+    """Its one command is a script of `oarlock run`. The next three are zero otherwise."""
     main_wait_ns: int = 0
     """The `since_ns` of the wait in which the script's main thread is, with no timeout."""
     blocked_ns: int = 0
     """Since when all the script's threads have waited, with no timeout, for other ranks or for each other."""
+    script_has_ended: bool = False
+    """Its command may last a while longer, for the sake of sends that nobody has received."""
     has_left: bool = False
     """Whether it has finished the last collective that it entered."""
     aside: bytes = b""

@@ -18,6 +18,7 @@ from xxhash import xxh3_64_hexdigest
 
 from oarlock._collectives import context
 from oarlock._collectives.p2p import Transfer
+from oarlock._health.status_table import SCRIPT_HAS_ENDED
 from oarlock._protocol.commands import MAX_STREAMS
 from oarlock._protocol.health import Wait
 from oarlock._protocol.timing import PING_S
@@ -84,7 +85,8 @@ class GroupStreams:
             self._groups[taken.health.stream] -= taken is not self._first
 
     def say_ended(self) -> None:
-        """Lets the others give up their sends to this rank."""
+        """Lets the others give up their sends to this rank, and the monitor their waits for it."""
+        self._first.health.words[SCRIPT_HAS_ENDED] = 1
         self._first.store.set(_ENDED_KEY.format(self._first.health.rank), b"")
 
     def finish(self) -> None:

@@ -1,10 +1,13 @@
 """Shows the monitor whether a script's threads can only go on if another rank acts (_health/script_hangs.py).
 
-It looks at their stacks. A thread that it does not understand counts as working.
+It looks at their stacks, and asks the kernel about waits in torch's native code. A thread that it does not
+understand counts as working.
 """
 
 from __future__ import annotations
 
+import contextlib
+import os
 import signal
 import sys
 import threading
@@ -17,17 +20,41 @@ from oarlock._compat.threads import waits_for_a_thread
 from oarlock._health.status_table import ALL_BLOCKED_NS, MAIN_WAIT_NS
 from oarlock._health.stream_health import StreamHealth
 from oarlock._health.thread_waits import HELPER_NAME
+from oarlock._os.thread_sleeps import count_sleeps, is_parked
 from oarlock._protocol.timing import PING_S, now_ns
 
 _NOT_FOR_WORK = {signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT, signal.SIGCHLD}
 _WAITING_MODULES = "oarlock._collectives.", "oarlock._torch.process_group", "oarlock._torch.group_streams"
 
 
+class _NativeWaits:
+    """Threads that wait in torch's native code, as for a future, or in DDP's backward pass."""
+
+    def __init__(self) -> None:
+        self._sleeps: dict[int, int] = {}
+
+    def among(self, frames: dict[int, FrameType]) -> set[int]:
+        """None, unless they and all native threads have been parked since the last look."""
+        in_torch = {
+            thread
+            for thread, frame in frames.items()
+            if f"{frame.f_globals.get('__name__')}.".startswith(("torch.", "oarlock._torch.futures."))
+        }
+        before, self._sleeps = self._sleeps, {}
+        in_python = {each.native_id for each in threading.enumerate() if each.ident not in in_torch}
+        with contextlib.suppress(OSError):
+            threads = set(map(int, os.listdir("/proc/self/task"))) - in_python if in_torch else set()
+            if all(map(is_parked, threads)):
+                self._sleeps = {thread: count_sleeps(os.getpid(), thread) for thread in threads}
+        return in_torch if before and before == self._sleeps else set()
+
+
 def watch_script(health: StreamHealth) -> None:
     words, main = health.words, threading.main_thread().ident or 0
+    native = _NativeWaits()
     while not health.cause:
         time.sleep(PING_S)
-        blocked = _blocked_threads() if health.is_waiting() else {}
+        blocked = _blocked_threads(native) if health.is_waiting() else {}
         is_hopeless = blocked and all(blocked.values()) and not _may_act_on_a_signal(main)
         wait = health.wait_of(main) if blocked.get(main) else None
         words[MAIN_WAIT_NS] = wait.since_ns if wait else 0
@@ -44,13 +71,19 @@ def _may_act_on_a_signal(main: int) -> bool:
     return innermost.f_code.co_name == "wait" and not caller.startswith(("concurrent.futures", "oarlock."))
 
 
-def _blocked_threads() -> dict[int, bool]:
+def _blocked_threads(native: _NativeWaits) -> dict[int, bool]:
     """Of those that may run the script's code."""
     names = {thread.ident: thread.name for thread in threading.enumerate()}
-    return {
-        thread: thread not in waiting_with_timeout and (_waits_for_a_rank(frame) or waits_for_a_thread(frame))
+    frames = {
+        thread: frame
         for thread, frame in sys._current_frames().items()
         if (name := names.get(thread, "")) == HELPER_NAME or not name.startswith("oarlock-")
+    }
+    parked = native.among(frames)
+    return {
+        thread: thread not in waiting_with_timeout
+        and (thread in parked or _waits_for_a_rank(frame) or waits_for_a_thread(frame))
+        for thread, frame in frames.items()
     }
 
 
