@@ -12,7 +12,7 @@ import struct
 import threading
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any, NoReturn
 
 import msgspec
@@ -107,10 +107,12 @@ class Generation:
         spec = self.spec
         store_port = self._launch(spec.nodes[0], self._reservations[0])
         spec.store = join_address(split_address(spec.nodes[0].address)[0], store_port)
-        self._connect_to_monitor()
+        self._connect_to_monitor()  # Before anything else, since the store has begun to wait for a heartbeat.
         with Pool(32, "oarlock-launch") as pool:
             try:
-                list(pool.map(self._launch, spec.nodes[1:], self._reservations[1:]))
+                others = pool.map(self._start_node, spec.nodes[1:], self._reservations[1:])
+                self._start_node(spec.nodes[0], self._reservations[0])
+                list(others)
             except BaseException as error:
                 self.leave(f"the controller gave up starting the session: {error!r}")
                 raise
@@ -131,10 +133,17 @@ class Generation:
     def connector_of(self, rank: int) -> Connector:
         return self._reservations[self.spec.nodes.index(self.spec.node_of(rank))].connector
 
+    def _start_node(self, node: Node, reservation: Reservation) -> None:
+        if node.first:
+            self._launch(node, reservation)
+        with self._blaming(node):
+            hello = Hello("output", self.spec.generation, node.first)
+            self._outputs[node.first] = reservation.connector.open(hello, self._bounded("starting"))
+
     def _launch(self, node: Node, reservation: Reservation) -> int:
         watch, generation = self._bounded("starting"), self.spec.generation
         body = msgspec.msgpack.encode(Launch(reservation.name, self.spec))
-        try:
+        with self._blaming(node):
             stream = reservation.connector.open(Hello("launch", generation, node.first, body), watch)
             try:
                 store_port = self.links.greet(stream, watch)
@@ -142,14 +151,17 @@ class Generation:
                 stream.close()
                 raise
             self.links.attach(node, Channel(stream))
-            self.health.unlaunched.discard(node.first)
-            hello = Hello("output", generation, node.first)
-            self._outputs[node.first] = reservation.connector.open(hello, watch)
+        self.health.unlaunched.discard(node.first)
+        return store_port
+
+    @contextlib.contextmanager
+    def _blaming(self, node: Node) -> Iterator[None]:
+        try:
+            yield
         except (ChannelError, Refused, PeerExhausted) as error:
             text = f"{node.host} could not start its workers: {error}"
             kind = OutOfResources if isinstance(error, PeerExhausted) else HostLost
             self.fail(Cause.of(kind, text, rank=node.first, host=node.host))
-        return store_port
 
     def _dial_store(self, route: str) -> ByteStream:
         hello = Hello(route, self.spec.generation)

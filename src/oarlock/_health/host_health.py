@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from oarlock._health import causes
 from oarlock._health.lease import LeaseHolder
 from oarlock._health.status_table import FED_NS, REPLIES_OWED_NS, StatusTable
-from oarlock._io.byte_stream import SLICE_S, deadline
+from oarlock._io.byte_stream import SLICE_S, ByteStream, deadline
 from oarlock._io.channel import Channel
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.frames import Frame, pack, unpack
@@ -58,21 +58,27 @@ class HostHealth:
         """For workers to inherit, once `connect` has returned."""
 
     def connect(self) -> None:
-        """Blocks while it dials the store. If that fails, the generation ends."""
-        spec, watch = self._spec, deadline(STORE_SILENCE_S, "connecting")
+        """Blocks while it dials the store. If that fails, the generation ends.
+
+        It reports between its two dials, since far away they would together outlast the limit on silence.
+        """
         try:
-            hellos = (Hello(route, spec.generation, self._table.node.first) for route in ("verdict", "relay"))
-            verdicts, stream = (dial(spec.store, self._secret, hello, watch)[0] for hello in hellos)
+            stream = self._dial("relay")
+            self._holder = holder = LeaseHolder(self._spec, now_s())
+            self._monitor = Connection(
+                self._loop, Channel(stream), self._hear_monitor, lambda _: self.end(holder.lose_store(now_s()))
+            )
+            self._report()
+            self.verdict_fd = self._dial("verdict").read_fd
         except (ChannelError, Refused, SessionEnded) as error:
-            return self.end(spec.store_lost(f"cannot be reached: {error}"))
-        self.verdict_fd = verdicts.read_fd
-        self._holder = holder = LeaseHolder(spec, now_s())
-        self._monitor = Connection(
-            self._loop, Channel(stream), self._hear_monitor, lambda _: self.end(holder.lose_store(now_s()))
-        )
+            return self.end(self._spec.store_lost(f"cannot be reached: {error}"))
         self._loop.on_readable(self._notes.fd, self._hear_workers)
         self._loop.every(PING_S, self._tick)
         self._report()
+
+    def _dial(self, route: str) -> ByteStream:
+        hello = Hello(route, self._spec.generation, self._table.node.first)
+        return dial(self._spec.store, self._secret, hello, deadline(STORE_SILENCE_S, "connecting"))[0]
 
     def hear_agent(self, agent_time_s: float) -> None:
         """The time at which the agent sent a heartbeat, on this host's clock."""
