@@ -1,5 +1,6 @@
 """Members that disagree about a collective all fail, and the error shows who did what."""
 
+import concurrent.futures
 import time
 
 import ml_dtypes
@@ -9,7 +10,7 @@ import pytest
 import oarlock
 from tests.support import sessions as rig
 from tests.support import work
-from tests.support.processes import until
+from tests.support.processes import part_of, until
 
 AT_ONCE_S = 5
 """Well short of the stall timeout, with room for a crowded machine."""
@@ -78,6 +79,25 @@ def test_a_member_that_skips_a_sum_fails_everyone_at_once(
         assert ("planned failure on 5" in error.cause and "in fail_on" in error.cause) == raising
         rig.assert_all_saw(error, tmp_path, others, began, AT_ONCE_S)
         session.restart().close()
+
+
+@pytest.mark.parametrize("paused", ["store", "worker"])
+def test_a_pause_does_not_let_the_error_behind_a_skip_come_first(paused, gate):
+    def step():
+        gate.wait()
+        work.fail_on([1])
+        oarlock.allreduce(1)
+
+    with pytest.raises(oarlock.CollectiveMismatch), oarlock.Session(2) as session:
+        process = part_of(session, paused)
+        future = session.call(step).fetch(0)
+        until(lambda: all(member.state == "running" for member in session.status()))
+        process.pause()
+        gate.open()
+        concurrent.futures.wait([future], 2)
+        process.resume()
+        assert isinstance(future.exception(60), oarlock.CollectiveMismatch)
+        session.sync()
 
 
 @pytest.mark.parametrize("sums", [0, 1], ids=["its only sum", "its last sum"])

@@ -72,3 +72,35 @@ def test_a_host_owes_no_heartbeat_before_it_has_been_launched(monkeypatch):
     monkeypatch.setattr(Generation, "_launch", slow_launch)
     with rig.fleet_of(1, 1) as hosts, oarlock.Session(2, hosts=hosts, placement_timeout_s=1) as session:
         rig.works(session)
+
+
+SLOW_RELAYS = """
+import time
+from oarlock._health import host_health
+def slow_dial(address, secret, hello, watch, dial=host_health.dial):
+    time.sleep(2.8 * bool(hello.rank))
+    return dial(address, secret, hello, watch)
+host_health.dial = slow_dial
+"""
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("who", ["the controller", "a relay"])
+def test_a_start_outlasts_connections_that_each_take_as_long_as_placement_allows(who, monkeypatch, tmp_path):
+    def slowly(dial):
+        return lambda *arguments: (time.sleep(2.8), dial(*arguments))[1]
+
+    (tmp_path / "slow_relays.py").write_text(SLOW_RELAYS * (who == "a relay"))
+    monkeypatch.syspath_prepend(tmp_path)
+    if who == "the controller":
+        launch = Generation._launch
+
+        def launch_and_move_away(generation, node, reservation):
+            port = launch(generation, node, reservation)
+            monkeypatch.setattr(reservation.connector, "open", slowly(reservation.connector.open))
+            return port
+
+        monkeypatch.setattr(Generation, "_launch", launch_and_move_away)
+        monkeypatch.setattr(Generation, "_dial_store", slowly(Generation._dial_store))
+    with rig.fleet_of(1, 1) as hosts, oarlock.Session(2, hosts=hosts, preload=["slow_relays"]) as session:
+        assert session.call(oarlock.rank).gather() == [0, 1]

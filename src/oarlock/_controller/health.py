@@ -148,6 +148,11 @@ class ControllerHealth:
     def lease(self) -> Lease:
         return self._holder.lease
 
+    @property
+    def unjudged_s(self) -> float:
+        """For how long a fault may have gone unseen by the monitor. Any pause lengthens it."""
+        return 0 if self._holder.cause else (now_ns() - self.lease.judged_ns) / 1e9
+
     def expect(self, cause: Cause, ranks: Iterable[int] = ()) -> Expectation:
         """For any thread. Time in which any of `ranks` holds its GIL is excused, within limits."""
         return Expectation(self._expectations, self._clock, cause, ranks)

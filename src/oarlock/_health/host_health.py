@@ -66,7 +66,10 @@ class HostHealth:
             stream = self._dial("relay")
             self._holder = holder = LeaseHolder(self._spec, now_s())
             self._monitor = Connection(
-                self._loop, Channel(stream), self._hear_monitor, lambda _: self.end(holder.lose_store(now_s()))
+                self._loop,
+                Channel(stream),
+                self._hear_monitor,
+                lambda _: self.end(holder.lose_store(now_s())),
             )
             self._report()
             self.verdict_fd = self._dial("verdict").read_fd

@@ -6,6 +6,8 @@ a renewal moves the end, and the monitor renews only up to the earliest deadline
 
 from __future__ import annotations
 
+from msgspec.structs import replace
+
 from oarlock._protocol.health import Lease
 from oarlock._protocol.spec import Spec
 from oarlock._protocol.timing import END_S, PING_S, SILENCE_S, STORE_SILENCE_S, SUSPECT_S, RunningClock
@@ -46,8 +48,11 @@ class LeaseHolder:
         old, self.renewed_at = self.lease, now
         if lease.ends_at_ns > old.ends_at_ns + _JITTER_NS:
             self._extended_at = now
-        times = max(old.run_until_ns, lease.run_until_ns), max(old.ends_at_ns, lease.ends_at_ns)
-        self.lease = Lease(*times, lease.suspect, lease.is_silent, lease.gil_holders)
+        self.lease = replace(
+            lease,
+            run_until_ns=max(old.run_until_ns, lease.run_until_ns),
+            ends_at_ns=max(old.ends_at_ns, lease.ends_at_ns),
+        )
 
     def end(self, cause: Cause) -> None:
         self.cause = self.cause or cause

@@ -35,6 +35,7 @@ from oarlock.errors import Cause, HostLost, LinkFailed, StoreLost, WorkerFrozen,
 _DIAL_S = 1.0
 """The least that a dial is given, however long its agent has been frozen."""
 _STACK_WAIT_S = 1.5
+_LATE_BEAT_S = 1.2 * PING_S
 _SILENT = f"is frozen or cut off: no heartbeat for {SILENCE_S:g} s"
 
 
@@ -42,6 +43,8 @@ class _Host:
     def __init__(self, now: float) -> None:
         self.clock, self.running = PeerClock(now), RunningClock(now)
         self.quietest: WorkerReport | None = None
+        self.all_ran_at, self.had_paused = now, False
+        """A worker that wakes from a pause takes a moment to show its wait, so it gets a report more."""
         self.agent_silent_s, self.renewed_at = 0.0, now
         self.silent_link: tuple[Cause, float] | None = None
 
@@ -65,6 +68,7 @@ class Monitor:
         self._dials: list[tuple[int, float]] = []
         self._running, self._all_running = RunningClock(now), RunningClock(now)
         self._run_until, self._ends_at = now + SILENCE_S, now + END_S
+        self._judged_at = now
         self._suspect: Cause | None = None
         self._gil_holders = frozenset[int]()
         self._pending: tuple[Cause, float] | None = None
@@ -132,6 +136,10 @@ class Monitor:
         host.clock.hear(report.sent_ns, now)
         host.running.tick(host.clock.heard_at)
         host.quietest = min(report.workers, key=lambda worker: worker.beat_ns, default=None)
+        if host.quietest:
+            beat_at = host.clock.to_monitor(host.quietest.beat_ns)
+            host.all_ran_at = host.all_ran_at if host.had_paused else beat_at
+            host.had_paused = host.clock.heard_at - beat_at > _LATE_BEAT_S
         # The agent dates its own heartbeats, so a relay's pause neither adds to its silence nor hides it.
         host.agent_silent_s = (report.sent_ns - report.agent_beat_ns) / 1e9
         host.renewed_at = host.clock.to_monitor(report.renewed_ns)
@@ -194,6 +202,7 @@ class Monitor:
             first = _most_telling([each for each, _ in owed])
             self._ends_at = max(self._ends_at, min(each.deadline for each, _ in owed))
             self._run_until = min(heard_at + SILENCE_S, fence_at(self._beat_sent_after), self._ends_at)
+            self._judged_at = min(host.all_ran_at for host in self._hosts.values())
             self._suspect = self._explain(first) if first.deadline < now + END_S - SUSPECT_S else None
             self._gil_holders = frozenset(
                 v.rank for v in self.graph.streams[0] if v.holds_gil or v.starves_a_push
@@ -264,7 +273,8 @@ class Monitor:
         if self.cause or not clock.is_known:
             return None
         times = clock.to_peer_ns(self._run_until), clock.to_peer_ns(self._ends_at)
-        return Lease(*times, self._suspect, self.is_silent, frozenset() if holder else self._gil_holders)
+        gil_holders = frozenset() if holder else self._gil_holders
+        return Lease(*times, self._suspect, self.is_silent, gil_holders, clock.to_peer_ns(self._judged_at))
 
     def running_s(self, now: float) -> float:
         """For how much longer the leases that were granted let workers start commands."""

@@ -254,6 +254,8 @@ class Lease(Struct, tag=True, frozen=True):
     """Whether some host or worker has been silent for `SUSPECT_S`."""
     gil_holders: frozenset[int] = frozenset()
     """The ranks that cannot run Python just now, or too seldom to answer a push."""
+    judged_ns: int = 0
+    """Every worker has run since then, and the monitor has seen what it showed, and found no fault."""
 
     @property
     def heard_at(self) -> float:

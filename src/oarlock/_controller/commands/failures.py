@@ -26,6 +26,8 @@ KEPT_ERRORS = 1000
 GRACE_S = 0.75
 """How long an error is held back while other ranks are still in its command. If they wait for the failed rank
 in a collective, the generation ends within this time, and the caller gets that instead."""
+SHOWN_WITHIN_S = 0.1
+"""After a pause it is held for longer: until the monitor has judged this much of the time after it."""
 
 
 class Failure:

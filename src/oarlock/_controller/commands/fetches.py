@@ -13,7 +13,7 @@ from typing import Any, NoReturn, TypeAlias
 
 from oarlock._codec.flat import unflatten
 from oarlock._codec.values import load
-from oarlock._controller.commands.failures import Failure
+from oarlock._controller.commands.failures import GRACE_S, SHOWN_WITHIN_S, Failure
 from oarlock._controller.commands.futures import CallbackThread, Fetch
 from oarlock._controller.commands.polls import Poll, Polls, Value
 from oarlock._controller.commands.ranks import Ranks
@@ -343,6 +343,7 @@ class Fetches:
                 self._polls.drop_old(now_s)
         if not (failures.by_key or failures.unreported or failures.abandoned):
             return
+        now_s -= max(self._generation.health.unjudged_s + SHOWN_WITHIN_S - GRACE_S, 0)
         with results.lock:
             results.fail_early(now_s)
             for request in list(self._syncs):
