@@ -8,6 +8,7 @@ import pytest
 
 import oarlock
 from oarlock._controller.generation import Generation
+from oarlock._controller.placement.connectors import Connector
 from tests.support import sessions as rig
 from tests.support.health_model import Command, Work, World
 from tests.support.proxy import proxied_session
@@ -87,20 +88,19 @@ host_health.dial = slow_dial
 @pytest.mark.long
 @pytest.mark.parametrize("who", ["the controller", "a relay"])
 def test_a_start_outlasts_connections_that_each_take_as_long_as_placement_allows(who, monkeypatch, tmp_path):
-    def slowly(dial):
-        return lambda *arguments: (time.sleep(2.8), dial(*arguments))[1]
+    def slow_dial(generation, route):
+        time.sleep(2.8)
+        return dial(generation, route)
+
+    def slow_open(connector, hello, watch):
+        time.sleep(2.8 * (hello.route == "output"))
+        return open_(connector, hello, watch)
 
     (tmp_path / "slow_relays.py").write_text(SLOW_RELAYS * (who == "a relay"))
     monkeypatch.syspath_prepend(tmp_path)
     if who == "the controller":
-        launch = Generation._launch
-
-        def launch_and_move_away(generation, node, reservation):
-            port = launch(generation, node, reservation)
-            monkeypatch.setattr(reservation.connector, "open", slowly(reservation.connector.open))
-            return port
-
-        monkeypatch.setattr(Generation, "_launch", launch_and_move_away)
-        monkeypatch.setattr(Generation, "_dial_store", slowly(Generation._dial_store))
+        dial, open_ = Generation._dial_store, Connector.open
+        monkeypatch.setattr(Generation, "_dial_store", slow_dial)
+        monkeypatch.setattr(Connector, "open", slow_open)
     with rig.fleet_of(1, 1) as hosts, oarlock.Session(2, hosts=hosts, preload=["slow_relays"]) as session:
         assert session.call(oarlock.rank).gather() == [0, 1]
