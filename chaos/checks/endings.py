@@ -153,7 +153,7 @@ def promptness(history, generation):
 
 def survivors(history, generation):
     """A survivor that is in a call gets the error. Being killed does not count, unless the program asked."""
-    if (owed := _first_owed(history, generation)) == math.inf or history.plan["recovery"] == "supervisor":
+    if (owed := _first_owed(history, generation)) == math.inf:
         return
     later = [each.start["begin"] for each in history.generations if each.epoch > generation.epoch]
     # Once it knows of a fault, `restart()` lets survivors raise first.
@@ -206,8 +206,8 @@ def cause(history, generation):
     allowed = {expected}
     if fault["target"] == "relay" and generation.hosts[fault["rank"]] == generation.hosts[0]:
         allowed.add("StoreLost")  # The store is on that host.
-    if fault["point"] == "bad-page" and any("Bad address" in call["error"]["text"] for call, _ in errors):
-        return  # A system call met the missing page, so the worker neither died nor hung.
+    if fault["point"] == "bad-page" and any("bad address" in call["error"]["text"] for call, _ in errors):
+        allowed = {"CollectiveMismatch"}  # A system call met the missing page, so it neither died nor hung.
     names_rank = fault["target"] == "worker" and fault["how"] != "recv"  # A cycle has no one culprit.
     logs = _survivors(history, generation)
     for call, log in errors:

@@ -315,3 +315,21 @@ def test_a_push_to_a_dead_worker_waits_for_a_paused_store_to_name_the_cause(sess
     os.kill(session.members[3].pid, signal.SIGKILL)
     with rig.raises_within(rig.PROMISE_S, oarlock.WorkerLost):
         session.on(3).put(np.ones(MB))
+
+
+@pytest.mark.parametrize("how", ["broadcast", "send"])
+def test_an_array_whose_file_was_cut_short_gets_no_link_blamed(how, tmp_path):
+    def step():
+        array = np.memmap(path := tmp_path / str(oarlock.rank()), np.uint8, "w+", shape=rig.MB).view(
+            np.ndarray
+        )
+        if oarlock.rank() == 1:
+            os.truncate(path, 0)
+            return (
+                oarlock.broadcast(array, 0, out=array) if how == "broadcast" else oarlock.recv(0, out=array)
+            )
+        return oarlock.broadcast(array, 0) if how == "broadcast" else oarlock.send(array, 1)
+
+    with oarlock.Session(2, transport="tcp") as session, pytest.raises(oarlock.CollectiveMismatch) as caught:
+        session.call(step).gather()
+    assert caught.value.rank == 1 and "bad address" in caught.value.cause

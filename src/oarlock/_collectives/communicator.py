@@ -11,6 +11,7 @@ what must last is in `Resources`.
 from __future__ import annotations
 
 import enum
+import errno
 import os
 import time
 import traceback
@@ -64,6 +65,9 @@ def break_off(health: StreamHealth, what: str, error: BaseException) -> NoReturn
     if isinstance(error, SessionEnded):
         raise error
     health.worker.end_if_exhausted(error, f"finish {what}")
+    if any(isinstance(each, OSError) and each.errno == errno.EFAULT for each in (error, error.__context__)):
+        text = f"broke off {what}: its array is at a bad address, as when a mapped file has been cut short"
+        health.fail(text, CollectiveMismatch)
     if isinstance(error, ChannelError):
         how = "got damaged data" if isinstance(error, CorruptFrame) else "lost its link"
         health.fail(f"{how} in {what}: {error}")
@@ -196,6 +200,8 @@ class Communicator(Runner):
         elif outcome == _Outcome.CORRUPT:
             writer = self._topology.node[culprit]
             raise CorruptFrame(f"bytes in shared memory from rank {writer} fail their checksum")
+        elif outcome == _Outcome.LINK_BROKEN and detail == errno.EFAULT:
+            raise OSError(detail, os.strerror(detail))
         else:
             why = (
                 "a frame fails its checksum"
