@@ -1,6 +1,7 @@
 """Whatever the controller changes in a class reaches every worker, or somebody gets an error."""
 
 import enum
+import subprocess
 import sys
 import threading
 
@@ -221,6 +222,50 @@ def test_a_classs_constant_is_one_object_with_an_argument_a_global_and_a_default
         """,
         s=session,
     )
+
+
+@pytest.mark.parametrize("bases", ["", "abc.ABC", "metaclass=Checked", "enum.Enum"])
+def test_assigning_the_constant_that_an_attribute_already_has_resets_it(session, bases):
+    run(
+        f"""
+        class Checked(type):
+            def __setattr__(cls, name, value): super().__setattr__(name, value)
+        class Meter({bases}): pass
+        Meter.ticks = Meter.total = 0
+        def tick():
+            Meter.ticks, Meter.total = Meter.ticks + 1, Meter.total + 1
+            return Meter.ticks, Meter.total
+        for done in (0, 2, 4):
+            assert [s.call(tick).get() for _ in range(2)] == [(1, done + 1), (2, done + 2)]
+            Meter.ticks = 0
+        """,
+        s=session,
+    )
+
+
+def test_noting_assignments_changes_nothing_for_any_metaclass():
+    source = """if True:
+        import abc, ctypes, enum, types, typing, oarlock
+        def kinds():
+            class Own(abc.ABCMeta):
+                def __setattr__(cls, name, value): type.__setattr__(cls, name, value)
+                def __delattr__(cls, name): super().__delattr__(name)
+            bases = object, abc.ABC, enum.Enum, ctypes.Structure, typing.Protocol, Own("Base", (), {})
+            return [types.new_class("Kind", (base,)) for base in bases]
+        class Sent: pass
+        earlier = kinds()
+        with oarlock.Session(1) as session:
+            session.call(Sent).get()
+        for cls in [Sent, *earlier, *kinds()]:
+            cls.mark = 1
+            type(cls).__setattr__(cls, "mark", cls.mark + 1)
+            assert cls.mark == 2
+            del cls.mark
+            assert not hasattr(cls, "mark")
+        int.mark = 1
+    """
+    ended = subprocess.run([sys.executable, "-c", source], capture_output=True, text=True, timeout=120)
+    assert ended.stderr.endswith("TypeError: cannot set 'mark' attribute of immutable type 'int'\n")
 
 
 def test_a_change_to_an_equal_value_in_a_classs_constant_arrives(session):

@@ -13,20 +13,6 @@ def session():
         yield opened
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Python shows no assignment of the same object")
-def test_assigning_the_constant_that_an_attribute_already_has_resets_it(session):
-    run(
-        """
-        class Meter:
-            ticks = 0
-        s.send(setattr, Meter, "ticks", 3)
-        Meter.ticks = 0
-        assert s.call(getattr, Meter, "ticks").get() == 0
-        """,
-        s=session,
-    )
-
-
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a global is copied afresh, and class data once"
 )

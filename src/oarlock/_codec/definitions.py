@@ -21,6 +21,7 @@ from types import FunctionType
 from typing import Any
 
 from oarlock._codec import functions, methods
+from oarlock._codec.assignments import start_noting
 from oarlock._codec.blocks import Block
 from oarlock._codec.classes import Export, registry
 from oarlock._codec.constants import PICKLE_HOOKS
@@ -171,6 +172,7 @@ class Definitions:
     def send_class(self, cls: type) -> SentClass:
         """Sends whatever the workers lack of the class, and of the classes that it needs."""
         with registry.lock:
+            start_noting()
             family = family_of(cls, self._snapshot)
             due = self._due(family)
             handles: list[Any] = []

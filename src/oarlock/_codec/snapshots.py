@@ -1,7 +1,7 @@
 """Finds what the owner of a class has changed since it was last sent, and writes that as an update.
 
-An attribute has changed if it holds other mutable objects or pickles differently. Only those objects are
-pickled for each command. A guard watches the rest by identity, which costs almost nothing.
+An attribute has changed if it has been assigned, holds other mutable objects or pickles differently. Only
+those objects are pickled for each command. A guard watches the rest by identity, which costs almost nothing.
 """
 
 from __future__ import annotations
@@ -18,6 +18,7 @@ from typing import Any, NamedTuple
 from xxhash import xxh3_128, xxh3_128_digest
 
 from oarlock._codec import cached, cells, classes, constants, enums, functions, methods, skeletons
+from oarlock._codec.assignments import assignments_to
 from oarlock._codec.blocks import Block
 from oarlock._codec.classes import ClassRecord, Update, record_of, registry
 from oarlock._codec.contents import mutable_parts
@@ -152,7 +153,7 @@ class _InspectingPickler(_FingerprintPickler):
 class _Attribute(NamedTuple):
     value: Any
     fingerprint: tuple[list[int], bytes]
-    """The ids of its mutable parts, and the digest of it all."""
+    """The ids of its mutable parts, and the number of its last assignment with the digest of it all."""
     methods: list[FunctionType]
     classes: list[type]
     handles: list[Any]
@@ -199,7 +200,8 @@ def _attributes_of(cls: type) -> dict[str, Any]:
 
 def _guarded(cls: type) -> tuple[Any, ...]:
     tables = [(each,) for name in CLASS_TABLES if type(each := vars(cls).get(name)) is dict]
-    return cls, *tables, *(enums.guarded(cls) if isinstance(cls, enum.EnumType) else ())
+    members = enums.guarded(cls) if isinstance(cls, enum.EnumType) else ()
+    return cls, (assignments_to(cls),), *tables, *members
 
 
 class Snapshot:
@@ -214,6 +216,7 @@ class Snapshot:
             self.abc_token: Any = abc.get_cache_token()
             """Changes whenever any class is registered with an abstract one."""
             of_class = make_guard(_guarded(cls), None)
+            self._assignments = assignments_to(cls).copy()
             values = _attributes_of(cls)
             mutable = {name: mutable_parts(name, value) for name, value in values.items()}
             self._data = [each for found in mutable.values() for each in found]
@@ -290,7 +293,7 @@ class Snapshot:
                 f"class {self.cls.__qualname__} cannot be sent, because of its attribute {name!r}: {error}. "
                 "Set that attribute on the workers, or move the class to a module that they can import."
             ) from error
-        fingerprint = list(map(id, mutable)), digest
+        fingerprint = list(map(id, mutable)), b"%d %b" % (self._assignments.get(name, 0), digest)
         return _Attribute(
             value, fingerprint, pickler.methods, pickler.classes, pickler.handles, pickler.remembered, pickler
         )

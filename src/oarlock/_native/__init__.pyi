@@ -1,6 +1,7 @@
 """The native module. Each stub here documents the file of the same name in ../native."""
 
 # ruff: noqa: F403
+from oarlock._native.assignments import *
 from oarlock._native.calls import *
 from oarlock._native.chunks import *
 from oarlock._native.counters import *
