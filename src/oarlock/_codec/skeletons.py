@@ -9,11 +9,12 @@ from __future__ import annotations
 import abc
 import contextlib
 import enum
+import functools
 import types
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from oarlock._codec import enums
+from oarlock._codec import enums, registries
 from oarlock._compat.classes import CLASS_CACHES, is_heap_type
 from oarlock._native import is_plain
 
@@ -28,10 +29,14 @@ def describe(cls: type) -> tuple[Any, ...]:
     if isinstance(own.get("__dict__"), property):
         namespace["__dict__"] = property()
     if isinstance(cls, enum.EnumType):
-        return type(cls), cls.__name__, cls.__bases__, namespace, enums.describe(cls)
+        return type(cls), cls.__name__, cls.__bases__, namespace, enums.describe(cls), {}
     # A library's hook may want to read them.
     namespace |= {name: value for name, value in own.items() if name[:1] != "_" and is_plain(value)}
-    return type(cls), cls.__name__, cls.__bases__, namespace, []
+    if registries.hooks_for(type(cls), cls.__bases__):
+        namespace |= {
+            name: each for name, each in own.items() if name[-1:] != "_" and registries.is_data(each)
+        }
+    return type(cls), cls.__name__, cls.__bases__, namespace, [], registries.keys_of(cls)
 
 
 def build(
@@ -41,8 +46,21 @@ def build(
     bases: tuple[type, ...],
     namespace: dict[str, Any],
     members: enums.Members,
+    keys: registries.Keys,
 ) -> type:
     """`is_copy` tells the classes that travelled by value from those that were imported."""
+    make = functools.partial(_make, is_copy, metaclass, name, bases, namespace, members)
+    return registries.make_registered(make, metaclass, bases, keys)
+
+
+def _make(
+    is_copy: Callable[[type], bool],
+    metaclass: type,
+    name: str,
+    bases: tuple[type, ...],
+    namespace: dict[str, Any],
+    members: enums.Members,
+) -> type:
     library: Any = next(each for each in metaclass.__mro__ if issubclass(each, type) and not is_copy(each))
     ancestors = {id(each): each for base in bases for each in base.__mro__}.values()
     is_flag = id(enum.Flag) in map(id, ancestors)

@@ -1,0 +1,16 @@
+# A subclass took its parent's key in a library's registry
+
+**Found by.** An independent check of the clients, run by a model.
+
+**How it showed.** A library's `__init_subclass__` listed each layer under its `names`. Once a script's subclass of `Relu` had been sent, `"relu"` meant that subclass on the workers, also in commands that did not mention it.
+
+**Cause.** A worker makes the class before its attributes, which may refer to it. The library's hook ran then, and saw only the public constants. For a list, a private name or a method it read the parent's, and for
+a class keyword its default.
+
+**Fix.** The hook now sees every attribute that is made of constants and importable things. Methods cannot be there yet, and Python keeps no record of keywords. So the sender also finds the dicts that the hook's
+code can reach, and sends the keys under which they hold the class. The worker corrects its own to match, and puts back what the hook displaced (`_codec/registries.py`).
+
+Not running the hook was rejected, since libraries keep more than dicts. Running it after the attributes would not help with keywords or a metaclass, and would wrap methods twice.
+A registry that is no dict, with a key from a method or a keyword, is still filled as the hook sees fit.
+
+**Test.** tests/codec/test_registries.py.

@@ -1,0 +1,115 @@
+"""Has a library's registries list a script's class under the same keys as where it was defined.
+
+The library's `__init_subclass__` or metaclass runs again on the receiver, but without the class's methods and
+keywords. So it may take a parent's key, or a default, for the class's own.
+"""
+
+from __future__ import annotations
+
+import sys
+import weakref
+from collections.abc import Callable, MutableMapping
+from types import FunctionType, MethodType, ModuleType
+from typing import Any
+
+from oarlock._codec.functions import library_of
+from oarlock._codec.names import name_of
+from oarlock._compat.bytecode import nested_code
+from oarlock._native import is_plain
+
+_Path = tuple[Any, ...]
+Keys = dict[_Path, list[Any]]
+"""By the way to each registry, the keys under which it has the class."""
+_REGISTRIES = (dict, weakref.WeakValueDictionary)
+_MAX_STEPS = 8
+
+
+def is_data(value: Any) -> bool:
+    """Whether it is made of constants and of what travels by name, so that it cannot lead to a class."""
+    remaining, seen = [value], set()
+    for each in remaining:
+        if type(each) not in (tuple, list, set, frozenset, dict):
+            if not (is_plain(each) or (isinstance(each, type | FunctionType) and name_of(each))):
+                return False
+        elif id(each) not in seen:
+            seen.add(id(each))
+            remaining += [*each, *each.values()] if type(each) is dict else each
+    return True
+
+
+def hooks_for(metaclass: type, bases: tuple[type, ...]) -> list[tuple[type, str]]:
+    """What libraries other than the standard one run as such a class is made."""
+    places = [(each, "__init_subclass__") for base in bases for each in base.__mro__]
+    places += [(each, name) for each in metaclass.__mro__ for name in ("__new__", "__init__")]
+    return [(cls, name) for cls, name in places if name in vars(cls) and _is_a_librarys(cls, cls.__module__)]
+
+
+def _is_a_librarys(value: Any, module: object) -> bool:
+    return str(module).partition(".")[0] not in sys.stdlib_module_names and bool(name_of(value))
+
+
+def _entries_of(value: Any) -> dict[Any, Any]:
+    if type(value) is FunctionType:
+        return {} if library_of(value) else value.__globals__
+    if type(value) in (classmethod, staticmethod, MethodType):
+        return {"__func__": value.__func__, "__self__": getattr(value, "__self__", None)}
+    if issubclass(type(value), type):
+        libraries = [each for each in value.__mro__[::-1] if _is_a_librarys(each, each.__module__)]
+        return {name: entry for each in libraries for name, entry in vars(each).copy().items()}
+    try:
+        own: dict[Any, Any] = object.__getattribute__(value, "__dict__")  # A lazy module must not load.
+    except AttributeError:
+        return {}
+    if issubclass(type(value), ModuleType):
+        return own if _is_a_librarys(value, own.get("__name__")) else {}
+    return _entries_of(type(value)) | own
+
+
+def _registries(metaclass: type, bases: tuple[type, ...]) -> dict[_Path, MutableMapping[Any, Any]]:
+    """The tables that the hooks can reach through the names in their code, and in the code that they call."""
+    hooks, found = hooks_for(metaclass, bases), dict[_Path, Any]()
+    holders: list[tuple[_Path, Any]] = [((name_of(cls), name), vars(cls)[name]) for cls, name in hooks]
+    ancestors = [each for cls in (metaclass, *bases) for each in cls.__mro__] if hooks else []
+    holders += [((name,), cls) for cls in ancestors if (name := name_of(cls))]
+    names, seen = {"__func__", "__self__"}, {id(holder) for _, holder in holders}
+    for _ in range(_MAX_STEPS):
+        for path, holder in holders[:]:
+            own = _names_in(holder) if type(holder) is FunctionType else None
+            names |= own or set()
+            entries = _entries_of(holder)
+            for name, each in [(name, entries.get(name)) for name in sorted(own or names) if name in entries]:
+                if issubclass(type(each), _REGISTRIES):
+                    found[*path, name] = each
+                elif id(each) not in seen:
+                    seen.add(id(each))
+                    holders.append(((*path, name), each))
+    return found
+
+
+def _names_in(function: FunctionType) -> set[str]:
+    return {name for code in nested_code(function.__code__) for name in code.co_names}
+
+
+def _keys_of(cls: type, table: MutableMapping[Any, Any]) -> list[Any]:
+    return [key for key, value in list(table.items()) if value is cls and is_data(key)]
+
+
+def keys_of(cls: type) -> Keys:
+    return {path: _keys_of(cls, table) for path, table in _registries(type(cls), cls.__bases__).items()}
+
+
+def make_registered(make: Callable[[], type], metaclass: type, bases: tuple[type, ...], keys: Keys) -> type:
+    """Makes the class, and then corrects what the hooks have entered."""
+    tables = [(table, keys[path]) for path, table in _registries(metaclass, bases).items() if path in keys]
+    before = [dict(table) for table, _ in tables]
+    cls = make()
+    for (table, wanted), old in zip(tables, before, strict=True):
+        for key in _keys_of(cls, table):
+            if key in wanted:
+                continue
+            if key in old:
+                table[key] = old[key]
+            else:
+                del table[key]
+        table.update(dict.fromkeys(wanted, cls))
+    return cls
