@@ -7,10 +7,18 @@ written still in its buffers.
 
 **Cause.** Only the main thread flushed, once it had left its command.
 
-**Fix.** Half a second before the kill, another thread flushes every file. Its `atexit` functions and finalizers are still lost,
-as they are at `restart()`, which kills at once.
+**Fix.** Half a second before the kill, a signal raises the ending in the command, so its `with` blocks close and the worker exits as usual. If the
+main thread does not answer, because it is in a native call, another thread flushes every file and runs the `atexit` functions.
 
-**Not kept.** Raising an error in the command was not built. It would cut off a save that could have finished in time.
+A command that has already had the error is not interrupted, since it may be saving. Its files are only flushed. One that has not was going to be cut
+at an arbitrary point anyway.
 
-**Test.** `test_a_worker_that_computes_through_a_fault_keeps_what_it_wrote` in tests/host/test_exit_time.py.
-tests/host/test_open_scripts.py has what is left.
+**Not kept.** The first fix only flushed, and lost exit handlers and gzip trailers. Always running the handlers on another thread was not built: they
+would see state that is changing, and could not close a SQLite connection.
+
+**A wrong guess.** Under a tracer the handlers beside a native call were often lost, and a slow flush was suspected. In fact Python 3.11 spins at a
+traced function's first instruction while another thread's signal is pending, until that thread gives up the GIL once. So it sleeps, and waits for no event.
+
+**No fix is possible** for a native call that keeps the GIL for the whole second, since no Python can run. `restart()` kills at once, by design.
+
+**Tests.** `test_a_worker_that_computes_through_a_fault_keeps_what_it_wrote` and the three after it, in tests/host/test_exit_time.py.

@@ -13,14 +13,16 @@ The generation ends before threads are joined, and a thread that dies does not c
 
 ## Fix
 
-A thread that is not a daemon and dies of `SessionClosed` gives its worker the status of an abandoned thread, so `close`
-raises.
+A thread that is not a daemon, or a `ThreadPoolExecutor` job that no daemon submitted, gives its worker the status of an abandoned
+thread if it dies of `SessionClosed`, or of an error that wraps it. So `close` raises.
+
+The first fix used `threading.excepthook`. It missed a pool's job, which keeps its error in its future, and any program with a hook of its own.
 
 ## Test
 
-`test_a_close_raises_if_it_breaks_off_a_thread_that_it_waits_for` in tests/commands/test_closing.py.
+`test_a_close_raises_if_it_breaks_off_a_thread_that_it_waits_for` and `test_a_close_raises_if_it_breaks_off_a_pools_job` in tests/commands/test_closing.py.
 
-## What was rejected, and what remains
+## What was rejected
 
 Joining threads before the end would let that one finish, but would hang every thread that runs until it gets `SessionEnded`.
-A pool's job keeps its error in its future, and a program's own `threading.excepthook` replaces ours; neither is noticed.
+Counting every error that comes after the end would fail a close over a job's ordinary one, such as a prefetcher's `StopIteration`.

@@ -54,6 +54,49 @@ def test_a_close_raises_if_it_breaks_off_a_thread_that_it_waits_for(local, kind)
         local.close(60)
 
 
+def _in_a_pool(work):
+    (pool := ThreadPoolExecutor(1)).submit(work)
+    return pool
+
+
+def _in_a_daemons_pool(work):
+    (thread := threading.Thread(target=_in_a_pool, args=[work], daemon=True)).start()
+    thread.join()
+
+
+def _under_another_hook(work):
+    threading.excepthook = lambda _: None
+    threading.Thread(target=work).start()
+
+
+@pytest.mark.parametrize("start", [_in_a_pool, _in_a_daemons_pool, _under_another_hook])
+@pytest.mark.parametrize("outcome", ["raised", "wrapped", "caught"])
+def test_a_close_raises_if_it_breaks_off_a_pools_job(local, start, outcome):
+    def wait():
+        try:
+            oarlock.store().wait(["never"], timeout_s=600)
+        except oarlock.SessionClosed as error:
+            if outcome == "raised":
+                raise
+            if outcome == "wrapped":
+                raise OSError("not saved") from error
+
+    local.on(2).call(lambda: bool(start(wait))).get()
+    raises = pytest.raises(oarlock.SessionClosed, match=r"rank 2 .* broke one off")
+    with contextlib.nullcontext() if outcome == "caught" or start is _in_a_daemons_pool else raises:
+        local.close(60)
+
+
+def test_a_jobs_own_error_does_not_fail_a_close(local):
+    def fail_at_the_end():
+        with contextlib.suppress(oarlock.SessionClosed):
+            oarlock.store().wait(["never"], timeout_s=600)
+        next(iter(()))
+
+    local.on(0).call(lambda: bool(_in_a_pool(fail_at_the_end))).get()
+    local.close(60)
+
+
 def test_every_thread_that_closes_hears_of_lost_work_once(local, gate):
     local.send(gate.wait)
     with ThreadPoolExecutor(1) as thread:

@@ -5,7 +5,6 @@ import queue
 
 import pytest
 
-import oarlock
 from tests.support import sessions as rig
 
 
@@ -36,14 +35,3 @@ def test_a_callback_may_use_the_standard_wait_for_another_future(local, gate):
     local.call(gate.wait).fetch().add_done_callback(wait)
     gate.open()
     assert seen.get(timeout=60)
-
-
-@pytest.mark.xfail(strict=True, reason="a pool keeps its job's error in a future, so the worker exits with 0")
-def test_a_close_raises_if_it_breaks_off_a_pools_job(local):
-    def start():
-        pool = concurrent.futures.ThreadPoolExecutor(1)
-        pool.submit(lambda: oarlock.store().wait(["never"], timeout_s=600))
-
-    local.on(0).call(start).get()
-    with pytest.raises(oarlock.SessionClosed):
-        local.close(60)

@@ -1,7 +1,10 @@
 """A worker's exit gives its threads nearly all the time that it has, and keeps what they wrote."""
 
 import atexit
+import contextlib
 import ctypes
+import gzip
+import hashlib
 import os
 import subprocess
 import threading
@@ -36,6 +39,57 @@ def test_a_worker_that_computes_through_a_fault_keeps_what_it_wrote(tmp_path):
         until(lambda: not survivor.alive)
         ref.gather()
     assert (tmp_path / "log0").read_text() == "kept"
+
+
+def run_through_a_fault(folder, work):
+    """Rank 1 is killed once rank 0 has called the function that `work` gets."""
+
+    def command():
+        time.sleep(600) if oarlock.rank() else work((folder / "ready").touch)
+
+    with pytest.raises(oarlock.WorkerLost), oarlock.Session(2) as session:
+        ref, survivor = session.call(command), Process(session.members[0].pid)
+        until((folder / "ready").exists)
+        Process(session.members[1].pid).kill()
+        until(lambda: not survivor.alive)
+        ref.gather()
+
+
+def test_exit_handlers_run_in_a_worker_that_computes_through_a_fault(tmp_path):
+    def work(ready):
+        atexit.register((tmp_path / "saved").touch)
+        with gzip.open(tmp_path / "log", "wb") as log:
+            log.write(b"kept")
+            ready()
+            time.sleep(600)
+
+    run_through_a_fault(tmp_path, work)
+    assert (tmp_path / "saved").exists()
+    assert gzip.decompress((tmp_path / "log").read_bytes()) == b"kept"
+
+
+def test_exit_handlers_run_beside_a_long_native_call(tmp_path):
+    def work(ready):
+        atexit.register((tmp_path / "saved").touch)
+        ready()
+        hashlib.pbkdf2_hmac("sha512", b"", b"", 2_000_000_000)
+
+    run_through_a_fault(tmp_path, work)
+    assert (tmp_path / "saved").exists()
+
+
+def test_a_command_that_has_had_the_error_is_left_to_save(tmp_path):
+    def work(ready):
+        ready()
+        with contextlib.suppress(oarlock.SessionEnded):
+            oarlock.store().wait(["never"], 600)
+        try:
+            time.sleep(600)
+        finally:
+            (tmp_path / "interrupted").touch()
+
+    run_through_a_fault(tmp_path, work)
+    assert not (tmp_path / "interrupted").exists()
 
 
 LIBRARY = """

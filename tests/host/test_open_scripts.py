@@ -1,15 +1,11 @@
 """Known faults of a script's or a worker's end. The README's known issues describe them."""
 
-import atexit
 import subprocess
 import sys
-import time
 
 import pytest
 
-import oarlock
 from tests.support import sessions as rig
-from tests.support.processes import Process, until
 
 
 def run(folder, source, timeout_s):
@@ -35,18 +31,3 @@ def test_a_script_that_hangs_is_reported_within_the_promise(tmp_path):
 def test_a_script_may_end_by_running_another_program(tmp_path):
     source = "time.sleep(5) if oarlock.rank() else os.execv(sys.executable, [sys.executable, '-c', ''])"
     assert run(tmp_path, source, 60) == 0
-
-
-@pytest.mark.xfail(strict=True, reason="a worker that is still in a command 1 s after a fault is killed")
-def test_exit_handlers_run_in_a_worker_that_computes_through_a_fault(tmp_path):
-    def work():
-        atexit.register((tmp_path / "saved").touch)
-        (tmp_path / f"ready{oarlock.rank()}").touch()
-        time.sleep(600)
-
-    with pytest.raises(oarlock.WorkerLost), oarlock.Session(2) as session:
-        ref = session.call(work)
-        until(lambda: len(list(tmp_path.glob("ready*"))) == 2)
-        Process(session.members[1].pid).kill()
-        ref.gather()
-    assert (tmp_path / "saved").exists()

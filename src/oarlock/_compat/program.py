@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import atexit
+import sys
 import threading
+from typing import Any
 
 
 def run_as_main(module: str, *, sets_argv: bool) -> None:
@@ -17,6 +19,13 @@ def join_threads() -> None:
     """Waits for non-daemon threads, as the interpreter does first when it exits. It then does not again."""
     join, threading._shutdown = threading._shutdown, lambda: None  # type: ignore[attr-defined]
     join()
+
+
+def error_being_handled(thread: int) -> BaseException | None:
+    """What `sys.exception` would return on that thread. Before Python 3.12 the table holds tuples."""
+    found: Any = sys._current_exceptions().get(thread)
+    error: BaseException | None = found[1] if isinstance(found, tuple) else found
+    return error
 
 
 run_exit_functions = atexit._run_exitfuncs

@@ -11,6 +11,7 @@ import math
 import os
 import select
 import socket
+import threading
 import time
 from collections.abc import Callable
 
@@ -47,6 +48,8 @@ class WorkerHealth:
         self.cause: Cause | None = None
         self.pushes_in_hand: dict[object, float] = {}
         """For each push that does not wait for its link: since when this worker has not answered it."""
+        self.told: set[int] = set()
+        """The threads in which the ending has been raised."""
         self.on_end: Callable[[], object] = lambda: None
         """Called on a thread of its own, which has nothing else to do by then."""
 
@@ -116,6 +119,7 @@ class WorkerHealth:
                 self.tell(Fault(expiry))
             elif not self.cause:
                 time.sleep(_native.slice_ns() / 1e9)
+        self.told.add(threading.get_ident())
         raise cause.error(self.spec.generation)
 
     def tell(self, message: Failure | Fault) -> bool:

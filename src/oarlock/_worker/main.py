@@ -25,7 +25,7 @@ from oarlock._os.threads import start_thread
 from oarlock._protocol.environment import LogLevels, set_log_levels
 from oarlock._protocol.spec import Member, Spec
 from oarlock._torch import registration
-from oarlock._worker import preload, shutdown
+from oarlock._worker import late_work, preload, shutdown
 from oarlock._worker.inbox import Inbox
 from oarlock._worker.receiver import Receiver
 from oarlock._worker.streams import Streams
@@ -68,11 +68,8 @@ def run_worker(start: WorkerStart) -> NoReturn:
         health = start_health(spec, start.rank, start.table, start.relay, start.verdict_fd)
     except SessionEnded:
         shutdown.exit_normally(0)
-    broken_threads = shutdown.note_broken_threads()
-    streams = deadline = None
-    health.worker.on_end = lambda: shutdown.flush_before_the_kill(
-        start.table.exit_left_s(health.cause), lambda: deadline is not None
-    )
+    streams, stopper = None, late_work.CommandStopper(health)
+    health.worker.on_end = stopper.stop_in_time
     with contextlib.suppress(SessionEnded):
         try:
             _set_up_interpreter(start)
@@ -96,9 +93,11 @@ def run_worker(start: WorkerStart) -> NoReturn:
         except Exception as error:
             health.worker.end_if_exhausted(error, "go on" if health.words[JOINED] else "start")
             raise
+        finally:
+            stopper.has_left = True
     deadline = shutdown.threads_deadline(start.table.exit_left_s(health.cause))
     streams_stopped = not streams or streams.join(deadline - time.monotonic())
-    is_clean = shutdown.join_threads(deadline) and streams_stopped and not broken_threads
+    is_clean = shutdown.join_threads(deadline) and streams_stopped and not late_work.broken_off.is_set()
     shutdown.exit_normally(0 if is_clean else os.EX_TEMPFAIL)
 
 

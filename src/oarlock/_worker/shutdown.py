@@ -31,11 +31,9 @@ from oarlock._compat.finalizers import Finalizer
 from oarlock._native import await_threads_at_exit
 from oarlock._os.process_control import exit_as_c_does, flush_c_streams
 from oarlock._protocol import commands
-from oarlock.errors import SessionClosed
 
 _AFTER_THREADS_S = 1.0
 """Kept for `atexit` functions and finalizers."""
-_FLUSH_S = 0.5
 _ALARM_AGAIN_S = 0.1
 """In case another thread gets the signal."""
 _BUFFERED_FILES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
@@ -157,13 +155,6 @@ class _AfterExitHandlers:
             exit_as_c_does(self._status)
 
 
-def flush_before_the_kill(left_s: float, has_left_commands: Callable[[], bool]) -> None:
-    """On another thread, once the generation has ended. A long command keeps the worker from exiting."""
-    time.sleep(max(left_s - _FLUSH_S, 0))
-    if not has_left_commands():
-        flush_files()
-
-
 def threads_deadline(left_s: float) -> float:
     """Until when an exit that has `left_s` waits for threads. One that never ends must lose no data."""
     return time.monotonic() + left_s - min(_AFTER_THREADS_S, left_s / 2)
@@ -191,19 +182,6 @@ def join_threads(deadline: float) -> bool:
             print(f"oarlock: {str(error) or repr(error)}", file=sys.stderr)
         return False
     return True
-
-
-def note_broken_threads() -> list[str]:
-    """The list gets the name of each thread that is not a daemon, and dies because the session has closed."""
-    broken, report = list[str](), threading.excepthook
-
-    def note(failure: threading.ExceptHookArgs) -> None:
-        if isinstance(failure.exc_value, SessionClosed) and failure.thread and not failure.thread.daemon:
-            broken.append(failure.thread.name)
-        report(failure)
-
-    threading.excepthook = note
-    return broken
 
 
 def exit_normally(status: int) -> NoReturn:

@@ -16,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from oarlock._collectives import context, pairing
+from oarlock._worker import late_work
 
 _POOL_METHODS = "apply_async", "imap", "imap_unordered", "map", "map_async", "starmap", "starmap_async"
 _POOL_FUNCTIONS = "func", "callback", "error_callback"
@@ -31,7 +32,7 @@ def pass_streams_on() -> None:
         # That module is slow to import. Its pools start their threads as they are made.
         if pool_type := getattr(sys.modules.get("multiprocessing.pool"), "ThreadPool", None):
             _wrap_pool(pool_type)
-        run = _Job(thread.run)
+        run = _Job(thread.run, is_needed=not thread.daemon)
 
         def bind_and_run() -> None:
             vars(thread).pop("run", None)  # Or the thread would refer to itself.
@@ -42,7 +43,8 @@ def pass_streams_on() -> None:
 
     @functools.wraps(original_submit)
     def submit(pool: ThreadPoolExecutor, function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
-        return original_submit(pool, _Job(function), *args, **kwargs)
+        job = _Job(function, is_needed=not threading.current_thread().daemon)
+        return original_submit(pool, job, *args, **kwargs)
 
     threading.Thread.start = start  # type: ignore[method-assign, assignment]
     ThreadPoolExecutor.submit = submit  # type: ignore[method-assign, assignment]
@@ -51,14 +53,20 @@ def pass_streams_on() -> None:
 class _Job:
     """Its thread stays with its stream afterwards, for the callbacks of its future."""
 
-    def __init__(self, function: Callable[..., Any]) -> None:
-        self._function, self._health = function, context.current_health()
+    def __init__(self, function: Callable[..., Any], is_needed: bool = False) -> None:
+        """A close that breaks off a job which `is_needed` has lost work."""
+        self._function, self._health, self._is_needed = function, context.current_health(), is_needed
         self._command = pairing.calling_command(self._health)
 
     def __call__(self, /, *args: Any, **kwargs: Any) -> Any:
         context.work_for(self._health)
         pairing.started.command = self._command
-        return self._function(*args, **kwargs)
+        try:
+            return self._function(*args, **kwargs)
+        except BaseException as error:
+            if self._is_needed:
+                late_work.note_failure(self._health, error)
+            raise
 
     def __reduce__(self) -> Any:
         """For a subclass that runs its jobs in other interpreters."""
