@@ -1,6 +1,13 @@
 """Coroutines issue commands in order without blocking their loop, and commands may be coroutines."""
 
 import asyncio
+import contextlib
+import copy
+import os
+import signal
+import sys
+import threading
+from traceback import walk_stack
 
 import numpy as np
 import pytest
@@ -106,3 +113,74 @@ def test_an_async_command_runs_to_its_end_on_a_loop_that_lasts(local):
         assert len(set(stream.call(Log.read, log).get())) == 1
         with pytest.raises(oarlock.CommandError, match="late"):
             stream.call(fail).get()
+
+
+@contextlib.contextmanager
+def held_back(session):
+    """Another thread is in an exclusive block, so every call must wait."""
+    entered, released = threading.Event(), threading.Event()
+
+    def hold():
+        with session.exclusive():
+            entered.set()
+            released.wait()
+
+    (thread := threading.Thread(target=hold)).start()
+    try:
+        entered.wait()
+        yield
+    finally:
+        released.set()
+        thread.join()
+
+
+async def echo_while_changing(session, value, change):
+    with held_back(session):
+        call = asyncio.create_task(session.aio.call(copy.copy, value))
+        await asyncio.sleep(0)
+        change()
+    return await (await call).aio.get()
+
+
+@pytest.mark.parametrize("make", [list, np.array, lambda items: np.array(items * 1000)[::2]])
+def test_a_call_that_must_wait_has_captured_its_arguments(session, make):
+    value = make([1, 1])
+    assert asyncio.run(echo_while_changing(session, value, lambda: value.__setitem__(0, 2)))[0] == 1
+
+
+def test_a_cancelled_push_reads_its_array_no_more(session):
+    array, reads = np.zeros(32 * MB, np.uint8), []
+
+    async def main():
+        for _ in range(5):
+            push = asyncio.create_task(session.aio.put(array))
+            while not (session._queue.streams.open_transfers or push.done()):
+                await asyncio.sleep(0)
+            await asyncio.sleep(0.005)
+            push.cancel()
+            await asyncio.wait([push])
+            frames = [frame for top in sys._current_frames().values() for frame, _ in walk_stack(top)]
+            reads.append(any(frame.f_code.co_name == "deliver" for frame in frames))
+            array[:] += 1
+            await session.aio.sync()
+
+    asyncio.run(main())
+    assert not any(reads)
+
+
+def test_close_raises_a_fault_that_only_a_cancelled_call_met(gate):
+    session = oarlock.Session(2)
+
+    async def main():
+        session.send(gate.wait)
+        for _ in range(3):  # The last waits for room, which the gate keeps it from getting.
+            push = asyncio.create_task(session.aio.put(np.zeros(40 * MB, np.uint8)))
+            await asyncio.wait([push], timeout=None if len(session._queue._staged) < 2 else 0.2)
+        push.cancel()
+        await asyncio.wait([push])
+
+    asyncio.run(main())
+    os.kill(session.members[0].pid, signal.SIGKILL)
+    until(lambda: session._generation.cause and not session._queue.bridge._outside.calls)
+    with pytest.raises(oarlock.WorkerLost):
+        session.close()

@@ -1,10 +1,12 @@
 """Known bugs of commands and starts."""
 
+import asyncio
 import concurrent.futures
 import queue
 
 import pytest
 
+from tests.commands.test_aio import echo_while_changing
 from tests.support import sessions as rig
 
 
@@ -35,3 +37,9 @@ def test_a_callback_may_use_the_standard_wait_for_another_future(local, gate):
     local.call(gate.wait).fetch().add_done_callback(wait)
     gate.open()
     assert seen.get(timeout=60)
+
+
+@pytest.mark.xfail(strict=True, reason="capturing so much at once would block the event loop")
+def test_a_large_call_that_must_wait_has_captured_its_arguments(local):
+    value = list(range(100_000))
+    assert asyncio.run(echo_while_changing(local, value, value.reverse))[0] == 0

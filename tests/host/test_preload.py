@@ -214,6 +214,8 @@ def test_each_worker_has_its_own_event_loop(preloading):
             return [await asyncio.to_thread(time.sleep, 0.002) for _ in range(50)]
     """)
     with oarlock.Session(4, **options) as session:
+        session.on(0).call(lambda: sys.modules["loaded"].loop.call_soon_threadsafe(int) and None).get()
+        assert evaluate(session, "len(loop._selector.select(0))") == [1, 0, 0, 0]
         assert evaluate(session, "len(loop.run_until_complete(naps()))") == [50] * 4
 
 
@@ -256,7 +258,7 @@ def test_a_modules_file_is_flushed_before_a_busy_worker_is_killed(preloading, tm
 def test_a_detached_process_that_a_module_starts_ends_with_its_template(afterwards, preloading, tmp_path):
     options = preloading(f"""
         import subprocess
-        (HERE / "pid").write_text(str(subprocess.Popen(["sleep", "60"], start_new_session=True).pid))
+        (HERE / "pid").write_text(str(subprocess.Popen(["sleep", "120"], start_new_session=True).pid))
         {afterwards}
     """)
     with rig.fleet_of(1) as hosts:

@@ -51,6 +51,9 @@ from oarlock._protocol.timing import (
 from oarlock._store.client import Store
 from oarlock.errors import Cause, ChannelError, HostLost, OutOfResources, Refused, SessionClosed, SessionEnded
 
+AIO_THREAD, PUSH_THREAD = "oarlock-aio", "oarlock-push"
+"""They hand their errors to a caller, who may have stopped waiting."""
+
 
 class _SessionStore(Store):
     """May hear of the end before the generation does, and then tells it."""
@@ -259,7 +262,8 @@ class Generation:
 
     def _raise(self) -> NoReturn:
         assert self.cause
-        self.end_seen = True
+        if threading.current_thread().name not in (AIO_THREAD, PUSH_THREAD):
+            self.end_seen = True
         raise self.cause.error(self.spec.generation) from None
 
     def status(self) -> list[MemberStatus]:

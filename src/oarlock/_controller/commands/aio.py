@@ -12,11 +12,11 @@ from collections.abc import AsyncIterator, Callable, Iterable
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
+from oarlock._controller.commands.async_bridge import TURN_S
+
 if TYPE_CHECKING:
     from oarlock._controller.commands.queue import CommandQueue
     from oarlock._controller.commands.refs import Ref
-
-_TURN_S = 0.001
 
 
 class AsyncWorkers:
@@ -27,10 +27,16 @@ class AsyncWorkers:
         return await self._run(call, is_quick)
 
     async def call(self, fn: Callable[..., Any] | Ref, /, *args: Any, **kwargs: Any) -> Ref:
-        return await self._ref(partial(self._target.call, fn, *args, **kwargs))
+        return await self._command(self._target.call, fn, args, kwargs)  # type: ignore[no-any-return]
 
     async def send(self, fn: Callable[..., Any] | Ref, /, *args: Any, **kwargs: Any) -> None:
-        await self._run(partial(self._target.send, fn, *args, **kwargs))
+        await self._command(self._target.send, fn, args, kwargs)
+
+    async def _command(self, issue: Callable[..., Any], fn: Any, args: tuple[Any, ...], kwargs: Any) -> Any:
+        def capture() -> Callable[[], Any]:
+            return partial(issue, self._queue.capture(self._target._ranks, fn, args, kwargs))
+
+        return await self._run(partial(issue, fn, *args, **kwargs), capture=capture)
 
     async def put(self, value: Any, *, keep: bool = False) -> Ref:
         return await self._ref(partial(self._target.put, value, keep=keep), False)
@@ -81,6 +87,6 @@ class AsyncSession(AsyncStream):
         with (block := Block()):
             streams.generation.check()
             while not streams.exclusive.attempt(block):
-                await asyncio.sleep(_TURN_S)
+                await asyncio.sleep(TURN_S)
                 streams.generation.check()
             yield

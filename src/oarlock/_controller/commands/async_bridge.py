@@ -18,9 +18,12 @@ from typing import Any, TypeVar
 
 from oarlock._controller.commands.exclusive_and_busy import Block, Exclusive
 from oarlock._controller.commands.sequencer import Ticket, WouldBlock, may_block, ticket
+from oarlock._controller.generation import AIO_THREAD, Generation
 from oarlock._os.threads import start_thread
+from oarlock.errors import SessionEnded
 
 _T = TypeVar("_T")
+TURN_S = 0.001
 
 
 class _Backlog:
@@ -33,7 +36,7 @@ class _Backlog:
         future: Future[_T] = Future()
         with self._lock:
             if not self.calls:
-                start_thread("oarlock-aio", self._run)
+                start_thread(AIO_THREAD, self._run)
             self.calls.append((future, call))
         return future
 
@@ -57,32 +60,47 @@ class _Backlog:
 
 
 class AsyncBridge:
-    def __init__(self, exclusive: Exclusive) -> None:
-        self._exclusive, self._outside = exclusive, _Backlog()
+    def __init__(self, generation: Generation, exclusive: Exclusive) -> None:
+        self._generation, self._exclusive, self._outside = generation, exclusive, _Backlog()
         self._inside: weakref.WeakKeyDictionary[Block, _Backlog] = weakref.WeakKeyDictionary()
         """Calls from inside an `exclusive` block must not queue behind those that wait for it to end."""
 
-    async def run(self, call: Callable[[], _T], is_quick: bool = True) -> _T:
+    async def run(
+        self,
+        call: Callable[[], _T],
+        is_quick: bool = True,
+        capture: Callable[[], Callable[[], _T]] | None = None,
+    ) -> _T:
         """`call` issues one command. If it raises `WouldBlock` it is called again, so it must allow that.
 
-        By the time that this raises `CancelledError`, the command has been issued or never will be.
+        `capture` gives a call to make later in its place, which other tasks can no longer alter.
+        By the time that this raises `CancelledError`, the command has been issued or never will be, and no
+        push is reading the caller's arrays.
         """
         import asyncio  # Slow to import, and already loaded wherever something is awaited.
 
         block = self._exclusive.blocks and self._exclusive.callers_block
         backlog = self._inside.setdefault(block, _Backlog()) if block else self._outside
-        if is_quick and not backlog.calls:
-            token = may_block.set(False)
-            try:
+        token = may_block.set(False)
+        try:
+            if is_quick and not backlog.calls:
                 with contextlib.suppress(WouldBlock):
                     return call()
-            finally:
-                may_block.reset(token)
+            if capture:
+                with contextlib.suppress(WouldBlock):
+                    call = capture()
+        finally:
+            may_block.reset(token)
         context, own = contextvars.copy_context(), Ticket()
         context.run(ticket.set, own)
         try:
             return await asyncio.wrap_future(backlog.add(partial(context.run, call)))
-        except BaseException:
+        except BaseException as error:
             with self._exclusive.lock:
                 own.is_cancelled = True
+            if isinstance(error, SessionEnded) and self._generation.cause:
+                self._generation.end_seen = True
+            while own.is_pushing and isinstance(error, asyncio.CancelledError):
+                with contextlib.suppress(asyncio.CancelledError):
+                    await asyncio.sleep(TURN_S)
             raise

@@ -12,9 +12,9 @@ import threading
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
-from oarlock._codec.encoder import ClassUsers, Encoder, NotQuick
+from oarlock._codec.encoder import ClassUsers, Encoded, Encoder, NotQuick
 from oarlock._codec.values import Serialized
 from oarlock._collectives.links import is_far
 from oarlock._controller.commands.async_bridge import AsyncBridge
@@ -35,6 +35,12 @@ from oarlock._protocol import commands
 from oarlock._protocol.commands import INLINE_BYTES, MAX_STREAMS, NEAR_INLINE_BYTES, SEND, STAGED_WINDOW_BYTES
 from oarlock._protocol.timing import KILL_AFTER_S
 from oarlock.errors import Refused, SessionEnded
+
+
+class Captured(NamedTuple):
+    """Stands for a function and its arguments, as they were when a coroutine made the call."""
+
+    encoded: Encoded
 
 
 class Streams:
@@ -94,7 +100,7 @@ class CommandQueue:
         self.sets = self.sequencer.sets
         self.plain_ref = partial(Ref, self)
         """Takes the number and the ranks of a command that used no refs."""
-        self.bridge: AsyncBridge = AsyncBridge(streams.exclusive)
+        self.bridge: AsyncBridge = AsyncBridge(streams.generation, streams.exclusive)
         spec, drop_class = streams.generation.spec, self.sequencer.freed.append
         self.encoder = Encoder(self._define, drop_class, INLINE_BYTES, spec.size, streams.class_users)
         self.positional = partial(self.encoder.positional, Ref)
@@ -116,8 +122,12 @@ class CommandQueue:
         self.send_place()
         try:  # Not `naming_limits`, which would cost every command a microsecond.
             # The code that the payload names stays defined for as long as `_pins` lives.
-            form, payload, refs, _pins = self.encoder.encode(
-                fn, args, kwargs, ranks.members, self._room(ranks), not may_block.get()
+            form, payload, refs, _pins = (
+                fn.encoded
+                if type(fn) is Captured
+                else self.encoder.encode(
+                    fn, args, kwargs, ranks.members, self._room(ranks), not may_block.get()
+                )
             )
             remote = self.admit(refs, ranks) if refs else None
             if isinstance(payload, Serialized):
@@ -131,6 +141,21 @@ class CommandQueue:
         if kind == SEND:
             return None
         return self.ref(number, ranks, remote) if remote else Ref(self, number, ranks)
+
+    def capture(self, ranks: Ranks, fn: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Captured:
+        """For a later `command`. Copies all but large arrays, or raises `WouldBlock` if that takes long."""
+        try:
+            with naming_limits():
+                form, payload, refs, pins = self.encoder.encode(
+                    fn, args, kwargs, ranks.members, INLINE_BYTES, True
+                )
+                if isinstance(payload, list):
+                    payload = b"".join(payload)
+                elif isinstance(payload, Serialized) and payload.size_bytes <= INLINE_BYTES:
+                    payload = payload.whole()
+        except NotQuick:
+            raise WouldBlock from None
+        return Captured((form, payload, refs, pins))
 
     def send_place(self) -> None:
         """Has the workers follow any change of the controller's directory or `sys.path`."""

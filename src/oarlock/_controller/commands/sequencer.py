@@ -61,7 +61,11 @@ class WouldBlock(Exception):
 class Ticket:
     """That of a call which a thread makes for a coroutine. It is cancelled under `Exclusive.lock`."""
 
-    is_cancelled = False
+    is_cancelled = is_pushing = False
+
+    def check(self) -> None:
+        if self.is_cancelled:
+            raise WouldBlock
 
 
 ticket: ContextVar[Ticket | None] = ContextVar("oarlock_ticket", default=None)
@@ -212,8 +216,8 @@ class Sequencer:
 
     def _check_ticket(self) -> None:
         self._generation.check()
-        if (own := ticket.get()) and own.is_cancelled:
-            raise WouldBlock
+        if own := ticket.get():
+            own.check()
 
     def _pass_barrier(self) -> None:
         if (barrier := self._exclusive.barrier) is not self._barrier:

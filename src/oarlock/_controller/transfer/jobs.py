@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Callable, Iterable
 from typing import NamedTuple, TypeAlias
 
+from oarlock._controller.commands.sequencer import ticket
 from oarlock._controller.generation import Generation
 from oarlock._controller.transfer.connection_budget import ConnectionPool
 from oarlock._controller.transfer.sender import Exchange
@@ -52,13 +53,15 @@ class Jobs:
             connections,
             report,
         )
-        self._abandoned = False
+        self._abandoned, self._ticket = False, ticket.get()
 
     def check(self) -> None:
         """Raises once jobs should stop."""
         self._generation.check()
         if self._abandoned:
             raise _Abandoned
+        if self._ticket:
+            self._ticket.check()
 
     def run(self, *batches: Batch) -> None:
         """A job may wait for earlier ones and for those of earlier batches, however few threads there are."""

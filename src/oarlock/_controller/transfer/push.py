@@ -19,7 +19,8 @@ from functools import partial
 from typing import Any, TypeVar
 
 from oarlock._codec.values import Serialized
-from oarlock._controller.generation import Generation
+from oarlock._controller.commands.sequencer import Ticket, ticket
+from oarlock._controller.generation import PUSH_THREAD, Generation
 from oarlock._controller.transfer import routes, shard_names
 from oarlock._controller.transfer.connection_budget import ConnectionPool
 from oarlock._controller.transfer.file_reads import FileReads
@@ -85,7 +86,7 @@ class Pusher:
 
     def __init__(self, generation: Generation) -> None:
         self.generation = generation
-        self.threads, self.connections = Pool(_THREADS, "oarlock-push"), ConnectionPool(generation)
+        self.threads, self.connections = Pool(_THREADS, PUSH_THREAD), ConnectionPool(generation)
         self.holders, self.is_far = HolderSearch(generation), routes.is_far(generation.spec)
         self.file_reads, self.transfers = FileReads(), itertools.count(1)
         self.usable_cores = usable_cores()
@@ -102,12 +103,13 @@ class Pusher:
     ) -> None:
         """Stages each value on its ranks. Raises `SessionEnded`, or `ValueError` if a value changes."""
         if values := list(values):
-            outer = self.is_pushing()
+            outer, own = self.is_pushing(), ticket.get() or Ticket()
             try:
-                _this_thread.pushing = True
+                _this_thread.pushing = own.is_pushing = True
+                own.check()
                 _Push(self, progress).deliver(transfer, values, keep)
             finally:
-                _this_thread.pushing = outer
+                _this_thread.pushing, own.is_pushing = outer, False
 
     def read(self, job: Callable[[], _T]) -> _T:
         """Runs a job that reads files. Raises `SessionEnded` even if those have stalled."""

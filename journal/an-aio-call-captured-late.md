@@ -1,0 +1,12 @@
+# An `aio` call captured what other tasks did after it
+
+- **Found by** an independent check of the clients, run by a model.
+- **How it showed.** While another task's push was under way, a batching loop served a request twice.
+- **Cause.** A call that had to wait was pickled later, on a thread, while the loop ran on.
+- **Fix.** It is encoded on the loop, with copies of its small arrays, and only issued later.
+- **Test.** `test_a_call_that_must_wait_has_captured_its_arguments` in tests/commands/test_aio.py.
+
+## What is left
+
+Pickling more than 64 KiB, or sending a class, still happens on the thread. To capture a value of any size at once and never to block the loop cannot both be had.
+A deep copy would block just as long, and would run `__setstate__` on the controller. A copy of only the lists and dicts would part an object that appears twice.
