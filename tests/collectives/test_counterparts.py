@@ -297,23 +297,33 @@ def test_a_thread_that_a_later_stream_starts_is_waited_for_at_close(tmp_path):
     assert [path.read_text() for path in tmp_path.iterdir()] == ["False"] * 2
 
 
-def test_a_programs_own_thread_may_sum_over_whichever_streams_items_come_first():
-    """Its calls are those of a home-made pool that two streams share, so refusing that would refuse this."""
+def crosswise_in_a_home_made_pool(session, job):
+    """The pool's one thread belongs to the session's own stream, which stays in one command meanwhile."""
 
-    def make_counter():
-        def count():
-            so_far = 0
-            for tokens, future in iter(jobs.get, None):
-                future.set_result(so_far := so_far + total(tokens))
+    def serve(jobs):
+        def run():
+            for x, future in (jobs.get() for _ in range(2)):
+                future.set_result(job(x))
 
-        jobs = queue.SimpleQueue()
-        threading.Thread(target=count, daemon=True).start()
-        return jobs
+        (thread := threading.Thread(target=run)).start()
+        thread.join()
 
-    def step(jobs, tokens):
-        jobs.put((tokens, future := Future()))
+    def step(jobs, x):
+        jobs.put((x, future := Future()))
         return future.result()
 
+    jobs = session.call(queue.SimpleQueue)
+    session.send(serve, jobs)
+    return crosswise(session, step, jobs)
+
+
+def test_a_programs_own_thread_may_sum_over_whichever_streams_items_come_first():
+    """Its calls are those of a home-made pool that two streams share, so refusing that would refuse this."""
+    sums = []
+
+    def add_up(x):
+        sums.append(total(x))
+        return sum(sums)
+
     with oarlock.Session(2) as session:
-        sums = crosswise(session, step, session.call(make_counter))
-    assert max(max(each) for each in sums) == 202
+        assert max(map(max, crosswise_in_a_home_made_pool(session, add_up))) == 202

@@ -1,35 +1,17 @@
 """Ways in which a collective or a message can still meet the wrong counterpart."""
 
-import queue
-import threading
-from concurrent.futures import Future
-
 import pytest
 
 import oarlock
-from tests.collectives.test_counterparts import crosswise, total
+from tests.collectives.test_counterparts import crosswise_in_a_home_made_pool, total
 from tests.collectives.test_shifts import is_refused, play
 
 
 @pytest.mark.xfail(strict=True, reason="nothing shows which stream a job in a program's own pool is for")
 def test_a_home_made_pool_that_two_streams_share_never_pairs_their_sums():
-    def make_pool():
-        def serve():
-            for x, future in iter(jobs.get, None):
-                future.set_result(total(x))
-
-        jobs = queue.SimpleQueue()
-        threading.Thread(target=serve, daemon=True).start()
-        return jobs
-
-    def step(jobs, x):
-        jobs.put((x, future := Future()))
-        return future.result()
-
     with oarlock.Session(2) as session:
-        pool = session.call(make_pool)
         try:
-            sums = crosswise(session, step, pool)
+            sums = crosswise_in_a_home_made_pool(session, total)
         except oarlock.OarlockError:
             return
         assert sums == [[2, 2], [200, 200]]

@@ -7,6 +7,7 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from traceback import walk_stack
 
 import numpy as np
 import pytest
@@ -98,16 +99,9 @@ def test_a_change_of_a_class_waits_for_another_threads_block(local):
     assert (inside.get(), local.call(getattr, model, "version").get()) == (1, 2)
 
 
-class Announced:
-    """Says when it is pickled, and takes `size_bytes`."""
-
-    def __init__(self, size_bytes):
-        self.pickled, self.ballast = threading.Event(), np.zeros(size_bytes, np.uint8)
-
-    def __reduce__(self):
-        if threading.current_thread() is not threading.main_thread():
-            self.pickled.set()
-        return len, (self.ballast,)
+def is_waiting_for_room():
+    frames = [frame for top in sys._current_frames().values() for frame, _ in walk_stack(top)]
+    return any(frame.f_code.co_name == "await_command" and frame.f_locals["expiry_s"] for frame in frames)
 
 
 async def cancel_a_waiting_call(session, gate, swap, size_bytes):
@@ -115,8 +109,8 @@ async def cancel_a_waiting_call(session, gate, swap, size_bytes):
     await session.aio.send(gate.wait)
     for _ in range(18 if size_bytes < MB else 2):
         await session.aio.send(len, np.zeros(size_bytes, np.uint8))
-    task = asyncio.create_task(swap(argument := Announced(size_bytes)))
-    assert await asyncio.to_thread(argument.pickled.wait, 60)
+    task = asyncio.create_task(swap(np.zeros(size_bytes, np.uint8)))
+    await asyncio.to_thread(until, is_waiting_for_room)
     task.cancel()
     with pytest.raises(asyncio.CancelledError):
         await task
