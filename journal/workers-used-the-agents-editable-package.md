@@ -11,4 +11,7 @@ replaced `sys.path`.
 **Fix.** Where the host has the controller's environment, and that is not the agent's, the template starts again with `-S` and
 runs the controller's `.pth` files. A change to one makes it stale.
 
+**A first version** took any missing `site-packages` on the controller's path for a missing environment, even one that the controller lacked too. A second
+check of the operator's tools, run by a model, got the agent's package that way. Now only the folders whose `.pth` files ran must exist.
+
 **Test.** `tests/host/test_places.py`: `test_workers_have_the_controllers_import_hooks_and_not_the_agents`.

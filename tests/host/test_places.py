@@ -161,7 +161,8 @@ sys.meta_path.append(Finder)
 """
 
 
-def test_workers_have_the_controllers_import_hooks_and_not_the_agents(folders):
+@pytest.mark.parametrize("gone", [[], ["gone/site-packages"]], ids=["plain", "with a folder that is gone"])
+def test_workers_have_the_controllers_import_hooks_and_not_the_agents(folders, gone):
     def make_venv(folder):
         subprocess.run([sys.executable, "-m", "venv", "--without-pip", folder / "venv"], check=True)
         packages = next(folder.glob("venv/lib/*/site-packages"))
@@ -174,7 +175,8 @@ def test_workers_have_the_controllers_import_hooks_and_not_the_agents(folders):
 
     source = """if True:
         import sys, edited, oarlock
-        with oarlock.Session(1, hosts=sys.argv[1:]) as session:
+        sys.path += sys.argv[2:]
+        with oarlock.Session(1, hosts=sys.argv[1:2]) as session:
             print(edited.whose(), session.call(lambda: __import__("edited").whose()).get())
     """
     (agents, agents_packages), (controllers, packages) = map(make_venv, folders)
@@ -183,5 +185,5 @@ def test_workers_have_the_controllers_import_hooks_and_not_the_agents(folders):
         host = rig.address_in(agent.line())
         for folder in reversed(folders):
             install(packages, folder)
-            with rig.Program(controllers, "-c", source, host) as program:
+            with rig.Program(controllers, "-c", source, host, *gone) as program:
                 assert program.output().split() == [folder.name] * 2

@@ -32,7 +32,7 @@ from oarlock._host import containment, processes
 from oarlock._host.import_snapshot import ImportSnapshot
 from oarlock._host.relay import run_relay
 from oarlock._host.relay_start import START_ERRORS, RelayOrder, RelayStart, read_memory_file, refuse_launch
-from oarlock._host.template_boot import SETTINGS_FD, is_whole_here, refuse, search_path
+from oarlock._host.template_boot import SETTINGS_FD, has_site, refuse, search_path
 from oarlock._io import tls
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.fd_passing import FdSocket
@@ -57,13 +57,13 @@ _ALWAYS_NEEDED = ("ml_dtypes", "encodings.idna")
 
 class Template:
     def __init__(
-        self, agent: FdSocket, own_path: _OwnPath, snapshot: ImportSnapshot | None, is_whole: bool | None
+        self, agent: FdSocket, own_path: _OwnPath, snapshot: ImportSnapshot | None, had_site: bool | None
     ) -> None:
         """Without a snapshot, the template is stale from the start.
 
-        `is_whole` says whether this host had the controller's environment, where that chose the import hooks.
+        `had_site` says whether this host had the controller's environment, where that chose the import hooks.
         """
-        self._is_whole = is_whole
+        self._had_site = had_site
         self._loop, self._agent = Loop(), agent
         self._own_path, self._snapshot = own_path, snapshot
         self._groups: dict[int, int] = {}
@@ -116,7 +116,8 @@ class Template:
             self._tell_agent("stale", shortage(error, "a template"))
 
     def _suits(self, environment: Environment) -> bool:
-        if self._is_whole not in (None, is_whole_here(environment.path_before + environment.path_after)):
+        entries = environment.path_before + environment.path_after
+        if self._had_site not in (None, has_site(entries, environment.site_folders)):
             return False
         return bool(self._snapshot and self._snapshot.holds_for(self._path_for(environment)))
 
@@ -254,7 +255,7 @@ def load(settings: dict[str, Any], own_path: _OwnPath, started_at: float) -> Cal
     gc.freeze()
     process_control.move_heap_to_huge_pages()
     process_control.signal_on_parent_exit(0)
-    is_whole = settings["is_whole"] if settings["other_site"] else None
-    template = Template(agent, own_path, None if is_torn else snapshot, is_whole)
+    had_site = settings["has_site"] if settings["other_site"] else None
+    template = Template(agent, own_path, None if is_torn else snapshot, had_site)
     os.close(SETTINGS_FD)
     return lambda: template.run(settings["preload_mark"])

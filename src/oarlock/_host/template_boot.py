@@ -38,6 +38,11 @@ def is_whole_here(entries: "tuple[bytes, ...]") -> bool:
     )
 
 
+def has_site(entries: "tuple[bytes, ...]", site_folders: "tuple[bytes, ...]") -> bool:
+    """Whether the controller's import hooks will work here. Other folders of packages may be missing."""
+    return all(map(os.path.isdir, site_folders)) and is_whole_here(tuple(filter(os.path.isdir, entries)))
+
+
 def own_path(package_root: str) -> "tuple[list[str], list[str]]":
     """An interpreter that the session chose keeps its packages ahead. The agent's own gives way to the
     controller's, where this host has those, and may find Oarlock where the agent did."""
@@ -76,8 +81,8 @@ def boot() -> None:
     if sys.version_info[:2] != settings["python_version"]:
         versions = sys.version_info[:2] + settings["python_version"]
         refuse("it is Python {}.{}, but the controller runs Python {}.{}".format(*versions))
-    is_whole = settings["is_whole"] = is_whole_here(settings["path_before"] + settings["path_after"])
-    if settings["other_site"] and is_whole:
+    settings["has_site"] = has_site(settings["path_before"] + settings["path_after"], settings["other_site"])
+    if settings["other_site"] and settings["has_site"]:
         _take_site(settings["other_site"], settings["boot_command"])
     own = own_path(settings["package_root"])
     sys.path[:] = search_path(settings["path_before"], settings["path_after"], own)
