@@ -23,3 +23,8 @@ the streams still share one directory.
 
 A check of the fix, run by a model, found a third: directories were compared by name, so workers stayed in a folder that another had
 replaced. They are compared by inode and time of birth: `test_workers_enter_a_folder_that_has_taken_the_old_ones_name`.
+
+Threads that stayed behind read the old folder's files for new commands. A job in one of Python's pools now takes the directory of the thread that
+submits it: `test_a_pools_job_runs_in_the_directory_of_the_command_that_submits_it`. Any other lasting thread still stays, which is open
+(tests/host/test_open_hosts.py). It shares its directory with streams that must stay, and nothing of ours runs in it. Giving each stream a directory as it opens
+would mend that, but a command's own `os.chdir` or `os.umask` would then silently miss the other streams.

@@ -12,10 +12,11 @@ which is not what the kernel does.
 file, or raises `ImportError` if the name is already taken. Entries with `..` are resolved.
 
 A module that only another one imports has no name in any command. So the files of those that were imported by path, or from a
-passing path since the start, are sent ahead of the next command. One that came from a passing path before the start is still
-missed: it cannot be told from old code that a program means to replace by changing the path and restarting.
+passing path since the start, are sent ahead of the next command. Those that the path hid before the start go with the environment,
+so that a preload finds them too. These were first left out, as a program may mean to replace old code by changing the path and restarting.
+What tells the two apart is whether an earlier generation's path led to the controller's file: only then is a module left to the new path.
 
-**Test.** `tests/host/test_places.py`: `test_a_module_that_the_path_would_not_find_is_still_the_controllers` and
+**Test.** `tests/host/test_places.py`: from `test_a_module_that_the_path_would_not_find_is_still_the_controllers` to
 `test_a_name_that_a_worker_has_given_to_another_file_raises`.
 
 **Other attempts and costs.** Sending such a module by value was not built, since its globals would no longer last. Refusing in

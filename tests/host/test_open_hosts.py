@@ -1,13 +1,12 @@
 """Known bugs of hosts and supervisors. Each test shows one, and is expected to fail."""
 
 import contextlib
-import importlib
 import os
+import queue
 import signal
 import socket
 import subprocess
-import sys
-from concurrent.futures import ThreadPoolExecutor
+import threading
 from pathlib import Path
 
 import pytest
@@ -18,28 +17,6 @@ from tests.host.test_leftovers import start_unmarked_child
 from tests.support import sessions as rig
 from tests.support.fleet import COMMAND, running
 from tests.support.processes import Process, part_of, survivors, until
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a module that the path hid before the start is the controller's only where a command names it",
-)
-def test_a_module_from_an_earlier_path_is_the_controllers_when_another_imports_it(tmp_path, monkeypatch):
-    for name in "ab":
-        (tmp_path / name).mkdir()
-        (tmp_path / name / "hidden_twin.py").write_text(f"WHOSE = {name!r}")
-    (tmp_path / "a/twins_user.py").write_text("from hidden_twin import WHOSE\ndef ask(): return WHOSE")
-    monkeypatch.syspath_prepend(tmp_path / "a")
-    try:
-        with monkeypatch.context() as briefly:
-            briefly.syspath_prepend(tmp_path / "b")
-            ask = importlib.import_module("twins_user").ask
-        with oarlock.Session(1) as session:
-            assert session.call(ask).get() == ask()
-    finally:
-        for module in ("hidden_twin", "twins_user"):
-            sys.modules.pop(module, None)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing marks it as the generation's any more")
@@ -74,15 +51,25 @@ def test_an_agent_that_is_pid_1_obeys_a_sigterm_during_pythons_own_start(tmp_pat
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="with several streams, only their own threads move"
+    strict=True, raises=AssertionError, reason="with several streams, only they and pools' threads move"
 )
 def test_a_lasting_thread_follows_a_change_of_directory_beside_several_streams(tmp_path, monkeypatch):
-    def ask(pool):
-        return pool.submit(os.getcwd).result()
+    def start():
+        def answer():
+            while True:
+                questions.get().put(os.getcwd())
+
+        questions = queue.SimpleQueue()
+        threading.Thread(target=answer, daemon=True).start()
+        return questions
+
+    def ask(questions):
+        questions.put(answers := queue.SimpleQueue())
+        return answers.get()
 
     permitted("unshare")
     with oarlock.Session(1) as session:
         session.stream().sync()
-        session.call(ask, pool := session.call(ThreadPoolExecutor, 1)).get()
+        session.call(ask, questions := session.call(start)).get()
         monkeypatch.chdir(tmp_path)
-        assert session.call(ask, pool).get() == str(tmp_path)
+        assert session.call(ask, questions).get() == str(tmp_path)

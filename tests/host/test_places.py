@@ -5,6 +5,7 @@ import os
 import subprocess
 import sys
 import sysconfig
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -61,6 +62,22 @@ def test_a_stream_keeps_its_directory_while_another_follows_a_later_change(gate,
         assert session.stream().call(os.getcwd).get() == str(tmp_path)
         gate.open()
         assert earlier.get() == expected
+
+
+def test_a_pools_job_runs_in_the_directory_of_the_command_that_submits_it(gate, tmp_path, monkeypatch):
+    def ask(pool):
+        return pool.submit(os.getcwd).result()
+
+    permitted("unshare")
+    with oarlock.Session(1) as session:
+        other, pool, first = session.stream(), session.call(ThreadPoolExecutor, 1), os.getcwd()
+        session.call(ask, pool).get()
+        other.send(gate.wait)
+        earlier = other.call(ask, pool)
+        monkeypatch.chdir(tmp_path)
+        assert session.call(ask, pool).get() == str(tmp_path)
+        gate.open()
+        assert (earlier.get(), session.call(os.getcwd).get()) == (first, str(tmp_path))
 
 
 def test_workers_enter_a_folder_that_has_taken_the_old_ones_name(folders, monkeypatch):
@@ -129,6 +146,30 @@ def test_a_module_that_only_another_imports_is_still_the_controllers(how, folder
                 briefly.syspath_prepend(folders[1])
                 importlib.import_module("twin")
         assert session.call(importlib.import_module("user").ask).get() == "b"
+
+
+@pytest.mark.parametrize("preload", [[], ["user"]])
+def test_a_module_from_an_earlier_path_is_the_controllers_when_another_imports_it(
+    preload, folders, monkeypatch
+):
+    with monkeypatch.context() as briefly:
+        briefly.syspath_prepend(folders[1])
+        ask = importlib.import_module("user").ask
+    with oarlock.Session(1, preload=preload) as first:
+        assert first.call(ask).get() == "b"
+        with first.restart() as second:
+            assert second.call(ask).get() == "b"
+
+
+def test_a_new_path_and_a_restart_replace_the_code_that_workers_import_themselves(folders, monkeypatch):
+    def whose():
+        return importlib.import_module("twin").whose()
+
+    with oarlock.Session(1) as first:
+        assert first.call(whose).get() == whose() == "a"
+        monkeypatch.syspath_prepend(folders[1])
+        with first.restart() as second:
+            assert second.call(whose).get() == "b"
 
 
 def test_a_name_that_a_worker_has_given_to_another_file_raises(folders):

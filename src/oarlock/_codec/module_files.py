@@ -36,15 +36,24 @@ def _root_of(module: str) -> tuple[str, str] | None:
 
 
 @functools.lru_cache(maxsize=4096)
-def _finds_another(path: tuple[str, ...], root: str, file: str) -> bool:
+def _finds(path: tuple[str, ...], root: str, file: str | bytes) -> bool | None:
+    """Whether the path leads to that file for the module. None if it leads to none."""
     folders: Sequence[str] = path
     for name in _outermost_first(root):
         if not (spec := PathFinder.find_spec(name, list(folders))):
-            return False
+            return None
         if spec.has_location and spec.origin:
-            return os.path.realpath(spec.origin) != os.path.realpath(file)
+            return os.path.realpath(spec.origin) == os.path.realpath(os.fsdecode(file))
         folders = list(spec.submodule_search_locations or ())
-    return False
+    return None
+
+
+def _finds_another(path: tuple[str, ...], root: str, file: str) -> bool:
+    return _finds(path, root, file) is False
+
+
+_paths_used: set[tuple[str, ...]] = set()
+"""By any generation of this process."""
 
 
 class Searched:
@@ -57,21 +66,25 @@ class Searched:
 
     def add(self, path: tuple[str, ...]) -> None:
         self._paths = (*(each for each in self._paths if each != path), path)
-        _finds_another.cache_clear()
+        _paths_used.add(path)
+        _finds.cache_clear()
 
     def disputes(self, root: str, file: str) -> bool:
         if root not in self._disputed and any(_finds_another(path, root, file) for path in self._paths):
             self._disputed.add(root)
         return root in self._disputed
 
-    def shadowed_files(self, modules: Iterable[str]) -> dict[str, str]:
+    def shadowed_files(self, modules: Iterable[str]) -> dict[str, bytes]:
         """The files of those `modules` that the latest path hides, which a worker's own imports must find."""
         roots = dict.fromkeys(filter(None, map(_root_of, modules)))
-        hidden = {
-            name: os.path.abspath(file) for name, file in roots if _finds_another(self._paths[-1], name, file)
-        }
+        hidden = {name: file for name, file in roots if _finds_another(self._paths[-1], name, file)}
         self._disputed.update(hidden)
-        return hidden
+        return {name: os.fsencode(os.path.abspath(file)) for name, file in hidden.items()}
+
+    def first_files(self) -> dict[str, bytes]:
+        """`shadowed_files` for a start, but for code that workers have run and that a new path replaces."""
+        hidden, paths = self.shadowed_files(list(sys.modules)).items(), _paths_used.copy()
+        return {name: file for name, file in hidden if not any(_finds(each, name, file) for each in paths)}
 
 
 def imported_by_file() -> list[str]:
@@ -112,9 +125,9 @@ class _ChosenFiles:
 _chosen = _ChosenFiles()
 
 
-def choose_files(files: dict[str, str]) -> None:
+def choose_files(files: Sequence[tuple[str, bytes]]) -> None:
     """Has later imports of those modules take those files, where this host has them."""
-    _chosen.by_name.update(files)
+    _chosen.by_name.update((name, os.fsdecode(file)) for name, file in files)
     if files and _chosen not in sys.meta_path:
         sys.meta_path.insert(0, _chosen)
 
@@ -122,7 +135,8 @@ def choose_files(files: dict[str, str]) -> None:
 def import_exactly(name: str) -> ModuleType:
     """Imports what an `exact_name` with a file means. Raises `ImportError` if the name is taken here."""
     module, root, encoded = name.split("@")
-    choose_files({root: (file := os.fsdecode(bytes.fromhex(encoded)))})
+    file = os.fsdecode(bytes.fromhex(encoded))
+    choose_files([(root, os.fsencode(file))])
     found = getattr(importlib.import_module(root).__spec__, "origin", None)
     if not found or os.path.realpath(found) != os.path.realpath(file):
         raise ImportError(

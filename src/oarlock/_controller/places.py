@@ -13,6 +13,8 @@ import sys
 import threading
 from collections.abc import Callable
 
+import msgspec
+
 from oarlock._codec import module_files, names
 from oarlock._controller.environment import located
 from oarlock._os.locks import interruptible
@@ -43,14 +45,16 @@ class PlaceTracker:
     def __init__(self, settings: Environment) -> None:
         self._settings, self._lock = settings, interruptible(threading.RLock())
         self._seen, self._modules = _UNSEEN, set(sys.modules)
-        self._first_directory, self.start = _directory(), located(settings)
-        self.place = Place(0, self.start.directory, self.start.path_before, self.start.path_after)
+        self._first_directory, start = _directory(), located(settings)
         self._searched = module_files.Searched()
+        self._note(place := Place(0, start.directory, start.path_before, start.path_after))
+        files = tuple(sorted(self._searched.first_files().items()))
+        self.place, self.start = place._replace(files=files), msgspec.structs.replace(start, files=files)
 
     def open(self) -> None:
         """From now until `close`, modules' names allow for this generation's paths."""
         module_files.generations.add(self._searched)
-        self._note(self.place)
+        names.known_names.clear()
 
     def close(self) -> None:
         module_files.generations.discard(self._searched)
@@ -73,7 +77,6 @@ class PlaceTracker:
             return self._seen, self.place
 
     def _find_place(self, directory: tuple[int, ...], modules: set[str]) -> Place:
-        """What the path alone hid at the start is left to it, as in any new interpreter."""
         old, now = self.place, located(self._settings)
         path, old_path = now.path_before + now.path_after, old.path_before + old.path_after
         dropped = tuple(each for each in dict.fromkeys(old_path + old.dropped) if each not in path)

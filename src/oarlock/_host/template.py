@@ -28,6 +28,7 @@ from typing import Any, NoReturn
 
 import msgspec
 
+from oarlock._codec.module_files import choose_files
 from oarlock._host import containment, processes
 from oarlock._host.import_snapshot import ImportSnapshot
 from oarlock._host.relay import run_relay
@@ -152,7 +153,7 @@ class Template:
             return
         tls.adopt_pair(order.tls_pair)
         environment = order.environment
-        places.begin(environment.directory)
+        places.begin(environment)
         if not environment.preload:  # Otherwise the path is this session's already, with what modules added.
             sys.path[:] = self._path_for(environment)
         importlib.invalidate_caches()
@@ -244,6 +245,7 @@ def load(settings: dict[str, Any], own_path: _OwnPath, started_at: float) -> Cal
     tls.fork_tunnels(processes.fork)
     if modules := settings["preload"]:
         _enter(settings["directory"])
+        choose_files(settings["files"])
         sys.stdout, sys.stderr = _AgentsLog.text_file(1), _AgentsLog.text_file(2)
         with containment.marking_children(settings["preload_mark"]):
             _or_refuse(lambda: processes.always_inherited.extend(preload.preload(modules)))

@@ -359,6 +359,7 @@ def _settings(claim: Claim, preload_mark: int) -> bytes:
         "directory": environment.directory,
         "path_before": environment.path_before,
         "path_after": environment.path_after,
+        "files": environment.files,
         "package_root": "" if environment.python else str(Path(__file__).parents[2]),
         "other_site": _other_site(environment),
         "boot_command": _BOOT_COMMAND,

@@ -46,6 +46,8 @@ class Environment(Struct, frozen=True):
     path_before: tuple[bytes, ...] = ()
     path_after: tuple[bytes, ...] = ()
     """The entries of `sys.path` that go before the standard library, and after it."""
+    files: tuple[tuple[str, bytes], ...] = ()
+    """The controller's modules for which this path would find another file, with their own."""
     site_folders: tuple[bytes, ...] = ()
     """The controller's folders of installed packages, whose `.pth` files may add import hooks."""
     logging: LogLevels = LogLevels()
@@ -63,8 +65,8 @@ class Place(NamedTuple):
     path_after: tuple[bytes, ...]
     dropped: tuple[bytes, ...] = ()
     """What the path had earlier."""
-    files: tuple[tuple[str, str], ...] = ()
-    """The controller's modules for which this path would find another file, with their own."""
+    files: tuple[tuple[str, bytes], ...] = ()
+    """As in the `Environment`."""
     identity: tuple[int, ...] = ()
     """Tells apart directories that have had one name. Empty for the first."""
 
