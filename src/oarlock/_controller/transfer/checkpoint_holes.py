@@ -1,16 +1,14 @@
-"""Refuses a checkpoint that a parallel download left with holes, since the format has no checksums.
+"""Finds the holes that a parallel download leaves, in a checkpoint that came with no digest.
 
-A missing part reads as a long run of zeros, and so do a good file's zero tensors and rows of padding. A name
-that is a SHA-256 settles the matter. Otherwise a run is judged by where it ends, and by whether it was ever
-written: a model's zeros end with a tensor or a row, and a download's parts at round offsets of the file.
+A missing part reads as a long run of zeros, and so do a good file's zero tensors and rows of padding. A run
+is judged by where it ends, and by whether it was ever written: a model's zeros end with a tensor or a row,
+and a download's parts at round offsets of the file.
 """
 
 from __future__ import annotations
 
-import hashlib
 import math
 import os
-import re
 from collections.abc import Collection, Iterator
 from pathlib import Path
 
@@ -26,18 +24,11 @@ _SLACK_BYTES = 16
 """The values on either side of a run may have some zero bytes of their own."""
 
 
-def refuse_holes(path: str, wanted: Collection[str]) -> None:
-    """`wanted` names the tensors that will be loaded. Raises `ValueError` or `OSError`."""
+def describe_hole(path: str, wanted: Collection[str]) -> str:
+    """The first that reaches one of the `wanted` tensors, for an error's text. Or else ""."""
     with open(path, "rb", buffering=0) as file:
-        runs = list(_zero_runs(fd := file.fileno()))
-        if re.fullmatch("[0-9a-f]{64}", digest := os.path.basename(os.path.realpath(path))):
-            is_suspect = runs or unwritten_ranges(fd)
-            file.seek(0)
-            if is_suspect and hashlib.file_digest(file, "sha256").hexdigest() != digest:
-                raise ValueError(f"{path} has holes, and its SHA-256 is not its name: download it again")
-            return
-        if not runs:
-            return
+        if not (runs := list(_zero_runs(fd := file.fileno()))):
+            return ""
         unwritten = unwritten_ranges(fd)
     spans = {name: (each.whole, _span(each.whole)) for name, each in read_header(Path(path)).items()}
     for run in runs:
@@ -46,11 +37,8 @@ def refuse_holes(path: str, wanted: Collection[str]) -> None:
         if (name := next((name for name in reached if name in wanted), None)) and _is_missing_part(
             run, reached.values(), is_written
         ):
-            raise ValueError(
-                f"{path} has a hole of {run[1] - run[0]} bytes that reaches into {name!r}, as an unfinished"
-                " download does: download it again. If they are meant to be zeros, move the file to a name"
-                " that is its SHA-256, and link to that"
-            )
+            return f"has a hole of {run[1] - run[0]} bytes that reaches into {name!r}"
+    return ""
 
 
 def _is_missing_part(run: tuple[int, int], tensors: Collection[TensorSlice], is_written: bool) -> bool:

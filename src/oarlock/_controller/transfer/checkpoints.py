@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import operator
 import os
 from collections import defaultdict
 from functools import partial
@@ -12,12 +11,12 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from oarlock._codec.tensor_slices import TensorSlice
+from oarlock._controller.transfer.checkpoint_damage import refuse_damage
 from oarlock._controller.transfer.checkpoint_files import find_tensors
 from oarlock._controller.transfer.checkpoint_heads import read_config, refuse_cut_heads
-from oarlock._controller.transfer.checkpoint_holes import refuse_holes
 from oarlock._controller.transfer.checkpoint_rules import Rule as Rule
 from oarlock._controller.transfer.checkpoint_rules import Split, apply_rule, float_dtype_name, ranges_of
-from oarlock._controller.transfer.file_reads import Read
+from oarlock._controller.transfer.file_reads import Read, read_here
 from oarlock._controller.transfer.put_and_scatter import Share
 from oarlock._controller.transfer.safetensors_headers import StoredTensor
 from oarlock._controller.transfer.shard_names import CheckpointShare
@@ -49,7 +48,7 @@ def shares_of(
     rule: Rule | None,
     order: list[int],
     dtype: Any = None,
-    read: Read = operator.call,
+    read: Read = read_here,
 ) -> list[Share]:
     """Touches files only in `read`. Raises `ValueError`, `TypeError`, `OSError` or `ResourceExhausted`."""
     dtype, tensors = float_dtype_name(dtype), read(partial(_tensors_of, path))
@@ -67,8 +66,7 @@ def shares_of(
             slices[rank][name] = part
         by_file[whole.path].add(name)
     with naming_limits(f"the process that reads {path}"):
-        for file, wanted in by_file.items():
-            read(partial(refuse_holes, file, wanted))
+        refuse_damage(by_file, read)
     # Workers that get the same slices have one share, which crosses to each host once.
     owners = defaultdict(list)
     for rank, parts in slices.items():

@@ -20,8 +20,12 @@ _PATIENCE_S = 0.5
 
 
 class Read(Protocol):
-    def __call__(self, job: Callable[[], _T], /) -> _T:
-        """Gives what the job returns, or raises what it does."""
+    def __call__(self, job: Callable[[], _T], threads: int = 1, /) -> _T:
+        """Runs the job on so many threads. Gives what it returns on one, or raises what it does on any."""
+
+
+def read_here(job: Callable[[], _T], _threads: int = 1, /) -> _T:
+    return job()
 
 
 class FileReads:
@@ -29,21 +33,21 @@ class FileReads:
         self._threads = Pool(_THREADS, "oarlock-read")
         self._unfinished: set[object] = set()
 
-    def run(self, watch: Watch, job: Callable[[], _T]) -> _T:
+    def run(self, watch: Watch, job: Callable[[], _T], threads: int = 1) -> _T:
         """Leaves the job behind if `watch` raises, which it must do from before `close`."""
         group, results = TaskGroup(self._threads), list[_T]()
 
-        def work(_: int) -> None:
-            self._unfinished.add(group)
+        def work(thread: int) -> None:
+            self._unfinished.add((group, thread))
             try:
                 watch()
                 results.append(job())
             finally:
-                self._unfinished.remove(group)
+                self._unfinished.remove((group, thread))
 
         watch()
         try:
-            group.start(work, 1)
+            group.start(work, threads)
         except RuntimeError:  # It was closed meanwhile.
             watch()
             raise

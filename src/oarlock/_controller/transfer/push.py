@@ -111,10 +111,10 @@ class Pusher:
             finally:
                 _this_thread.pushing, own.is_pushing = outer, False
 
-    def read(self, job: Callable[[], _T]) -> _T:
+    def read(self, job: Callable[[], _T], threads: int = 1) -> _T:
         """Runs a job that reads files. Raises `SessionEnded` even if those have stalled."""
         self.generation.refuse_if_forked()
-        return self.file_reads.run(self.generation.check, job)
+        return self.file_reads.run(self.generation.check, job, threads)
 
     @staticmethod
     def is_pushing() -> bool:

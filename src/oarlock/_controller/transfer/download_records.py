@@ -1,0 +1,86 @@
+"""What a download leaves beside a file, or in its name, that tells whether the file is whole."""
+
+from __future__ import annotations
+
+import os
+import re
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+from oarlock._os.limits import exhaustion
+
+_DIGEST = re.compile(r"\b[0-9a-f]{64}\b", re.IGNORECASE)
+_MARKERS = {".aria2": "aria2", ".st": "axel", ".lftp-pget-status": "lftp"}
+"""These fetch parts side by side into the file itself, and remove such a marker once they have all."""
+_MOST_LINKS, _MOST_RECORD_BYTES = 40, 16 << 20
+_CLOCK_SLACK_S = 1
+
+
+class Digest(NamedTuple):
+    sha256: str
+    source: Path
+    is_binding: bool
+    """If not, it may be another kind of hash, or of an earlier file. Only a match then means anything."""
+
+
+def digests_of(path: Path) -> list[Digest]:
+    links = list(_links(path))
+    finders = _in_name, _in_checksum_files, _in_hugging_face_metadata
+    return [digest for link in links for find in finders for digest in find(link)]
+
+
+def unfinished_download(path: Path) -> str:
+    """Evidence, for an error's text, that a download is still under way or was broken off. Or else ""."""
+    for link in _links(path):
+        for suffix, tool in _MARKERS.items():
+            if os.path.lexists(marker := f"{link}{suffix}"):
+                return f"{tool} has left {marker}"
+    return ""
+
+
+def _links(path: Path) -> Iterator[Path]:
+    """The path, and each that it leads through. Their folders are real."""
+    for _ in range(_MOST_LINKS):
+        yield (path := Path(os.path.realpath(path.parent), path.name))
+        if not path.is_symlink():
+            return
+        path = path.parent / path.readlink()
+
+
+def _lines(record: Path) -> list[str]:
+    """None if it is missing or unreadable."""
+    try:
+        if os.path.isfile(record):
+            with record.open("rb") as file:
+                return os.fsdecode(file.read(_MOST_RECORD_BYTES)).splitlines()
+    except OSError as error:
+        if exhaustion(error):
+            raise
+    return []
+
+
+def _in_name(path: Path) -> Iterator[Digest]:
+    """Hugging Face's cache names a repository's blobs by SHA-256, and those that they link to otherwise."""
+    if _DIGEST.fullmatch(path.name):
+        is_blob = path.parent.name == "blobs" and "--" in path.parent.parent.name
+        yield Digest(path.name.lower(), path, is_blob)
+
+
+def _in_checksum_files(path: Path) -> Iterator[Digest]:
+    """As `sha256sum` writes them."""
+    own, shared = Path(f"{path}.sha256"), path.with_name("SHA256SUMS")
+    for record in (own, shared):
+        for line in _lines(record):
+            if digest := _DIGEST.match(line):
+                name = line[digest.end() :].lstrip(" *").removeprefix("./")
+                if record is own or name == path.name:
+                    yield Digest(digest[0].lower(), record, True)
+
+
+def _in_hugging_face_metadata(path: Path) -> Iterator[Digest]:
+    """A download with `local_dir` notes a commit, a digest and a time. A newer file may be another."""
+    for folder in path.parents:
+        record = folder / ".cache/huggingface/download" / f"{path.relative_to(folder)}.metadata"
+        if noted := re.fullmatch(r"\w+ ([0-9a-f]{64}) (\d+\.?\d*)", " ".join(_lines(record))):
+            yield Digest(noted[1], record, path.stat().st_mtime - _CLOCK_SLACK_S <= float(noted[2]))
