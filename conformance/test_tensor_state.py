@@ -106,6 +106,12 @@ def test_an_array_of_the_other_byte_order_is_no_tensor():
         oarlock.to_tensor(array.view(array.dtype.newbyteorder()))
 
 
+def test_an_expanded_column_arrives_expanded(session):
+    column = torch.arange(12.0).view(3, 4)[:, 1].expand(1 << 40, 3)
+    got = session.put(column).get()
+    assert (got.shape, got.stride(0), got[-1].tolist()) == (column.shape, 0, [1, 5, 9])
+
+
 @pytest.mark.xfail(strict=True, reason="a tensor with gaps arrives dense")
 def test_a_tensor_with_gaps_keeps_its_strides(session):
     assert session.put(torch.ones(4, 6)[:, :3]).get().stride() == (6, 1)

@@ -31,6 +31,8 @@ def tensors():
         "channels last": cube.contiguous(memory_format=torch.channels_last),
         "one channel last": torch.rand(2, 1, 4, 5).to(memory_format=torch.channels_last),
         "permuted": cube.bfloat16().permute(2, 0, 3, 1),
+        "expanded": torch.rand(3, 1, 4).expand(2, 3, 5, 4).mT,
+        "expanded scalar": torch.tensor(2.0).expand(3, 2),
         "complex": torch.rand(3, 2, dtype=torch.complex128).T,
         "needs a gradient": torch.rand(3, requires_grad=True) * 2,
         "frozen parameter": torch.nn.Parameter(cube, requires_grad=False),

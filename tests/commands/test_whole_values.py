@@ -152,3 +152,10 @@ def test_an_exception_group_with_its_own_constructor_travels():
         got = session.put(sent := Errors([ValueError(1)], 3)).get()
     assert (type(got), repr(got), str(got), got.exit_code) == (Errors, repr(sent), str(sent), 3)
     assert got.exceptions == tuple(got.args[0])
+
+
+def test_a_kept_value_may_be_nested_as_deeply_as_any_other(session):
+    nested = ()
+    for _ in range(400):
+        nested = nested, 1
+    assert session.put(nested, keep=True).get() == nested

@@ -221,3 +221,13 @@ def test_eight_bit_floats_are_converted_too(session, tmp_path):
 @pytest.mark.parametrize("keep", [0, 1, None])
 def test_keep_may_be_any_truth_value(session, keep):
     assert session.scatter([np.ones(MIB)] * 2, keep=keep).get().sum() == MIB
+
+
+def test_a_scale_that_would_become_zero_is_refused(session, tmp_path):
+    header = json.dumps({"scale": {"dtype": "F8_E8M0", "shape": [2], "data_offsets": [0, 2]}}).encode()
+    (tmp_path / "model.safetensors").write_bytes(
+        len(header).to_bytes(8, "little") + header + bytes([97, 127])
+    )
+    with pytest.raises(ValueError, match="scale that is too small for float16"):
+        session.load_checkpoint(tmp_path, dtype="float16")
+    assert session.load_checkpoint(tmp_path, dtype="bfloat16").get()["scale"].tolist() == [2**-30, 1]

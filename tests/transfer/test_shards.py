@@ -297,3 +297,14 @@ def test_ctrl_c_anywhere_in_giving_connections_back_loses_none():
             sys.setprofile(None)
         assert connection_budget._shares == before
     assert 0 < interrupted < 5
+
+
+def test_a_kernel_that_is_slow_to_find_huge_pages_does_not_look_like_a_silent_link():
+    def slow_down():
+        from oarlock._os.pages import HUGE_BYTES, Pages
+
+        Pages.enlarge = lambda _, start, stop: time.sleep((stop - start) / HUGE_BYTES)
+
+    with oarlock.Session(1) as session:
+        session.call(slow_down).get()
+        assert session.call(np.sum, session.put(np.ones(24 << 20, "u1"), keep=True)).get() == 24 << 20

@@ -96,6 +96,9 @@ class SliceReader(LazyArray):
             converted = items.astype(self.dtype)
             if not (finite := np.isfinite(converted)).all() and np.isfinite(items[~finite]).any():
                 raise ValueError(f"{self._part.path} has a value that is too large for {self.dtype}")
+            # These are the scales of whole blocks, and the type has no zero.
+            if self._part.stored_dtype == "float8_e8m0fnu" and not converted.all():
+                raise ValueError(f"{self._part.path} has a scale that is too small for {self.dtype}")
         return converted
 
 

@@ -138,9 +138,7 @@ def reduce_tensor(tensor: Any, may_move: bool = False, with_flags: bool = True) 
         return NotImplemented
     if _is_dense(tensor):
         plain = as_plain_tensor(tensor)
-        order = _memory_order(plain)
-        in_order = plain.permute(order)
-        strides = plain.stride() if in_order.is_contiguous() else _dense_strides(plain.shape, order)
+        in_order, strides = _in_memory_order(plain)
         resizable = with_flags and plain.untyped_storage().resizable()
         is_movable = may_move and resizable and plain.numel() and plain.untyped_storage().nbytes()
         bits = _movable_bits(in_order) if is_movable else _bits_of(in_order)
@@ -167,11 +165,19 @@ def _set_state(tensor: Any, state: Any) -> None:
         setattr(tensor, name, held)
 
 
-def _memory_order(tensor: Any) -> list[int]:
-    """Its axes, from the slowest in memory to the fastest."""
+def _in_memory_order(tensor: Any) -> tuple[Any, tuple[int, ...]]:
+    """A view of the elements to send, and the strides that it has once they lie side by side.
+
+    Gaps are closed, or a column of a matrix would take as much memory as all of it.
+    """
     strides = tensor.stride()
-    axes = range(len(strides))
-    return list(axes) if 0 in strides else sorted(axes, key=lambda axis: -strides[axis])
+    if 0 in strides:
+        tensor = tensor[tuple(slice(None if stride else 1) for stride in strides)]
+    order = sorted(range(len(strides)), key=lambda axis: -strides[axis])
+    if not (in_order := tensor.permute(order)).is_contiguous():
+        dense = _dense_strides(tensor.shape, order)
+        strides = tuple(stride and closed for stride, closed in zip(strides, dense, strict=True))
+    return in_order, strides
 
 
 def _dense_strides(shape: tuple[int, ...], order: list[int]) -> tuple[int, ...]:

@@ -94,10 +94,16 @@ class Canonical(Pickler):
 
     def _first_equal(self, items: tuple[Any, ...]) -> tuple[Any, ...]:
         """Of the tuples seen so far, the first that could take this one's place."""
-        if not (known := self._seen.get(id(items))):
-            first = self._seen.setdefault((tuple, *map(self._key_of, items)), items)
-            known = self._seen[id(items)] = first, items  # Held, so that its id stays its own.
-        return cast(tuple[Any, ...], known[0])
+        seen, remaining = self._seen, [items]
+        while remaining:  # Recursion would refuse tuples that pickle can take.
+            if id(outer := remaining[-1]) in seen:
+                remaining.pop()
+            elif inner := [each for each in outer if type(each) is tuple and each and id(each) not in seen]:
+                remaining += inner
+            else:
+                first = seen.setdefault((tuple, *map(self._key_of, outer)), outer)
+                seen[id(outer)] = first, outer  # Held, so that its id stays its own.
+        return cast(tuple[Any, ...], seen[id(items)][0])
 
     def _key_of(self, item: Any) -> object:
         """Equality would take 1 for True, and 0.0 for -0.0."""

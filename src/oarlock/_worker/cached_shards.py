@@ -80,9 +80,9 @@ class NewEntry:
         with contextlib.closing(theirs):
             cache.tell(FILL, shard.name, self._fd, theirs.read_fd)
 
-    def prepare(self, first: int, count: int) -> None:
-        """Call it before writing chunks, which loses what they held."""
-        self.pages.enlarge(*chunk_bounds(self._shard.size_bytes, first, count))
+    def prepare(self, chunk: int) -> None:
+        """Call it before writing a chunk, which loses what that held. It is slow when memory is short."""
+        self.pages.enlarge(*chunk_bounds(self._shard.size_bytes, chunk))
 
     def report(self, chunk: int) -> None:
         with contextlib.suppress(ChannelError):  # The agent has died, or has not taken the entry.

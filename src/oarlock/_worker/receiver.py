@@ -186,11 +186,14 @@ class Receiver:
         if request.shard.name:
             claimed = [index for index in request.chunks if staged.await_claim(index, watch)]
             if claimed == request.chunks:
-                into = [staged.writable(claimed[0], len(claimed))]
+                into = [staged.writable(claimed[0], len(claimed), watch)]
             else:
-                into = [staged.writable(i) if i in claimed else staged.scratch(i) for i in request.chunks]
+                into = [
+                    staged.writable(i, 1, watch) if i in claimed else staged.scratch(i)
+                    for i in request.chunks
+                ]
         else:
-            into = [staged.writable(request.chunks[0], len(request.chunks))]
+            into = [staged.writable(request.chunks[0], len(request.chunks), watch)]
         summed = receive_chunks(stream, into, watch)
         expected = connection.read(Inbound(stream, memoryview(bytearray(CHECKSUM_BYTES)), 0))
         if summed != int.from_bytes(expected, "little"):

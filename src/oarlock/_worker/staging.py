@@ -66,10 +66,12 @@ class Staged:
     def give_up(self, index: int) -> None:
         del self._claims[index]
 
-    def writable(self, first: int, count: int = 1) -> memoryview:
-        """The memory of consecutive chunks that the caller has claimed."""
+    def writable(self, first: int, count: int = 1, watch: Watch = lambda: None) -> memoryview:
+        """The memory of consecutive chunks that the caller has claimed. Calls `watch` as the work gets on."""
         if self._entry:
-            self._entry.prepare(first, count)
+            for index in range(first, first + count):
+                self._entry.prepare(index)
+                watch()
         return self.block[slice(*chunk_bounds(len(self.block), first, count))]
 
     def matching(self, chunks: list[int], digests: list[bytes], threads: int, watch: Watch) -> list[int]:
