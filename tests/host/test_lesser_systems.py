@@ -38,11 +38,32 @@ def test_a_link_holds_60_kib_even_if_new_pipes_do_not(monkeypatch):
         assert [end.write([bytes(60 << 10)]) for end in (near, far)] == [60 << 10] * 2
 
 
-@pytest.mark.xfail(strict=True, reason="a limit on file size also bounds shared memory")
-def test_a_session_starts_under_a_limit_on_file_size():
+def test_a_limit_on_file_size_refuses_only_the_streams_that_do_not_fit():
     source = """
-        import resource, oarlock
+        import resource, numpy as np, oarlock
         resource.setrlimit(resource.RLIMIT_FSIZE, (64 << 20, 64 << 20))
-        oarlock.Session(2).close()
+        with oarlock.Session(8) as session:
+            print(session.call(len, session.put(np.ones(128 << 20, "u1"), keep=True)).get())
+            try:
+                while True:
+                    print(session.stream().call(abs, -1).get())
+            except oarlock.ResourceExhausted as error:
+                print("RLIMIT_FSIZE" in str(error))
+            print(session.call(lambda: oarlock.allreduce(np.ones(1 << 20)).min()).get())
     """
-    assert rig.run(source) == ""
+    assert rig.run(source).split() == [str(128 << 20), "1", "True", "8.0"]
+
+
+@pytest.mark.parametrize("start", ["Session(1)", "local_fleet(1, 1).__enter__()"])
+@pytest.mark.parametrize("room_mib", [40, 55, 70])
+def test_too_little_address_space_for_numpy_is_named(start, room_mib):
+    source = f"""
+        import mmap, resource, oarlock
+        used_bytes = int(open("/proc/self/statm").read().split()[0]) * mmap.PAGESIZE
+        resource.setrlimit(resource.RLIMIT_AS, (used_bytes + ({room_mib} << 20), resource.RLIM_INFINITY))
+        try:
+            oarlock.{start}
+        except oarlock.OarlockError as error:
+            print(error)
+    """
+    assert "RLIMIT_AS" in rig.run(source)

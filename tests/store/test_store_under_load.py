@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import resource
 import subprocess
 import sys
 import threading
@@ -12,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import oarlock
+from oarlock._os.linux import prlimit
 from oarlock._store import client, connection, dial_window, protocol
 from tests.support import proxy
 from tests.support.processes import until
@@ -176,4 +178,14 @@ def test_a_standalone_store_under_a_hard_descriptor_limit_names_it():
         with pytest.raises(oarlock.ResourceExhausted, match="RLIMIT_NOFILE"):
             for _ in range(64):
                 stack.enter_context(oarlock.Store(address))
+        assert first.add("n", 1) == 1
+
+
+def test_a_store_whose_hard_limit_is_lowered_to_what_it_uses_names_the_limit():
+    with StoreProcess() as server, server.client() as first:
+        used = set(map(int, os.listdir(f"/proc/{server.process.pid}/fd")))
+        prlimit(server.process.pid, resource.RLIMIT_NOFILE, (min(set(range(1000)) - used),) * 2)
+        for _ in range(3):
+            with pytest.raises(oarlock.ResourceExhausted, match="RLIMIT_NOFILE"):
+                server.client()
         assert first.add("n", 1) == 1

@@ -21,7 +21,6 @@ import contextlib
 import fcntl
 import functools
 import mmap
-import os
 import time
 import weakref
 from collections.abc import Iterable, Iterator
@@ -31,7 +30,7 @@ import numpy as np
 from oarlock._collectives.intra_node import SLOT_BYTES, NodeGroup
 from oarlock._health.stream_health import StreamHealth
 from oarlock._native import CHECKSUMS_BYTES, MEMBER_BYTES
-from oarlock._os.memfd import memory_file
+from oarlock._os.memfd import reach, sparse_file
 from oarlock._os.pages import Pages, populate
 from oarlock._protocol.commands import MAX_STREAMS
 from oarlock._protocol.health import Wait
@@ -68,9 +67,7 @@ class _Layout:
 
 
 def create_node_memory(workers: int) -> int:
-    fd = memory_file("oarlock-collectives")
-    os.ftruncate(fd, MAX_STREAMS * _Layout(workers).size_bytes)
-    return fd
+    return sparse_file("oarlock-collectives", MAX_STREAMS * _Layout(workers).size_bytes)
 
 
 class NodeMemory:
@@ -95,6 +92,7 @@ class NodeMemory:
         """For each pair of slots, the group and the mark of the last collective that used it."""
 
     def _map(self, offset: int, size_bytes: int) -> Pages:
+        reach(self._fd, self._start + offset + size_bytes)
         pages = Pages(size_bytes, huge=False)
         pages.share(self._fd, self._start + offset)
         return pages

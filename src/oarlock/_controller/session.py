@@ -33,6 +33,7 @@ from oarlock._controller.program_exit import AtExit
 from oarlock._io.handshake import PeerExhausted
 from oarlock._native import fail_at_exit
 from oarlock._os.locks import interruptible
+from oarlock._os.numpy_room import import_numpy
 from oarlock._protocol.environment import Environment
 from oarlock._protocol.health import MemberStatus
 from oarlock._protocol.spec import Spec, Transport
@@ -68,9 +69,11 @@ class _Settings:
 
 def load_session_modules() -> None:
     """The slow imports, for a caller that is waiting for an agent anyway."""
-    import oarlock._controller.generation  # noqa: F401
+    with naming_limits():
+        import_numpy()
+        import oarlock._controller.generation  # noqa: F401
 
-    Session._import_commands()
+        Session._import_commands()
 
 
 class Session(SessionCommands):

@@ -23,7 +23,7 @@ from oarlock._io.handshake import (
     start_tls,
 )
 from oarlock._io.loop import Loop
-from oarlock._os.reserves import check_descriptors, is_spare, out_of_descriptors, spare_descriptors
+from oarlock._os.reserves import HeldDescriptors, is_spare, out_of_descriptors, spare_descriptors
 from oarlock.errors import ChannelError, Refused
 
 MAX_UNAUTHENTICATED = 512
@@ -59,6 +59,7 @@ class Acceptor:
         self._unauthenticated: dict[ByteStream, float] = {}
         self._tls_folder = "" if listener.family == socket.AF_UNIX else tls.folder()
         self._is_bulk, self._admit_at_limit, self.dropped = is_bulk, admit_at_limit, 0
+        self._held = HeldDescriptors(_TLS_DESCRIPTORS if self._tls_folder else 1)
         listener.setblocking(False)
         self._resume()
         loop.every(1, lambda: self._drop_older_than(HANDSHAKE_TIMEOUT_S))
@@ -67,9 +68,10 @@ class Acceptor:
         self._loop.on_readable(self._listener.fileno(), self._accept)
 
     def _accept(self) -> None:
+        self._held.refill()
         try:
             with spare_descriptors():
-                check_descriptors(_TLS_DESCRIPTORS if self._tls_folder else 0)
+                is_short = self._held.make_room()
                 stream = self._open(self._listener.accept()[0])
         except (BlockingIOError, ConnectionError):
             return
@@ -81,7 +83,7 @@ class Acceptor:
             return
         if len(self._unauthenticated) >= MAX_UNAUTHENTICATED:
             self._drop(next(iter(self._unauthenticated)))
-        admit = self._admit_at_limit if is_spare(stream.read_fd) else self._admit
+        admit = self._admit_at_limit if is_short or is_spare(stream.read_fd) else self._admit
         self._unauthenticated[stream] = time.monotonic()
         steps = examine(stream, self._secret, admit)
         self._loop.on_readable(stream.read_fd, lambda: self._step(stream, steps))

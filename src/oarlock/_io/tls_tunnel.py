@@ -8,6 +8,7 @@ writes "+" and 32 bytes that identify the TLS session, or "-" and why it failed,
 - A hangup on either side closes the other, once what came before it has been passed on.
 - The process exits within 2 s of its owner, and when it has nothing to carry unless it is to `stay`.
 - Near a limit on descriptors or address space it takes no more connections, so its owner starts another.
+  Nearer still, it moves smaller pieces.
 """
 
 from __future__ import annotations
@@ -27,7 +28,7 @@ from collections.abc import Callable, Generator
 from typing import cast
 
 _FILES = "ca.crt", "tls.crt", "tls.key"
-_PIECE_BYTES, _RECORD_BYTES = 1 << 18, 1 << 15
+_PIECE_BYTES, _SMALL_PIECE_BYTES, _RECORD_BYTES = 1 << 18, 1 << 12, 1 << 15
 _PAIR_BYTES, _MFD_CLOEXEC = 1 << 15, 1
 _TICK_S, _IDLE_S, _LAST_WORDS_S = 0.25, 1.0, 1.5
 _LINGER_S = 5.0
@@ -140,7 +141,7 @@ class _Flow:
         """Raises `EOFError` or `OSError` when the source has ended."""
         if not self.pending:
             try:
-                count = self._source.recv_into(self.buffer, _PIECE_BYTES)
+                count = self._source.recv_into(self.buffer, _piece_bytes())
             except BlockingIOError:
                 return
             if not count:
@@ -280,6 +281,12 @@ def _can_map(size_bytes: int) -> bool:
     except OSError:
         return False
     return True
+
+
+def _piece_bytes() -> int:
+    """OpenSSL's buffers grow with the pieces, and a connection cannot go on if they fail to."""
+    is_limited = resource.getrlimit(resource.RLIMIT_AS)[0] != resource.RLIM_INFINITY
+    return _SMALL_PIECE_BYTES if is_limited and not _can_map(_SPARE_BYTES // 2) else _PIECE_BYTES
 
 
 class _Tunnel:

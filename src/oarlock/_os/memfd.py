@@ -9,6 +9,7 @@ from __future__ import annotations
 import ctypes
 import fcntl
 import os
+import resource
 
 _MFD_CLOEXEC, _MFD_ALLOW_SEALING = 1, 2
 _F_ADD_SEALS, _F_GET_SEALS = 1033, 1034
@@ -25,6 +26,20 @@ def memory_file(name: str, *, sealable: bool = False) -> int:
     if fd < 0:
         raise OSError(code := ctypes.get_errno(), os.strerror(code))
     return fd
+
+
+def sparse_file(name: str, size_bytes: int) -> int:
+    """Like `memory_file`, and that long, or as long as `ulimit -f` allows. Call `reach` before mapping it."""
+    limit_bytes = resource.getrlimit(resource.RLIMIT_FSIZE)[0]
+    fd = memory_file(name)
+    os.ftruncate(fd, size_bytes if limit_bytes == resource.RLIM_INFINITY else min(size_bytes, limit_bytes))
+    return fd
+
+
+def reach(fd: int, size_bytes: int) -> None:
+    """Makes the file at least that long. Raises `OSError`."""
+    if os.fstat(fd).st_size < size_bytes:
+        os.posix_fallocate(fd, size_bytes - 1, 1)  # Truncating could undo what another process has added.
 
 
 def seal(fd: int) -> None:

@@ -11,6 +11,7 @@ import errno
 import mmap
 import os
 import resource
+import select
 import time
 from collections.abc import Callable, Iterator
 
@@ -55,6 +56,28 @@ def check_descriptors(count: int) -> None:
     with contextlib.ExitStack() as opened:
         for _ in range(count):
             opened.callback(os.close, os.eventfd(0))
+
+
+class HeldDescriptors:
+    """For when an operator has lowered the hard limit too, which leaves no spare ones."""
+
+    def __init__(self, count: int) -> None:
+        self._count, self._held = count, list[select.epoll]()  # These close when they are dropped.
+        self.refill()
+
+    def refill(self) -> None:
+        with contextlib.suppress(OSError):
+            while len(self._held) < self._count:
+                self._held.append(select.epoll())
+
+    def make_room(self) -> bool:
+        """For as many as it holds. Returns whether it had to give them up. Raises `OSError`."""
+        with contextlib.suppress(OSError):
+            check_descriptors(self._count)
+            return False
+        self._held.clear()
+        check_descriptors(self._count)
+        return True
 
 
 def has_address_space(size_bytes: int) -> bool:

@@ -7,10 +7,9 @@ nothing. Every word has one writer.
 from __future__ import annotations
 
 import enum
-import os
 
 from oarlock._io.ring import RingStream
-from oarlock._os.memfd import memory_file
+from oarlock._os.memfd import reach, sparse_file
 from oarlock._os.pages import map_file, populate
 from oarlock._protocol.commands import MAX_STREAMS, WINDOW_BYTES
 
@@ -36,9 +35,7 @@ def _stream_bytes(workers: int) -> int:
 
 def create_queue_file(workers: int) -> int:
     """Returns a descriptor, which the caller owns."""
-    fd = memory_file("oarlock-queues")
-    os.ftruncate(fd, MAX_STREAMS * _stream_bytes(workers))
-    return fd
+    return sparse_file("oarlock-queues", MAX_STREAMS * _stream_bytes(workers))
 
 
 class QueueMemory:
@@ -46,6 +43,7 @@ class QueueMemory:
 
     def __init__(self, fd: int, workers: int, stream: int = 0) -> None:
         size_bytes = _stream_bytes(workers)
+        reach(fd, (stream + 1) * size_bytes)
         memory = map_file(fd, size_bytes, stream * size_bytes)
         self.watched = memory[:8].cast("q")
         """One word, set while the controller itself watches workers finish, so they need not notify."""
