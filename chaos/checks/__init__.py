@@ -14,12 +14,12 @@ They pass when:
   was issued.
 - `bound`: No survivor is still in a call 10 s after the first fatal fault. With no such fault, no call takes
   10 s longer than the planned delays.
-- `promptness`: After a single death, no call waits 4 s for its error, so no limit on silence is needed.
+- `promptness`: When the only faults are deaths, no call waits 4 s for its error, as it would for a silence.
 - `survivors`: A survivor that was in a call got the error. Being killed does not count, unless it was stopped
-  at the time, or the program had called `restart` or `close`, or has a supervisor.
+  at the time, or the program had called `restart` or `close`.
 - `alarms`: No error comes before a fatal fault, so pauses, slow links and bad sources of shards cause none.
 - `cause`: Every error is a `SessionEnded`. After a single fault in a process, all name its kind and rank.
-- `agreement`: After a single fault in a command link or between workers, all errors have the same text.
+- `agreement`: After any faults in workers, command links or links between workers, all errors have one text.
 - `refusal`: After the end, commands, pushes, store writes, new store clients and old refs are refused.
 - `fence`: No old worker starts a command after `restart()` has returned. One that was stopped may finish
   starting one on each stream.

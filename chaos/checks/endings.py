@@ -143,7 +143,7 @@ def bound(history, generation):
 
 def promptness(history, generation):
     """A death ends the generation at once, and not through the silence that follows it."""
-    if len(history.faults) != 1 or history.skew_s:
+    if any(fault["kind"] != "kill" for fault in history.faults) or history.skew_s:
         return
     deaths = (f for f in _hits(history, generation) if (f["kind"], f["expect"]) == ("kill", "ends"))
     for death, (call, log) in itertools.product(deaths, _errors(generation)):
@@ -179,7 +179,7 @@ def alarms(history, generation):
     """No error comes before a fault that can explain it."""
     first_hit = min((fault["t"] for fault in _hits(history, generation)), default=math.inf) - history.skew_s
     for call, log in _errors(generation)[:1]:
-        is_excused_start = call["call"] == "start" and any(
+        is_excused_start = call["error"]["type"] == "FleetFull" and any(
             fault["expect"] != "passes" and fault["t"] < call["end"] < fault["healed"] + BOUND_S
             for fault in history.faults
         )  # A host that is lost, or that still holds an old generation, has no room.
@@ -218,10 +218,13 @@ def cause(history, generation):
 
 
 def agreement(history, generation):
-    """After a single fault in links that do not lead to the store, everybody names the same cause."""
-    links = [fault.get("link") or fault["target"].removesuffix("-links") for fault in history.faults]
-    if links in (["command"], ["peer"]):
-        errors = (call["error"] for call, _ in _errors(generation) if call["error"]["ending"])
+    """While nothing keeps anybody from the store, all survivors name the same cause, after any faults."""
+    parts = {fault.get("link") or fault["target"].removesuffix("-links") for fault in history.faults}
+    if parts <= {"command", "peer", "worker"}:
+        logs = _survivors(history, generation)
+        errors = (
+            call["error"] for call, log in _errors(generation) if log in logs and call["error"]["ending"]
+        )
         if len(texts := {error["text"] for error in errors}) > 1:
             yield f"the causes differ: {sorted(texts)[:2]}"
 
