@@ -444,4 +444,4 @@ def test_bytes_that_are_reported_before_their_progress_are_not_owed_since_the_la
         worker = WorkerReport(0, 0, 0, [])
         writer.observe(worker, StreamReport(moved_ns=10**9, written_bytes=[0, written]), False)
         reader.observe(worker, StreamReport(moved_ns=10**9, read_bytes=[0, 0]), False)
-    assert reader.owed_bytes_since(writer, 10**9) == pytest.approx(11.75)
+    assert reader.owed_bytes_since(writer, Wait(1, "sum", read_ns={0: 10**9})) == pytest.approx(11.75)

@@ -35,6 +35,7 @@ from oarlock._io.byte_stream import SLICE_S
 from oarlock._io.frames import hangup
 from oarlock._native import COLLECTIVE_SPIN_NS, Runner, Step
 from oarlock._protocol.health import Wait
+from oarlock._protocol.timing import now_ns
 from oarlock.errors import ChannelError, CollectiveMismatch, CorruptFrame, SessionEnded
 
 _MIX = 0x9E3779B97F4A7C15
@@ -118,7 +119,7 @@ class Communicator(Runner):
         self._node = resources.memory.node_group(topology.node) if len(topology.node) > 1 else None
         self._borrower = self._node if self._node and self._node.borrows_slots else None
         self._members = [] if len(ranks) == health.size else list(ranks)
-        self._cursor = resources.cursor(ranks)
+        self._cursor, self._looked_ns = resources.cursor(ranks), 0
         spins_ns = _NETWORK_SPINS_NS if topology.is_far else (COLLECTIVE_SPIN_NS, COLLECTIVE_SPIN_NS)
         counts = health.row.pairs_entered if self._members else health.words[ENTERED:]
         members = np.array(self._members or [0], np.int64)
@@ -218,4 +219,5 @@ class Communicator(Runner):
         wait = Wait(
             command, what, peers, entered, self._members, read_ns=read_ns or {}, since_ns=self.entered_ns
         )
-        self.health.stall(replace(wait, aside=self.health.is_aside()))
+        polled_ns, self._looked_ns = self._looked_ns, now_ns()
+        self.health.stall(replace(wait, polled_ns=polled_ns, aside=self.health.is_aside()))

@@ -16,6 +16,7 @@ import pickle
 from typing import Any, Literal, NamedTuple, NoReturn, TypeAlias
 
 import numpy as np
+from msgspec.structs import replace
 
 from oarlock._codec.tensors import to_array
 from oarlock._codec.values import allocate
@@ -29,6 +30,7 @@ from oarlock._health.status_table import HAS_ASIDE, HAS_SENT
 from oarlock._health.stream_health import StreamHealth
 from oarlock._health.thread_waits import on_helper_thread
 from oarlock._protocol.health import Wait
+from oarlock._protocol.timing import now_ns
 
 Kind: TypeAlias = Literal["array", "tensor", "pickle"]
 _BYTE = np.dtype(np.uint8)
@@ -61,6 +63,7 @@ class _Direction:
         self._stream: SocketTransport | RingTransport | None = None
         self._awaited = 0
         """The number of the message that a reader waits for."""
+        self._moved_ns = self._looked_ns = self._polled_ns = 0
         self._index = 2 * peer + self.reads
         self._round: Round | None = None
         """Of the last thread that started or awaited a message, if it was aside. The helper works for it."""
@@ -79,19 +82,25 @@ class _Direction:
             self._round.take_turn(self._index)
 
     def moved(self) -> None:
+        self._moved_ns = self._looked_ns = now_ns()
         self._health.message_moved(self.note_caller())
 
     def show_wait(self) -> None:
         health, what, serves = self._health, f"{self.verb} rank {self._peer}", self.note_caller()
-        health.stall(
-            Wait(health.command, what, [self._peer], message=self._awaited, aside=bool(serves), serves=serves)
+        wait = Wait(
+            health.command, what, [self._peer], message=self._awaited, aside=bool(serves), serves=serves
         )
+        health.stall(replace(wait, moved_ns=self._moved_ns, polled_ns=self._polled_ns))
 
     def _on_progress(self, moved: bool = False) -> None:
         if moved:
             self.moved()
-        elif not on_helper_thread():  # A blocked helper holds nobody up until a thread waits for it.
-            self.show_wait()
+        else:
+            self._polled_ns, self._looked_ns = self._looked_ns, now_ns()
+            if not self.reads:
+                self._health.row.unwritten_ns[self._peer] = self._polled_ns or 1
+            if not on_helper_thread():  # A blocked helper holds nobody up until a thread waits for it.
+                self.show_wait()
         self._health.check()
 
     def break_off(self, error: BaseException) -> NoReturn:
@@ -109,6 +118,7 @@ class Writer(_Direction):
             self._begin_message()
             if (stream := self._stream) is None:
                 stream = self._stream = self._links.outbound(self._peer)
+            health.row.unwritten_ns[self._peer] = 1
             health.row.sent[self._peer] = number = health.row.sent[self._peer] + 1
             health.words[HAS_SENT] = 1
             if kind == "pickle":
@@ -127,6 +137,7 @@ class Writer(_Direction):
                     opening + pickle.dumps(len(long_header)), tag, number, long_header, on_progress
                 )
                 stream.send_message(b"", tag, number, body, on_progress)
+            health.row.unwritten_ns[self._peer] = 0
         except BaseException as error:
             self.break_off(error)
 

@@ -95,9 +95,10 @@ class Row:
         self.link_bytes = self.words[_PAIRS + 3 * size : _PAIRS + 5 * size]
         """For each peer: bytes read, and bytes written."""
         self.served_ns = self.words[_PAIRS + 5 * size : _PAIRS + 7 * size]
-        self.aside = memory[8 * (_PAIRS + 7 * size) :][: 2 * size]
+        self.unwritten_ns = self.words[_PAIRS + 7 * size : _PAIRS + 8 * size]
+        self.aside = memory[8 * (_PAIRS + 8 * size) :][: 2 * size]
         """For each peer: whether the last send to it was aside, and whether the last receive from it was."""
-        self._note = memory[8 * (_PAIRS + 7 * size) + 2 * size :]
+        self._note = memory[8 * (_PAIRS + 8 * size) + 2 * size :]
         self._waits: list[Wait] = []
 
     def mark_starting(self) -> None:
@@ -185,6 +186,7 @@ class Row:
             has_left=has_left,
             aside=self.aside.tobytes() if has_aside else b"",
             served_ns=self.served_ns.tolist() if has_aside else [],
+            unwritten_ns=self.unwritten_ns.tolist() if words[HAS_SENT] else [],
             aside_collective_ns=words[ASIDE_COLLECTIVE_NS],
         )
 
@@ -211,7 +213,7 @@ class StatusTable:
     """Maps the table of `node` from `fd`, which stays the caller's. `size` is the session's."""
 
     def __init__(self, fd: int, node: Node, size: int) -> None:
-        self._row_bytes = 8192 + -(-90 * size // 128) * 128
+        self._row_bytes = 8192 + -(-98 * size // 128) * 128
         rows_at = _HEAD_BYTES + 2 * _CAUSE_BYTES
         total_bytes = rows_at + MAX_STREAMS * node.count * self._row_bytes
         os.ftruncate(fd, total_bytes)

@@ -52,6 +52,8 @@ MAX_SPANS = 100_000
 Span: TypeAlias = tuple[str, str, int, int]
 """A kind, a name, a start and an end."""
 _FOREVER_NS = 1 << 62
+_COARSE = -1 << 28
+"""A mask for dates, so that an unchanged wait is seldom written again."""
 
 
 def start_health(spec: Spec, rank: int, table: StatusTable, relay: FdSocket, verdict_fd: int) -> StreamHealth:
@@ -245,10 +247,9 @@ class StreamHealth:
             since_ns = old.since_ns
         else:
             since_ns = now_ns()
-        looked_ns = now_ns() >> 28 << 28  # Coarse, so that an unchanged wait is seldom written again.
-        wait = replace(
-            wait, since_ns=since_ns, looked_ns=looked_ns, aside=wait.aside and not self.words[IDLE]
-        )
+        looked_ns, polled_ns = now_ns() & _COARSE, wait.polled_ns & _COARSE
+        aside = wait.aside and not self.words[IDLE]
+        wait = replace(wait, since_ns=since_ns, looked_ns=looked_ns, polled_ns=polled_ns, aside=aside)
         if self._waits.get(thread) != wait:
             self._waits[thread] = wait
             self._show_waits()

@@ -48,8 +48,8 @@ class StreamHistory:
         """A command with a backlog behind it, and when another member was first idle or far ahead."""
         self.hopeful_at = clock.heard_at
         """When it, or somebody that it waits for, was last known to be able to move."""
-        self._seen_sent: dict[int, tuple[int, float]] = {}
-        """By peer: a message that this stream waits for, and when that peer first showed it as sent."""
+        self._messages: dict[int, tuple[int, float, float]] = {}
+        """By peer: the message that it waits for, when that was begun, and when bytes were on their way."""
         self._entered_before = UNUSED.entered
         """Its counts before they last changed, which tell who is in its latest collective."""
         self._wrote_after = -math.inf
@@ -173,17 +173,22 @@ class StreamHistory:
         left = report.entered.total(rank) - (not report.has_left)
         return report.done >= wait.command or left >= wait.entered.total(self.rank)
 
-    def read_aside_at(self, rank: int) -> float:
-        """When a thread that reads from `rank` aside last moved."""
-        served_ns = self.report.served_ns
-        return self.clock.to_monitor(served_ns[2 * rank + 1]) if served_ns else -math.inf
+    def owed_message_since(self, peer: StreamHistory, wait: Wait, began: float) -> float:
+        """Since when it has tried in vain to read a message that `peer` has begun, not before `began`."""
+        moved_at, unwritten = self.clock.to_monitor(wait.moved_ns), peer.report.unwritten_ns
+        message, first_began, on_its_way_at = self._messages.get(peer.rank, (0, 0, math.inf))
+        if message != wait.message:
+            first_began, on_its_way_at = began, math.inf
+        # The writer needs its GIL, unless it has finished, or found the link full after the last bytes came.
+        if not unwritten or not unwritten[self.rank]:
+            on_its_way_at = min(on_its_way_at, peer.heard_at)
+        elif on_its_way_at < moved_at + PING_S or on_its_way_at == math.inf:
+            full_at = peer.clock.to_monitor(unwritten[self.rank])
+            on_its_way_at = full_at if full_at >= moved_at + PING_S else math.inf
+        self._messages[peer.rank] = wait.message, first_began, on_its_way_at
+        return self._less_holds(max(first_began, moved_at, min(peer.seen_held_at, on_its_way_at)), wait)
 
-    def first_seen_sent(self, peer: StreamHistory, wait: Wait) -> float:
-        if self._seen_sent.get(peer.rank, (0, 0))[0] != wait.message:
-            self._seen_sent[peer.rank] = wait.message, peer.heard_at
-        return self._seen_sent[peer.rank][1]
-
-    def owed_bytes_since(self, peer: StreamHistory, read_ns: int) -> float:
+    def owed_bytes_since(self, peer: StreamHistory, wait: Wait) -> float:
         """Since when it has tried in vain to read bytes that `peer` has written. Infinite if it has not."""
         read, written = self.report.read_bytes, peer.report.written_bytes
         if not read or not written or written[self.rank] <= read[peer.rank]:
@@ -193,4 +198,9 @@ class StreamHistory:
         count, written_at = self._unread.get(peer.rank, (-1, math.inf))
         written_at = min(latest_write, written_at if count == read[peer.rank] else math.inf)
         self._unread[peer.rank] = read[peer.rank], written_at
-        return max(written_at, self.seen_held_at, self.clock.to_monitor(read_ns))
+        return self._less_holds(max(written_at, self.clock.to_monitor(wait.read_ns[peer.rank])), wait)
+
+    def _less_holds(self, silent_since: float, wait: Wait) -> float:
+        """Bytes may lie unread while it is held. A poll that finds none speaks for the holds before it."""
+        proven_s = max(self.clock.to_monitor(wait.polled_ns) - silent_since, 0)
+        return max(silent_since, min(self.seen_held_at, self.heard_at - proven_s))

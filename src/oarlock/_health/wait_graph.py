@@ -246,9 +246,9 @@ class WaitGraph:
                     self.dials.append((wait.dialing, since))
                     explain = partial(causes.unanswered_dial, spec, vertex, wait, LINK_SILENCE_S)
                     yield Obligation(since, LINK_SILENCE_S, explain)
-                for rank, read_ns in wait.read_ns.items():
+                for rank in wait.read_ns:
                     peer = self.streams[vertex.stream][rank]
-                    if (owed_since := vertex.owed_bytes_since(peer, read_ns)) < math.inf:
+                    if (owed_since := vertex.owed_bytes_since(peer, wait)) < math.inf:
                         yield self._silent_link((vertex, wait, peer), owed_since)
 
     def _silent_link(self, step: Step, since: float) -> Obligation:
@@ -289,14 +289,15 @@ class WaitGraph:
             yield Obligation(vertex.hopeful_at, vertex.stall_limit_s(self._spec), explain, vertex.stream)
 
     def _late_messages(self, steps: list[Step]) -> Iterator[Obligation]:
-        """Those that have been sent, and do not arrive."""
+        """Those that have been sent, and do not arrive, whatever else their readers do."""
         for vertex, wait, peer in steps:
-            if wait.message and peer.has_passed(vertex.rank, wait):
-                since = max(vertex.moved_at if wait.aside else vertex.hopeful_at, vertex.seen_held_at)
-                if wait.aside or vertex.stall_limit_s(self._spec) > DEFAULT_STALL_S:
-                    # It may have been without hope for longer than a link gets, until another thread sent.
-                    since = max(since, vertex.first_seen_sent(peer, wait))
-                yield self._silent_link((vertex, wait, peer), max(since, vertex.read_aside_at(peer.rank)))
+            if peer.report.sent and 0 < wait.message <= peer.report.sent[vertex.rank]:
+                # Its last hope dates a send that was reported late, unless it was without hope for long.
+                is_brief = not wait.aside and vertex.stall_limit_s(self._spec) <= DEFAULT_STALL_S
+                since = vertex.owed_message_since(
+                    peer, wait, vertex.hopeful_at if is_brief else peer.heard_at
+                )
+                yield self._silent_link((vertex, wait, peer), since)
 
     def _explain_dead_end(self, vertex: StreamHistory, all_steps: list[Step]) -> Cause:
         def steps_of(waiter: StreamHistory) -> list[Step]:

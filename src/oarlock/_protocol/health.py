@@ -72,6 +72,10 @@ class Wait(Struct, frozen=True, array_like=True):
     """When it began or, in a collective, when that was entered. `StreamHealth.stall` fills it in."""
     looked_ns: int = 0
     """When its thread last showed it. One that is really waiting does so after every time slice."""
+    moved_ns: int = 0
+    """In a send or a receive, when that direction last moved, on whichever thread."""
+    polled_ns: int = 0
+    """A poll of its links that began after this found nothing, whoever has held the GIL since."""
     aside: bool = False
     """Its thread is one that the running command does not wait for."""
     serves: list[int] = []
@@ -128,6 +132,8 @@ class StreamReport(Struct, array_like=True):
     """Likewise, when a message last moved on a thread with that direction in its round."""
     aside_collective_ns: int = 0
     """When a collective that was aside last moved."""
+    unwritten_ns: list[int] = []
+    """Like `sent`: zero if all of those have been written, and otherwise the writer's `polled_ns`, or one."""
     sleeps: int = 0
     """How often its thread has slept. Counted only while the GIL is held and some stream is in `busy`."""
 
@@ -139,7 +145,8 @@ class StreamReport(Struct, array_like=True):
     def fits(self, size: int, streams: int) -> bool:
         """Whether it speaks only of ranks and streams that exist."""
         counts = [self.entered, self.entered_in, *(wait.entered for wait in self.waits if wait.entered)]
-        by_rank = [self.sent, self.read_bytes, self.written_bytes, *(each.pairs for each in counts)]
+        by_rank = [self.sent, self.unwritten_ns, self.read_bytes, self.written_bytes]
+        by_rank += [each.pairs for each in counts]
         ranks = [rank for w in self.waits for rank in (*w.peers, *w.group, *w.read_ns, w.dialing or 0)]
         indices = [self.stream, *(index for wait in self.waits for index in wait.streams)]
         return (
