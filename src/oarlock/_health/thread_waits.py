@@ -9,7 +9,7 @@ import functools
 import threading
 import weakref
 from collections.abc import Callable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from typing import Any, TypeAlias
 
 from oarlock._compat.asyncio_futures import name_waiting_threads, waiters_of
@@ -49,6 +49,8 @@ def on_helper_thread() -> bool:
 
 def track_waits() -> None:
     """Call it once in a worker. Python has no hook for this, so it wraps the methods."""
+    from concurrent.futures import ThreadPoolExecutor  # This fails once a main thread has returned.
+
     _track(threading.Thread, "join", lambda thread: thread.ident)
     _track(Future, "result", lambda future: future)
     _track(Future, "exception", lambda future: future)
