@@ -1,8 +1,6 @@
 """Known bugs of commands and starts."""
 
 import asyncio
-import concurrent.futures
-import queue
 
 import pytest
 
@@ -25,18 +23,6 @@ def test_an_interrupted_start_leaves_no_thread():
             print([each.name for each in threading.enumerate()].count("oarlock-callbacks"))
     """
     assert rig.run(source) == "0\n"
-
-
-@pytest.mark.xfail(strict=True, reason="only the callbacks' thread settles futures")
-def test_a_callback_may_use_the_standard_wait_for_another_future(local, gate):
-    seen = queue.SimpleQueue()
-
-    def wait(_):
-        seen.put(concurrent.futures.wait([local.put(7).fetch()], 2).done)
-
-    local.call(gate.wait).fetch().add_done_callback(wait)
-    gate.open()
-    assert seen.get(timeout=60)
 
 
 @pytest.mark.xfail(strict=True, reason="capturing so much at once would block the event loop")

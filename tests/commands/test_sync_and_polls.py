@@ -1,6 +1,7 @@
 """`sync` returns only over finished work, no error is lost among many, and a poll harms nothing."""
 
 import asyncio
+import concurrent.futures
 import contextlib
 import queue
 import threading
@@ -243,3 +244,32 @@ def test_a_subsets_use_of_another_streams_ref_holds_up_no_other_rank(local, gate
     finally:
         gate.open()
     assert used.get() == 0
+
+
+def wait_in_a_thread(future):
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(future.result, 30).result()
+
+
+@pytest.mark.parametrize(
+    "wait",
+    [
+        lambda future: concurrent.futures.wait([future], 30),
+        lambda future: list(concurrent.futures.as_completed([future], 30)),
+        lambda future: asyncio.run(asyncio.wait_for(future, 30)),
+        wait_in_a_thread,
+    ],
+    ids=["wait", "as_completed", "asyncio", "thread"],
+)
+def test_a_callback_may_wait_for_another_future_in_any_way(local, gate, wait):
+    def first(_):
+        wait(others[-1])
+        seen.put(others[-1].done() and "first")
+
+    seen = queue.SimpleQueue()
+    local.call(gate.wait).fetch().add_done_callback(first)
+    others = [local.call(abs, number).fetch() for number in range(3)]
+    for other in others:
+        other.add_done_callback(lambda future: seen.put(future.result()))
+    gate.open()
+    assert [seen.get(timeout=60) for _ in range(4)] == ["first", 0, 1, 2]

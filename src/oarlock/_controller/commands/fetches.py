@@ -54,6 +54,7 @@ class Fetches:
         """Behind a relay a fetch shares its call's batch, and costs next to nothing."""
         self.callbacks = CallbackThread()
         generation.soon(lambda: generation.loop.every(PING_S / 4, self._deliver_ripe_errors))
+        generation.soon(lambda: generation.loop.every(PING_S / 4, self.callbacks.tick))
 
     def _ask(
         self, request: Request, sequencer: Sequencer, ranks: Ranks, rank: int | None, expiry_s: float

@@ -1,7 +1,7 @@
 """Futures, and the one thread that settles them and runs the user's callbacks.
 
 That is user code, so it never runs on the thread that reads the links. No future stays pending: once the
-thread has stopped, whoever hands it a job runs the job.
+thread has stopped, whoever hands it a job runs the job, and while a callback blocks it, a stand-in does.
 """
 
 from __future__ import annotations
@@ -20,20 +20,28 @@ from typing import Any, TypeAlias
 
 from oarlock._compat.asyncio_futures import asyncio_copy_made_by, is_awaited_in_vain
 from oarlock._compat.finalizers import native_method
+from oarlock._compat.threads import holding
 from oarlock._os.latch import Latch
 from oarlock._os.locks import interruptible
 from oarlock._os.threads import start_thread
+from oarlock.errors import ResourceExhausted
 
 Job: TypeAlias = Callable[[], object]
 _LOOK_S = 0.001
+_STAND_IN_LOOK_S = 0.01
 _log = logging.getLogger("oarlock")
 
 
 class CallbackThread:
     def __init__(self) -> None:
         self._jobs: queue.SimpleQueue[Job] = queue.SimpleQueue()
-        self._postponed: deque[Job] = deque()
-        self._is_blocked = self._is_closing = self._has_stopped = self._is_given_up = False
+        self._callbacks: deque[Job] = deque()
+        """Those of settled futures. They run one at a time, and never under `_settling`."""
+        self._settling = interruptible(threading.RLock())
+        self._is_settling = holding(self._settling)
+        self._calls = self._running_call = self._seen_call = self._relieved_call = 0
+        """Callbacks are numbered from 1."""
+        self._is_closing = self._has_stopped = self._is_given_up = False
         self._thread = start_thread("oarlock-callbacks", self._run)
 
     def submit(self, job: Job) -> None:
@@ -43,11 +51,18 @@ class CallbackThread:
 
     def _run(self) -> None:
         while not self._is_closing:
-            _run_job(self._jobs.get())
-            while self._postponed:
-                _run_job(self._postponed.popleft())
+            self._settle(self._jobs.get())
+            while self._callbacks:
+                self._running_call = self._calls = self._calls + 1
+                _run_job(self._callbacks.popleft())
+                self._running_call = 0
+                self._settle(bool)  # Waits for a stand-in to leave.
         self._has_stopped = True  # First, so that a job is seen either here or by whoever submits it.
         self._run_queued()
+
+    def _settle(self, job: Job) -> None:
+        with self._settling:
+            _run_job(job)
 
     def _run_queued(self) -> None:
         with contextlib.suppress(queue.Empty):
@@ -55,26 +70,43 @@ class CallbackThread:
                 _run_job(self._jobs.get_nowait())
 
     def call_user(self, callback: Job) -> None:
-        if self._is_blocked and threading.current_thread() is self._thread:
-            self._postponed.append(callback)
+        if self._is_settling():
+            self._callbacks.append(callback)
         else:
             callback()
+
+    def tick(self) -> None:
+        """A callback that is seen twice may be waiting for a future, in a way that nothing here can see."""
+        call, earlier = self._running_call, self._seen_call
+        self._seen_call = call
+        if call and call == earlier and call != self._relieved_call and not self._jobs.empty():
+            with contextlib.suppress(ResourceExhausted):  # The next tick tries again.
+                start_thread("oarlock-settle", self._stand_in, call)
+                self._relieved_call = call
+
+    def _stand_in(self, call: int) -> None:
+        with self._settling:
+            while self._running_call == call and not self._is_closing:
+                with contextlib.suppress(queue.Empty):
+                    _run_job(self._jobs.get(timeout=_STAND_IN_LOOK_S))
 
     def settle_while_blocked(self) -> None:
         """For a caller that waits out an `exclusive` block, which may itself be waiting for a future.
 
         If that caller is a callback, this settles futures meanwhile, and leaves their callbacks for later.
         """
-        if threading.current_thread() is self._thread and not self._is_blocked:
-            self._is_blocked = True
+        if self._may_settle() and self._settling.acquire(blocking=False):
             try:
                 self._run_queued()
             finally:
-                self._is_blocked = False
+                self._settling.release()
+
+    def _may_settle(self) -> bool:
+        return threading.current_thread() is self._thread or self._is_settling()
 
     def wait(self, settled: Latch, timeout_s: float | None) -> bool:
-        """A callback that waits for a future settles futures meanwhile, since no other thread would."""
-        if settled.is_set or threading.current_thread() is not self._thread:
+        """A callback that waits for a future settles futures meanwhile, which is sooner than a stand-in."""
+        if settled.is_set or not self._may_settle():
             return settled.wait(timeout_s)
         expiry_s = math.inf if timeout_s is None else time.monotonic() + timeout_s
         while not settled.wait(_LOOK_S) and time.monotonic() < expiry_s:
