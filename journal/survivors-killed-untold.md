@@ -19,3 +19,10 @@ for the frozen or stuck rank, or for a silent host. Recovery takes that much lon
 ## Test
 
 `test_a_restart_straight_after_a_fault_lets_every_survivor_have_the_error` in tests/commands/test_closing.py.
+
+## Idle survivors lost their files
+
+A later independent check of the operator's tools, run by a model, killed one worker between requests. The supervisor restarted at once,
+and the logs that the others had written were empty, because only workers in a command were waited for. Now all are. A restart
+after a fault takes as long as the slowest survivor's exit, at most 1 s. The test is
+`test_a_supervisors_restart_lets_idle_survivors_flush_their_files` in tests/commands/test_exits_after_faults.py.

@@ -31,6 +31,7 @@ from oarlock._protocol.output import (
     STALL_S,
     STOPPED,
 )
+from oarlock._protocol.timing import LINK_SILENCE_S, PING_S
 from oarlock.errors import ChannelError, ResourceExhausted
 
 _MAX_LINE_BYTES = 1 << 16
@@ -55,6 +56,10 @@ class Output:
         """The most that a host has added to its workers' time to exit."""
         self.exit_codes: dict[int, int] = {}
         """By rank, of the workers that have gone."""
+        self.is_exit_awaited = False
+        """Hosts then report regularly, so one that is silent has been lost."""
+        self.silent_ranks: set[int] = set()
+        """The first rank of each such host."""
         self._links = [self._connect(rank, stream) for rank, stream in streams.items()]
         self._running, self._heard = set(self._links), threading.Event()
         self._holding_back, self._reassured_at = False, 0.0
@@ -79,7 +84,28 @@ class Output:
         link: Connection = Connection(
             self._loop, Channel(stream), lambda frames: self._hear(link, frames), break_off
         )
+        self._watch(link, rank, 0, 0)
         return link
+
+    def _watch(self, link: Connection, rank: int, seen_bytes: int, silence_s: float) -> None:
+        """Counts its own turns, so that no pause of this process is held against the host."""
+        if not link.open:
+            return
+        if not self.is_exit_awaited or self._holding_back:
+            silence_s = 0
+        elif link.channel.received_bytes > seen_bytes:
+            silence_s = 0
+            self._reassure(link)
+        elif silence_s >= LINK_SILENCE_S:
+            self.silent_ranks.add(rank)
+            link.close()
+            return self._lose()
+        seen_bytes = link.channel.received_bytes
+        self._loop.after(PING_S, lambda: self._watch(link, rank, seen_bytes, silence_s + PING_S))
+
+    def _reassure(self, link: Connection) -> None:
+        if not link.channel.unsent:
+            link.post(encode(READING, 0, 0, b""))
 
     def _run(self) -> None:
         self._loop.run()
@@ -168,8 +194,7 @@ class Output:
         if now - self._reassured_at > _REASSURE_S:
             self._reassured_at = now
             for link in self._links:
-                if not link.channel.unsent:
-                    link.post(encode(READING, 0, 0, b""))
+                self._reassure(link)
         if self._holding_back:
             self._loop.after(_CHECK_S, self._pace)
 

@@ -397,7 +397,7 @@ class Session(SessionCommands):
                     KILL_AFTER_S, is_fault := cause.kind != SessionClosed.__name__
                 )
                 if is_fault:
-                    worker_exits.await_survivors(generation, cause, self._ranks_in_commands())
+                    worker_exits.await_survivors(generation, cause)
 
     def _kill_workers(self) -> None:
         self._placement.stop()

@@ -20,24 +20,29 @@ _TOO_SLOW = f"was killed before it had exited, or its host fell silent: {REMEDY}
 _UNCLEAN: dict[int | None, str] = {
     None: _TOO_SLOW,
     os.EX_TEMPFAIL: f"exited without waiting for all its threads, or the end broke one off: {REMEDY}",
-    -signal.SIGKILL: _TOO_SLOW,
+    -signal.SIGKILL: f"was killed before it had exited. Unless it was frozen, {REMEDY}",
 }
 _LOOK_S = 0.002
 
 
 def await_all(generation: Generation, cause: Cause, owner: Owner) -> None:
-    """For as long as `cause` allows them, unless somebody hurries the owner."""
+    """For as long as `cause` allows them, unless somebody hurries the owner or their host falls silent.
+
+    A default close leaves the limit to the hosts, since their last output may be long on its way.
+    """
     output, until = generation.output, time.monotonic() + max(cause.exit_grace_s, KILL_AFTER_S)
+    output.is_exit_awaited = True
     while True:
-        left_s = min(until + output.exit_delay_s, owner.hurried_at + KILL_AFTER_S) + PING_S - time.monotonic()
+        due = max(until + output.exit_delay_s, time.monotonic() + KILL_AFTER_S if cause.exit_work_s else 0)
+        left_s = min(due, owner.hurried_at + KILL_AFTER_S) + PING_S - time.monotonic()
         if left_s <= PING_S or output.is_finished:
             return output.wait_for_exit(max(left_s, 0))
         output.wait_for_exit(PING_S)
 
 
-def await_survivors(generation: Generation, cause: Cause, ranks: set[int]) -> None:
-    """After a fault, lets those of `ranks` that can still run have its error and exit, in the usual time."""
-    output = generation.output
+def await_survivors(generation: Generation, cause: Cause) -> None:
+    """After a fault, lets the workers that can still run have its error and exit, in the usual time."""
+    output, ranks = generation.output, set(range(generation.spec.size))
     if cause.kind in (WorkerFrozen.__name__, WorkerStuck.__name__):
         ranks -= {cause.rank}
     elif cause.kind in (HostLost.__name__, StoreLost.__name__):
@@ -61,6 +66,8 @@ def unclean(generation: Generation, is_fault_known: bool) -> SessionEnded | None
         return None
     code = codes.get(rank := ranks[0])
     what = _UNCLEAN.get(code, f"exited with status {code}")
+    if code is None and spec.node_of(rank).first in generation.output.silent_ranks:
+        what = "was lost before it had exited, because its host fell silent"
     others = f" {len(ranks) - 1} more did not exit cleanly either." * (len(ranks) > 1)
     text = f"at close, {spec.name(rank)} {what}. What it was writing may be incomplete.{others}"
     return SessionClosed(spec.generation, text, rank, spec.node_of(rank).host)

@@ -5,11 +5,14 @@ Python's teardown takes seconds of a core with PyTorch, and a crowded machine is
 
 from __future__ import annotations
 
+import os
+import signal
 from collections.abc import Callable, Collection
 from pathlib import Path
 
+from oarlock._host.processes import is_stopped
 from oarlock._io.loop import Loop
-from oarlock._protocol.timing import KILL_AFTER_S, PING_S, now_s
+from oarlock._protocol.timing import KILL_AFTER_S, PING_S, SILENCE_S, now_s
 
 _MOST_STRETCH = 20
 """Times the grace, so that an exit which spins for ever on a crowded machine is still ended."""
@@ -23,18 +26,25 @@ def time_exit(
     on_delay: Callable[[float], object],
     on_overdue: Callable[[], object],
 ) -> None:
-    """`pids` stays that of the living workers. `on_delay` gets the time that has been added, as it grows."""
+    """`pids` stays that of the living workers. `on_delay` gets the time added so far, every `PING_S`.
+
+    A worker that stays stopped is killed, since `grace_s` may have no end.
+    """
     if grace_s <= KILL_AFTER_S and not work_s:
         return loop.after(grace_s, on_overdue)
     due, before = now_s() + grace_s, {pid: _times_s(pid) for pid in pids}
+    stopped_s: dict[int, float] = {}
 
     def excused_s(pid: int) -> float:
         ran_s, queued_s = (now - then for now, then in zip(_times_s(pid), before[pid], strict=True))
         return min(ran_s, work_s) + min(queued_s, _MOST_STRETCH * grace_s)
 
     def look(delay_s: float) -> None:
-        if (longest_s := max((excused_s(pid) for pid in pids if pid in before), default=0)) > delay_s:
-            on_delay(delay_s := longest_s)
+        on_delay(delay_s := max([delay_s, *(excused_s(pid) for pid in pids if pid in before)]))
+        for pid in pids:
+            stopped_s[pid] = stopped_s.get(pid, 0) + PING_S if is_stopped(pid) else 0
+            if stopped_s[pid] > SILENCE_S:
+                os.kill(pid, signal.SIGKILL)
         if (left_s := due + delay_s - now_s()) > 0:
             loop.after(min(left_s, PING_S), lambda: look(delay_s))
         else:

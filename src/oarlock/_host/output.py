@@ -46,6 +46,8 @@ class OutputSender:
         self._paused = False
         self._heard_at = math.inf
         """When the controller last showed that it reads, or else when the present backlog began."""
+        self._reassured_at = -math.inf
+        """When it last said so. What it is reading may be in the network by now."""
         self._dropping: set[ByteStream] = set()
         self._dropped_bytes = 0
         self._on_finished: Callable[[], object] | None = None
@@ -68,6 +70,7 @@ class OutputSender:
         return len(self._link.channel.unsent) if self._link else 0
 
     def _hear(self) -> None:
+        self._reassured_at = time.monotonic()
         if self._backlog_bytes:
             self._heard_at = time.monotonic()
 
@@ -179,8 +182,8 @@ class OutputSender:
         self._report_dropped()
 
     def after_spool(self, action: Callable[[], object]) -> None:
-        """Calls it now, or once a controller that is still taking spooled output has had it all."""
-        if self._spool and not self._is_stalled:
+        """Calls it now, or once a controller that is still taking output has had it all."""
+        if (self._spool and not self._is_stalled) or time.monotonic() - self._reassured_at < STALL_S:
             self._loop.after(STALL_S, lambda: self.after_spool(action))
         else:
             action()

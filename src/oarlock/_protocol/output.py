@@ -11,11 +11,12 @@ FINISHED = 35
 STOPPED = 36
 """The host's workers have lost their lease, and start no more commands. The detail is its first rank."""
 READING = 37
-"""From a controller that is holding output back only because its own reader is slow."""
+"""From a controller that is holding output back only because its own reader is slow, or awaits the last."""
 EXITED = 40
 """A worker has gone. The detail is its rank, and the payload its return code, as text."""
 DELAYED = 42
-"""The number is how many milliseconds the host has added to its workers' exit, as they waited for cores."""
+"""The number is how many milliseconds the host has added to its workers' exit, as they waited for cores.
+It is repeated while they exit, to show that the host lives."""
 
 MAX_WAITING_BYTES = 16 << 20
 STALL_S = 2.0

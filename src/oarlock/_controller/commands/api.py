@@ -217,11 +217,6 @@ class SessionCommands(Stream):
             if finished < command
         }
 
-    def _ranks_in_commands(self) -> set[int]:
-        """Those that are not known to have finished all of theirs."""
-        pairs = zip(self._latest_commands(), self._streams.generation.results.done, strict=False)
-        return {rank for latest, done in pairs for rank, number in enumerate(latest) if done[rank] < number}
-
     def _commands_issued(self) -> int:
         """A number that changes whenever the user issues or fetches anything, on any stream."""
         return sum(map(max, self._latest_commands())) + self._streams.fetches.count

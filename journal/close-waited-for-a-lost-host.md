@@ -1,0 +1,18 @@
+# `close` waited for a lost host, and not for a slow link
+
+**Found by.** An independent check of clients' records, run by a model. The slow link was a lead from reading, and then reproduced.
+
+**How it showed.** A host lost power while its workers ran exit handlers, and `close(math.inf)` raised only after 127 s. With a stopped
+worker it never returned. The other way round, with 1.5 MB of output on a link of 100 kB/s, a default `close` dropped half of it and said
+that a healthy worker had been killed.
+
+**Cause.** Heartbeats end with the generation. After that the controller had only a deadline, which says nothing of whether a host lives.
+
+**Fix.** A relay repeats its report on the exit four times a second, and kills a worker that stays stopped for 5 s. The controller gives up
+on an output link that brings no byte for 6.5 s. While bytes come it tells the relay to stay, and a default `close` has no deadline of its
+own. The relay still kills workers when their time is up.
+
+**Test.** The tests of `close` in tests/commands/test_exits_after_faults.py.
+
+**What remains.** A `close` with a `timeout_s` keeps to it, and raises if output was still on its way. A single worker that a cgroup's
+freezer holds does not show as stopped, so only `timeout_s` bounds that.
