@@ -1,5 +1,6 @@
 """A command's methods read the variables that it captured, whatever other streams run meanwhile."""
 
+import inspect
 import sys
 
 import pytest
@@ -335,3 +336,23 @@ def test_code_that_is_replaced_inside_a_descriptor_runs_too(session):
             ).get()
             assert got == [1] * changed + [0] * (4 - changed)
             function.__code__ = (lambda _: 1).__code__
+
+
+@pytest.mark.parametrize("opened", ["before the class", "after it"])
+def test_a_second_stream_hides_none_of_a_methods_parameters(opened):
+    sizes = [1]
+
+    class Model:
+        def step(self, x, dtype=float, *, sizes=sizes):
+            return opened
+
+    def describe(model):
+        return inspect.getfullargspec(model.step), str(inspect.signature(model.step))
+
+    with oarlock.Session(1) as session:
+        if opened == "after it":
+            session.call(Model).get()
+        other = session.stream()
+        for stream in (other, session, other):
+            sizes.append(2)
+            assert stream.call(describe, Model()).get() == describe(Model())

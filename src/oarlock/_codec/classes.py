@@ -75,6 +75,8 @@ class ClassRecord:
         """Keeps the uids of its methods' globals."""
         self.remembered: dict[str, list[Callable[[], Any]]] = {}
         """By attribute, the objects that came in it and have cached properties."""
+        self.is_controllers = False
+        """Whether a command has brought it."""
         self.is_used = False
         """Whether a command has named the class, so that workers may have objects of it."""
         self.failure = ""

@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import functools
 import gc
+import inspect
 import sys
 import weakref
 from collections.abc import Callable, Iterable
@@ -39,17 +40,33 @@ _FRAMES = GeneratorType, CoroutineType, AsyncGeneratorType, FrameType
 _templates = weakref.WeakSet[FunctionType]()
 
 
+class _Shown(inspect.Signature):
+    """That of the function which a forwarding one stands for."""
+
+
 class _Forwarder:
     def __init__(self, function: FunctionType) -> None:
         self.template = _copy(function, function.__closure__)
         """The function as it was, with its variables' homes."""
         self.cells: list[Variable | CellType] = []
         self.defaults: dict[str, Variable] = {}
+        self._shown_defaults: dict[str, Any] = {}
         self.find_variables()
         _templates.add(self.template)
         function.__kwdefaults__ = {**(function.__kwdefaults__ or {}), _KEY: self}
         function.__code__ = forwarding_code(function.__code__, _KEY)
-        vars(function).setdefault("__wrapped__", self.template)  # For `inspect.signature`.
+        vars(function).setdefault("__wrapped__", self.template)
+        self.show_signature(function)
+
+    def show_signature(self, function: FunctionType, **defaults: Any) -> None:
+        """For `inspect`, not all of which follows `__wrapped__`. A decorator's own is left as it is."""
+        template, own = self.template, vars(function)
+        if own.get("__wrapped__") is template and "__signature__" not in vars(template):
+            self._shown_defaults |= defaults
+            shown = _copy(template, template.__closure__)
+            for slot, value in self._shown_defaults.items():
+                setattr(shown, slot, value)
+            own["__signature__"] = _Shown.from_callable(shown)
 
     def find_variables(self) -> None:
         self.cells = [by_home.get(id(cell)) or cell for cell in cells_of(self.template)]
@@ -88,7 +105,7 @@ def _copy(function: FunctionType, closure: tuple[CellType, ...] | None, like: An
     copy.__dict__ = {
         name: value
         for name, value in vars(like or function).items()
-        if type(value) is not FunctionType or value not in _templates
+        if type(value) is not _Shown and (type(value) is not FunctionType or value not in _templates)
     }
     return copy
 
@@ -246,11 +263,18 @@ def bind(slots: Iterable[tuple[FunctionType, Slot, Any]]) -> None:
         ):
             _usage(own).write(variable := variable_at(method, slot), value)
             variable.is_assigned |= is_assigned
+            _show_defaults(method, slot, value)
             continue
         else:
             write(template_of(method), slot, value)
+            _show_defaults(method, slot, value)
         if is_assigned:
             own[id(cells_of(method)[slot])] = None  # type: ignore[index]
+
+
+def _show_defaults(method: FunctionType, slot: Slot, value: Any) -> None:
+    if isinstance(slot, str) and (forwarder := _forwarder_of(method)):
+        forwarder.show_signature(method, **{slot: value})
 
 
 def bind_if_missing(method: FunctionType, slot: Slot, value: Any) -> None:
@@ -268,9 +292,10 @@ def fill_method(method: FunctionType, fixed: functions.Captured) -> None:
     functions.fill(template := template_of(method), ({}, cells, attributes, None))
     if forwarder := _forwarder_of(method):
         method.__dict__ = {"__wrapped__": template} | vars(template)
-        for slot in DEFAULTS:
-            if slot in (attributes or ()):
-                forwarder.defaults.pop(slot, None)
+        constant = {slot: getattr(template, slot) for slot in DEFAULTS if slot in (attributes or ())}
+        for slot in constant:
+            forwarder.defaults.pop(slot, None)
+        forwarder.show_signature(method, **constant)
 
 
 def shared_cell(method: FunctionType, index: int) -> CellType:

@@ -15,7 +15,7 @@ from functools import cached_property, partial
 from types import CoroutineType
 from typing import Any, NoReturn
 
-from oarlock._codec import classes, functions, methods, transactions
+from oarlock._codec import classes, functions, main_module, methods, transactions
 from oarlock._codec.arrays import view_array
 from oarlock._codec.blocks import Progress, load
 from oarlock._codec.classes import ClassRecord
@@ -78,7 +78,7 @@ class _Classes(dict[bytes, type]):
         """The class, for a command that need not be one of this worker's."""
         record, _ = self.records[uid]
         for needed in record.family():
-            needed.materialize()
+            main_module.expose(needed.materialize())
         self.records[uid] = record, (cls := record.materialize())
         return cls
 
@@ -164,6 +164,7 @@ class Decoder:
             records = classes.receive(exports)
             for record in records:
                 self._classes.records[record.uid] = record, record.existing()
+                record.is_controllers = True
             self._classes.sends.update(uid for uid, updates in exports if updates[0][0] == 0)
             self._classes.clear()
             built = []  # Nothing else holds the new methods yet.

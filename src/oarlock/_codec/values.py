@@ -33,12 +33,18 @@ __all__ = [
 ]
 
 
+_SPARE_BYTES = 1 << 20
+"""How much of a class's variables goes along with a reply although the controller should have them."""
+
+
 class _ValuePickler(Pickler):
+    is_reply = False
+
     def reduce_class(self, cls: type) -> Any:
-        return _receive_class, (record_of(cls).uid, _package(cls))
+        return _receive_class, (record_of(cls).uid, _package(cls, self.is_reply))
 
 
-def _package(cls: type) -> bytes:
+def _package(cls: type, is_reply: bool) -> bytes:
     """The class, and all that it or its methods refer to, each with its methods' variables."""
     records: dict[ClassRecord, bytes] = {}
     remaining = [record_of(cls)]
@@ -52,10 +58,17 @@ def _package(cls: type) -> bytes:
             if values := methods.Variables((record, method) for method in record.methods.values()).capture():
                 # A method may have stored anything in a global. Most receivers will not need it.
                 with contextlib.suppress(Exception):
-                    records[record] = Block((pickler := UidPickler()).write(values)).whole()
-                    remaining += map(record_of, pickler.classes)
+                    block = Block((pickler := UidPickler()).write(values))
+                    if not (is_reply and block.size_bytes > _SPARE_BYTES and _is_kept(record, each)):
+                        records[record] = block.whole()
+                        remaining += map(record_of, pickler.classes)
         remaining += record.dependencies
     return marshal.dumps([(record.export(), variables) for record, variables in records.items()], 2)
+
+
+def _is_kept(record: ClassRecord, cls: type) -> bool:
+    """Whether the controller has the class still, as it does unless a function made it and has returned."""
+    return record.is_controllers and "<locals>" not in cls.__qualname__
 
 
 def _receive_class(uid: bytes, package: bytes) -> type:
@@ -117,7 +130,7 @@ class _CanonicalValuePickler(Canonical, _ValuePickler):
 
 
 class _ReplyPickler(_ValuePickler):
-    may_be_resized = True
+    may_be_resized = is_reply = True
 
 
 class Serialized(Block):
