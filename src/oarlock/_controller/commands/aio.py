@@ -12,8 +12,6 @@ from collections.abc import AsyncIterator, Callable, Iterable
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
-from oarlock._controller.commands.async_bridge import TURN_S
-
 if TYPE_CHECKING:
     from oarlock._controller.commands.queue import CommandQueue
     from oarlock._controller.commands.refs import Ref
@@ -79,6 +77,7 @@ class AsyncSession(AsyncStream):
         """Covers this task and those that it starts. Other tasks must use `aio` meanwhile."""
         import asyncio  # Slow to import, and already loaded wherever something is awaited.
 
+        from oarlock._controller.commands.async_bridge import TURN_S
         from oarlock._controller.commands.exclusive_and_busy import Block
 
         streams = self._queue.streams
