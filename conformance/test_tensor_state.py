@@ -106,6 +106,12 @@ def test_an_array_of_the_other_byte_order_is_no_tensor():
         oarlock.to_tensor(array.view(array.dtype.newbyteorder()))
 
 
+def test_a_gradient_hook_that_is_left_behind_gets_pytorchs_warning(session):
+    (tensor := torch.ones(2, requires_grad=True)).register_hook(torch.neg)
+    with pytest.warns(UserWarning, match="backward hook .* will not be serialized"):
+        session.put(tensor)
+
+
 def test_an_expanded_column_arrives_expanded(session):
     column = torch.arange(12.0).view(3, 4)[:, 1].expand(1 << 40, 3)
     got = session.put(column).get()

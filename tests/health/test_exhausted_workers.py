@@ -158,3 +158,10 @@ def test_a_refusal_is_heard_although_the_worker_hung_up_before_the_bytes_were_se
         with pytest.raises(oarlock.ResourceExhausted, match="RLIMIT_NPROC"):
             session.on(1).put(np.ones(20 * MB, "u1"))
         works(session)
+
+
+def test_a_worker_with_no_descriptors_left_can_be_traced(tmp_path):
+    with open_session(2, "auto") as session:
+        session.on(1).call(use_up, "descriptors").get()
+        with session.trace(tmp_path / "trace.json"):
+            works(session)

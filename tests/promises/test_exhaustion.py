@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.io.test_tls import encrypted, folders  # noqa: F401 (fixtures)
 from tests.promises.exhaustion import LIMITS
 from tests.support import sessions as rig
 
@@ -33,3 +34,9 @@ def test_an_exhausted_limit_is_named_and_loses_nothing(limit, kind, moment, layo
 )
 def test_a_start_keeps_nothing_however_far_it_came(limit, layout, most):
     check(limit, "controller", "start", layout, *range(1, most + 1))
+
+
+@pytest.mark.usefixtures("encrypted")
+@pytest.mark.parametrize("kind", ["controller", "agent", "store", "worker"])
+def test_a_limit_on_descriptors_is_named_under_tls(kind):
+    check("RLIMIT_NOFILE", kind, "serving", "fleet")

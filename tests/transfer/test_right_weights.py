@@ -197,6 +197,15 @@ def test_a_bare_axis_that_cuts_a_head_is_refused(session, tmp_path, name, axis):
     assert lengths(axis) == [12, 12]
 
 
+def test_a_damaged_configuration_refuses_only_the_splits_that_it_would_have_checked(session, tmp_path):
+    save_file({"q_proj.weight": np.ones((24, 24)), "up.weight": np.ones(4)}, tmp_path / "model.safetensors")
+    (tmp_path / "config.json").write_text('{"hidden_size": 24, "num_attention_heads": 3')
+    with pytest.raises(ValueError, match=r"Split\(0, heads=.*config\.json is truncated"):
+        session.load_checkpoint(tmp_path, {"*": 0})
+    weights = session.load_checkpoint(tmp_path, {"q_proj*": oarlock.Split(0, heads=3), "*": 0}).get()
+    assert list(map(len, weights.values())) == [16, 2]
+
+
 @pytest.mark.parametrize("section", [{}, {"vision_config": {"hidden_size": 24, "num_attention_heads": 6}}])
 def test_another_tower_is_not_judged_by_the_language_models_heads(session, tmp_path, section):
     shapes = {"visual.q_proj.weight": (24, 24), "visual.q_proj.bias": 24, "resampler.q_proj.weight": (24, 16)}

@@ -15,7 +15,7 @@ import numpy as np
 
 from oarlock._codec.attributes import pickles_itself, restore, state_of
 from oarlock._codec.movable import Movable
-from oarlock._compat.torch_tensors import as_plain_tensor, as_tensor_subclass, completed
+from oarlock._compat.torch_tensors import as_plain_tensor, as_tensor_subclass, completed, warn_of_hooks
 
 _BITS = {1: "|u1", 2: "=u2", 4: "=u4", 8: "=u8", 16: "=c16"}
 """By size, a dtype that NumPy copies quickly and exactly."""
@@ -148,7 +148,9 @@ def reduce_tensor(tensor: Any, may_move: bool = False, with_flags: bool = True) 
         data = _same, (as_plain_tensor(tensor),)
     else:
         return NotImplemented
-    made = _rebuild, (*data, kind, tensor.requires_grad)
+    if (requires_grad := tensor.requires_grad) and with_flags:
+        warn_of_hooks(tensor)
+    made = _rebuild, (*data, kind, requires_grad)
     # PyTorch's own pickling would turn a subclass of `Parameter` into a plain one.
     if pickles_itself(kind, bases, ["__setstate__"]):
         return *made, tensor.__getstate__()

@@ -40,3 +40,11 @@ def as_tensor_subclass(cls: type, tensor: Any, requires_grad: bool) -> Any:
     import torch
 
     return torch.Tensor._make_subclass(cls, tensor, requires_grad)
+
+
+def warn_of_hooks(tensor: Any) -> None:
+    """As PyTorch does when it pickles a tensor, which leaves its gradient hooks behind."""
+    import torch
+
+    with torch._C.DisableTorchFunctionSubclass():
+        torch.utils.hooks.warn_if_has_hooks(tensor)

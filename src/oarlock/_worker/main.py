@@ -12,7 +12,7 @@ import time
 from dataclasses import dataclass
 from typing import NoReturn
 
-from oarlock._collectives import api, context  # noqa: F401 (commands need `api`, so the template loads it)
+from oarlock._collectives import api, context, tracing  # noqa: F401 (for commands: the template loads them)
 from oarlock._collectives.links import Links
 from oarlock._health.rendezvous import join
 from oarlock._health.status_table import JOINED, StatusTable
