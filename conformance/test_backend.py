@@ -202,7 +202,7 @@ def another_thread_may_call(rank):
 def what_cannot_be_done_is_refused_before_it_starts(rank):
     ones, mesh = torch.ones(4), init_device_mesh("cpu", (4,))
     for call, message in [
-        (lambda: dist.all_reduce(torch.ones(2, device="meta")), "on the CPU"),
+        (lambda: dist.all_gather([torch.ones(2)] * 4, torch.ones(2, device="meta")), "on the CPU"),
         (lambda: dist.broadcast(torch.eye(2).to_sparse(), 0), "dense tensors"),
         (lambda: dist.all_reduce(torch.eye(2).to_sparse(), dist.ReduceOp.MAX), "only sum"),
         (lambda: dist.all_reduce(distribute_tensor(ones, mesh)), "to_local"),

@@ -15,14 +15,16 @@ SCRIPTS = {
 groups = [dist.new_group() for _ in range(16)][:: 1 if dist.get_rank() else -1]
 [work.wait() for work in [dist.all_reduce(torch.ones(1), group=each, async_op=True) for each in groups]]
 """,
-    "the native FP16 hook needs a typed future": """
-model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(2, 1))
-model._register_builtin_comm_hook(dist.BuiltinCommHookType.FP16_COMPRESS)
-model(torch.ones(2)).sum().backward()
+    "the profiler sees no collectives": """
+with torch.profiler.profile() as profile:
+    dist.all_reduce(torch.ones(1))
+assert any("allreduce" in event.name for event in profile.events())
 """,
-    "a meta tensor has no memory": "dist.all_reduce(torch.ones(2, device='meta'))",
-    "torch.func's tensors hide their memory": """
-torch.func.grad(lambda x: (dist.all_reduce(x.detach().clone()), x.sum())[1])(torch.ones(2))
+    "CommDebugMode sees only functional collectives": """
+from torch.distributed.tensor.debug import CommDebugMode
+with CommDebugMode() as mode:
+    dist.all_reduce(torch.ones(1))
+assert mode.get_total_counts()
 """,
     "nothing listens on MASTER_PORT": """
 address = os.environ["MASTER_ADDR"], int(os.environ["MASTER_PORT"])

@@ -25,9 +25,3 @@ def run(folder, source, timeout_s):
 )
 def test_a_script_that_hangs_is_reported_within_the_promise(tmp_path):
     assert run(tmp_path, "time.sleep(600 * oarlock.rank())\noarlock.barrier()", 2 * rig.PROMISE_S) == 1
-
-
-@pytest.mark.xfail(strict=True, reason="a process that really exits, or is replaced, counts as a lost worker")
-def test_a_script_may_end_by_running_another_program(tmp_path):
-    source = "time.sleep(5) if oarlock.rank() else os.execv(sys.executable, [sys.executable, '-c', ''])"
-    assert run(tmp_path, source, 60) == 0

@@ -284,3 +284,43 @@ def test_a_restart_waits_for_a_host_that_comes_back(tmp_path):
         with agent("--slots", "1", listen=address):
             status, _, errors = program.finish(60)
     assert (status, notes(tmp_path, "attempt")) == (0, ["attempt00", "attempt10"]), errors
+
+
+@pytest.mark.parametrize(
+    ("ending", "status"),
+    [
+        ("os.execvp('sh', ['sh', '-c', 'touch ended0'])", 0),
+        ("os.execle('/bin/sh', 'sh', '-c', '> $NAME', {'NAME': 'ended0'})", 0),
+        ("os.execvp('sh', ['sh', '-c', 'exit 3'])", 3),
+        ("os.execvp('sh', ['sh', '-c', 'kill -9 $$'])", 137),
+        ("note('ended'), ctypes.CDLL(None).exit(0)", 0),
+        ("ctypes.CDLL(None).exit(3)", 3),
+    ],
+)
+def test_a_script_may_end_by_running_another_program_or_by_cs_exit(tmp_path, ending, status):
+    source = f"""
+        import ctypes, oarlock
+        if rank:
+            await_notes("ended0")
+            time.sleep(1)
+            oarlock.store().set("still open", b"")
+        else:
+            atexit.register(note, "handler")
+            {ending}
+        note("went on")
+    """
+    assert finish(tmp_path, source, *RUN, "-n", "2")[0] == status
+    assert notes(tmp_path, "went on") == ["went on1"] * (not status) and not notes(tmp_path, "handler")
+
+
+def test_a_program_that_replaces_a_script_stops_its_threads_and_gets_its_signals(tmp_path):
+    source = """
+        threading.Thread(target=lambda: (await_notes("ready"), note("thread"))).start()
+        line = "trap 'touch told; exit' TERM; sleep 3; touch ready; while sleep 0.1; do :; done"
+        os.execvp("sh", ["sh", "-c", line])
+    """
+    with start(tmp_path, source, *RUN) as program:
+        until((tmp_path / "ready").exists)
+        program.process.terminate()
+        assert program.finish(60)[0] == 128 + signal.SIGTERM
+    assert (tmp_path / "told").exists() and not notes(tmp_path, "thread")

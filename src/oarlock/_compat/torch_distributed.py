@@ -41,6 +41,28 @@ def replace_all_reduce(body: Callable[..., Any]) -> tuple[Callable[..., Any], di
     return original, c10d._world.pg_coalesce_state
 
 
+def replace_native_fp16_hook(group_type: type) -> None:
+    """DDP gets the Python hook for such groups, since the native one cannot read a future from Python."""
+    import torch
+
+    register = (cls := torch.nn.parallel.DistributedDataParallel)._register_builtin_comm_hook
+
+    @functools.wraps(register)
+    def register_hook(model: Any, kind: Any) -> Any:
+        from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import fp16_compress_hook
+
+        if isinstance(model.process_group, group_type) and kind.name == "FP16_COMPRESS":
+            return model.register_comm_hook(model.process_group, fp16_compress_hook)
+        return register(model, kind)
+
+    cls._register_builtin_comm_hook = register_hook
+
+
+def set_object_pickler(pickler: Callable[[Any], Any]) -> None:
+    """Torch's object collectives then call `pickler(file).dump(value)`."""
+    vars(sys.modules[C10D_MODULE])["_pickler"] = pickler
+
+
 def wrap_futures(attach: Callable[..., Any], wait: Callable[[Any], Any]) -> list[Callable[..., Any]]:
     """Has every future's `then` and `add_done_callback` call `attach(torchs_own, future, callback)`.
 

@@ -1,8 +1,9 @@
-"""Tensors and their subclasses, without running the subclass's code."""
+"""Tensors inside torch's wrappers, and subclasses without running the subclass's code."""
 
 from __future__ import annotations
 
 import sys
+from collections.abc import Callable
 from typing import Any
 
 LAZY_RESULTS_MODULE = "torch.distributed._functional_collectives"
@@ -48,3 +49,22 @@ def warn_of_hooks(tensor: Any) -> None:
 
     with torch._C.DisableTorchFunctionSubclass():
         torch.utils.hooks.warn_if_has_hooks(tensor)
+
+
+def lacks_elements(tensor: Any) -> bool:
+    """Whether it is a meta tensor, or a fake one, which claims to be on a real device."""
+    return bool(tensor.is_meta or isinstance(tensor, sys.modules["torch"]._subclasses.FakeTensor))
+
+
+def gradient_wrapper_test() -> Callable[[Any], bool]:
+    """Inside `torch.func.grad` every tensor is a wrapper, which hides its memory. The test is native."""
+    is_wrapper: Callable[[Any], bool] = sys.modules["torch"]._C._functorch.is_gradtrackingtensor
+    return is_wrapper
+
+
+def outside_gradient_transforms(tensor: Any) -> Any:
+    """The tensor inside all such wrappers."""
+    functorch = sys.modules["torch"]._C._functorch
+    while functorch.is_gradtrackingtensor(tensor):
+        tensor = functorch.get_unwrapped(tensor)
+    return tensor

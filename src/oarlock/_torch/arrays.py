@@ -14,7 +14,11 @@ import torch
 from oarlock._codec.tensors import to_array
 from oarlock._collectives.buffers import contiguous, deliver, writable
 from oarlock._collectives.context import current_health
-from oarlock._compat.torch_tensors import completed
+from oarlock._compat.torch_tensors import completed, lacks_elements, outside_gradient_transforms
+
+
+class NotInMemory(RuntimeError):
+    """For a meta or fake tensor."""
 
 
 def readable(tensor: Any) -> np.ndarray:
@@ -42,7 +46,9 @@ def _real(array: np.ndarray) -> np.ndarray:
 
 
 def _local(tensor: Any) -> Any:
-    tensor = completed(tensor)
+    tensor = completed(outside_gradient_transforms(tensor))
+    if lacks_elements(tensor):
+        raise NotInMemory("the oarlock backend cannot mix meta or fake tensors with those on the CPU")
     if not tensor.is_cpu or tensor.layout is not torch.strided:
         raise RuntimeError(
             f"the oarlock backend takes dense tensors on the CPU, not {tensor.layout} on {tensor.device}"

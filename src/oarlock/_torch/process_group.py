@@ -23,21 +23,23 @@ import torch.distributed as dist
 from oarlock._collectives.communicator import Communicator
 from oarlock._collectives.context import Context, current
 from oarlock._collectives.group import Group
+from oarlock._collectives.nonblocking import Request
 from oarlock._collectives.plan import Plan
 from oarlock._compat.torch_compiler import hide_from_compiler
-from oarlock._compat.torch_distributed import replace_all_reduce
+from oarlock._compat.torch_distributed import replace_all_reduce, replace_native_fp16_hook
+from oarlock._compat.torch_tensors import gradient_wrapper_test
 from oarlock._os.process_control import move_heap_to_huge_pages
 from oarlock._torch import operations
 from oarlock._torch.arrays import readable, target
+from oarlock._torch.call_forms import operation
 from oarlock._torch.group_streams import GroupStreams
 from oarlock._torch.operations import Collective, Members
 from oarlock._torch.reduce_ops import SUMS
-from oarlock._torch.work import CollectiveWork, Finished, TransferWork
+from oarlock._torch.work import FINISHED, CollectiveWork, TransferWork
 from oarlock._torch.work_registry import show_to_graphs
 from oarlock.store.torch import TorchStore
 
 _AllreduceOptions, _SUM, _Tensor = dist.AllreduceOptions, dist.ReduceOp.SUM, torch.Tensor
-_FINISHED = Finished()
 _rendezvous_counts = Counter[str]()
 _faults_at_last_move = 0
 
@@ -71,10 +73,16 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         self._store, self._members, self._label = store, members, label
         self._name, self._description, self._scope = name, "", label or "the default group"
         self._groups: dict[Context, Group] = {}
+        self._last_started: dict[Context, Request] = {}
         self._streams = streams
         self._context = streams and streams.take(label, members, is_default)
 
     def shutdown(self) -> None:
+        """As with gloo, it waits for the group's asynchronous collectives."""
+        for context, request in list(self._last_started.items()):
+            if not request.done:
+                context.queue.wait(request)
+                context.health.check()
         if self._streams and self._context:
             self._streams.give_back(self._context)
         self._streams = None
@@ -126,9 +134,12 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
 
         if getattr(options, "asyncOp", True):
             group._comm.check_targets("an asynchronous collective")
-            return show_to_graphs(CollectiveWork(context, run, results), results)
+            work = CollectiveWork(context, run, results)
+            if not work.request.done:  # A callback's has run at once, ahead of any that are queued.
+                self._last_started[context] = work.request
+            return show_to_graphs(work, results)
         run()
-        return _FINISHED
+        return FINISHED
 
     # Reductions
 
@@ -143,6 +154,7 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
             and tensor.is_cpu
             and tensor.is_contiguous()
             and not tensor.is_neg()
+            and not _is_transformed(tensor)
             and (address := tensor.data_ptr())
         ):
             group = self._groups.get(context := self._context or current()) or self._group(context)
@@ -153,6 +165,7 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
             return group._comm, call[0], address
         return None
 
+    @operation
     def allreduce(self, tensors: Any, opts: Any = None, op: Any = dist.ReduceOp.SUM) -> Any:
         tensor = _only(tensors)
         if type(opts) is _AllreduceOptions and opts.reduceOp == _SUM and (found := self._plain_sum(tensor)):
@@ -163,18 +176,22 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
             return self._launch(opts, [tensor], run)
         return self._launch(opts, [tensor], operations.all_reduce(tensor, _reduce_op(opts or op)))
 
+    @operation
     def allreduce_coalesced(self, tensors: list[Any], opts: Any = None) -> Any:
         return self._launch(opts, tensors, *[operations.all_reduce(x, _reduce_op(opts)) for x in tensors])
 
+    @operation
     def reduce(self, tensors: Any, opts: Any = 0, op: Any = _SUM) -> Any:
         tensor, reduce_op = _only(tensors), getattr(opts, "reduceOp", op)
         return self._launch(opts, [tensor], operations.reduce(tensor, reduce_op, self._root(opts)))
 
+    @operation
     def reduce_scatter(self, outputs: Any, inputs: list[Any], opts: Any = None) -> Any:
         output, tensors = _only(outputs), _parts(inputs)
         collective = operations.reduce_scatter(self._members, output, tensors, _reduce_op(opts))
         return self._launch(opts, [output], collective)
 
+    @operation
     def reduce_scatter_single_coalesced(self, outputs: list[Any], inputs: list[Any], opts: Any = None) -> Any:
         collectives = [
             operations.reduce_scatter_single(self._members, output, input, _reduce_op(opts))
@@ -182,55 +199,67 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         ]
         return self._launch(opts, outputs, *collectives)
 
+    @operation
     def reduce_scatter_single(self, output: Any, input: Any, opts: Any = None) -> Any:
         return self.reduce_scatter_single_coalesced([output], [input], opts)
 
     # Data movement
 
+    @operation
     def broadcast(self, tensors: Any, opts: Any = 0) -> Any:
         tensor = _only(tensors)
         return self._launch(opts, [tensor], operations.broadcast(self._members, tensor, self._root(opts)))
 
+    @operation
     def allgather(self, outputs: list[Any], inputs: Any, opts: Any = None) -> Any:
         tensors = _parts(outputs)
         return self._launch(opts, tensors, operations.all_gather(self._members, tensors, _only(inputs)))
 
+    @operation
     def allgather_coalesced(self, outputs: list[list[Any]], inputs: list[Any], opts: Any = None) -> Any:
         """`outputs[rank][i]` gets that rank's `inputs[i]`."""
         pairs = zip(zip(*outputs, strict=True), inputs, strict=True)
         collectives = [operations.all_gather(self._members, *pair) for pair in pairs]
         return self._launch(opts, list(itertools.chain(*outputs)), *collectives)
 
+    @operation
     def all_gather_single_coalesced(self, outputs: list[Any], inputs: list[Any], opts: Any = None) -> Any:
         pairs = zip(outputs, inputs, strict=True)
         return self._launch(
             opts, outputs, *[operations.all_gather_single(self._members, *pair) for pair in pairs]
         )
 
+    @operation
     def all_gather_single(self, output: Any, input: Any, opts: Any = None) -> Any:
         return self._launch(opts, [output], operations.all_gather_single(self._members, output, input))
 
+    @operation
     def gather(self, outputs: list[Any], inputs: Any, opts: Any = 0) -> Any:
         tensors, root = _parts(outputs), self._root(opts)
         return self._launch(opts, tensors, operations.gather(self._members, tensors, _only(inputs), root))
 
+    @operation
     def gather_single(self, output: Any, input: Any, opts: Any = 0) -> Any:
         collective = operations.gather_single(self._members, output, input, self._root(opts))
         return self._launch(opts, [output], collective)
 
+    @operation
     def scatter(self, outputs: Any, inputs: list[Any], opts: Any = 0) -> Any:
         output, root = _only(outputs), self._root(opts)
         return self._launch(opts, [output], operations.scatter(self._members, output, _parts(inputs), root))
 
+    @operation
     def alltoall(self, outputs: list[Any], inputs: list[Any], opts: Any = None) -> Any:
         return self._launch(opts, outputs, operations.all_to_all(self._members, outputs, inputs))
 
+    @operation
     def all_to_all_single(
         self, output: Any, input: Any, output_rows: list[int], input_rows: list[int], opts: Any = None
     ) -> Any:
         collective = operations.all_to_all_single(self._members, output, input, output_rows, input_rows)
         return self._launch(opts, [output], collective)
 
+    @operation
     def barrier(self, opts: Any = None) -> Any:
         return self._launch(opts, [], Group.barrier)
 
@@ -252,6 +281,7 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
 
     # Messages
 
+    @operation
     def send(self, tensors: list[Any], destination: int, tag: int = 0) -> Any:
         p2p, peer = current().p2p, self._members.session_rank(destination)
         transfer = p2p.isend(readable(_only(tensors)), peer, self._scope, tag)
@@ -259,9 +289,11 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
             self._streams.sends[id(transfer)] = transfer
         return TransferWork(p2p, transfer, self._members.ranks, None)
 
+    @operation
     def recv(self, tensors: list[Any], source: int, tag: int = 0) -> Any:
         return self._receive(_only(tensors), [self._members.session_rank(source)], tag)
 
+    @operation
     def recv_anysource(self, tensors: list[Any], tag: int = 0) -> Any:
         if not (others := [rank for rank in self._members.ranks if rank != self._members.me]):
             raise ValueError("a group of one has no other rank to receive from")
@@ -306,8 +338,10 @@ def _all_reduce(tensor: Any, op: Any = _SUM, group: Any = None, async_op: bool =
     return _torch_all_reduce(tensor, op, group, async_op)
 
 
+_is_transformed = gradient_wrapper_test()
 _has_torch_function = torch.overrides.has_torch_function_unary
 hide_from_compiler(ProcessGroup, _all_reduce)
+replace_native_fp16_hook(ProcessGroup)
 _torch_all_reduce, _coalescing = replace_all_reduce(_all_reduce)
 
 

@@ -24,11 +24,13 @@ from oarlock._compat.torch_distributed import (
     override_device_backends,
     rendezvous_handlers,
     restore_interrupts_in_backward,
+    set_object_pickler,
 )
 from oarlock._compat.torch_tensors import LAZY_RESULTS_MODULE, complete_before_pickling
 from oarlock._health.worker_store import WorkerStore
 from oarlock._store.client import Store
 from oarlock._torch.group_streams import GroupStreams
+from oarlock._torch.object_pickler import ObjectPickler
 
 BACKEND = "oarlock"
 _streams: GroupStreams | None = None
@@ -107,6 +109,7 @@ class _ImportHook:
 
 def _register(c10d: Any) -> None:
     c10d.Backend.register_backend(BACKEND, _create_group, extended_api=True, devices=["cpu"])
+    set_object_pickler(ObjectPickler)
     # `rank` and `size` are plain reads, which a graph may hold.
     calls = [
         each

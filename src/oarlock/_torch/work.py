@@ -38,6 +38,9 @@ class Finished(dist.Work):  # type: ignore[misc]
         return future
 
 
+FINISHED = Finished()
+
+
 class CollectiveWork(dist.Work):  # type: ignore[misc]
     """A collective in its stream's queue. `results` are the tensors that it fills."""
 
@@ -48,7 +51,7 @@ class CollectiveWork(dist.Work):  # type: ignore[misc]
         self._error: BaseException | None = None
         self._settled_by_task: Any = None
         self._future: Any = None
-        self._request = self._queue.submit(lambda: self._run(collective))
+        self.request = self._queue.submit(lambda: self._run(collective))
         self.is_claimed = False
         """Whether anybody has waited for it."""
         work_registry.note_started(self)
@@ -77,9 +80,9 @@ class CollectiveWork(dist.Work):  # type: ignore[misc]
     def wait(self, timeout: timedelta | None = None) -> bool:
         """As with gloo, the callbacks of its future have then run too."""
         self.is_claimed = True
-        self._queue.driver.note_wait(self._request)
-        if not self._request.done:
-            _wait(self._queue.wait, self._request, timeout)
+        self._queue.driver.note_wait(self.request)
+        if not self.request.done:
+            _wait(self._queue.wait, self.request, timeout)
         if self._error is not None:
             raise self._error
         if not self._finished:  # It was broken off before it began.
@@ -89,13 +92,13 @@ class CollectiveWork(dist.Work):  # type: ignore[misc]
 
     @property
     def has_succeeded(self) -> bool:
-        return self._request.done and self._finished and self._error is None
+        return self.request.done and self._finished and self._error is None
 
     def is_completed(self) -> bool:
         if self._queue.is_running_here:
             return self._finished
         self._queue.driver.wake()
-        return self._request.done
+        return self.request.done
 
     def is_success(self) -> bool:
         return self._error is None

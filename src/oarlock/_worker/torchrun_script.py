@@ -12,6 +12,7 @@ import contextlib
 import functools
 import os
 import pkgutil
+import posix
 import signal
 import socket
 import sys
@@ -36,8 +37,6 @@ from oarlock._worker.script_watch import watch_script
 from oarlock._worker.shutdown import exit_normally, flush_files
 from oarlock.errors import SessionEnded
 
-_exit_process = os._exit
-
 
 @dataclass(frozen=True)
 class Script:
@@ -61,7 +60,7 @@ def run_script(script: Script, restart_count: int) -> NoReturn:
     registration.ignore_master_address()
     if not script.keep_gloo:
         registration.replace_gloo(on_first_use=_announce)
-    os._exit = functools.partial(_exit, health, streams)
+    _catch_sudden_exits(health, streams)
     signal.signal(signal.SIGINT, signal_handlers.get(signal.SIGINT, signal.default_int_handler))
     signal.signal(signal.SIGHUP, signal_handlers.get(signal.SIGHUP, signal.SIG_DFL))
     signal.signal(STOP_SIGNAL, signal.SIG_DFL)
@@ -119,16 +118,39 @@ def _announce() -> None:
         print("oarlock: CPU process groups use Oarlock in place of gloo (--gloo keeps gloo)", file=sys.stderr)
 
 
+def _catch_sudden_exits(health: StreamHealth, streams: GroupStreams) -> None:
+    """A worker's process must outlast its script. So a program that would replace it runs as its child."""
+
+    def execve(path: Any, argv: Any, env: Any) -> NoReturn:
+        if not health.is_original or isinstance(path, int):
+            posix.execve(path, argv, env)
+        _flush_output()
+        _exit(health, streams, _native.await_successor(os.posix_spawn(path, argv, env)))
+
+    def execv(path: Any, argv: Any) -> NoReturn:
+        if not health.is_original:
+            posix.execv(path, argv)
+        execve(path, argv, os.environ)
+
+    vars(os).update(_exit=functools.partial(_exit, health, streams), execv=execv, execve=execve)
+    _native.on_native_exit(functools.partial(os._exit, 0))
+
+
+def _flush_output() -> None:
+    """torchrun's is unbuffered."""
+    for file in (sys.stdout, sys.stderr):
+        with contextlib.suppress(Exception):
+            file.flush()
+
+
 def _exit(health: StreamHealth, streams: GroupStreams, status: int) -> NoReturn:
     """Scripts call `os._exit(0)` to skip a teardown that hangs. It must not count as a worker's death."""
     if status & 0xFF == 0 and health.is_original:
-        for file in (sys.stdout, sys.stderr):  # torchrun's are unbuffered.
-            with contextlib.suppress(Exception):
-                file.flush()
+        _flush_output()
         with contextlib.suppress(Exception):
             streams.say_ended()
         _stay_after_exit(health, at_once=True)
-    _exit_process(status)
+    posix._exit(status)
 
 
 def _stay_after_exit(health: StreamHealth, *, at_once: bool) -> None:

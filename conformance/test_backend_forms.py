@@ -1,0 +1,87 @@
+"""The less usual ways to call a process group, which gloo allows."""
+
+import dataclasses
+import threading
+from datetime import timedelta
+
+import pytest
+import torch
+import torch.distributed as dist
+from torch._subclasses import FakeTensorMode
+
+import oarlock
+
+
+def test_destroying_a_group_waits_for_its_collectives(torch_session):
+    def run():
+        group = dist.new_group()
+        threading.Event().wait(0.3 * bool(dist.get_rank()))
+        dist.all_reduce(total := torch.ones(1), group=group, async_op=True)
+        dist.destroy_process_group(group)
+        return total.item()
+
+    assert torch_session.call(run).gather() == [4] * 4
+
+
+def test_a_groups_methods_take_torchs_keywords(torch_session):
+    def run():
+        group, limit = dist.group.WORLD, timedelta(minutes=1)
+        a, b, c, d = (torch.tensor([float(dist.get_rank())]) for _ in range(4))
+        parts = [torch.zeros(1) for _ in range(4)]
+        group.broadcast(root=2, tensor=a, timeout=limit).wait()
+        group.broadcast(b, 1, limit).wait()
+        group.allreduce(c, op=dist.ReduceOp.MAX, timeout=limit).wait()
+        group.allgather(input_tensor=d, output_tensors=parts).wait()
+        group.reduce(d, op=dist.ReduceOp.MIN, root=3).wait()
+        group.barrier(timeout=limit).wait()
+        with pytest.raises(TypeError, match="source"):
+            group.broadcast(a, source=1)
+        return torch.cat([a, b, c, *parts, d]).tolist()
+
+    assert torch_session.call(run).gather()[3] == [2, 1, 3, 0, 1, 2, 3, 0]
+
+
+@pytest.mark.parametrize("kind", ["meta", "fake"])
+def test_tensors_without_elements_move_nothing(torch_session, kind):
+    def run():
+        with torch.device("meta") if kind == "meta" else FakeTensorMode():
+            dist.all_reduce(x := torch.ones(4))
+            dist.broadcast(x, 0, async_op=True).wait()
+            dist.all_gather([torch.ones(4) for _ in range(4)], x)
+            dist.all_to_all_single(torch.ones(4), x)
+            dist.send(x, oarlock.rank() ^ 1) if oarlock.rank() % 2 else dist.recv(x, oarlock.rank() ^ 1)
+
+    torch_session.call(run).gather()
+
+
+def test_a_collective_works_inside_torch_funcs_grad(torch_session):
+    def loss(x):
+        dist.all_reduce(total := x.detach().clone())
+        dist.all_gather_into_tensor(parts := x.new_zeros(8), total)
+        return (x * parts[-2:]).sum()
+
+    for gradient in torch_session.call(lambda: torch.func.grad(loss)(torch.ones(2))).gather():
+        assert gradient.tolist() == [4, 4]
+
+
+def test_the_native_fp16_hook_averages_gradients(torch_session):
+    def run():
+        model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(1, 1, bias=False))
+        model._register_builtin_comm_hook(dist.BuiltinCommHookType.FP16_COMPRESS)
+        model(torch.tensor([dist.get_rank() + 1e-5])).sum().backward()
+        return model.module.weight.grad.item()
+
+    assert torch_session.call(run).gather() == [1.5] * 4
+
+
+def test_torchs_object_collectives_take_a_scripts_class(torch_session):
+    @dataclasses.dataclass
+    class Report:
+        rank: int
+        loss: torch.Tensor
+
+    def run():
+        dist.all_gather_object(reports := [None] * 4, Report(dist.get_rank(), torch.ones(1)))
+        return [(type(each) is Report, each.rank, each.loss.item()) for each in reports]
+
+    assert torch_session.call(run).gather() == [[(True, rank, 1) for rank in range(4)]] * 4

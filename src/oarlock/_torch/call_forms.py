@@ -1,0 +1,55 @@
+"""Lets a process group's operations be called in all the ways that torch's own can."""
+
+from __future__ import annotations
+
+import functools
+import inspect
+from collections.abc import Callable, Iterable
+from datetime import timedelta
+from typing import Any
+
+import torch
+
+from oarlock._compat.torch_tensors import lacks_elements
+from oarlock._torch.arrays import NotInMemory
+from oarlock._torch.work import FINISHED
+
+_OWN_NAMES = {
+    **dict.fromkeys(("output_tensors", "output_tensor", "output"), "outputs"),
+    **dict.fromkeys(("input_tensors", "input_tensor", "input"), "inputs"),
+    **dict.fromkeys(("root", "op"), "opts"),
+    "tensor": "tensors",
+    "outputTensor": "output",
+    "inputTensor": "input",
+    "output_split_sizes": "output_rows",
+    "input_split_sizes": "input_rows",
+    "dstRank": "destination",
+    "srcRank": "source",
+}
+"""For the keywords of torch's overloads, where a method has no parameter of the same name."""
+
+
+def operation(method: Callable[..., Any]) -> Callable[..., Any]:
+    """Takes torch's keywords, ignores a `timeout`, and does nothing if all tensors are meta or fake."""
+    own = inspect.signature(method).parameters
+
+    @functools.wraps(method)
+    def call(*args: Any, timeout: timedelta | None = None, **named: Any) -> Any:
+        if named:
+            named = {name if name in own else _OWN_NAMES.get(name, name): named[name] for name in named}
+        try:
+            return method(*(args[:-1] if type(args[-1]) is timedelta else args), **named)
+        except NotInMemory:
+            if _all_lack_elements([*args, *named.values()]):
+                return FINISHED
+            raise
+
+    return call
+
+
+def _all_lack_elements(values: Iterable[Any]) -> bool:
+    return all(
+        _all_lack_elements(each) if isinstance(each, list | tuple) else lacks_elements(each)
+        for each in values
+        if isinstance(each, list | tuple | torch.Tensor)
+    )
