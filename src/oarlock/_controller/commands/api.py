@@ -75,7 +75,7 @@ class Workers:
     def put(self, value: Any, *, keep: bool = False) -> Ref:
         """Gives each worker a copy of `value`. The caller may reuse its buffers once this returns.
 
-        With `keep`, hosts cache the bytes, and those that have them already are sent nothing.
+        With `keep`, hosts cache a value of 64 KiB or more, and those that still have it are sent nothing.
         """
         from oarlock._controller.transfer import put_and_scatter
 
@@ -102,7 +102,7 @@ class Workers:
 
         `rule` gives a tensor's axis, a `Split` or `SKIP`; others are replicated. `dtype` converts
         floating-point tensors. Blocks, calling `progress(sent_bytes, total_bytes)`. A bad file or rule raises
-        `ValueError`, and nothing takes effect.
+        `ValueError`, a missing or unreadable file `OSError`, and nothing takes effect.
         """
         with naming_limits():
             from oarlock._controller.transfer import checkpoints, put_and_scatter
@@ -133,7 +133,7 @@ class Stream(Workers):
         return Workers(self._queue, order)
 
     def allreduce(self, ref: Ref, op: str = "sum") -> Ref:
-        """Has the workers combine the arrays that `ref` names. Returns at once."""
+        """Has the workers combine the arrays that `ref` names. Returns when `call` would."""
         from oarlock._collectives import api, kernels
         from oarlock._controller.commands.refs import Ref
 

@@ -95,7 +95,7 @@ class Ref(Handle):
         return self.queue.fetches.get(*self._request(len(self.holders.order)), None, timeout_s)
 
     def fetch(self, rank: int | None = None) -> Fetch:
-        """Like `get`, but returns a `concurrent.futures.Future` at once, which can also be awaited."""
+        """Like `get`, but returns, when `call` would, a `concurrent.futures.Future` that can be awaited."""
         return self.queue.fetches.fetch(*self._request(1), self._holder(rank))
 
     @property
