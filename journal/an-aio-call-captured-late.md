@@ -4,6 +4,8 @@
 - **How it showed.** While another task's push was under way, a batching loop served a request twice.
 - **Cause.** A call that had to wait was pickled later, on a thread, while the loop ran on.
 - **Fix.** It is encoded on the loop, with copies of its small arrays, and only issued later.
+- **A first version** issued a subset call's variables as it captured them, so they overtook earlier calls, and ranks could end up different. It also gave up on a
+  new function during another's `exclusive`. An independent check of the change, run by a model, found both. Variables now wait with their call, and code goes at once.
 - **Test.** `test_a_call_that_must_wait_has_captured_its_arguments` in tests/commands/test_aio.py.
 
 ## What is left

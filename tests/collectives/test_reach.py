@@ -70,6 +70,7 @@ def hold(_):
         (lambda: (fail(), [hand_on(x) for x in range(2)]),),
         (lambda then=hand_on: fail(),),
         (lambda jobs: jobs.put(fail()), queue.SimpleQueue()),
+        (lambda loss: (fail(), loss.backward()), None),
         (import_late,),
         (hold, {"stages": [LastStage()]}),
         (hold, LastStage),

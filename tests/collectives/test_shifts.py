@@ -15,6 +15,7 @@ import numpy as np
 import pytest
 
 import oarlock
+from oarlock._collectives.context import current
 from tests.support.processes import until
 
 
@@ -140,6 +141,16 @@ def in_a_pool(send):
         pool.submit(send).result()
 
 
+def after_the_command(send):
+    def wait_and_send():
+        until(lambda: health.command > command)
+        send()
+
+    health = current().health
+    command = health.command
+    vars(threading.current_thread()).setdefault("pool", ThreadPoolExecutor(1)).submit(wait_and_send)
+
+
 def through_asyncio(send):
     asyncio.run(asyncio.to_thread(send))
 
@@ -179,7 +190,7 @@ def test_no_failed_send_shifts_the_next_batch(gate, batches, tags):
     assert is_refused(batches, gate, tags)
 
 
-@pytest.mark.parametrize("run", [on_a_thread, in_a_pool, through_asyncio])
+@pytest.mark.parametrize("run", [on_a_thread, in_a_pool, after_the_command, through_asyncio])
 def test_a_value_that_a_command_sends_through_a_thread_is_not_shifted(gate, run):
     assert is_refused([[1], [0], [3]], gate, run=run)
 

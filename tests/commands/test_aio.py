@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import copy
+import operator
 import os
 import signal
 import sys
@@ -134,9 +135,9 @@ def held_back(session):
         thread.join()
 
 
-async def echo_while_changing(session, value, change):
+async def echo_while_changing(session, value, change, echo=copy.copy):
     with held_back(session):
-        call = asyncio.create_task(session.aio.call(copy.copy, value))
+        call = asyncio.create_task(session.aio.call(echo, value))
         await asyncio.sleep(0)
         change()
     return await (await call).aio.get()
@@ -184,3 +185,31 @@ def test_close_raises_a_fault_that_only_a_cancelled_call_met(gate):
     until(lambda: session._generation.cause and not session._queue.bridge._outside.calls)
     with pytest.raises(oarlock.WorkerLost):
         session.close()
+
+
+def test_a_new_function_that_must_wait_has_captured_its_arguments(local):
+    value = [1]
+    assert asyncio.run(echo_while_changing(local, value, value.clear, lambda items: [*items])) == [1]
+
+
+def test_the_variables_of_a_call_that_must_wait_overtake_no_earlier_call(local):
+    scale = 1
+
+    class Model:
+        def scale(self):
+            return scale
+
+    model, step = local.call(Model), operator.methodcaller("scale")
+    local.on(0).call(Model.scale, model).get()
+
+    async def later():
+        nonlocal scale
+        scale = 2
+        return await local.aio.on(0).call(Model.scale, model)
+
+    async def main():
+        calls = local.aio.put(np.zeros(32 * MB, np.uint8)), local.aio.call(step, model), later()
+        return await asyncio.gather(*calls)
+
+    _, earlier, changing = asyncio.run(main())
+    assert (set(earlier.gather()), changing.get(), set(local.call(step, model).gather())) == ({1}, 2, {2})

@@ -110,6 +110,14 @@ class SentClass:
         """If the class may hold refs, only this keeps the entry, so that one collection frees both."""
 
 
+class CodeOnly(Serialized):
+    """A definition that changes nothing on the workers, so it may go at any time before its use."""
+
+
+class VariablesOnly(Serialized):
+    """One that no other relies on, so it may go at any time before its command."""
+
+
 class Definitions:
     def __init__(self, define: Callable[[Serialized], None], drop_class: Callable[[bytes], None]) -> None:
         self._define, self._drop_class = define, drop_class
@@ -237,7 +245,8 @@ class Definitions:
             while True:
                 dropped.append(self._dropped.popleft())
         try:
-            payload = Serialized((definitions or {}, exports, first_values, variables, dropped))
+            kind = CodeOnly if definitions else VariablesOnly if variables else Serialized
+            payload = kind((definitions or {}, exports, first_values, variables, dropped))
             payload.handles = list(handles)
             self._define(payload)
         except BaseException:

@@ -34,9 +34,8 @@ started = _Started()
 
 
 def calling_command(health: StreamHealth) -> int:
-    """The running command, if the caller is part of it. A thread that has outlived its own gets zero."""
-    command = health.command
-    return command if health.is_command_thread() or started.command == command else 0
+    """The command that the caller is part of, or zero."""
+    return health.command if health.is_command_thread() else started.command
 
 
 class Posting(NamedTuple):
@@ -84,26 +83,40 @@ class Pairing:
 
     def origin(self) -> bytes:
         """What goes with the value that the caller is about to send."""
-        if not (command := calling_command(self._health)):
+        if not (command := self._command_after(self._sent_in)):
             return b""
-        failures, self._sent_in = self._failures_since(self._sent_in, command), command
+        failures, self._sent_in = self._failures_between(self._sent_in, command), command
         return command.to_bytes(_NUMBER_BYTES) + (msgspec.msgpack.encode(failures) if failures else b"")
 
     def posting(self) -> Posting | None:
         """What goes with the `recv` that the caller is about to begin."""
-        if not (command := calling_command(self._health)):
+        if not (command := self._command_after(self._posted_in)):
             return None
-        failures, self._posted_in = self._failures_since(self._posted_in, command), command
+        failures, self._posted_in = self._failures_between(self._posted_in, command), command
         return Posting(command, failures)
 
-    def _failures_since(self, earlier: int, command: int) -> list[FailedCommand]:
-        """Each one's `others` is cut down to the peer, if that has been given work since."""
+    def _command_after(self, earlier: int) -> int:
+        """A thread that has outlived its command may go on for ever, so only its first value counts."""
+        command = calling_command(self._health)
+        return command if command > earlier or command == self._health.command else 0
+
+    def _failures_between(self, earlier: int, command: int) -> list[FailedCommand]:
+        """As of `command`. Each one's `others` is cut down to the peer, if that has been given work since."""
         health = self._health
         if earlier == command or not (failures := health.failed.since(earlier)):
             return []
         peer, targets = {self._peer}, health.targets
-        works_now = targets is None or self._peer in targets
-        return [replace(f, others=peer if works_now else f.others & peer) for f in failures]
+        works_now = command == health.command and (targets is None or self._peer in targets)
+        return [
+            replace(
+                each,
+                told_at=each.told_at * (each.told_at < command),
+                raised_at=each.raised_at * (each.raised_at < command),
+                others=peer if works_now else each.others & peer,
+            )
+            for each in failures
+            if each.command < command
+        ]
 
     def find_shift(self, origin: bytes, posting: Posting | None, label: Label) -> str | None:
         """Says why a value that has just met its `recv` may be meant for another."""

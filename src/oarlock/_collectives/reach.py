@@ -20,9 +20,10 @@ from typing import Any
 import numpy as np
 
 _SILENT_PACKAGES = sys.stdlib_module_names | {"ml_dtypes", "numpy", "oarlock", "torch"}
-_ESCAPES = frozenset({"__import__", "distributed", "eval", "exec", "globals", "import_module", "modules"})
+_ESCAPES = frozenset({"__import__", "eval", "exec", "globals", "import_module", "modules"})
 """Names by which code reaches what it does not name."""
-_HAND_OVERS = frozenset({"put", "put_nowait"})
+_HAND_OVERS = frozenset({"put", "put_nowait", "autograd", "distributed", "ops"})
+"""Names by which it gives work to another thread, or to native code that holds functions of the program."""
 _ATOMS = frozenset({type(None), bool, int, float, str, bytes, CodeType, logging.Logger, logging.RootLogger})
 _RUNTIME_STATE = "oarlock._collectives", "oarlock._health", "oarlock._store"
 _MOST_OBJECTS = 2000
@@ -91,7 +92,8 @@ def _named_by(code: CodeType, namespace: Mapping[str, Any]) -> Iterator[Any]:
 
 
 def _is_exchange(name: str) -> bool:
-    return "send" in name or "recv" in name
+    """A backward pass counts, since nothing can see into its graph."""
+    return "send" in name or "recv" in name or "backward" in name
 
 
 def _is_silent(module: str) -> bool:

@@ -11,9 +11,11 @@ import marshal
 import threading
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
+from contextvars import ContextVar
 from functools import partial
 from typing import Any, NamedTuple
 
+from oarlock._codec.definitions import CodeOnly, VariablesOnly
 from oarlock._codec.encoder import ClassUsers, Encoded, Encoder, NotQuick
 from oarlock._codec.values import Serialized
 from oarlock._collectives.links import is_far
@@ -41,6 +43,11 @@ class Captured(NamedTuple):
     """Stands for a function and its arguments, as they were when a coroutine made the call."""
 
     encoded: Encoded
+    variables: list[Serialized]
+    """Definitions that must go just ahead of it, and not ahead of earlier calls."""
+
+
+_capturing: ContextVar[list[Serialized] | None] = ContextVar("oarlock_capturing", default=None)
 
 
 class Streams:
@@ -123,7 +130,7 @@ class CommandQueue:
         try:  # Not `naming_limits`, which would cost every command a microsecond.
             # The code that the payload names stays defined for as long as `_pins` lives.
             form, payload, refs, _pins = (
-                fn.encoded
+                self._release(fn)
                 if type(fn) is Captured
                 else self.encoder.encode(
                     fn, args, kwargs, ranks.members, self._room(ranks), not may_block.get()
@@ -144,6 +151,7 @@ class CommandQueue:
 
     def capture(self, ranks: Ranks, fn: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Captured:
         """For a later `command`. Copies all but large arrays, or raises `WouldBlock` if that takes long."""
+        token = _capturing.set(variables := list[Serialized]())
         try:
             with naming_limits():
                 form, payload, refs, pins = self.encoder.encode(
@@ -155,7 +163,14 @@ class CommandQueue:
                     payload = payload.whole()
         except NotQuick:
             raise WouldBlock from None
-        return Captured((form, payload, refs, pins))
+        finally:
+            _capturing.reset(token)
+        return Captured((form, payload, refs, pins), variables)
+
+    def _release(self, captured: Captured) -> Encoded:
+        for payload in captured.variables:
+            self._define(payload)
+        return captured.encoded
 
     def send_place(self) -> None:
         """Has the workers follow any change of the controller's directory or `sys.path`."""
@@ -180,6 +195,12 @@ class CommandQueue:
         """Workers resolve its refs at once, so it waits for them. A rank need not hold them all."""
         for ref in payload.handles:
             self._check_owner(ref)
+        if (variables := _capturing.get()) is not None:
+            if type(payload) is VariablesOnly:
+                return variables.append(payload)
+            if type(payload) is CodeOnly and payload.size_bytes <= INLINE_BYTES:
+                return self.sequencer.define_code(payload.whole())
+            raise WouldBlock
         for ref in payload.handles:
             if ref.queue is not self:
                 self._order_after(ref, self.sets.everyone)

@@ -163,6 +163,10 @@ class Sequencer:
             self._last_sync = number = self.issue(commands.SYNC, 0, b"", self.everyone, expiry_s)
         return number
 
+    def define_code(self, payload: bytes) -> None:
+        """Like `issue`, but no `exclusive` block holds it back."""
+        self._post_slowly(commands.DEFINE, 0, payload, None, False, math.inf)
+
     def force_sync(self) -> int:
         """Like `sync`, but takes no lock, and needs no room. After the end it does nothing."""
         return max(self.numbering.post(self.write, commands.SYNC, 0, b"", None, _UNLIMITED), 0)
