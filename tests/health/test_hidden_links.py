@@ -12,7 +12,7 @@ from tests.support import sessions as rig
 from tests.support.proxy import proxied_session
 
 pytestmark = pytest.mark.long
-HOLD_S = 1.2
+HOLD_S = 1.6
 
 
 def hog(seconds, hold_s=HOLD_S):
