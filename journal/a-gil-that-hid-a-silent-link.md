@@ -9,3 +9,15 @@
 - **A wrong first version** reported only the proof's length. The monitor dated it from its own last tick, and so charged a pause of the store to the link.
 - **Left.** Nothing can speak for the holds before a request has left, or for the latest, and the controller needs the GIL to report. Those still add to the 10 s.
 - **Tests.** tests/health/test_busy_gil.py, and `test_a_gil_that_is_taken_again_and_again_*` in tests/health/test_simulation.py.
+
+## An attempt at what is left
+
+With holds of 1 s and a dropped store request, the caller had its error after 15 to 25 s. Each read, write and poll gives the GIL up, and so costs a hold.
+
+| Option | Outcome |
+|---|---|
+| Keep the GIL across reads and writes, which never block | 12 and 14 s. Not kept: it still misses the 10 s, and changes every link's fast path. |
+| Let the heartbeat's native thread poll the link | Not built. Workers would hear in time, but the caller needs the GIL to send, to read the verdict and to raise, so longer holds would break the bound again. |
+
+The same cost explains why two tests in tests/health/test_busy_gil.py could overrun when short sleeps were injected at random lines: each sleep gives the GIL up too. Their scenario took
+15 to 20 s as it is, 44 to 90 s with 90 to 188 such sleeps, and 20 to 25 s when the sleeps kept the GIL, in three runs each.

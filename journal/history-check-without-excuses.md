@@ -177,3 +177,8 @@ while the store's host paused, 7.43 s after a one-way partition, 5.95 s after th
 
 The record still does not check NaN in `max` and `min`, integer averages, a collective on a worker that did not get its command, the table of limits, or agreement after several faults.
 Its largest arrays are far below 512 MB. No plan silences only a member's store requests.
+
+## Four excuses fewer
+
+`survivors` now judges supervised runs. `agreement` judges any number of faults in workers and their links, and `promptness` any number of deaths. `alarms` excuses a start after a healed fault
+only if it found no room.

@@ -1,17 +1,47 @@
-"""Hangs that are still reported late."""
+"""Faults that are still reported late, or where there is none."""
 
 import pytest
 
 from tests.health.test_simulation import PROMISE_S, each_seed
+from tests.support import sessions as rig
 
 
 @pytest.mark.xfail(strict=True, reason="no poll can speak for the first hold, or for the latest")
-def test_repeated_holds_of_the_gil_do_not_delay_a_silent_links_error():
+@pytest.mark.parametrize(
+    "link", [("requests", "controller"), ("down", "controller"), ("commands", 0)], ids=str
+)
+def test_repeated_holds_of_the_gil_do_not_delay_a_silent_links_error(link):
     for seed, world in each_seed(20):
         world.ask("controller", 0)
         world.run(began := world.chance.uniform(1, 3))
-        world.halt(("requests", "controller"), began)
+        world.halt(link, began)
         for turn in range(40):
             world.halt("gil", began + 1.25 * turn, 1)
         world.run(began + PROMISE_S)
         assert all(worker.cause for worker in world.workers), seed
+
+
+CROWDED = """
+    import contextlib, os, subprocess, time, oarlock
+
+    os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
+    with oarlock.Session(64, transport="tcp") as session, contextlib.ExitStack() as stack:
+        for _ in range(24):
+            spin = ["timeout", "30", "sh", "-c", "while :; do :; done"]
+            stack.callback(stack.enter_context(subprocess.Popen(spin, start_new_session=True)).terminate)
+        with contextlib.suppress(TimeoutError, oarlock.SessionEnded):
+            session.call(lambda: [oarlock.allreduce(1) for _ in range(10)]).get(timeout_s=25)
+        ending = session.ending
+        stack.close()
+        print(ending)
+"""
+
+
+@pytest.mark.alone
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a process that gets no core looks frozen")
+def test_a_session_outlasts_a_crowd_on_its_core():
+    """Where Linux shares a core among POSIX sessions, all of this one's processes get a 25th of it."""
+    with rig.python(CROWDED, start_new_session=True) as program:
+        ending = program.line(180)
+        program.finish()
+    assert ending == "None"
