@@ -4,9 +4,11 @@ import textwrap
 import time
 
 import pytest
+import torch
 
 import oarlock
 from tests.support.processes import until
+from tests.support.work import Gate
 
 SCRIPT = """
     import torch
@@ -137,3 +139,63 @@ def test_a_function_beside_a_module_is_compiled_once(session, script):
         session.send(script["from_function"])
         counts.append(session.call(script["compilations"]).get())
     assert counts[0] == counts[-1] > 0
+
+
+FORWARDING = """
+    def make(gains):
+        class Local(torch.nn.Module):
+            def forward(self, x, shifts=gains): return self.scaled(x) + shifts[1]
+            def scaled(self, x): return x * gains[0] * gains[2]
+        return Local
+    def run_around(net, cls, wait=int):
+        before = net(torch.ones(1)).item()
+        wait()
+        return before, net(torch.ones(1)).item()
+"""
+
+
+@pytest.mark.parametrize("target", ["cls()", "cls().forward", "lambda x, net=cls(): net(x)"])
+def test_a_method_with_a_closure_compiles_to_one_graph_beside_another_stream(script, tmp_path, target):
+    exec(textwrap.dedent(FORWARDING) + f"def build(cls): return compiled({target})", script)
+    gate = Gate(tmp_path / "gate")
+    cls, run = script["make"](gains := [1, 0, torch.ones(1)]), script["run_around"]
+    with oarlock.Session(1, stall_timeout_s=120) as session:
+        (other := session.stream()).sync()
+        net = session.call(script["build"], cls)
+        for index, stream in enumerate([session, other, other, session]):
+            gains[:] = index % 2 + 1, index // 2, torch.full((1,), index + 1.0)
+            assert stream.call(run, net, cls).get() == run(cls(), cls)
+        graphs = session.call(script["compilations"]).get()
+        slow, old = session.call(run, net, cls, gate.wait), run(cls(), cls)
+        until(lambda: gate.reached)
+        gains[2] = torch.full((1,), 100.0)
+        assert other.call(run, net, cls).get() == run(cls(), cls)
+        gate.open()
+        assert slow.get() == old
+        assert session.call(script["compilations"]).get() == graphs
+        twin = script["make"]([3, 4, torch.ones(1)])
+        assert other.call(run, other.call(script["build"], twin), twin).get() == (7, 7)
+
+
+def test_a_compiled_method_assigns_its_closure_beside_another_stream(script):
+    def make(total):
+        class Adder(torch.nn.Module):
+            def forward(self, x):
+                nonlocal total
+                total = total + x
+                return total
+
+            def read(self):
+                return total.item()
+
+        return Adder
+
+    def add_twice(net, _cls):
+        return [net(torch.ones(1)).item() for _ in range(2)], net.read()
+
+    cls = make(torch.ones(1))
+    with oarlock.Session(1, stall_timeout_s=120) as session:
+        other = session.stream()
+        net = other.call(script["compiled"], other.call(cls))
+        for stream in (session, other, session):
+            assert stream.call(add_twice, net, cls).get() == ([2, 3], 3)

@@ -8,6 +8,4 @@
 
 **Fix.** In a worker, globals that are a copy get the guards that the compiler uses for globals with no name (`_compat.guard_copied_globals`).
 
-With several streams, `fullgraph=True` still refuses a method that forwards to its command's cells. Tracing the last committed cells instead would give a wrong answer when commands overlap.
-
 **Test.** `test_a_method_under_a_librarys_decorator_is_compiled_and_sees_its_globals_change`, in conformance/test_class_state.py.

@@ -32,11 +32,8 @@ less, but a generator that an earlier command returned would have its globals re
 
 A method that forwards to [its stream's copy](streams-and-a-methods-globals.md) gave two stale answers under the compiler, which a test caught.
 A graph has no guard on the code of a method that it inlined, so compiled code is dropped when a method starts to forward. And the compiler took the
-copy's cells for the forwarder's own, so the forwarder has a `try`, which it does not trace through.
+copy's cells for the forwarder's own, until the copy became [an attribute that it guards](one-graph-beside-another-stream.md).
 
 ## What remains
-
-These fail with an error. Compiling a script's `forward` under a library's decorator, such as `@torch.no_grad()`, fails if it reads a global, as it
-did in 0.3.0. And `fullgraph=True` refuses a method that forwards.
 
 Functions that two commands built from one definition before either was first compiled still share a code object.

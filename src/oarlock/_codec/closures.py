@@ -13,7 +13,15 @@ import inspect
 import sys
 import weakref
 from collections.abc import Callable, Iterable
-from types import AsyncGeneratorType, CellType, CoroutineType, FrameType, FunctionType, GeneratorType
+from types import (
+    AsyncGeneratorType,
+    CellType,
+    CoroutineType,
+    FrameType,
+    FunctionType,
+    GeneratorType,
+    ModuleType,
+)
 from typing import Any
 
 from oarlock._codec import compiled, functions, namespaces, transactions
@@ -44,8 +52,11 @@ class _Shown(inspect.Signature):
     """That of the function which a forwarding one stands for."""
 
 
-class _Forwarder:
+class _Forwarder(ModuleType):
+    """A module, since `torch.compile` reads a module's attribute anew for each call, without tracing it."""
+
     def __init__(self, function: FunctionType) -> None:
+        super().__init__(_KEY)
         self.template = _copy(function, function.__closure__)
         """The function as it was, with its variables' homes."""
         self.cells: list[Variable | CellType] = []
@@ -82,6 +93,8 @@ class _Forwarder:
             copy = usage.copies[self] = self._copy_with(usage.cell)
             return copy
 
+    current = property(__call__)
+
     def _copy_with(self, cell_of: Callable[[Variable], CellType]) -> FunctionType:
         template = self.template
         closure = (*[cell_of(each) if isinstance(each, Variable) else each for each in self.cells],)
@@ -96,6 +109,10 @@ class _Forwarder:
         for slot, variable in self.defaults.items():
             setattr(copy, slot, cell_of(variable).cell_contents)
         return copy
+
+
+find_current = _Forwarder.__call__
+"""Compiled code calls it, and must not compile it."""
 
 
 def _copy(function: FunctionType, closure: tuple[CellType, ...] | None, like: Any = None) -> FunctionType:

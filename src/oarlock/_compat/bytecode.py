@@ -74,17 +74,15 @@ def results_assigned(body: types.CodeType, prefix: str = "") -> list[str]:
 
 @functools.lru_cache(256)
 def forwarding_code(code: types.CodeType, keyword: str) -> types.CodeType:
-    """Code that can replace `code` in a function, and passes its arguments to the result of `keyword()`.
+    """Code that can replace `code` in a function, and passes its arguments to `keyword.current`.
 
-    For `inspect`, it has the same place and the flags of a generator or coroutine. The `try` keeps
-    `torch.compile` from tracing on into the result, whose cells it would take for this function's.
+    For `inspect`, it has the same place and the flags of a generator or coroutine.
     """
     free, scope = ", ".join(code.co_freevars), dict[str, Any]()
     source = f"""def outer({free}):
         def forward(*_oarlock_args, {keyword}, **_oarlock_kwargs):
-            try: return {keyword}()(*_oarlock_args, **_oarlock_kwargs)
-            finally:
-                if False: [{free}]
+            if False: [{free}]
+            return {keyword}.current(*_oarlock_args, **_oarlock_kwargs)
         return forward.__code__"""
     exec(compile(source, code.co_filename, "exec"), scope)
     forward: types.CodeType = scope["outer"](*code.co_freevars)

@@ -15,6 +15,7 @@ from importlib.machinery import ModuleSpec
 from types import ModuleType
 from typing import Any
 
+from oarlock._codec.closures import find_current
 from oarlock._collectives import api
 from oarlock._collectives.context import current
 from oarlock._collectives.handles import GroupHandle
@@ -43,6 +44,7 @@ def install() -> None:
     when_imported(_register)
     when_imported(complete_before_pickling, LAZY_RESULTS_MODULE)
     when_imported(guard_copied_globals, TRACER_MODULE)
+    when_imported(lambda _: hide_from_compiler(find_current), TRACER_MODULE)
 
 
 def ignore_master_address() -> None:
