@@ -7,14 +7,11 @@ from tests.support import sessions as rig
 
 
 @pytest.mark.xfail(strict=True, reason="no poll can speak for the first hold, or for the latest")
-@pytest.mark.parametrize(
-    "link", [("requests", "controller"), ("down", "controller"), ("commands", 0)], ids=str
-)
-def test_repeated_holds_of_the_gil_do_not_delay_a_silent_links_error(link):
+def test_repeated_holds_of_the_gil_do_not_delay_a_silent_links_error():
     for seed, world in each_seed(20):
         world.ask("controller", 0)
         world.run(began := world.chance.uniform(1, 3))
-        world.halt(link, began)
+        world.halt(("requests", "controller"), began)
         for turn in range(40):
             world.halt("gil", began + 1.25 * turn, 1)
         world.run(began + PROMISE_S)

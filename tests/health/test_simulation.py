@@ -322,5 +322,5 @@ def test_a_gil_that_is_taken_again_and_again_does_not_hide_a_silent_link(link):
         world.halt(link, began)
         for turn in range(40):
             world.halt("gil", began + 1.25 * turn, 1)
-        world.run(began + PROMISE_S + 2)  # No poll can speak for the first hold, or for the latest.
+        world.run(began + PROMISE_S + 2 * (link[0] == "requests"))  # test_open_detection.py has the 2 s.
         assert all(worker.cause for worker in world.workers), seed
