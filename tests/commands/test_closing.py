@@ -4,10 +4,12 @@ import atexit
 import contextlib
 import math
 import os
+import signal
 import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from traceback import extract_stack
 
 import numpy as np
 import pytest
@@ -285,3 +287,18 @@ def test_a_restart_straight_after_a_fault_lets_every_survivor_have_the_error(lay
             ref.get()
         session.restart().close()
     assert [b"WorkerLost" in (tmp_path / f"saw{rank}").read_bytes() for rank in (0, 2, 3)] == [True] * 3
+
+
+def test_close_raises_a_fault_that_only_an_unread_future_has(gate):
+    session = oarlock.Session(2)
+    ref = session.call(gate.wait)
+    with ThreadPoolExecutor(1) as pool, session.exclusive():
+        thread = pool.submit(threading.get_ident).result()
+        fetching = pool.submit(ref.fetch)
+        until(
+            lambda: any(each.name == "_post_slowly" for each in extract_stack(sys._current_frames()[thread]))
+        )
+        os.kill(session.members[0].pid, signal.SIGKILL)
+        fetching.result()
+    with pytest.raises(oarlock.WorkerLost):
+        session.close()

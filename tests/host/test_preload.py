@@ -9,7 +9,6 @@ import sys
 import textwrap
 from contextlib import closing
 
-import psutil
 import pytest
 
 import oarlock
@@ -264,4 +263,4 @@ def test_a_detached_process_that_a_module_starts_ends_with_its_template(afterwar
     with rig.fleet_of(1) as hosts:
         with contextlib.suppress(oarlock.Refused):
             oarlock.Session(1, hosts=hosts, **options).close()
-        until(lambda: not psutil.pid_exists(int((tmp_path / "pid").read_text())))
+        until(lambda: not os.path.exists(f"/proc/{(tmp_path / 'pid').read_text()}"))

@@ -13,6 +13,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
+from contextvars import ContextVar
 from typing import Any, NoReturn
 
 import msgspec
@@ -51,8 +52,20 @@ from oarlock._protocol.timing import (
 from oarlock._store.client import Store
 from oarlock.errors import Cause, ChannelError, HostLost, OutOfResources, Refused, SessionClosed, SessionEnded
 
-AIO_THREAD, PUSH_THREAD = "oarlock-aio", "oarlock-push"
+AIO_THREAD, PUSH_THREAD = _HANDING_ON = "oarlock-aio", "oarlock-push"
 """They hand their errors to a caller, who may have stopped waiting."""
+_suppressing: ContextVar[bool] = ContextVar("oarlock_suppressing", default=False)
+
+
+@contextlib.contextmanager
+def ignoring_the_end() -> Iterator[None]:
+    """Suppresses `SessionEnded`, which the program has then yet to be told of."""
+    token = _suppressing.set(True)
+    try:
+        with contextlib.suppress(SessionEnded):
+            yield
+    finally:
+        _suppressing.reset(token)
 
 
 class _SessionStore(Store):
@@ -262,9 +275,13 @@ class Generation:
 
     def _raise(self) -> NoReturn:
         assert self.cause
-        if threading.current_thread().name not in (AIO_THREAD, PUSH_THREAD):
-            self.end_seen = True
+        self.note_raised()
         raise self.cause.error(self.spec.generation) from None
+
+    def note_raised(self) -> None:
+        """Before `SessionEnded` is raised. If the program will get it, `close` need not raise it again."""
+        if self.cause and not _suppressing.get() and threading.current_thread().name not in _HANDING_ON:
+            self.end_seen = True
 
     def status(self) -> list[MemberStatus]:
         """Only looks, so a connection that fails ends nothing. The lease judges the store."""

@@ -98,8 +98,8 @@ class AsyncBridge:
         except BaseException as error:
             with self._exclusive.lock:
                 own.is_cancelled = True
-            if isinstance(error, SessionEnded) and self._generation.cause:
-                self._generation.end_seen = True
+            if isinstance(error, SessionEnded):
+                self._generation.note_raised()
             while own.is_pushing and isinstance(error, asyncio.CancelledError):
                 with contextlib.suppress(asyncio.CancelledError):
                     await asyncio.sleep(TURN_S)

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
 import logging
 import marshal
 import math
@@ -20,11 +19,11 @@ from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.results import Error, Need, Request
 from oarlock._controller.commands.sequencer import Sequencer, WouldBlock
 from oarlock._controller.exhaustion import named
-from oarlock._controller.generation import Generation
+from oarlock._controller.generation import Generation, ignoring_the_end
 from oarlock._os.latch import Latch
 from oarlock._protocol.commands import FETCH, FLAT_VALUE, PREFETCH, split_key, told_key
 from oarlock._protocol.timing import PING_S
-from oarlock.errors import Cause, CollectiveMismatch, CommandError, SessionEnded
+from oarlock.errors import Cause, CollectiveMismatch, CommandError
 
 ErrorHandler: TypeAlias = Callable[[CommandError], object]
 _MANY_REQUESTS = 64
@@ -230,7 +229,7 @@ class Fetches:
     def _future(self, request: Request, ask: Callable[[float], int], is_single: bool) -> Fetch:
         self._generation.check()
         try:
-            with contextlib.suppress(SessionEnded):  # The future will have it.
+            with ignoring_the_end():  # The future will have it.
                 ask(math.inf)
             # Behind many others, this one can wait for the next batch.
             if len(self._results.requests) < _MANY_REQUESTS:
