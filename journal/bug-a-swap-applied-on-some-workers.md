@@ -15,18 +15,21 @@ the monitor sees a skipped collective and ends the generation, with the load's t
 |---|---|
 | A call's function or arguments, of any size | The call's ranks |
 | A value of `put` or `scatter` | The value's ranks, at its first use. If that is a command for fewer ranks, the controller first sends them all a `CHECK_LOAD`, unless it knows that all have loaded it. |
-| A change to a class | The ranks of the earlier commands that named the class, which the controller lists |
+| A change to a class | The ranks of the earlier commands that named the class, which the controller lists. If workers have passed its objects on, all ranks. They must also have got equally far through the change. |
 
 The barrier makes no claim on a worker that has yet to reach it, so a rank in long work is not called stuck. The error is sent before the barrier, so it arrives in the meantime.
 
 **A first fix that fell short.** It covered only pushed values, among the ranks of the command that used them. An independent check of failure detection, run by a model, mixed weights with a small argument, with a class's attribute, and
 with one command for each rank. Its barrier was also an ordinary wait, so a value that nobody could load ended a session in which one rank was 7 s behind.
 
+**A second.** It left the agreement on a class's change to the command that followed. An independent check of this fix, run by a model, found that a `put` has none, that a call which the controller refuses leaves no command, that workers can fail at
+different attributes, and that objects also arrive by `recv`. The agreement is now in the definition's own command, and a `put` sends the variables of classes in use ahead, as a `scatter` does.
+
 **Fixes that were rejected.** Having `put` wait for the load, or a barrier in every `scatter`, deadlocks a program in which an earlier command waits for a later one. Loading when the bytes are staged runs imports and
 `__setstate__` out of order, and misses small values. Failing the other refs that the skipped command used misses state in globals. Letting the worker go on while the controller holds answers back leaves its files and
 its messages unguarded. Having it fail every command until the program has seen the error would fail good requests that were queued behind a bad one.
 
-**What it costs.** A module that only some hosts have now ends the generation, where it was a `CommandError`. If nobody can load a command, and a rank's earlier command waits for a later one, that is a cycle of waits, which ends the generation.
+**What it costs.** A module that only some hosts have now ends the generation, where it was a `CommandError`. If nobody can load a command, and a rank's earlier command waits for a later one, that is a cycle of waits, which ends the generation. So does a class's change that nobody can load, if workers have passed its objects on and some rank has none.
 
 **What is not covered.** A command that itself raises on some workers is reported as that command's failure, and what it changed elsewhere stays changed. A swap that is a separate command and a separate value for each rank is such a case too: each
 value either loads on all of its ranks or on none, and nothing says that they belong together. Ending the session over any `on(0).call` with a missing module would be the only cure.

@@ -1,6 +1,7 @@
 """A value that only some workers can load never leaves a session serving from two versions of its state."""
 
 import contextlib
+import threading
 from operator import methodcaller
 
 import numpy as np
@@ -158,7 +159,7 @@ class Layer:
     weights = [1]
     def step(self): return int(self.weights[0])
 """
-ROUTES = ["send(Layer)", "on(0).send(Layer)", "on(1).send(Layer)", "scatter([Layer()] * 3)"]
+ROUTES = ["send(Layer)", "on(0).send(Layer)", "on(1).send(Layer)", "scatter([Layer()] * 3)", "put(Layer())"]
 
 
 @pytest.mark.parametrize("route", ROUTES)
@@ -168,6 +169,75 @@ def test_a_swap_of_a_classs_attribute_mixes_nothing(route):
         layer = session.call(script["Layer"])
         exec(f"Layer.weights = new\ns.{route}", script)
         session.call(methodcaller("step"), layer).gather()
+
+
+def test_a_put_that_brings_new_globals_for_a_classs_methods_mixes_nothing():
+    with ends_over_a_load([1]) as session:
+        script = run("class Layer:\n def step(self): return int(WEIGHTS[0])", WEIGHTS=[1])
+        layer, script["WEIGHTS"] = session.call(script["Layer"]), Weights(100, 1, [1])
+        session.put(script["Layer"]())
+        session.call(methodcaller("step"), layer).gather()
+
+
+def test_a_classs_change_mixes_nothing_if_the_call_that_brought_it_is_refused():
+    with ends_over_a_load([1]) as session:
+        layer = session.call(cls := run(LAYER)["Layer"])
+        cls.weights = Weights(100, 1, [1])
+        with pytest.raises(TypeError, match="pickle"):
+            session.send(print, cls, threading.Lock())
+        session.call(methodcaller("step"), layer).gather()
+
+
+def test_a_classs_change_that_workers_fail_at_different_points_of_mixes_nothing():
+    with ends_over_a_load(range(3)) as session:
+        layer = session.call(cls := run(LAYER)["Layer"])
+        cls.weights, cls.bias = Weights(100, 1, [1]), Weights(100, 1, range(3))
+        session.send(cls)
+        session.call(methodcaller("step"), layer).gather()
+
+
+def passed_on(session, cls):
+    """An object on every rank, though only a command for rank 0 names its class."""
+    kept = session.call(list)
+    session.on(0).send(list.append, kept, cls())
+    return session.call(lambda kept: oarlock.broadcast_object(kept and kept[0]), kept)
+
+
+@pytest.mark.parametrize("ranks", [[0], [1], [1, 2]])
+def test_a_classs_change_mixes_nothing_among_objects_that_workers_passed_on(ranks):
+    with ends_over_a_load(ranks) as session:
+        layer = passed_on(session, cls := run(LAYER)["Layer"])
+        cls.weights = Weights(100, 1, ranks)
+        session.on(0).send(cls)
+        session.call(methodcaller("step"), layer).gather()
+
+
+def test_objects_that_workers_passed_on_outlive_a_change_that_nobody_can_load():
+    with open_session(3, "auto", on_error=lambda _: None) as session:
+        layer = passed_on(session, cls := run(LAYER)["Layer"])
+        cls.weights = Weights(100, 1, range(3))
+        session.on(0).send(cls)
+        assert session.call(methodcaller("step"), layer).gather() == [1] * 3
+        forget_errors(session)
+
+
+class Stored:
+    def __init__(self, path):
+        self.path = path
+
+    def __reduce__(self):
+        return np.load, (self.path,)
+
+
+def test_a_change_that_can_be_loaded_at_a_second_try_reaches_every_rank(tmp_path):
+    with open_session(3, "auto", on_error=lambda _: None) as session:
+        layer = session.call(cls := run(LAYER)["Layer"])
+        cls.weights = Stored(tmp_path / "weights.npy")
+        session.on(0).send(cls)
+        forget_errors(session)
+        np.save(tmp_path / "weights.npy", [100])
+        session.on(0).send(cls)
+        assert session.call(methodcaller("step"), layer).gather() == [100] * 3
 
 
 @pytest.mark.parametrize("users", [[0], [0, 2], [0, 1, 2]])

@@ -79,6 +79,8 @@ class ClassRecord:
         """Whether a command has brought it."""
         self.is_used = False
         """Whether a command has named the class, so that workers may have objects of it."""
+        self.has_crossed = False
+        """Whether this worker has sent it to another, or had it from one, which the controller cannot see."""
         self.failure = ""
         """On a worker that has not used the class, why its latest change could not be loaded."""
         self._order: tuple[str, ...] = ()
@@ -119,6 +121,10 @@ class ClassRecord:
 
     def versions(self) -> dict[str, int]:
         return {name: version for update in self.updates for name, version in update.versions.items()}
+
+    def applied(self) -> list[tuple[str, int]]:
+        """The versions of the attributes that the class has here."""
+        return sorted(self._applied.items())
 
     def export(self, after_serial: int = -1) -> Export:
         return self.uid, [tuple(update) for update in self.updates if update.serial > after_serial]

@@ -13,7 +13,9 @@ from collections import Counter
 from collections.abc import Callable, Coroutine
 from functools import cached_property, partial
 from types import CoroutineType
-from typing import Any, NoReturn
+from typing import Any, NamedTuple, NoReturn
+
+from xxhash import xxh3_64_hexdigest
 
 from oarlock._codec import classes, functions, main_module, methods, transactions
 from oarlock._codec.arrays import view_array
@@ -83,6 +85,28 @@ class _Classes(dict[bytes, type]):
         return cls
 
 
+_Users = dict[bytes, list[int]]
+"""By a class's uid, the ranks of the commands that have named it."""
+
+
+class Stale(NamedTuple):
+    """This worker could not load a change to classes that it uses."""
+
+    error: BaseException
+    users: set[int] | None
+    """The ranks that use those classes. None if any may."""
+    state: str
+    """A digest of how far the change got."""
+    is_final: bool
+    """Whether no later command will report the error."""
+
+    @classmethod
+    def of(cls, records: list[ClassRecord], users: _Users, error: BaseException, is_final: bool) -> Stale:
+        ranks = {rank for each in records for rank in users.get(each.uid, ())}
+        state = xxh3_64_hexdigest(repr([each.applied() for each in records]).encode())
+        return cls(error, None if any(each.has_crossed for each in records) else ranks, state, is_final)
+
+
 class Unavailable:
     """In a method's variable, stands for a ref to a result that this worker does not hold."""
 
@@ -119,8 +143,6 @@ class Decoder:
         self._resolve, self._on_progress, self._before_call = resolve, on_progress, before_call
         self.on_call: Callable[[Any], object] | None = None
         """Gets each function just before it runs."""
-        self.stale_users: list[int] | None = None
-        """If `define` has raised over a change to classes, the ranks that were using those."""
         self._definitions, self._classes = _Definitions(), _Classes()
         self._seeds = seeds(self._definitions, self._classes.__getitem__, resolve)
         transactions.add_stream(self)
@@ -135,18 +157,14 @@ class Decoder:
         transactions.threads[stream := transactions.calling_stream()] = threading.get_ident()
         return stream
 
-    def define(self, block: Any) -> None:
-        self.stale_users = None
-        definitions, exports, first_values, variables, dropped = load(block)
+    def define(self, block: Any) -> list[Stale]:
+        definitions, exports, first_values, variables, users, dropped = load(block)
         for number in dropped:
             for table in (self._definitions, self._definitions.blocks):
                 table.pop(number, None)
         self._definitions.blocks.update(definitions)
-        if exports:
-            self._update(exports, first_values)
-        for uids, values, users in variables:
-            self.stale_users = users
-            self._bind(uids, values)
+        stale = self._update(exports, first_values, users) if exports else []
+        return stale + [each for uids, values in variables for each in self._bind(uids, values, users)]
 
     def drop_class(self, uid: bytes) -> None:
         """A reply may have brought the class back to the controller, which has then sent it again."""
@@ -155,10 +173,11 @@ class Decoder:
             for table in (self._classes, self._classes.records, self._classes.sends):
                 table.pop(uid, None)
 
-    def _update(self, exports: list[classes.Export], first_values: list[bytes]) -> None:
+    def _update(self, exports: list[classes.Export], first_values: list[bytes], users: _Users) -> list[Stale]:
         """Now and not at the first use, because existing objects must see the changes.
 
-        After an error, the command that follows tries again, as `_bind` does where that command does not go.
+        After an error, the command that follows tries again and reports it, as `_bind` does where that
+        command does not go.
         """
         with classes.registry.lock:
             records = classes.receive(exports)
@@ -172,12 +191,17 @@ class Decoder:
                 for each in first_values:
                     with contextlib.suppress(Exception):
                         built.append(load(each, self._on_progress))
+            errors = {}
             for record in records:
-                with contextlib.suppress(Exception):
+                try:
                     self._classes.refresh(record.uid)
+                except Exception as error:
+                    if record.is_used:
+                        errors[record] = error
+            return [Stale.of([record], users, error, False) for record, error in errors.items()]
 
-    def _bind(self, uids: dict[bytes, bool], block: bytes) -> None:
-        """`uids` tells which classes have variables. Raises if objects here may be left with an old class.
+    def _bind(self, uids: dict[bytes, bool], block: bytes, users: _Users) -> list[Stale]:
+        """`uids` tells which classes have variables.
 
         A worker need not be able to load a class that it never uses.
         """
@@ -193,14 +217,15 @@ class Decoder:
             )
             transactions.commit(own)
         except BaseException as error:
-            if any(each.is_used for record in records for each in record.family()):
+            if used := [each for record in records for each in record.family() if each.is_used]:
                 error.add_note(_STALE_NOTE)
-                raise
+                return [Stale.of(used, users, error, True)]
             failure = f"{type(error).__name__}: {error}"
         finally:
             transactions.end(self._stream, own)
         for record in records:
             record.failure = failure if uids[record.uid] else ""
+        return []
 
     def _resolve_if_held(self, key: int) -> Any:
         try:

@@ -23,7 +23,7 @@ from typing import Any
 from oarlock._codec import functions, methods
 from oarlock._codec.assignments import start_noting
 from oarlock._codec.blocks import Block
-from oarlock._codec.classes import Export, registry
+from oarlock._codec.classes import ClassRecord, Export, registry
 from oarlock._codec.constants import PICKLE_HOOKS
 from oarlock._codec.identity import WeakIdentityMap
 from oarlock._codec.names import head_of
@@ -35,6 +35,8 @@ from oarlock._native import is_unchanged, make_guard
 
 MAX_ENTRIES, MAX_BYTES = 1024, 16 << 20
 """Of functions and classes together. Beyond either, the tables start afresh."""
+ClassUsers = weakref.WeakKeyDictionary[ClassRecord, set[int]]
+"""For each class, the ranks of the commands that have named it."""
 
 
 class _Pin(bytearray):
@@ -119,8 +121,10 @@ class VariablesOnly(Serialized):
 
 
 class Definitions:
-    def __init__(self, define: Callable[[Serialized], None], drop_class: Callable[[bytes], None]) -> None:
-        self._define, self._drop_class = define, drop_class
+    def __init__(
+        self, define: Callable[[Serialized], None], drop_class: Callable[[bytes], None], users: ClassUsers
+    ) -> None:
+        self._define, self._drop_class, self._users = define, drop_class, users
         self.functions: dict[tuple[int, int, str], SentFunction] = {}
         self.bare: dict[int, tuple[_Pin, list[Any]]] = {}
         """By the id of the code: the pin and guard of a function that captures nothing."""
@@ -190,7 +194,7 @@ class Definitions:
             self._make_room(sum(each.size_bytes for each in new))
         if due:
             handles += [handle for each in due for handle in each.handles]
-            self.send(exports=exports, first_values=first_values, handles=handles)
+            self.send(exports=exports, first_values=first_values, handles=handles, about=due)
         for each, serial in due.items():
             self._serials.set(each.cls, each.serial)
             if serial < 0:
@@ -203,6 +207,16 @@ class Definitions:
             self._kept.pop(id(cls), None)
         self.class_changes += 1
         return result
+
+    def note_users(self, named: list[SentClass], ranks: frozenset[int]) -> None:
+        for sent in named:
+            if sent.named_to is not ranks:
+                for each in sent.family:
+                    self._users.setdefault(each.record, set()).update(ranks)
+                sent.named_to = ranks
+
+    def has_users(self, named: list[SentClass]) -> bool:
+        return any(each.record in self._users for sent in named for each in sent.family)
 
     def _first_values(self, due: dict[Snapshot, int], handles: list[Any]) -> list[bytes]:
         """Another thread may call a new method as soon as it is in its class, so its variables must be there.
@@ -236,17 +250,19 @@ class Definitions:
         definitions: dict[int, bytes] | None = None,
         exports: Sequence[Export] = (),
         first_values: Sequence[bytes] = (),
-        variables: Sequence[tuple[dict[bytes, bool], bytes, list[int]]] = (),
+        variables: Sequence[tuple[dict[bytes, bool], bytes]] = (),
         handles: Sequence[Any] = (),
+        about: Iterable[Snapshot] = (),
     ) -> None:
-        """`handles` are those that the workers will resolve as they read it."""
+        """The workers resolve `handles` as they read it. It changes the classes in `about`."""
+        users = {each.record.uid: list(self._users.get(each.record, ())) for each in about}
         dropped = []
         with contextlib.suppress(IndexError):
             while True:
                 dropped.append(self._dropped.popleft())
         try:
             kind = CodeOnly if definitions else VariablesOnly if variables else Serialized
-            payload = kind((definitions or {}, exports, first_values, variables, dropped))
+            payload = kind((definitions or {}, exports, first_values, variables, users, dropped))
             payload.handles = list(handles)
             self._define(payload)
         except BaseException:

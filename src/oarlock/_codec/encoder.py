@@ -12,7 +12,6 @@ import enum
 import functools
 import marshal
 import pickle
-import weakref
 from abc import get_cache_token
 from collections.abc import Callable, Sequence
 from types import FunctionType, ModuleType
@@ -24,7 +23,7 @@ from oarlock._codec import classes, closures, compiled, constants, functions, me
 from oarlock._codec.arrays import bundled
 from oarlock._codec.blocks import Block, Body, Progress
 from oarlock._codec.decoder import BLOCK, FLAT, PICKLE, POSITIONAL, seeds
-from oarlock._codec.definitions import Definitions, SentClass
+from oarlock._codec.definitions import ClassUsers, Definitions, SentClass
 from oarlock._codec.flat import flatten, with_tail
 from oarlock._codec.names import BY_VALUE_MODULES, head_of, known_names, look_up, name_of
 from oarlock._codec.pickler import Call, Handle, Pickler, reduce_member
@@ -36,8 +35,6 @@ from oarlock._native import MARSHAL_VERSION, is_plain, is_unchanged, marshal_pos
 
 Encoded = tuple[int, bytes | list[Any] | Serialized, Sequence[Any], object]
 """A form, a payload, the refs in it, and an object to keep alive until the command has been issued."""
-ClassUsers = weakref.WeakKeyDictionary[classes.ClassRecord, set[int]]
-"""For each class, the ranks of the commands that have named it."""
 
 
 class NotQuick(Exception):
@@ -283,7 +280,7 @@ class Encoder:
         size: int,
         users: ClassUsers,
     ) -> None:
-        self._sent, self._size, self._users = Definitions(define, drop_class), size, users
+        self._sent, self._size = Definitions(define, drop_class, users), size
         tables = known_names, self._sent.bare, BY_VALUE_MODULES
         self.positional = functools.partial(marshal_positional, *tables, inline_bytes - _HEAD_BYTES)
         """Takes the rest of the arguments of `marshal_positional`."""
@@ -298,10 +295,12 @@ class Encoder:
         ranks: frozenset[int],
         limit_bytes: int,
         is_quick: bool = False,
+        is_value: bool = False,
     ) -> Encoded:
         """A payload that is not `Serialized` is at most `limit_bytes`.
 
-        With `is_quick`, it may raise `NotQuick`.
+        With `is_quick`, it may raise `NotQuick`. `is_value` is for a `put`, which some workers may fail to
+        load with no harm, so changes to classes that are in use go ahead of it.
         """
         is_function = type(fn) is FunctionType
         if not (is_function and fn.__module__ == "__main__") and (name := name_of(fn)):
@@ -322,10 +321,10 @@ class Encoder:
         try:
             pickler.pickle((fn, args, kwargs))
             if pickler.classes:
-                if len(ranks) < self._size:
+                if len(ranks) < self._size or (is_value and self._sent.has_users(pickler.classes)):
                     also = pickler.shared and shared_globals(pickler.functions, pickler.shared)
                     self._send_variables(pickler.classes, also)
-                self._note_users(pickler.classes, ranks)
+                self._sent.note_users(pickler.classes, ranks)
             text = pickler.text
             if not pickler.buffers and len(text) == 1 and len(whole := _PREFIX + text[0]) <= limit_bytes:
                 return PICKLE, whole, pickler.handles, pickler.pins
@@ -373,17 +372,10 @@ class Encoder:
             named = _CallPickler(self._sent)
             named.pickle(pickler.classes)
             self._send_variables(named.classes)
-            self._note_users(named.classes, ranks)
+            self._sent.note_users(named.classes, ranks)
             serialized.handles = pickler.handles + named.handles
             serialized.pins = named.pins
         return serialized
-
-    def _note_users(self, named: list[SentClass], ranks: frozenset[int]) -> None:
-        for sent in named:
-            if sent.named_to is not ranks:
-                for each in sent.family:
-                    self._users.setdefault(each.record, set()).update(ranks)
-                sent.named_to = ranks
 
     def _send_variables(self, named: list[SentClass], also: methods.Values | None = None) -> None:
         """Gives all workers the variables that a command captures for only some: its classes', and `also`.
@@ -395,10 +387,9 @@ class Encoder:
             pickler = _CallPickler(self._sent)
             pickler.pickle(([sent.cls for sent in due], also and Call(methods.bind, None, also)))
             uids = {sent.uid: has_variables[sent.uid] for sent in due}
-            users = set[int]().union(
-                *(self._users.get(one.record, ()) for sent in due for one in sent.family)
-            )
-            variables = uids, Block(pickler.written()).whole(), list(users)
-            self._sent.send(variables=[variables], handles=pickler.handles)
+            about = [each for sent in due for each in sent.family]
+            variables = uids, Block(pickler.written()).whole()
+            self._sent.send(variables=[variables], handles=pickler.handles, about=about)
         for sent in due:
-            sent.is_confirmed = True
+            # A change that nobody could load is tried again, and then all the class's users must try.
+            sent.is_confirmed = not any(each.has_changed for each in sent.family)

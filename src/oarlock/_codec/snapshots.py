@@ -266,6 +266,11 @@ class Snapshot:
         late = [method for method, version in self.late_methods.items() if version > after_serial]
         return Block(_AttributePickler(self.record).write(late)).whole() if late else None
 
+    @property
+    def has_changed(self) -> bool:
+        """Since it was first sent."""
+        return self.serial > _FIRST_VERSION
+
     def is_current(self) -> bool:
         if self.abc_token != abc.get_cache_token() or not is_unchanged(self.guard, None):
             return False

@@ -41,7 +41,15 @@ class _ValuePickler(Pickler):
     is_reply = False
 
     def reduce_class(self, cls: type) -> Any:
-        return _receive_class, (record_of(cls).uid, _package(cls, self.is_reply))
+        record, package = record_of(cls), _package(cls, self.is_reply)
+        if not self.is_reply:
+            _note_crossing(record)
+        return _receive_class, (record.uid, package)
+
+
+def _note_crossing(record: ClassRecord) -> None:
+    for each in record.family():
+        each.has_crossed = True
 
 
 def _package(cls: type, is_reply: bool) -> bytes:
@@ -73,6 +81,7 @@ def _is_kept(record: ClassRecord, cls: type) -> bool:
 
 def _receive_class(uid: bytes, package: bytes) -> type:
     if (record := registry.by_uid.get(uid)) and record.existing() is not None:
+        _note_crossing(record)
         return classes.class_to_use(uid)
     with registry.lock:
         new = [each for each in marshal.loads(package) if not _is_here(each[0][0])]
@@ -82,6 +91,7 @@ def _receive_class(uid: bytes, package: bytes) -> type:
             if variables:
                 methods.bind_missing(load(variables))
             Snapshot(cls, adopt=True)
+        _note_crossing(registry.by_uid[uid])
         return classes.class_to_use(uid)
 
 

@@ -13,7 +13,7 @@ from collections.abc import Callable, Collection
 from types import CoroutineType
 from typing import Any
 
-from oarlock._codec.decoder import POSITIONAL, Decoder
+from oarlock._codec.decoder import POSITIONAL, Decoder, Stale
 from oarlock._collectives.reach import could_have_exchanged
 from oarlock._health.failed_commands import FailedCommand
 from oarlock._health.status_table import ENTERED_IN
@@ -196,12 +196,18 @@ class Executor:
 
     def _define(self, detail: int, number: int, payload: Payload) -> None:
         try:
-            self._decoder.define(self._take_staged(marshal.loads(payload)) if detail & STAGED else payload)
+            block = self._take_staged(marshal.loads(payload)) if detail & STAGED else payload
+            stale = self._decoder.define(block)
         except BaseException as error:
-            self._report(number, error)
-            self._replier.release(self._first_key + number)
-            users = self._decoder.stale_users
-            load_failures.agree(self._targets() if users is None else {*users, self._health.rank})
+            stale = [Stale(error, None, "", is_final=True)]
+        for each in stale:
+            if each.is_final:
+                self._report(number, each.error)
+                self._replier.release(self._first_key + number)
+            else:
+                self._tell_monitor(number, self._describe(number, each.error))
+            is_listed = each.users and self._health.rank in each.users
+            load_failures.agree((is_listed and each.users) or self._targets(), each.state)
 
     def _check_load(self, detail: int, number: int, payload: Payload) -> None:
         if value := unloaded.get(key := marshal.loads(payload)):

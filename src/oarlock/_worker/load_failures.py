@@ -33,10 +33,10 @@ unloaded: dict[int, Unloaded] = {}
 """By key."""
 
 
-def agree(ranks: Collection[int]) -> None:
-    """Returns only if all of `ranks` call it in this command."""
+def agree(ranks: Collection[int], state: str = "") -> None:
+    """Returns only if all of `ranks` call it in this command, with the same `state`."""
     if len(ranks) > 1:
-        current().group(ranks, UNLOADED_LABEL).barrier()
+        current().group(ranks, f"{state} {UNLOADED_LABEL}").barrier()
 
 
 def agree_on(value: Unloaded) -> None:

@@ -15,8 +15,8 @@ from contextvars import ContextVar
 from functools import partial
 from typing import Any, NamedTuple
 
-from oarlock._codec.definitions import CodeOnly, VariablesOnly
-from oarlock._codec.encoder import ClassUsers, Encoded, Encoder, NotQuick
+from oarlock._codec.definitions import ClassUsers, CodeOnly, VariablesOnly
+from oarlock._codec.encoder import Encoded, Encoder, NotQuick
 from oarlock._codec.values import Serialized
 from oarlock._collectives.links import is_far
 from oarlock._controller.commands.async_bridge import AsyncBridge
@@ -133,7 +133,13 @@ class CommandQueue:
                 self._release(fn)
                 if type(fn) is Captured
                 else self.encoder.encode(
-                    fn, args, kwargs, ranks.members, self._room(ranks), not may_block.get()
+                    fn,
+                    args,
+                    kwargs,
+                    ranks.members,
+                    self._room(ranks),
+                    not may_block.get(),
+                    bits == commands.PUT,
                 )
             )
             remote = self.admit(refs, ranks) if refs else None
