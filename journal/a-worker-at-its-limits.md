@@ -43,6 +43,9 @@ get. With none, the controller sends the shard. A stream's queues are mapped wit
 Peers are already waiting when a link, a message ring or a nonblocking operation cannot be set up, and a command cannot be skipped. So
 those end with `OutOfResources`, as does a `put` of under 1 MiB to a worker with no memory to read its command.
 
+A stream that a worker cannot open still ends it too. Failing only that worker's commands on it would leave the ranks with different states. Refusing the stream needs every worker's answer before its first command, and a worker
+needs its GIL to answer, so `stream()` would wait for any long call that keeps the GIL, and for a paused host. That has not been built.
+
 ## A wrong guess
 
 The controller reads any pending answer before it calls a broken connection a link failure. We assumed that a reader which had already failed would

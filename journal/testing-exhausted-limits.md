@@ -31,3 +31,8 @@ Address space is left 4 MiB: enough for small objects, and less than a thread's 
 Trying each number of spare descriptors and threads found faults that zero did not: a socket pair and a pipe left open by a failed start, and a
 heartbeat thread that was joined though it never started. So the test sweeps a start too. It also found that `mmap.mmap` keeps a descriptor for
 as long as a traceback holds the mapping, and that one failed import of the `idna` codec made every later dial fail.
+
+## Under TLS, and as an ordinary user
+
+The tests of limits also passed with `OARLOCK_TLS` set, and as a user who is not root, on Debian's Python 3.11.2. The check for leaks had to learn of the descriptor that the controller keeps for each tunnel. Four cases now run under TLS every time.
+That run showed that a trace imported a module on the workers, which one with no descriptors cannot do. The template now loads it: `test_a_worker_with_no_descriptors_left_can_be_traced`.
