@@ -8,11 +8,15 @@ that a healthy worker had been killed.
 
 **Cause.** Heartbeats end with the generation. After that the controller had only a deadline, which says nothing of whether a host lives.
 
-**Fix.** A relay repeats its report on the exit four times a second, and kills a worker that stays stopped for 5 s. The controller gives up
+**Fix.** A relay sends something on its output link four times a second, and kills a worker that stays stopped for 5 s. The controller gives up
 on an output link that brings no byte for 6.5 s. While bytes come it tells the relay to stay, and a default `close` has no deadline of its
 own. The relay still kills workers when their time is up.
 
 **Test.** The tests of `close` in tests/commands/test_exits_after_faults.py.
+
+**While the session runs.** The same check dropped large packets from one host. Commands went on, and all that the host printed was lost with
+no error. The same silence now ends the generation with `LinkFailed`. It is longer than the limit for a host, so a lost host is still named
+first. The test is `test_a_silent_link_for_output_ends_the_generation` in tests/host/test_output_losses.py.
 
 **What remains.** A `close` with a `timeout_s` keeps to it, and raises if output was still on its way. A single worker that a cgroup's
 freezer holds does not show as stopped, so only `timeout_s` bounds that.

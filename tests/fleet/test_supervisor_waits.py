@@ -15,7 +15,7 @@ import pytest
 import oarlock
 from oarlock._controller.supervision import scheduler
 from tests.support import sessions as rig
-from tests.support.fleet import check_serves, cli, hosts_of, leased
+from tests.support.fleet import agent, check_serves, cli, hosts_of, leased
 from tests.support.processes import Process, until
 
 
@@ -291,3 +291,41 @@ def test_a_set_up_that_hangs_does_not_keep_the_only_slots():
         with oarlock.Supervisor(set_up, 1, hosts=hosts, **options) as supervisor:
             successor_of(supervisor.current(), supervisor)
             set_up.__exit__()
+
+
+@pytest.mark.long
+@pytest.mark.usefixtures("patient_placement")
+@pytest.mark.parametrize("standby", [1, 0], ids=["a standby's", "a restart's"])
+def test_a_preload_that_hangs_on_one_host_does_not_stop_recovery(standby, tmp_path, monkeypatch):
+    (tmp_path / "stalling.py").write_text(
+        "import os, time\n"
+        "if os.path.exists(stall := os.environ['STALL']):\n"
+        "    open(stall + '.begun', 'w').close(), time.sleep(600)"
+    )
+    monkeypatch.syspath_prepend(tmp_path)
+    with contextlib.ExitStack() as stack:
+        stalls = tmp_path / "first", tmp_path / "second"
+        agents = [agent("--slots", "1", env=os.environ | {"STALL": str(each)}) for each in stalls]
+        hosts = [stack.enter_context(each).host for each in agents]
+        if standby:
+            stalls[1].touch()
+        options = {"hosts": hosts, "standby": standby, "preload": ["stalling"], "patience_s": 60}
+        supervisor = stack.enter_context(oarlock.Supervisor(lambda session: session, 1, **options))
+        first = supervisor.current()
+        assert hosts_of(first) == hosts[:1]
+        until((tmp_path / "second.begun").exists, 60) if standby else stalls[0].touch()
+        Process(first.members[0].pid).kill()
+        until(lambda: first.ending)
+        assert hosts_of(supervisor.current()) == [hosts[0 if standby else 1]]
+
+
+@pytest.mark.long
+def test_a_preload_that_has_become_slow_gets_through(tmp_path, monkeypatch):
+    (tmp_path / "slowing.py").write_text(
+        "import os, time\ntime.sleep(8 * os.path.exists(__file__ + '.slow'))"
+    )
+    monkeypatch.syspath_prepend(tmp_path)
+    with oarlock.Supervisor(lambda session: session, 1, preload=["slowing"]) as supervisor:
+        first = supervisor.current()
+        (tmp_path / "slowing.py.slow").touch()
+        successor_of(first, supervisor)

@@ -61,6 +61,21 @@ def test_a_broken_link_for_output_ends_the_generation():
 
 
 @pytest.mark.long
+def test_a_silent_link_for_output_ends_the_generation():
+    def swallow(piece, way, number):
+        if way == "out" and b"last words" in piece:
+            silent.add(number)
+        return b"" if number in silent else piece
+
+    with proxied_session() as (session, proxy):
+        proxy.filter, silent = swallow, set()
+        session.on(3).send(lambda: print(" ".join(["last", "words"]), flush=True))
+        until(lambda: session.ending, 30)
+        with pytest.raises(oarlock.LinkFailed, match=f"{proxy.address}.*output"):
+            session.sync()
+
+
+@pytest.mark.long
 @pytest.mark.parametrize("ending", ["close", "restart"])
 def test_what_waits_on_a_hosts_disk_arrives_though_the_session_ends_and_the_reader_is_slow(tmp_path, ending):
     source = """

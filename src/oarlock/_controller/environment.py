@@ -9,7 +9,8 @@ import site
 import sys
 import sysconfig
 import time
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextvars import ContextVar
 
 import msgspec
 
@@ -109,6 +110,18 @@ def _search_path(*, own_interpreter: bool) -> tuple[list[bytes], list[bytes]]:
     return list(map(os.fsencode, before)), list(map(os.fsencode, after))
 
 
+may_import_for: ContextVar[Callable[[float], bool] | None] = ContextVar(
+    "oarlock_may_import_for", default=None
+)
+"""If set, is asked again and again whether a preload that has taken so many seconds may go on."""
+
+
+def _refusal(node: Node, text: str) -> Refused:
+    refusal = Refused(text)
+    vars(refusal)["host"] = node.host  # For a supervisor, which may try another.
+    return refusal
+
+
 def prepare(
     environment: Environment,
     generation: str,
@@ -144,9 +157,7 @@ def prepare(
             raise lost(node, f"its agent was silent for {_SILENCE_S:g} s")
         for answer in answers:
             if answer.refusal:
-                refusal = Refused(f"{node.host} cannot start workers with {answer.refusal}")
-                vars(refusal)["host"] = node.host  # For a supervisor, which may try another.
-                raise refusal
+                raise _refusal(node, f"{node.host} cannot start workers with {answer.refusal}")
             if answer.exhausted:
                 raise lost(node, answer.exhausted, OutOfResources)
             if answer.failure:
@@ -160,10 +171,14 @@ def prepare(
         silent_s, now = dict.fromkeys(waiting, 0.0), time.monotonic()
         # The runtime's own imports are no work of the user's, so a short limit is only for a preload.
         overdue = now + max(timeout_s, 0 if environment.preload else _OWN_IMPORTS_S)
+        may_go_on, taken_s = may_import_for.get(), 0.0
         while waiting:
             if now > overdue:
                 names = ", ".join(node.host for node in waiting)
-                raise Refused(f"importing took more than command_timeout_s, {timeout_s:g} s, on {names}")
+                text = f"importing took more than command_timeout_s, {timeout_s:g} s, on {names}"
+                raise _refusal(next(iter(waiting)), text)
+            if environment.preload and may_go_on and not may_go_on(taken_s):
+                raise lost(next(iter(waiting)), f"its preload was given up after {taken_s:.0f} s")
             poller = select.poll()
             for channel in waiting.values():
                 poller.register(channel.stream.read_fd, select.POLLIN)
@@ -171,6 +186,7 @@ def prepare(
             # Time for which this process was paused counts against nobody.
             before, now = now, time.monotonic()
             elapsed_s = min(now - before, 2 * _POLL_S)
+            taken_s += elapsed_s
             for node in list(waiting):
                 hear(node)
     finally:

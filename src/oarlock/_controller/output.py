@@ -21,6 +21,7 @@ from oarlock._io.frames import Frame, encode
 from oarlock._io.loop import Connection, Loop
 from oarlock._os.threads import start_thread
 from oarlock._protocol.output import (
+    ALIVE,
     DELAYED,
     DROPPED,
     EXITED,
@@ -32,7 +33,7 @@ from oarlock._protocol.output import (
     STOPPED,
 )
 from oarlock._protocol.timing import LINK_SILENCE_S, PING_S
-from oarlock.errors import ChannelError, ResourceExhausted
+from oarlock.errors import ResourceExhausted
 
 _MAX_LINE_BYTES = 1 << 16
 _CHECK_S = 0.02
@@ -47,7 +48,7 @@ class Output:
     """Has a thread of its own, which never blocks on the reader."""
 
     def __init__(self, streams: Mapping[int, ByteStream], on_broken: Callable[[int, str], object]) -> None:
-        """`streams` is by each host's first rank. `on_broken` gets that, if one ends before its workers."""
+        """`streams` is by each host's first rank. `on_broken` gets that, if one fails before the end."""
         self._loop, self._on_broken = Loop(), on_broken
         self._partial: dict[tuple[int, int], bytes] = {}
         self.stopped_ranks: set[int] = set()
@@ -57,9 +58,9 @@ class Output:
         self.exit_codes: dict[int, int] = {}
         """By rank, of the workers that have gone."""
         self.is_exit_awaited = False
-        """Hosts then report regularly, so one that is silent has been lost."""
+        """Hosts are then told to stay for as long as their output is arriving."""
         self.silent_ranks: set[int] = set()
-        """The first rank of each such host."""
+        """The first rank of each host whose link was given up for its silence."""
         self._links = [self._connect(rank, stream) for rank, stream in streams.items()]
         self._running, self._heard = set(self._links), threading.Event()
         self._holding_back, self._reassured_at = False, 0.0
@@ -77,30 +78,31 @@ class Output:
         return self._dropped_bytes + sum(self._unwritten_bytes.values())
 
     def _connect(self, rank: int, stream: ByteStream) -> Connection:
-        def break_off(error: ChannelError) -> None:
-            self._on_broken(rank, f"the link for its output broke: {error}")
-            self._lose()
-
         link: Connection = Connection(
-            self._loop, Channel(stream), lambda frames: self._hear(link, frames), break_off
+            self._loop,
+            Channel(stream),
+            lambda frames: self._hear(link, frames),
+            lambda error: self._break_off(rank, f"broke: {error}"),
         )
-        self._watch(link, rank, 0, 0)
+        self._loop.after(PING_S, lambda: self._watch(link, rank, 0, PING_S))
         return link
+
+    def _break_off(self, rank: int, how: str) -> None:
+        self._on_broken(rank, f"the link for its output {how}")
+        self._lose()
 
     def _watch(self, link: Connection, rank: int, seen_bytes: int, silence_s: float) -> None:
         """Counts its own turns, so that no pause of this process is held against the host."""
         if not link.open:
             return
-        if not self.is_exit_awaited or self._holding_back:
-            silence_s = 0
-        elif link.channel.received_bytes > seen_bytes:
-            silence_s = 0
-            self._reassure(link)
+        if link.channel.received_bytes > seen_bytes or self._holding_back:
+            seen_bytes, silence_s = link.channel.received_bytes, 0
+            if self.is_exit_awaited:
+                self._reassure(link)
         elif silence_s >= LINK_SILENCE_S:
             self.silent_ranks.add(rank)
             link.close()
-            return self._lose()
-        seen_bytes = link.channel.received_bytes
+            return self._break_off(rank, f"carried no bytes for {LINK_SILENCE_S:g} s")
         self._loop.after(PING_S, lambda: self._watch(link, rank, seen_bytes, silence_s + PING_S))
 
     def _reassure(self, link: Connection) -> None:
@@ -117,6 +119,8 @@ class Output:
         self._loop.close()
 
     def _hear(self, link: Connection, frames: list[Frame]) -> None:
+        if not (frames := [each for each in frames if each[0] != ALIVE]):
+            return
         for kind, rank, number, data in frames:
             if kind == FINISHED:
                 link.close()

@@ -26,7 +26,7 @@ def time_exit(
     on_delay: Callable[[float], object],
     on_overdue: Callable[[], object],
 ) -> None:
-    """`pids` stays that of the living workers. `on_delay` gets the time added so far, every `PING_S`.
+    """`pids` stays that of the living workers. `on_delay` gets the time that has been added, as it grows.
 
     A worker that stays stopped is killed, since `grace_s` may have no end.
     """
@@ -40,7 +40,8 @@ def time_exit(
         return min(ran_s, work_s) + min(queued_s, _MOST_STRETCH * grace_s)
 
     def look(delay_s: float) -> None:
-        on_delay(delay_s := max([delay_s, *(excused_s(pid) for pid in pids if pid in before)]))
+        if (longest_s := max((excused_s(pid) for pid in pids if pid in before), default=0)) > delay_s:
+            on_delay(delay_s := longest_s)
         for pid in pids:
             stopped_s[pid] = stopped_s.get(pid, 0) + PING_S if is_stopped(pid) else 0
             if stopped_s[pid] > SILENCE_S:

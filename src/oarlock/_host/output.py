@@ -21,6 +21,7 @@ from oarlock._io.loop import Connection, Loop
 from oarlock._os.linux import F_GETPIPE_SZ
 from oarlock._os.spool import Spool
 from oarlock._protocol.output import (
+    ALIVE,
     DELAYED,
     DROPPED,
     EXITED,
@@ -31,6 +32,7 @@ from oarlock._protocol.output import (
     STOPPED,
     TEXT,
 )
+from oarlock._protocol.timing import PING_S
 
 _BACKLOG_BYTES = 1 << 20
 _CHECK_S = 0.1
@@ -51,6 +53,12 @@ class OutputSender:
         self._dropping: set[ByteStream] = set()
         self._dropped_bytes = 0
         self._on_finished: Callable[[], object] | None = None
+        self._is_leaving = False
+        loop.every(PING_S, self._beat)
+
+    def _beat(self) -> None:
+        if self._link and not (self._backlog_bytes or self._spool or self._is_leaving):
+            self._link.post(encode(ALIVE, 0, 0, b""))
 
     def add(self, rank: int, fd: int, source: ByteStream) -> None:
         """`source` is the pipe behind a worker's descriptor `fd`."""
@@ -183,6 +191,7 @@ class OutputSender:
 
     def after_spool(self, action: Callable[[], object]) -> None:
         """Calls it now, or once a controller that is still taking output has had it all."""
+        self._is_leaving = True
         if (self._spool and not self._is_stalled) or time.monotonic() - self._reassured_at < STALL_S:
             self._loop.after(STALL_S, lambda: self.after_spool(action))
         else:
@@ -191,7 +200,7 @@ class OutputSender:
     def finish(self, on_finished: Callable[[], object]) -> None:
         """Once the workers have gone: sends what they left, and calls back when the controller has it all."""
         self._empty_pipes()
-        self._on_finished = on_finished
+        self._on_finished, self._is_leaving = on_finished, True
         if self._link and self._link.open:
             # The controller hangs up. If this end did, with input unread, the reset would discard the rest.
             self._post(encode(FINISHED, 0, 0, b""))

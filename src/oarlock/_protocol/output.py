@@ -15,8 +15,9 @@ READING = 37
 EXITED = 40
 """A worker has gone. The detail is its rank, and the payload its return code, as text."""
 DELAYED = 42
-"""The number is how many milliseconds the host has added to its workers' exit, as they waited for cores.
-It is repeated while they exit, to show that the host lives."""
+"""The number is how many milliseconds the host has added to its workers' exit, as they waited for cores."""
+ALIVE = 43
+"""Sent every `PING_S` on an idle link, until the workers have gone or been killed."""
 
 MAX_WAITING_BYTES = 16 << 20
 STALL_S = 2.0

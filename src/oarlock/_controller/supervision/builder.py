@@ -9,8 +9,10 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, Generic, TypeVar
 
+from oarlock._controller.environment import may_import_for
 from oarlock._controller.placement.host_list import HostList
 from oarlock._controller.placement.placement import FleetPlacement, SupervisedHosts
 from oarlock._controller.placement.suspects import Suspects
@@ -61,6 +63,9 @@ class Attempt(Job, Generic[_T]):
     """Slots will soon be free, or it is only to better a standby. So it settles for no less than it wants."""
     draining: Replica[_T] | None
     """The replica to find room for, should a second session not fit."""
+    import_limit_s: float = math.inf
+    """The scheduler's, for the imports of `preload`."""
+    imported_s: float = 0
     is_abandoned: bool = False
     _reporting: threading.Lock = field(default_factory=threading.Lock)
     replica: Replica[_T] | None = None
@@ -91,6 +96,9 @@ class Builder(Generic[_T]):
         self.is_closed = False
         """No other `set_up` may begin."""
         self.longest_set_up_s: float | None = None
+        self.longest_import_s: float | None = None
+        self.imports_given_up = 0
+        """Since the last start that succeeded."""
 
     def report(self, job: Job, endings: Sequence[SessionEnded]) -> None:
         for ending in endings:
@@ -127,7 +135,12 @@ class Builder(Generic[_T]):
         if hosts := self._hosts:
             hosts.avoid, hosts.is_outage = attempt.avoid, attempt.is_outage
             hosts.may_share = not attempt.can_wait
-        session = attempt.session = self._start_somewhere(attempt.session)
+        may_import_for.set(partial(self._may_import_for, attempt))
+        try:
+            session = attempt.session = self._start_somewhere(attempt.session)
+        finally:
+            may_import_for.set(None)  # The program's code may start sessions of its own.
+        self.longest_import_s, self.imports_given_up = max(self.longest_import_s or 0, attempt.imported_s), 0
         if self.is_closed:
             raise RuntimeError("the supervisor is closed")
         if hosts:
@@ -143,6 +156,11 @@ class Builder(Generic[_T]):
         self.blame.set_up_succeeded(used)
         self.longest_set_up_s = max(self.longest_set_up_s or 0, time.monotonic() - began)
         return Replica(session, value, attempt.version, time.monotonic())
+
+    def _may_import_for(self, attempt: Attempt[_T], taken_s: float) -> bool:
+        attempt.imported_s, may_go_on = taken_s, taken_s <= attempt.import_limit_s and not self.is_closed
+        self.imports_given_up += not may_go_on
+        return may_go_on
 
     def _start_somewhere(self, old: Session | None) -> Session:
         """A refusal may be one host's fault, such as a broken installation. If others agree, it is final."""

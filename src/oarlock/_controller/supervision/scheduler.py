@@ -10,6 +10,7 @@ from __future__ import annotations
 
 import contextlib
 import logging
+import math
 import os
 import queue
 import threading
@@ -165,6 +166,8 @@ class Scheduler(Generic[_T]):
             self._attend(waiter)
         with contextlib.suppress(ResourceExhausted):  # The next turn tries again.
             self._end_sessions()
+        for attempt in self._attempts:
+            attempt.import_limit_s = self._import_limit_s(attempt)
         if self._is_free():
             self._start_job()
 
@@ -258,9 +261,22 @@ class Scheduler(Generic[_T]):
         elif not retiree.is_hurried:
             self._spare_backoff.reset()
 
+    def _hung_after_s(self, longest_s: float | None) -> float:
+        return self._longest_wait_s if longest_s is None else _HUNG_S + 2 * longest_s
+
+    def _import_limit_s(self, attempt: Attempt[_T]) -> float:
+        """No other job runs beside a start, so a preload that seems hung is given up if anything waits."""
+        roster, limit_s = self._roster, self._hung_after_s(self._builder.longest_import_s)
+        if attempt.version < roster.version:
+            return limit_s
+        if attempt.avoid:  # A standby's.
+            return limit_s if self._unreported or roster.needs_successor else math.inf
+        if roster.serving and attempt.version in roster.replacements:
+            return math.inf
+        return math.ldexp(limit_s, self._builder.imports_given_up)
+
     def _seems_hung(self, job: Job) -> bool:
-        longest_s = self._builder.longest_set_up_s
-        limit_s = self._longest_wait_s if longest_s is None else _HUNG_S + 2 * longest_s
+        limit_s = self._hung_after_s(self._builder.longest_set_up_s)
         return time.monotonic() - job.in_users_code_since > limit_s * len(self.jobs)
 
     def _is_free(self) -> bool:
