@@ -22,7 +22,8 @@ that are still open, and releases them.
 
 `test_an_interrupted_search_for_slots_keeps_none` in tests/commands/test_interrupt_sweeps.py.
 
-## What was rejected, and what remains
+## The same for threads
 
-An interrupt just as one of the session's threads starts can still leave that thread parked, holding nothing else.
-tests/commands/test_open_commands.py shows it.
+An interrupt just as one of the session's threads started left that thread parked. A start now notes how to stop each thread before the
+thread exists. The test is `test_an_interrupted_start_leaves_no_thread`, in the same file. The two descriptors of a half-made event loop can
+still stay open.

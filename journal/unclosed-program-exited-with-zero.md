@@ -14,6 +14,10 @@ Python fixes the status before it runs `atexit` functions, and ignores what they
 
 The handler prints the error, and registers a C exit handler that turns a status of 0 into 1.
 
+A `close` in `__del__`, in `weakref.finalize` or in a function given to `atexit` lost its error in the same way, as a lead from reading
+said. It now fails the program if no frame between it and the finalizer has a handler. Where one has, the error may have been dealt with.
+That is `test_a_close_whose_error_python_only_prints_fails_the_program`.
+
 ## Test
 
 `test_a_program_that_never_closes_does_not_succeed_over_lost_work` in tests/commands/test_closing.py.

@@ -155,6 +155,37 @@ def test_a_close_that_is_itself_an_exit_handler_fails_the_program():
         assert program.finish()[0] == 1
 
 
+@pytest.mark.parametrize(
+    ("closing", "status"),
+    [
+        ("Closing()", 1),
+        ("weakref.finalize(Owner(), session.close)", 1),
+        ("weakref.finalize(session, session.close)", 1),
+        ("atexit.register(lambda: session.close())", 1),
+        ("Catching()", 0),
+        ("catching(weakref.finalize(session, session.close))", 0),
+    ],
+)
+def test_a_close_whose_error_python_only_prints_fails_the_program(closing, status):
+    source = f"""
+        import atexit, contextlib, weakref, oarlock
+        class Owner: ...
+        class Closing:
+            def __del__(self):
+                session.close()
+        class Catching:
+            def __del__(self):
+                catching(session.close)
+        def catching(close):
+            with contextlib.suppress(oarlock.CommandError):
+                close()
+        (session := oarlock.Session(1)).send(int, "bad")
+        {closing}
+    """
+    with rig.python(source) as program:
+        assert program.finish()[0] == status
+
+
 def test_a_multiprocessing_child_that_never_closes_loses_no_work(tmp_path):
     source = """
         import multiprocessing, os, sys, time, oarlock

@@ -192,3 +192,23 @@ def test_an_interrupted_close_is_finished_by_the_next(call):
                 session.close()
                 assert session.ending and not os.path.exists("/proc/%d" % session.members[0].pid), turn
     """)
+
+
+@pytest.mark.parametrize("name", ["owner", "leases", "io", "heartbeat", "output", "callbacks"])
+@pytest.mark.parametrize("transport", ["auto", "tcp"])
+def test_an_interrupted_start_leaves_no_thread(name, transport):
+    source = """
+        import sys, threading, oarlock
+        from tests.support.processes import until
+        def start_and_interrupt(thread, start=threading.Thread.start):
+            start(thread)
+            if thread.name == f"oarlock-{sys.argv[1]}":
+                raise KeyboardInterrupt
+        threading.Thread.start, threading.excepthook = start_and_interrupt, print
+        try:
+            oarlock.Session(1, transport=sys.argv[2])
+        except KeyboardInterrupt:
+            until(lambda: threading.active_count() == 1)
+            print("none")
+    """
+    assert rig.run(source, name, transport) == "none\n"

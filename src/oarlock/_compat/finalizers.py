@@ -5,12 +5,32 @@ from __future__ import annotations
 import operator
 import sys
 import weakref
+from types import FrameType
 from typing import Any
 
 
 def is_only_in(table: dict[Any, Any], key: Any) -> bool:
     """Whether nothing but the table refers to that entry's value."""
     return sys.getrefcount(table[key]) <= 2
+
+
+def can_catch(frame: FrameType | None) -> bool:
+    """Whether an error that reaches this frame may be caught, or end the program.
+
+    Python only prints one that leaves a finalizer or an exit handler.
+    """
+    while frame:
+        code, caller = frame.f_code, frame.f_back
+        if code.co_exceptiontable or code.co_name == "<module>":
+            return True
+        if code.co_name == "__del__":
+            return False
+        if code is weakref.finalize.__call__.__code__:
+            is_at_exit = caller and caller.f_code is Finalizer._exitfunc.__code__
+            if is_at_exit or frame.f_locals["_"] is not None:  # The dead reference, which no caller passes.
+                return False
+        frame = caller
+    return False
 
 
 def native_method(attribute: str) -> Any:

@@ -112,7 +112,7 @@ class Generation:
             self.loop.every(
                 PING_S, self._run_callbacks
             )  # `soon` may be interrupted before it wakes the loop.
-            self._thread = start_thread("oarlock-io", self._run)
+            self._thread = start_thread("oarlock-io", self._run, stop=self.loop.stop)
         except Exception:  # After Ctrl-C the thread may be using them.
             self._close_loop()
             raise

@@ -68,7 +68,7 @@ class Output:
         self._dropped_bytes = self._reported_bytes = 0
         self._unwritten_bytes = dict.fromkeys(CONSOLES, 0)
         try:
-            self._thread = start_thread("oarlock-output", self._run)
+            self._thread = start_thread("oarlock-output", self._run, stop=self._loop.stop)
         except ResourceExhausted:
             self._loop.close()
             raise

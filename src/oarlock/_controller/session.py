@@ -21,6 +21,7 @@ from functools import partial
 from types import TracebackType
 from typing import TYPE_CHECKING, Self, get_args
 
+from oarlock._compat.finalizers import can_catch
 from oarlock._controller import environment, trace, worker_exits
 from oarlock._controller.commands.api import SessionCommands
 from oarlock._controller.commands.api import Workers as Workers
@@ -34,6 +35,7 @@ from oarlock._io.handshake import PeerExhausted
 from oarlock._native import fail_at_exit
 from oarlock._os.locks import interruptible
 from oarlock._os.numpy_room import import_numpy
+from oarlock._os.threads import stop_threads_if_interrupted
 from oarlock._protocol.environment import Environment
 from oarlock._protocol.health import MemberStatus
 from oarlock._protocol.spec import Spec, Transport
@@ -145,7 +147,7 @@ class Session(SessionCommands):
             try:
                 with naming_limits():
                     owner.start()
-                self._start(placement, settings, count)
+                stop_threads_if_interrupted(partial(self._start, placement, settings, count))
                 owner.is_starting = False
                 self._at_exit.register()
                 return
@@ -279,7 +281,7 @@ class Session(SessionCommands):
             loss = loss or error
             loss.__context__ = None if loss is error else error
         if loss:
-            if sys._getframe().f_back is None:  # Nobody can catch it, as after `atexit.register(close)`.
+            if not can_catch(sys._getframe().f_back):
                 fail_at_exit()
             raise loss
 

@@ -42,7 +42,7 @@ class CallbackThread:
         self._calls = self._running_call = self._seen_call = self._relieved_call = 0
         """Callbacks are numbered from 1."""
         self._is_closing = self._has_stopped = self._is_given_up = False
-        self._thread = start_thread("oarlock-callbacks", self._run)
+        self._thread = start_thread("oarlock-callbacks", self._run, stop=self.stop)
 
     def submit(self, job: Job) -> None:
         self._jobs.put(job)

@@ -132,7 +132,7 @@ class Renewer:
 
     def __init__(self, reservations: list[Reservation]) -> None:
         self._reservations, self._stopped = reservations, threading.Event()
-        self._thread = start_thread("oarlock-leases", self._run)
+        self._thread = start_thread("oarlock-leases", self._run, stop=self._stopped.set)
 
     def _run(self) -> None:
         while not self._stopped.wait(RENEW_S):
