@@ -7,6 +7,9 @@
 **Cause.** The read adds an entry to the object, which then pickles differently.
 
 **Fix.** Each such entry is versioned by itself, and only it is sent (`_codec/cached.py`). Ignoring the entries would miss an assignment to the property, and running the property again to tell
-the two apart would run the user's code behind their back. An entry that shares a mutable object with its owner, such as a helper that refers back to it, still replaces the whole attribute.
+the two apart would run the user's code behind their back.
 
-**Tests.** `test_reading_a_cached_property_in_a_classs_data_leaves_the_rest_of_the_workers_copy` and the one after it, in tests/codec/test_class_changes.py.
+At first, an entry that referred to its owner or to one of its attributes, or an owner with `__getstate__`, still replaced the whole attribute. Such references are now resolved on the worker, in its own object.
+An entry that shares a mutable object from deeper in its owner, or an owner with `__reduce__`, still does.
+
+**Tests.** `test_reading_a_cached_property_in_a_classs_data_leaves_the_rest_of_the_workers_copy` and the two after it, in tests/codec/test_class_changes.py.

@@ -381,6 +381,32 @@ def test_reading_a_cached_property_in_a_classs_data_leaves_the_rest_of_the_worke
     )
 
 
+@pytest.mark.parametrize("extra", ["", "def __getstate__(self): return dict(vars(self))"])
+def test_reading_a_cached_property_that_shares_its_objects_data_leaves_the_workers_copy(session, extra):
+    run(
+        f"""
+        class View:
+            def __init__(self, log): self.log, self.lines, self.width = log, log.lines, 1
+        class Log:
+            def __init__(self): self.lines = []
+            view = functools.cached_property(View)
+            {extra}
+        class Service:
+            log = Log()
+        def note():
+            (log := Service.log).view.lines.append(0)
+            return len(log.lines), log.view.log is log, log.view.width
+        assert s.call(note).get() == (1, True, 1)
+        assert Service.log.view and s.call(note).get() == (2, True, 1)
+        Service.log.view.width = 5
+        assert s.call(note).get() == (3, True, 5)
+        with oarlock.Session(1) as later:
+            assert later.call(note).get() == (1, True, 5)
+        """,
+        s=session,
+    )
+
+
 def test_a_cached_value_that_refers_to_its_object_still_does_on_the_workers(session):
     run(
         """

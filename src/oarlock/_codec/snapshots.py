@@ -27,7 +27,7 @@ from oarlock._codec.names import name_of
 from oarlock._codec.pickler import Call, Handle, Pickler
 from oarlock._codec.tensors import is_tensor, reduce_tensor
 from oarlock._compat.classes import CLASS_CACHES, CLASS_TABLES, annotations_of, virtual_subclasses
-from oarlock._compat.pickling import pickled
+from oarlock._compat.pickling import pickled, seeded_memo
 from oarlock._native import is_plain, is_unchanged, make_guard
 
 _CACHED_FUNCTION = type(functools.cache(id))
@@ -73,12 +73,22 @@ class _AttributePickler(UidPickler):
         return {name: each for name, each in read.items() if is_plain(each) or _is_named_module(each)}
 
     def reducer_override(self, value: Any) -> Any:
+        if type(value) is cached.Entry:
+            return self.reduce_entry(value)
         if type(value) is _CACHED_FUNCTION and not name_of(value):
             return _cached, (value.__wrapped__, value.cache_parameters())
         if type(value) is functools.singledispatchmethod:
             return _dispatching, (value.func, dict(value.dispatcher.registry))
         reduced = super().reducer_override(value)
         return self.reduce_instance(value) if reduced is NotImplemented else reduced
+
+    def reduce_entry(self, entry: cached.Entry) -> Any:
+        inner = _AttributePickler(self.record)
+        inner.memo, prefix = seeded_memo(list(entry.anchors.values()))
+        inner.text.append(prefix)
+        block = Block(inner.write(entry.value)).whole()
+        self.classes += inner.classes
+        return tuple, ([list(entry.anchors), block],)
 
     def reduce_instance(self, value: Any) -> Any:
         return constants.reduce_constant(value, True) if constants.is_constant(value) else NotImplemented
@@ -198,6 +208,10 @@ def _attributes_of(cls: type) -> dict[str, Any]:
     return enums.attributes_of(cls, found) if isinstance(cls, enum.EnumType) else found
 
 
+def _is_mutable(value: Any) -> bool:
+    return any(each is value for each in mutable_parts("", value))
+
+
 def _guarded(cls: type) -> tuple[Any, ...]:
     tables = [(each,) for name in CLASS_TABLES if type(each := vars(cls).get(name)) is dict]
     members = enums.guarded(cls) if isinstance(cls, enum.EnumType) else ()
@@ -290,9 +304,11 @@ class Snapshot:
         return True
 
     def _inspect(self, name: str, value: Any, mutable: list[Any]) -> _Attribute:
-        pickler = _InspectingPickler(self.record, name.startswith(cached.PREFIX))
+        pickler = _InspectingPickler(self.record, is_entry := type(value) is cached.Entry)
+        if is_entry:
+            pickler.memo = seeded_memo(list(value.anchors.values()))[0]
         try:
-            digest = pickler.fingerprint(value)
+            digest = pickler.fingerprint(value.value if is_entry else value)
         except (TypeError, AttributeError, RecursionError, pickle.PicklingError) as error:
             raise TypeError(
                 f"class {self.cls.__qualname__} cannot be sent, because of its attribute {name!r}: {error}. "
@@ -306,12 +322,13 @@ class Snapshot:
     def _add_cached(
         self, name: str, attributes: dict[str, _Attribute], mutable: dict[str, list[Any]]
     ) -> None:
-        if not (entries := cached.entries(name, attributes[name].remembered)):
+        if not (entries := cached.entries(name, attributes[name].remembered, _is_mutable)):
             return
-        rest = pickled(attributes[name].pickler)
+        whole_parts = pickled(attributes[name].pickler).keys()
         for entry, value in entries.items():
-            mutable[entry] = mutable_parts(entry, value)
+            mutable[entry] = mutable_parts(entry, value.value)
             own = self._inspect(entry, value, mutable[entry])
+            rest = whole_parts - set(map(id, value.anchors.values()))
             shared = tuple(each for key, (_, each) in pickled(own.pickler).items() if key in rest)
             if not mutable_parts("", shared):
                 attributes[entry] = own
