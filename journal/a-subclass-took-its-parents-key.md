@@ -7,10 +7,11 @@
 **Cause.** A worker makes the class before its attributes, which may refer to it. The library's hook ran then, and saw only the public constants. For a list, a private name or a method it read the parent's, and for
 a class keyword its default.
 
-**Fix.** The hook now sees every attribute that is made of constants and importable things. Methods cannot be there yet, and Python keeps no record of keywords. So the sender also finds the dicts that the hook's
-code can reach, and sends the keys under which they hold the class. The worker corrects its own to match, and puts back what the hook displaced (`_codec/registries.py`).
+**Fix.** The hook now sees every attribute that is made of constants and importable things. Methods cannot be there yet, and Python keeps no record of keywords. So the sender also finds the dicts and lists that the hook's
+code can reach, and sends the keys under which they hold the class. The worker corrects its own to match, and puts back what the hook displaced (`_codec/registries.py`, `_codec/listings.py`).
+The first version knew only flat dicts of classes, and a check of it, run by a model, showed the bug with inner dicts, lists, tuples, instances and `UserDict`.
 
 Not running the hook was rejected, since libraries keep more than dicts. Running it after the attributes would not help with keywords or a metaclass, and would wrap methods twice.
-A registry that is no dict, with a key from a method or a keyword, is still filled as the hook sees fit.
+A registry of another kind, with a key from a method or a keyword, is still filled as the hook sees fit.
 
 **Test.** tests/codec/test_registries.py.

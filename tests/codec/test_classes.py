@@ -254,23 +254,6 @@ def test_classes_that_hold_large_values_do_not_pile_up(session, make):
     assert max(grown) < 200 << 20
 
 
-def test_plain_pickle_takes_a_scripts_class_on_workers():
-    source = """
-        import pickle
-        for version in range(2):
-            @dataclass
-            class Score:
-                rank: int
-                class Unit: pass
-            def exchange():
-                pickled = oarlock.allgather_object(pickle.dumps((Score(oarlock.rank()), Score.Unit)))
-                return list(map(pickle.loads, pickled))
-            assert s.call(exchange).gather() == [[(Score(0), Score.Unit), (Score(1), Score.Unit)]] * 2
-    """
-    with oarlock.Session(2) as session:
-        run(source, s=session)
-
-
 def test_a_reply_leaves_out_large_globals_of_a_class_that_the_controller_has():
     source = """
         from oarlock._codec.values import Serialized

@@ -10,7 +10,8 @@ import oarlock
 from tests.codec.scripts import run
 
 LIBRARY = """
-    TABLE, PAIRS = {{}}, []
+    import collections
+    TABLE, PAIRS, NESTED, MAPPED = {{}}, [], {{}}, collections.UserDict()
     class Catalog:
         def __init__(self): self._entries = {{}}
         def add(self, key, cls): self._entries[key] = cls
@@ -26,13 +27,23 @@ LIBRARY = """
         def tag(): return "plain"
     def listed():
         everywhere = TABLE | Codec.known | catalog._entries | dict(PAIRS)
-        return {{key: cls.__name__ for key, cls in everywhere.items()}}
+        everywhere |= NESTED.get("in", {{}}) | MAPPED.data
+        return {{key: name_in(entry) for key, entry in everywhere.items()}}
+    def name_in(entry):
+        if isinstance(entry, (list, tuple)): return name_in(entry[-1])
+        return (entry if isinstance(entry, type) else type(entry)).__name__
 """
 HOOKS = {
     "a list": ("pass", "PAIRS.extend((tag, cls) for tag in cls.tags)"),
     "a private name": ("PAIRS.append((cls._tag, cls))", "pass"),
     "a keyword": ("pass", "TABLE[tag] = cls"),
     "a keyword, in the base": ("pass", "cls.known[tag] = cls"),
+    "in a list of pairs": ("pass", "PAIRS.append((tag, cls))"),
+    "in an inner dict": ("pass", "NESTED.setdefault('in', {})[tag] = cls"),
+    "in a list for each key": ("pass", "TABLE.setdefault(tag, []).append(cls)"),
+    "in a tuple": ("pass", "TABLE[tag] = tag, cls"),
+    "as an instance": ("pass", "TABLE[tag] = cls()"),
+    "in a UserDict": ("pass", "MAPPED[tag] = cls"),
     "a method, through a helper": ("pass", "enter(cls.tag(), cls)"),
     "a method, in a metaclass": ("hasattr(cls, 'tag') and TABLE.update({cls.tag(): cls})", "pass"),
 }

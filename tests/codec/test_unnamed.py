@@ -55,6 +55,9 @@ SOURCE = """
                 made[:] = made or [make()]
                 return made[0]
         return get
+    GUARD, OTHER_ROWS = __import__("threading").Lock(), [0] * 5
+    locked = functools.partial(lambda lock: lock.locked(), GUARD)
+    CHOSEN = ROWS
     @once
     class Log(list): pass
     @traced
@@ -107,6 +110,22 @@ def test_another_function_of_the_module_in_the_same_call_still_has_copies_of_its
         session.send(module.add)
         for functions in ([module.replaced, module.counter(0)], [module.counter(0), module.replaced]):
             assert session.call(lambda each: sorted(one() for one in each), functions).get() == [0, 2]
+
+
+def test_a_global_that_a_modules_function_holds_does_not_travel(module):
+    with oarlock.Session(1) as session:
+        session.call(lambda: module.GUARD.acquire()).get()
+        assert session.call(module.locked).get()
+
+
+def test_a_global_that_only_the_controller_has_assigned_is_not_taken_for_the_workers(module):
+    module.CHOSEN = module.OTHER_ROWS
+    module.bound = functools.partial(len, module.CHOSEN)
+    with oarlock.Session(1) as session:
+        with pytest.raises(oarlock.CommandError, match="Assign it here too"):
+            session.call(module.bound).get()
+        session.send(lambda: setattr(module, "CHOSEN", module.OTHER_ROWS))
+        assert session.call(module.bound).get() == 5
 
 
 def test_a_decorators_state_is_the_workers_own(module):

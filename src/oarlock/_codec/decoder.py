@@ -17,7 +17,7 @@ from typing import Any, NamedTuple, NoReturn
 
 from xxhash import xxh3_64_hexdigest
 
-from oarlock._codec import classes, functions, main_module, methods, transactions
+from oarlock._codec import classes, functions, methods, transactions
 from oarlock._codec.arrays import view_array
 from oarlock._codec.blocks import Progress, load
 from oarlock._codec.classes import ClassRecord
@@ -80,7 +80,7 @@ class _Classes(dict[bytes, type]):
         """The class, for a command that need not be one of this worker's."""
         record, _ = self.records[uid]
         for needed in record.family():
-            main_module.expose(needed.materialize())
+            needed.materialize()
         self.records[uid] = record, (cls := record.materialize())
         return cls
 

@@ -22,13 +22,11 @@ def reduce(value: Any, scope: functions.Scope) -> Any:
     """For a callable that has no name. None unless a module keeps it."""
     if not (found := place_of(value)):
         return None
-    (name, route), copies = found, _Copies(scope)
-    copy = copies.of(value)
-    if route and copies.state:
+    name, route = found
+    copy = (copies := _Copies(scope, name.partition(":")[0])).of(value)
+    if route and copies.has_state:
         return _own_if_wrapped_alike, (name, route)
-    in_module = vars(sys.modules[name.partition(":")[0].partition("@")[0]]).copy()
-    shared = {key: each for key, each in in_module.items() if id(each) in copies.state}
-    return _own_if_alike, (name, copy, shared)
+    return _own_if_alike, (name, copy)
 
 
 def place_of(value: Any) -> tuple[str, Route] | None:
@@ -66,10 +64,10 @@ class _Reduced:
 
 
 class _Copies:
-    def __init__(self, scope: functions.Scope) -> None:
-        self._scope, self._made = scope, dict[int, _Reduced]()
-        self.state: set[int] = set()
-        """The ids of what may change as the function is used."""
+    def __init__(self, scope: functions.Scope, module: str) -> None:
+        self._scope, self._module, self._made = scope, module, dict[int, _Reduced]()
+        self.has_state = False
+        """Whether anything may change as the function is used."""
 
     def of(self, value: Any) -> Any:
         if id(value) in self._made:
@@ -77,19 +75,27 @@ class _Copies:
         if name_of(value) or (is_simple(value) and not isinstance(value, type)):
             return value
         if not _can_be_copied(value):
-            if type(value) is not FunctionType or value.__module__ != "__main__":
-                self.state.add(id(value))
-            return value
+            is_the_scripts = type(value) is FunctionType and value.__module__ == "__main__"
+            self.has_state |= not is_the_scripts
+            return value if is_the_scripts else self._state(value)
         copy = self._made[id(value)] = _Reduced()
         copy.recipe = self._function(value) if type(value) is FunctionType else self._partial(value)
         return copy
+
+    def _state(self, value: Any) -> Any:
+        """What is also a global of the module is the receiver's own, as it is for the module's code."""
+        in_module = vars(sys.modules[self._module.partition("@")[0]]).copy()
+        if not (names := [name for name, each in in_module.items() if each is value]):
+            return value
+        own = self._made[id(value)] = _Reduced()
+        own.recipe = _own_global, (self._module, names, type(value).__qualname__)
+        return own
 
     def _values(self, table: dict[str, Any] | None) -> dict[str, Any]:
         return {name: self.of(each) for name, each in (table or {}).copy().items()}
 
     def _function(self, function: FunctionType) -> tuple[Any, ...]:
-        if _keeps_count(function):
-            self.state.add(id(function.__code__))
+        self.has_state |= _keeps_count(function)
         closure, definition = function.__closure__ or (), _Reduced()
         module = _module_of(function)
         definition.recipe = functions.Definition, (*functions.describe(function)[:-1], module)
@@ -114,15 +120,22 @@ def _keeps_count(function: FunctionType) -> bool:
     return is_assigned or any(not name.startswith("__") for name in vars(function))
 
 
-def _own_if_alike(name: str, copy: Any, shared: dict[str, Any]) -> Any:
-    """`shared` has the copies of what is also a global of the module."""
-    module = look_up(name.partition(":")[0] + ":")
+def _own_global(module: str, names: list[str], kind: str) -> Any:
+    values = map(vars(look_up(f"{module}:")).get, names)
+    if len(found := {id(each): each for each in values if type(each).__qualname__ == kind}) != 1:
+        raise TypeError(
+            f"a function of module {module.partition('@')[0]} holds its global {' and '.join(names)}, which "
+            "only the sender has assigned. Assign it here too, or keep the function out of the module"
+        )
+    return found.popitem()[1]
+
+
+def _own_if_alike(name: str, copy: Any) -> Any:
     try:
         own = look_up(name)
     except AttributeError:
         return copy
-    alike = {(id(vars(module).get(key)), id(each)) for key, each in shared.items()}
-    pairs = [(own, copy)]
+    pairs, alike = [(own, copy)], set()
     for one, other in pairs:
         if (id(one), id(other)) in alike or are_same(one, other):
             continue

@@ -7,34 +7,19 @@ keywords. So it may take a parent's key, or a default, for the class's own.
 from __future__ import annotations
 
 import sys
-import weakref
-from collections.abc import Callable, MutableMapping
+from collections.abc import Callable
 from types import FunctionType, MethodType, ModuleType
 from typing import Any
 
 from oarlock._codec.functions import library_of
+from oarlock._codec.listings import Correction, Listing, is_table, listings_of
 from oarlock._codec.names import name_of
 from oarlock._compat.bytecode import nested_code
-from oarlock._native import is_plain
 
 _Path = tuple[Any, ...]
-Keys = dict[_Path, list[Any]]
-"""By the way to each registry, the keys under which it has the class."""
-_REGISTRIES = (dict, weakref.WeakValueDictionary)
+Keys = dict[_Path, list[Listing]]
+"""By the way to each registry, where it has the class."""
 _MAX_STEPS = 8
-
-
-def is_data(value: Any) -> bool:
-    """Whether it is made of constants and of what travels by name, so that it cannot lead to a class."""
-    remaining, seen = [value], set()
-    for each in remaining:
-        if type(each) not in (tuple, list, set, frozenset, dict):
-            if not (is_plain(each) or (isinstance(each, type | FunctionType) and name_of(each))):
-                return False
-        elif id(each) not in seen:
-            seen.add(id(each))
-            remaining += [*each, *each.values()] if type(each) is dict else each
-    return True
 
 
 def hooks_for(metaclass: type, bases: tuple[type, ...]) -> list[tuple[type, str]]:
@@ -65,7 +50,7 @@ def _entries_of(value: Any) -> dict[Any, Any]:
     return _entries_of(type(value)) | own
 
 
-def _registries(metaclass: type, bases: tuple[type, ...]) -> dict[_Path, MutableMapping[Any, Any]]:
+def _registries(metaclass: type, bases: tuple[type, ...]) -> dict[_Path, Any]:
     """The tables that the hooks can reach through the names in their code, and in the code that they call."""
     hooks, found = hooks_for(metaclass, bases), dict[_Path, Any]()
     holders: list[tuple[_Path, Any]] = [((name_of(cls), name), vars(cls)[name]) for cls, name in hooks]
@@ -78,7 +63,7 @@ def _registries(metaclass: type, bases: tuple[type, ...]) -> dict[_Path, Mutable
             names |= own or set()
             entries = _entries_of(holder)
             for name, each in [(name, entries.get(name)) for name in sorted(own or names) if name in entries]:
-                if issubclass(type(each), _REGISTRIES):
+                if is_table(each):
                     found[*path, name] = each
                 elif id(each) not in seen:
                     seen.add(id(each))
@@ -90,26 +75,15 @@ def _names_in(function: FunctionType) -> set[str]:
     return {name for code in nested_code(function.__code__) for name in code.co_names}
 
 
-def _keys_of(cls: type, table: MutableMapping[Any, Any]) -> list[Any]:
-    return [key for key, value in list(table.items()) if value is cls and is_data(key)]
-
-
 def keys_of(cls: type) -> Keys:
-    return {path: _keys_of(cls, table) for path, table in _registries(type(cls), cls.__bases__).items()}
+    return {path: listings_of(cls, table) for path, table in _registries(type(cls), cls.__bases__).items()}
 
 
 def make_registered(make: Callable[[], type], metaclass: type, bases: tuple[type, ...], keys: Keys) -> type:
     """Makes the class, and then corrects what the hooks have entered."""
-    tables = [(table, keys[path]) for path, table in _registries(metaclass, bases).items() if path in keys]
-    before = [dict(table) for table, _ in tables]
+    tables = _registries(metaclass, bases).items()
+    corrections = [Correction(table, keys[path]) for path, table in tables if path in keys]
     cls = make()
-    for (table, wanted), old in zip(tables, before, strict=True):
-        for key in _keys_of(cls, table):
-            if key in wanted:
-                continue
-            if key in old:
-                table[key] = old[key]
-            else:
-                del table[key]
-        table.update(dict.fromkeys(wanted, cls))
+    for each in corrections:
+        each.apply(cls)
     return cls

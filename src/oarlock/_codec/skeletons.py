@@ -15,6 +15,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from oarlock._codec import enums, registries
+from oarlock._codec.listings import is_data
 from oarlock._compat.classes import CLASS_CACHES, is_heap_type
 from oarlock._native import is_plain
 
@@ -33,9 +34,7 @@ def describe(cls: type) -> tuple[Any, ...]:
     # A library's hook may want to read them.
     namespace |= {name: value for name, value in own.items() if name[:1] != "_" and is_plain(value)}
     if registries.hooks_for(type(cls), cls.__bases__):
-        namespace |= {
-            name: each for name, each in own.items() if name[-1:] != "_" and registries.is_data(each)
-        }
+        namespace |= {name: each for name, each in own.items() if name[-1:] != "_" and is_data(each)}
     return type(cls), cls.__name__, cls.__bases__, namespace, [], registries.keys_of(cls)
 
 
