@@ -85,3 +85,12 @@ def test_torchs_object_collectives_take_a_scripts_class(torch_session):
         return [(type(each) is Report, each.rank, each.loss.item()) for each in reports]
 
     assert torch_session.call(run).gather() == [[(True, rank, 1) for rank in range(4)]] * 4
+
+
+def test_only_some_ranks_need_give_all_to_alls_sizes(torch_session):
+    def run():
+        sizes = [[1] * 4] * 2 if dist.get_rank() % 2 else []
+        dist.all_to_all_single(got := torch.zeros(4), torch.full([4], float(dist.get_rank())), *sizes)
+        return got.tolist()
+
+    assert torch_session.call(run).gather() == [[0, 1, 2, 3]] * 4

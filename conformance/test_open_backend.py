@@ -56,7 +56,7 @@ def start_sum_in_background():
 
 
 @pytest.mark.xfail(strict=True, reason="a collective belongs to the command that its stream is in")
-def test_a_thread_may_use_its_own_group_across_commands_as_async_save_does():
+def test_a_thread_may_use_its_own_group_across_commands():
     with oarlock.Session(2, preload=["torch"], stall_timeout_s=60) as session:
         session.send(dist.init_process_group, "oarlock")
         started = session.call(start_sum_in_background)

@@ -21,4 +21,4 @@ traced function's first instruction while another thread's signal is pending, un
 
 **No fix is possible** for a native call that keeps the GIL for the whole second, since no Python can run. `restart()` kills at once, by design.
 
-**Tests.** `test_a_worker_that_computes_through_a_fault_keeps_what_it_wrote` and the three after it, in tests/host/test_exit_time.py.
+**Tests.** `test_a_worker_that_computes_through_a_fault_keeps_what_it_wrote` and the four after it, in tests/host/test_exit_time.py.

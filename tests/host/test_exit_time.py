@@ -3,6 +3,7 @@
 import atexit
 import contextlib
 import ctypes
+import gc
 import gzip
 import hashlib
 import os
@@ -76,6 +77,18 @@ def test_exit_handlers_run_beside_a_long_native_call(tmp_path):
 
     run_through_a_fault(tmp_path, work)
     assert (tmp_path / "saved").exists()
+
+
+def test_a_frozen_file_is_flushed_beside_a_long_native_call(tmp_path):
+    def work(ready):
+        with open(tmp_path / "log", "w") as log:
+            log.write("kept")
+            gc.freeze()
+            ready()
+            hashlib.pbkdf2_hmac("sha512", b"", b"", 2_000_000_000)
+
+    run_through_a_fault(tmp_path, work)
+    assert (tmp_path / "log").read_text() == "kept"
 
 
 def test_a_command_that_has_had_the_error_is_left_to_save(tmp_path):

@@ -11,18 +11,20 @@ from typing import Any, BinaryIO
 from oarlock._codec.values import Serialized, load
 
 
-class ObjectPickler:
-    """Writes a plain pickle if it can. `pickle.load` reads either kind."""
+def dumps(value: Any) -> bytes:
+    """A plain pickle if there is one. `pickle.loads` reads either kind."""
+    try:
+        return pickle.dumps(value)
+    except (pickle.PicklingError, AttributeError):
+        return pickle.dumps(_InOurFormat(value))
 
+
+class ObjectPickler:
     def __init__(self, file: BinaryIO) -> None:
         self._file = file
 
     def dump(self, value: Any) -> None:
-        try:
-            data = pickle.dumps(value)
-        except (pickle.PicklingError, AttributeError):
-            data = pickle.dumps(_InOurFormat(value))
-        self._file.write(data)
+        self._file.write(dumps(value))
 
 
 class _InOurFormat:

@@ -153,19 +153,17 @@ def all_to_all(members: Members, outputs: list[Any], inputs: list[Any]) -> Colle
 def all_to_all_single(
     members: Members, output: Any, input: Any, output_rows: Sequence[int], input_rows: Sequence[int]
 ) -> Collective:
-    """No `rows` means equal parts."""
+    """No `rows` means equal parts. Other ranks' parts may differ, so sizes are always exchanged."""
     array, source = target(output), readable(input)
     check_alike("all_to_all", [array], source.dtype, None)
     by_row = source.reshape(len(input), source.size // max(len(input), 1))
     sent, parts = _split(by_row, input_rows, members.size), _split(array, output_rows, members.size)
     if not members.is_ascending:
         return _exchange(members, parts, [part.ravel() for part in sent])
-    if len(input_rows) or len(output_rows):
-        arguments = "alltoallv", source, source, [part.size for part in sent], array.ravel()
-        return lambda group: _deliver_parts(group, *group._exchange_parts(*arguments), parts)
-    check_alike("all_to_all", [array], source.dtype, source.size)
-    rows = source.reshape(members.size, source.size // members.size)
-    return lambda group: fill(array, rows.shape, lambda out: group.alltoall(rows, out=out))
+    if not len(input_rows) and not len(output_rows):
+        check_alike("all_to_all", [array], source.dtype, source.size)
+    arguments = "alltoallv", source, source, [part.size for part in sent], array.ravel()
+    return lambda group: _deliver_parts(group, *group._exchange_parts(*arguments), parts)
 
 
 def _split(array: np.ndarray, rows: Sequence[int], size: int) -> list[np.ndarray]:

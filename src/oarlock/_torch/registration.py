@@ -19,6 +19,7 @@ from oarlock._codec.closures import find_current
 from oarlock._collectives import api
 from oarlock._collectives.context import current
 from oarlock._collectives.handles import GroupHandle
+from oarlock._compat.torch_checkpoints import SAVER_MODULE, reroute_background_saves
 from oarlock._compat.torch_compiler import TRACER_MODULE, guard_copied_globals, hide_from_compiler
 from oarlock._compat.torch_distributed import (
     C10D_MODULE,
@@ -42,6 +43,7 @@ _made = Counter[tuple[str, ...]]()
 def install() -> None:
     """Registers the backend as soon as this process has imported torch, which may be now."""
     when_imported(_register)
+    when_imported(lambda saver: reroute_background_saves(saver, _route_for_save), SAVER_MODULE)
     when_imported(complete_before_pickling, LAZY_RESULTS_MODULE)
     when_imported(guard_copied_globals, TRACER_MODULE)
     when_imported(lambda _: hide_from_compiler(find_current), TRACER_MODULE)
@@ -132,6 +134,13 @@ def _session_rendezvous(url: str, **options: Any) -> Iterator[tuple[Any, int, in
     from oarlock._torch.process_group import rendezvous
 
     yield rendezvous(url)
+
+
+def _route_for_save(group: Any) -> Any:
+    """A script needs none, since it is one command."""
+    from oarlock._torch.background_saves import open_route
+
+    return None if _streams else open_route(group)
 
 
 def _create_group(options: Any, backend_options: Any) -> Any:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import gc
 import signal
 import threading
 import time
@@ -57,6 +58,9 @@ class CommandStopper:
                     flush_files()
                     program.run_exit_functions()
         if not self.has_left:
+            flush_files()
+        if not (self._has_answered or self.has_left):
+            gc.unfreeze()  # User code may have frozen its files. Last, because the search is then slow.
             flush_files()
 
     def _has_had_the_error(self) -> bool:
