@@ -12,4 +12,7 @@ and its state, and gets the worker's object if that still has this state (`_code
 Always taking the class's object was rejected. The worker may have changed it, and then `send(setattr, Stats, "tally", Stats.tally)`, the documented way to reset it, would
 do nothing. A list, a dict or an object that holds one still arrives as two: a global must be a fresh copy, and the class's data must last.
 
+That part is open, and the two promises cannot both hold for one object. Giving the global the class's own dict was tried. `Model.table is TABLE` then held, but a program that resets its workers
+with `Model.table = dict(TABLE)` counted on from the old value, in silence. Refusing once the two differ would stop the same program, which follows the manual.
+
 **Tests.** `test_a_classs_constant_is_one_object_with_an_argument_a_global_and_a_default`, the one after it, and `test_a_constant_that_two_classes_hold_is_one_object`, in tests/codec/test_class_changes.py.

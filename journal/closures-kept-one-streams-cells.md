@@ -15,6 +15,8 @@ in the middle of a method would never see a later `nonlocal` assignment. The you
 
 The count first missed a closure that a method made while its cell was becoming a variable, since the frame's own reference went as the closure's came. Such a command now always looks.
 
-A generator's frame cannot forward. One that is resumed on another stream, while its own is running a command, reads that command's value.
+A generator's frame cannot forward. One that is resumed on another stream, while its own is running a command, reads that command's value. That is open. Moving the busy stream to a new cell, and filling
+the old one for its generators, was tried, and changed nothing: a suspended generator's hold on the cell counts as the running command's. Telling them apart would not do either, since the running command
+may resume the same generator and must read the old value. The frame has one cell, and Python runs nothing of ours when it resumes.
 
 **Tests.** tests/codec/test_overlap.py, from `test_a_running_command_keeps_its_variables_in_methods_closures_and_threads` on.

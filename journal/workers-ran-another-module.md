@@ -19,5 +19,7 @@ What tells the two apart is whether an earlier generation's path led to the cont
 **Test.** `tests/host/test_places.py`: from `test_a_module_that_the_path_would_not_find_is_still_the_controllers` to
 `test_a_name_that_a_worker_has_given_to_another_file_raises`.
 
+A host that has the module at another path runs it, unless the controller's own path finds another file. Then nothing says which of the host's is meant, and it raises `ImportError`.
+
 **Other attempts and costs.** Sending such a module by value was not built, since its globals would no longer last. Refusing in
 the controller was not either: it cannot tell which of two sessions a name is for, or what a worker has imported.

@@ -1,5 +1,8 @@
 """Bugs in a script's classes that are still open. The README's known issues list them."""
 
+import importlib
+import sys
+
 import pytest
 
 import oarlock
@@ -64,3 +67,45 @@ def test_overlapping_commands_each_have_their_own_attributes_of_a_function_that_
     session.stream().call(script["gain"]).get()
     gate.open()
     assert slow.get() == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cached value cannot travel by itself")
+def test_reading_a_cached_property_that_shares_deeper_data_leaves_the_workers_copy(session):
+    run(
+        """
+        class Log:
+            def __init__(self): self.pages = [[]]
+            first = functools.cached_property(lambda self: self.pages[0])
+        class Service:
+            log = Log()
+        s.send(lambda: Service.log.pages.append([]))
+        assert Service.log.first == [] and s.call(lambda: len(Service.log.pages)).get() == 2
+        """,
+        s=session,
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hook runs without the class's keywords")
+def test_a_registry_that_is_no_dict_or_list_has_a_subclass_under_its_own_key(session, tmp_path, monkeypatch):
+    hook = "def __init_subclass__(cls, tag='plain'): setattr(Base, tag, cls)"
+    (tmp_path / "open_library.py").write_text(f"class Base:\n {hook}\nclass Plain(Base): pass")
+    monkeypatch.syspath_prepend(tmp_path)
+    library = importlib.import_module("open_library")
+    try:
+        session.send(run("class Packed(library.Base, tag='packed'): pass", library=library)["Packed"])
+        assert session.call(lambda: library.Base.plain is library.Plain).get()
+    finally:
+        del sys.modules["open_library"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the method's code forwards any arguments")
+def test_a_second_stream_leaves_the_parameters_in_a_methods_code(session):
+    session.stream().sync()
+    run(
+        """
+        class Model:
+            def step(self, x, sizes=[1]): pass
+        assert s.call(lambda: Model.step.__code__.co_argcount).get() == 3
+        """,
+        s=session,
+    )
