@@ -14,8 +14,9 @@
 - **The third** turns the burden round: after a failure, a value is refused unless something speaks for it. That alone would refuse many correct programs, so
   it has two new kinds of evidence. _collectives/reach.py shows that a failed command could not have reached a `send` or `recv`. And each link counts the
   values that its commands move, and notes whether one end has ever run ahead. Torch's messages are judged too, and those of a command's threads.
-- **Two holes in that,** from an independent check of the change, run by a model: the search could not see a `send` inside an autograd graph, so gradients
-  shifted; and a pool's job that sent after its command had returned was not judged.
+- **Four holes in that,** from an independent check of the change, run by a model: the search could not see a `send` inside an autograd graph, so gradients
+  shifted; a pool's job that sent after its command had returned was not judged; two commands that failed over one input counted as one step; and a step's tag
+  passed although several commands received it.
 - **Tests.** tests/collectives/test_shifts.py plays pipelines that must be refused, and others that must go on. See also test_reach.py there, and
   conformance/test_backend_shifts.py. One new test first passed for the wrong reason: its last `recv` had no value, so the session stalled before any answer
   was read. It now checks the error's text.
@@ -41,3 +42,4 @@ Each of these has a correct twin that issues the same commands, makes the same c
 | The program gets the error, leaves a `recv` or a value behind, and goes on to the next step. | It tries the step again. | Both pass. After a `recv` was left waiting, the next is refused. |
 | The first command of a new pattern fails, such as a larger batch at the old size. | A usual batch fails after its last `send`. | Both pass. |
 | The first batch on a link fails between two values. | The first step fails after its only `recv`. | Both are refused. |
+| A loop that issues `recv` first skips a step whose `recv` failed. | It tries that `recv` again. | Both are refused. |

@@ -5,4 +5,5 @@
 - **Cause.** A generator counted as unseeded by how it was constructed. All of these construct with no seed, and then set the state.
 - **Fix.** `random.Random`'s `setstate` is watched. NumPy's classes cannot be patched, so the state itself is traced to a seed from the system: by PCG's increment or
   Philox's key, and otherwise by searching that seed's first 67 million words.
+- **Open.** A `torch.Generator` keeps only its seed, and its class cannot be patched. So `seed()` looks exactly like `manual_seed` with a large number.
 - **Test.** `test_a_generator_keeps_a_state_that_it_was_given_and_no_other` in tests/host/test_preload.py.

@@ -34,6 +34,8 @@ def test_a_batch_that_is_the_largest_so_far_and_fails_at_the_usual_size_shifts_n
     assert is_refused([[1], [2, 0], [4]], gate)
 
 
-@pytest.mark.xfail(strict=True, reason="it looks like a first batch that failed between two values")
-def test_a_first_step_that_fails_after_its_recv_ends_no_pipeline(gate):
-    assert play("s0 r0? s1 r1", gate) == ({1: 1}, None)
+@pytest.mark.xfail(strict=True, reason="each has a twin, with the same commands, that does shift")
+@pytest.mark.parametrize("program", ["s0 r0? s1 r1", "r0 s0 r1! s1 raise r1"])
+def test_a_failure_that_shifts_nothing_ends_no_pipeline(program, gate):
+    got, ending = play(program, gate)
+    assert (got.get(1), ending) == (1, None)

@@ -8,6 +8,7 @@ step. ! makes it raise first, and ? afterwards; for b only at the sender (<) or 
 import asyncio
 import contextlib
 import functools
+import operator
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -193,6 +194,34 @@ def test_no_failed_send_shifts_the_next_batch(gate, batches, tags):
 @pytest.mark.parametrize("run", [on_a_thread, in_a_pool, after_the_command, through_asyncio])
 def test_a_value_that_a_command_sends_through_a_thread_is_not_shifted(gate, run):
     assert is_refused([[1], [0], [3]], gate, run=run)
+
+
+def test_a_steps_tag_does_not_hide_a_shift_among_its_recvs(gate):
+    def receive_unless_bad(step):
+        if step == 2:
+            raise ValueError("a bad step")
+        oarlock.recv(0, tag=step)
+
+    with pytest.raises(oarlock.CollectiveMismatch), oarlock.Session(2, on_error=lambda _: None) as session:
+        session.send(gate.wait)
+        for step in (1, 2):
+            session.on(0).send(send_parts, [1, 2], step, operator.call)
+            session.on(1).send(receive_unless_bad, step)
+            second = session.on(1).call(oarlock.recv, 0, tag=step)
+        gate.open()
+        assert second.get() == 2
+
+
+def test_an_input_that_fails_the_send_and_another_command_of_the_receiver_shifts_nothing(gate):
+    with pytest.raises(oarlock.CollectiveMismatch), oarlock.Session(2, on_error=lambda _: None) as session:
+        session.send(gate.wait)
+        batch = session.call(int, "no number")
+        session.on(0).send(oarlock.send, batch, 1)
+        session.on(1).send(print, batch)
+        answer = session.on(1).call(oarlock.recv, 0)
+        session.on(0).send(oarlock.send, "the next step's", 1)
+        gate.open()
+        assert not answer.get()
 
 
 def check(x):

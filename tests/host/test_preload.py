@@ -114,6 +114,7 @@ def test_a_restart_imports_only_once_the_old_preload_has_let_go(preloading):
         ("import multiprocessing; a, b = multiprocessing.Pipe(); a.send(1)", "a socket"),
         ("import ctypes; kept = ctypes.CDLL(None).eventfd(0, 0)", "a descriptor"),
         ("import tempfile; kept = tempfile.TemporaryFile()", "a temporary file"),
+        ("import tempfile; kept = tempfile.NamedTemporaryFile()", "a temporary file"),
     ],
     ids=[
         "event",
@@ -126,6 +127,7 @@ def test_a_restart_imports_only_once_the_old_preload_has_let_go(preloading):
         "unread pair",
         "eventfd",
         "file",
+        "named file",
     ],
 )
 def test_what_workers_would_mix_up_is_refused_with_the_remedy(source, text, preloading):
@@ -264,3 +266,8 @@ def test_a_detached_process_that_a_module_starts_ends_with_its_template(afterwar
         with contextlib.suppress(oarlock.Refused):
             oarlock.Session(1, hosts=hosts, **options).close()
         until(lambda: not os.path.exists(f"/proc/{(tmp_path / 'pid').read_text()}"))
+
+
+def test_each_worker_has_its_own_position_in_a_listing(preloading):
+    with oarlock.Session(2, **preloading("import os; entries = os.scandir(HERE)")) as session:
+        assert evaluate(session, "[each.name for each in entries]") == [["loaded.py"]] * 2

@@ -74,8 +74,8 @@ class Pairing:
         self._sent_in = self._posted_in = 0
         self._sender, self._taker = _End(), _End()
         """Of the values that have been received."""
-        self._recent: deque[tuple[Label, int]] = deque(maxlen=_RECENT_VALUES)
-        """With the command that sent each."""
+        self._recent: deque[tuple[Label, int, int]] = deque(maxlen=_RECENT_VALUES)
+        """With the commands that sent and took each."""
         self._has_lagged = False
         """Whether one end has ever gone on to its next command before the other had begun on the last."""
         self._doubt: FailedCommand | None = None
@@ -132,15 +132,15 @@ class Pairing:
             shift = self._judge(sent_in, taken_in, theirs, ours, doubt)
         sender.add(sent_in)
         taker.add(taken_in)
-        self._recent.append((label, sent_in))
+        self._recent.append((label, sent_in, taken_in))
         return shift
 
     def _is_settled_by(self, label: Label) -> bool:
-        """A new tag names its value only in a program whose last tag was one command's own."""
+        """A new tag names its value only in a program whose last tag was one command's at each end."""
         if not (recent := list(self._recent)):
             return False
-        last_label, last_command = recent[-1]
-        return not any(each == label or (each == last_label and at != last_command) for each, at in recent)
+        last = recent[-1]
+        return not any(each[0] == label or (each[0] == last[0] and each != last) for each in recent)
 
     def _judge(
         self,
@@ -184,16 +184,12 @@ class Pairing:
 def _without_shared(
     theirs: list[FailedCommand], ours: list[FailedCommand], before: int
 ) -> tuple[list[FailedCommand], list[FailedCommand]]:
-    """A step that failed at both ends, with no value under way, leaves them level."""
+    """A command that failed at both ends, with no value under way, leaves them level."""
     if KEPT_FAILURES in (len(theirs), len(ours)):
         return theirs, ours  # An older one may have been forgotten, and these must stand in for it.
 
-    def unmatched(failures: list[FailedCommand], others: list[FailedCommand]) -> list[FailedCommand]:
-        earlier = [each for each in others if each.command < before]
-        commands, roots = {each.command for each in earlier}, {each.root for each in earlier}
-        return [f for f in failures if f.command >= before or not (f.command in commands or f.root in roots)]
-
-    return unmatched(theirs, ours), unmatched(ours, theirs)
+    shared = {f.command for f in theirs if f.command < before} & {f.command for f in ours}
+    return [f for f in theirs if f.command not in shared], [f for f in ours if f.command not in shared]
 
 
 def _may_have_skipped_send(failure: FailedCommand, sent_in: int, taken_in: int, is_level: bool) -> bool:

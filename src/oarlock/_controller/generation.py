@@ -30,6 +30,7 @@ from oarlock._controller.placement.connectors import Connector, LocalConnector
 from oarlock._controller.placement.placement import Placement
 from oarlock._controller.placement.reservation import Reservation
 from oarlock._health.rendezvous import wait_for_members
+from oarlock._io import tls
 from oarlock._io.byte_stream import SLICE_S, ByteStream, Watch, deadline
 from oarlock._io.channel import Channel
 from oarlock._io.frames import unpack
@@ -135,6 +136,8 @@ class Generation:
         self.output, self._outputs = Output(self._outputs, self._lose_output), {}
         self._cleanup.callback(self.output.close, PING_S)
         self.soon(lambda: self.loop.every(PING_S, self.links.tick))
+        if tls.folder():
+            self.soon(lambda: self.loop.every(PING_S, tls.good_pair))
         store = _SessionStore(self, self.secret)
         self._cleanup.callback(store.close)
         self.members = wait_for_members(store)

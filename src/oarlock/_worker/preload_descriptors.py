@@ -46,8 +46,8 @@ def plan_renewals(fds: Iterable[int]) -> list[Renewal]:
         elif name.startswith("anon_inode:"):
             if name not in _HOLD_NOTHING:
                 _refuse(f"a descriptor ({name})")
-        elif stat.S_ISREG(status.st_mode) and _access(fd) != os.O_WRONLY:
-            if _access(fd) == os.O_RDWR and not status.st_nlink:
+        elif stat.S_IFMT(status.st_mode) in (stat.S_IFREG, stat.S_IFDIR) and _access(fd) != os.O_WRONLY:
+            if _access(fd) == os.O_RDWR and _is_scratch(name, status):
                 _refuse("a temporary file")
             renewals.append(partial(_reopen, fd))
     renewals += [partial(_renew_pipe, ends) for ends in pipes.values() if _leads_back(ends)]
@@ -59,6 +59,12 @@ def _refuse(what: str) -> NoReturn:
         f"preloading left {what} open, from which a host's workers would take each other's answers. "
         "Open it in a command, or take its module out of preload"
     )
+
+
+def _is_scratch(path: str, status: os.stat_result) -> bool:
+    """A named one with content is more likely there to be read."""
+    has_temporary_name = re.fullmatch(r"tmp\w{8}(\..*)?", os.path.basename(path))
+    return not status.st_nlink or bool(has_temporary_name and not status.st_size)
 
 
 def _access(fd: int) -> int:
