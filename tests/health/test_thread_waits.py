@@ -90,7 +90,14 @@ def between_results(pool, job, done):
         until(done)
 
 
+def beside_another_threads_loop(pool, job, done):
+    threading.Thread(target=(loop := asyncio.new_event_loop()).run_forever, daemon=True).start()
+    unawaited = asyncio.run_coroutine_threadsafe(asyncio.to_thread(job), loop)
+    unawaited.add_done_callback(lambda _: loop.call_soon_threadsafe(loop.stop))
+
+
 NO_WAITS = {
+    "another thread's loop": beside_another_threads_loop,
     "nobody": lambda pool, job, done: pool.submit(job),
     "another thread": lambda pool, job, done: threading.Thread(target=pool.submit(job).result).start(),
     "another job": beside_an_awaited_job,

@@ -9,10 +9,12 @@ import threading
 import types
 from typing import Any
 
+_SETTLES_A_COPY = "_chain_future.<locals>._call_set_state"
+
 
 def asyncio_copy_made_by(callback: object) -> Any:
     """The future that `asyncio.wrap_future` returns, if this is the callback that settles it. Else None."""
-    if type(callback) is types.FunctionType and callback.__qualname__.startswith("_chain_future.<locals>."):
+    if type(callback) is types.FunctionType and callback.__qualname__ == _SETTLES_A_COPY:
         cells = dict(zip(callback.__code__.co_freevars, callback.__closure__ or (), strict=True))
         return cells["destination"].cell_contents
     return None
@@ -57,6 +59,8 @@ def _woken_by(callback: Any, loops_thread: int) -> Any:
     module, name = (str(getattr(function, each, "")) for each in ("__module__", "__name__"))
     if not module.startswith("asyncio.") or name == "_call_check_cancel":
         return None
+    if not hasattr(function, "__code__"):
+        return loops_thread
     if module == "asyncio.taskgroups":
         return getattr(owner, "_on_completed_fut", None)
     held = list(filter(is_future, arguments))

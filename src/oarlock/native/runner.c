@@ -8,7 +8,7 @@
 enum { WHAT, MAKE_STEPS, SCHEDULES, RECOUNTS, PLAN_FIELDS }; /* As in plan.py. */
 enum { STEPS, SCRATCH_MEMORY, FINGERPRINT, UNLINKED, SCHEDULE_FIELDS };
 /* As in status_table.py. */
-enum { MOVED_NS = 8, WAITING = 10, THREAD = 26, RUNS_ALONE = 27, IN_COLLECTIVE = 47 };
+enum { MOVED_NS = 8, IDLE = 9, WAITING = 10, THREAD = 26, RUNS_ALONE = 27, IN_COLLECTIVE = 47 };
 enum { DTYPE, SHAPE, COMMAND, PENDING, SPANS, CAUSE, NAMES };
 static PyObject *names[NAMES];
 #define Owned __attribute__((cleanup(disown))) PyObject
@@ -95,7 +95,8 @@ static bool run_alone(Runner *self, PyObject *const *plan, Py_buffer *source, Py
     if (plan[RECOUNTS] == Py_True) *cores = MAX_MEMBERS - call.shortage;
 
     int64_t now = left_ns = set_stopwatch(words, BLOCKED_NS, false);
-    bool is_commands = words[RUNS_ALONE] || words[THREAD] == (int64_t)PyThreadState_Get()->native_thread_id;
+    bool is_commands =
+        words[RUNS_ALONE] || words[IDLE] || words[THREAD] == (int64_t)PyThreadState_Get()->native_thread_id;
     if (is_commands) words[MOVED_NS] = now;
     words[IN_COLLECTIVE] = false;
     bool is_usual = is_commands && !self->borrows_slots && !words[WAITING] &&
