@@ -3,6 +3,7 @@
 import gc
 import pickle
 import threading
+from datetime import timedelta
 
 import pytest
 import torch
@@ -68,6 +69,20 @@ def test_so_does_one_inside_a_dtensor(session):
 def test_a_lazy_result_still_requires_its_gradient(session):
     ref = session.call(lambda: functional.all_reduce(torch.ones(1).requires_grad_(), "sum", dist.group.WORLD))
     assert ref.get().requires_grad
+
+
+def test_a_lazy_result_that_has_failed_is_never_handed_over():
+    def run():
+        group = dist.new_group()
+        group._get_backend(torch.device("cpu"))._set_default_timeout(timedelta(seconds=0.2))
+        return None if dist.get_rank() else functional.all_reduce(torch.ones(1), "sum", group)
+
+    with oarlock.Session(2, preload=["torch"], stall_timeout_s=120, on_error=lambda _: None) as session:
+        session.call(dist.init_process_group, "gloo").gather()
+        total = session.call(run)
+        for ref in (total, total, session.on(0).call(lambda x: x.view(1, 1), total)):
+            with pytest.raises(oarlock.CommandError, match="Timed out"):
+                ref.get()
 
 
 def test_lazy_results_that_nobody_uses_are_freed(torch_session):

@@ -11,6 +11,9 @@ keeps the operation, and so its tensors, in a registry until that wait.
 **Fix.** Serializing such a tensor, or using it as an array, waits, and it arrives as a plain tensor. On workers plain `pickle` waits too, for torch's own
 object collectives. Each asynchronous collective takes the earlier ones that have succeeded out of the registry.
 
+A later check found that a second fetch of a failed sum on gloo returned the rank's input, since torch forgets an operation as it raises its error.
+The tensor's memory now remembers the failure.
+
 **Not kept.** None of these was built. Having a finished operation drop its tensors would still leak the operation. Waiting for a command's result
 would miss tensors inside other values. Waiting in the wrapper's finalizer would block whichever thread collects it.
 

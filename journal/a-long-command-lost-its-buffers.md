@@ -7,11 +7,16 @@ written still in its buffers.
 
 **Cause.** Only the main thread flushed, once it had left its command.
 
-**Fix.** Half a second before the kill, a signal raises the ending in the command, so its `with` blocks close and the worker exits as usual. If the
-main thread does not answer, because it is in a native call, another thread flushes every file and runs the `atexit` functions.
+**Fix.** Half a second before the kill, another thread flushes every file. A signal then raises the ending in the command, so its `with` blocks close and
+the worker exits as usual. If the command has not left a quarter of a second later, that thread runs the `atexit` functions.
 
-A command that has already had the error is not interrupted, since it may be saving. Its files are only flushed. One that has not was going to be cut
-at an arbitrary point anyway.
+A command that has had the ending, or is handling any error, is not interrupted, since it may be saving. Its files are only flushed.
+
+**The price.** Any other command that would have finished in the second half of that second is now cut off. And if a native call returns in the last quarter,
+handlers that need the main thread have already run without it.
+
+**Mistakes in the second fix,** found by an independent check, run by a model. It left the flush to the exit, behind handlers that never returned. It
+interrupted a save that gloo's error had set off. And it ran no handlers if the command swallowed the error, or waited for a pool as it unwound.
 
 **Not kept.** The first fix only flushed, and lost exit handlers and gzip trailers. Always running the handlers on another thread was not built: they
 would see state that is changing, and could not close a SQLite connection.
@@ -21,4 +26,4 @@ traced function's first instruction while another thread's signal is pending, un
 
 **No fix is possible** for a native call that keeps the GIL for the whole second, since no Python can run. `restart()` kills at once, by design.
 
-**Tests.** `test_a_worker_that_computes_through_a_fault_keeps_what_it_wrote` and the four after it, in tests/host/test_exit_time.py.
+**Tests.** `test_a_worker_that_computes_through_a_fault_keeps_what_it_wrote` and those that use `run_through_a_fault`, in tests/host/test_exit_time.py.

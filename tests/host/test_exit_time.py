@@ -14,6 +14,7 @@ import time
 import pytest
 
 import oarlock
+from tests.support.faults_in_commands import run_through_a_fault
 from tests.support.processes import Process, until
 
 
@@ -42,20 +43,6 @@ def test_a_worker_that_computes_through_a_fault_keeps_what_it_wrote(tmp_path):
     assert (tmp_path / "log0").read_text() == "kept"
 
 
-def run_through_a_fault(folder, work):
-    """Rank 1 is killed once rank 0 has called the function that `work` gets."""
-
-    def command():
-        time.sleep(600) if oarlock.rank() else work((folder / "ready").touch)
-
-    with pytest.raises(oarlock.WorkerLost), oarlock.Session(2) as session:
-        ref, survivor = session.call(command), Process(session.members[0].pid)
-        until((folder / "ready").exists)
-        Process(session.members[1].pid).kill()
-        until(lambda: not survivor.alive)
-        ref.gather()
-
-
 def test_exit_handlers_run_in_a_worker_that_computes_through_a_fault(tmp_path):
     def work(ready):
         atexit.register((tmp_path / "saved").touch)
@@ -77,6 +64,44 @@ def test_exit_handlers_run_beside_a_long_native_call(tmp_path):
 
     run_through_a_fault(tmp_path, work)
     assert (tmp_path / "saved").exists()
+
+
+def test_exit_handlers_run_beside_a_command_that_swallows_the_error(tmp_path):
+    def work(ready):
+        atexit.register((tmp_path / "saved").touch)
+        ready()
+        while True:
+            with contextlib.suppress(Exception):
+                time.sleep(600)
+
+    run_through_a_fault(tmp_path, work)
+    assert (tmp_path / "saved").exists()
+
+
+def test_a_slow_exit_handler_does_not_keep_files_from_being_flushed(tmp_path):
+    def work(ready):
+        (log := open(tmp_path / "log", "w")).write("kept")  # noqa: SIM115
+        atexit.register(lambda: time.sleep(600) or log.close())
+        ready()
+        time.sleep(600)
+
+    run_through_a_fault(tmp_path, work)
+    assert (tmp_path / "log").read_text() == "kept"
+
+
+def test_a_command_that_is_handling_a_librarys_error_is_left_to_save(tmp_path):
+    def work(ready):
+        try:
+            raise ConnectionResetError
+        except OSError:
+            try:
+                ready()
+                time.sleep(600)
+            finally:
+                (tmp_path / "interrupted").touch()
+
+    run_through_a_fault(tmp_path, work)
+    assert not (tmp_path / "interrupted").exists()
 
 
 def test_a_frozen_file_is_flushed_beside_a_long_native_call(tmp_path):

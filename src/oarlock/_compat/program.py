@@ -21,11 +21,10 @@ def join_threads() -> None:
     join()
 
 
-def error_being_handled(thread: int) -> BaseException | None:
-    """What `sys.exception` would return on that thread. Before Python 3.12 the table holds tuples."""
+def is_handling_an_error(thread: int) -> bool:
+    """Whether `sys.exception` would return one on that thread. Before Python 3.12 the table holds tuples."""
     found: Any = sys._current_exceptions().get(thread)
-    error: BaseException | None = found[1] if isinstance(found, tuple) else found
-    return error
+    return (found[1] if isinstance(found, tuple) else found) is not None
 
 
 run_exit_functions = atexit._run_exitfuncs

@@ -13,7 +13,14 @@ def completed(tensor: Any) -> Any:
     """A functional collective returns a wrapper at once. This waits, and returns the tensor inside it."""
     if type(tensor) is not getattr(sys.modules.get(LAZY_RESULTS_MODULE), "AsyncCollectiveTensor", None):
         return tensor
-    tensor.trigger_wait()
+    # Torch forgets an operation as it raises its error, so the memory, which views share, remembers that.
+    if failure := (notes := vars(tensor.elem.untyped_storage())).get("_oarlock_failure"):
+        raise RuntimeError(f"the collective that was to fill this tensor has failed: {failure}")
+    try:
+        tensor.trigger_wait()
+    except BaseException as error:
+        notes["_oarlock_failure"] = repr(error)
+        raise
     return tensor.elem
 
 

@@ -94,7 +94,8 @@ def run_worker(start: WorkerStart) -> NoReturn:
             health.worker.end_if_exhausted(error, "go on" if health.words[JOINED] else "start")
             raise
         finally:
-            stopper.has_left = True
+            stopper.has_left = True  # So that it raises nothing outside this block.
+    stopper.take_over_exit()
     deadline = shutdown.threads_deadline(start.table.exit_left_s(health.cause))
     streams_stopped = not streams or streams.join(deadline - time.monotonic())
     is_clean = shutdown.join_threads(deadline) and streams_stopped and not late_work.broken_off.is_set()
@@ -104,6 +105,7 @@ def run_worker(start: WorkerStart) -> NoReturn:
 def _set_up_interpreter(start: WorkerStart) -> None:
     os.environ.update(start.spec.rank_variables(start.rank))
     preload.separate()
+    shutdown.remember_files_at_freezes()
     faulthandler.enable()
     faulthandler.register(STACK_SIGNAL, start.stacks, all_threads=False, chain=False)
     guard_stack_dumps(STACK_SIGNAL)

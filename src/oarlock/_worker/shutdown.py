@@ -11,6 +11,7 @@ from __future__ import annotations
 import atexit
 import contextlib
 import ctypes
+import functools
 import gc
 import inspect
 import io
@@ -89,7 +90,7 @@ def _acts_at_teardown(each: Any, harmless: Set[type]) -> bool:
         return True
 
 
-_preloads_files: weakref.WeakSet[Any] = weakref.WeakSet()
+_frozen_files: weakref.WeakSet[Any] = weakref.WeakSet()
 
 
 def _open_files() -> list[Any]:
@@ -98,12 +99,24 @@ def _open_files() -> list[Any]:
 
 def remember_files() -> None:
     """For a template, whose objects a worker cannot list."""
-    _preloads_files.update(_open_files())
+    _frozen_files.update(_open_files())
+
+
+def remember_files_at_freezes() -> None:
+    """A command's own `gc.freeze` would hide them too."""
+    freeze = gc.freeze
+
+    @functools.wraps(freeze)
+    def remember_and_freeze() -> None:
+        remember_files()
+        freeze()
+
+    gc.freeze = remember_and_freeze
 
 
 def flush_files() -> None:
     """Flushes C's streams, the standard ones, and every Python file that a preload or a command opened."""
-    files: list[Any] = [sys.stdout, sys.stderr, *_open_files(), *_preloads_files]
+    files: list[Any] = [sys.stdout, sys.stderr, *_open_files(), *_frozen_files]
     files += sys.__stdout__, sys.__stderr__
     for each in files:
         with contextlib.suppress(Exception):
