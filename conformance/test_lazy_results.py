@@ -71,6 +71,15 @@ def test_a_lazy_result_still_requires_its_gradient(session):
     assert ref.get().requires_grad
 
 
+def test_a_lazy_result_keeps_its_attributes(session):
+    def run():
+        (weight := torch.nn.Parameter(early_sum())).scale = 0.5
+        return weight
+
+    weight = session.call(run).get()
+    assert isinstance(weight, torch.nn.Parameter) and (weight.item(), weight.scale) == (3, 0.5)
+
+
 def test_a_lazy_result_that_has_failed_is_never_handed_over():
     def run():
         group = dist.new_group()

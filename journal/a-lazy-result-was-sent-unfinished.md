@@ -12,7 +12,7 @@ keeps the operation, and so its tensors, in a registry until that wait.
 object collectives. Each asynchronous collective takes the earlier ones that have succeeded out of the registry.
 
 A later check found that a second fetch of a failed sum on gloo returned the rank's input, since torch forgets an operation as it raises its error.
-The tensor's memory now remembers the failure.
+The tensor's memory now remembers the failure. The first fix also dropped the wrapper's attributes, and with them its being a parameter.
 
 **Not kept.** None of these was built. Having a finished operation drop its tensors would still leak the operation. Waiting for a command's result
 would miss tensors inside other values. Waiting in the wrapper's finalizer would block whichever thread collects it.

@@ -7,23 +7,25 @@ written still in its buffers.
 
 **Cause.** Only the main thread flushed, once it had left its command.
 
-**Fix.** Half a second before the kill, another thread flushes every file. A signal then raises the ending in the command, so its `with` blocks close and
-the worker exits as usual. If the command has not left a quarter of a second later, that thread runs the `atexit` functions.
+**Fix.** Half a second before the kill, another thread flushes every file, also those that a command's `gc.freeze` has hidden. Its `atexit` functions and
+finalizers are still lost.
 
-A command that has had the ending, or is handling any error, is not interrupted, since it may be saving. Its files are only flushed.
+**Tests.** `test_a_worker_that_computes_through_a_fault_keeps_what_it_wrote` and the one after it, in tests/host/test_exit_time.py.
+tests/host/test_open_scripts.py has what is left.
 
-**The price.** Any other command that would have finished in the second half of that second is now cut off. And if a native call returns in the last quarter,
-handlers that need the main thread have already run without it.
+## An attempt that was undone
 
-**Mistakes in the second fix,** found by an independent check, run by a model. It left the flush to the exit, behind handlers that never returned. It
-interrupted a save that gloo's error had set off. And it ran no handlers if the command swallowed the error, or waited for a pool as it unwound.
+A signal raised the ending in the command half a second after the fault, unless it had had the error. If it did not leave, another thread ran the exit
+handlers. That saved gzip trailers and ran handlers. But an independent check, run by a model, showed that it lost data which had been kept before:
 
-**Not kept.** The first fix only flushed, and lost exit handlers and gzip trailers. Always running the handlers on another thread was not built: they
-would see state that is changing, and could not close a SQLite connection.
+| What happened | After a second try |
+|---|---|
+| The flush came after an exit handler that never returned. | Mended, by flushing first. |
+| A save that gloo's error had set off was cut short. | Mended inside an `except` block, but not after one. |
+| A handler ran on the other thread, could not commit to SQLite there, and was not run again. | Only rarer. |
+| A step that would have finished in its second was interrupted, and the handler saved half of it. | Not mended. |
 
-**A wrong guess.** Under a tracer the handlers beside a native call were often lost, and a slow flush was suspected. In fact Python 3.11 spins at a
-traced function's first instruction while another thread's signal is pending, until that thread gives up the GIL once. So it sleeps, and waits for no event.
+The last is worse than the bug, since a torn save can replace a good one. Interrupting only after the whole second was not built. It would lengthen the promised
+time to the kill, and a longer step would still be saved torn. A native call that keeps the GIL lets no handler run in any design.
 
-**No fix is possible** for a native call that keeps the GIL for the whole second, since no Python can run. `restart()` kills at once, by design.
-
-**Tests.** `test_a_worker_that_computes_through_a_fault_keeps_what_it_wrote` and those that use `run_through_a_fault`, in tests/host/test_exit_time.py.
+Under a tracer, Python 3.11 spins at a function's first instruction while the main thread's signal is pending. That was first taken for a slow flush.

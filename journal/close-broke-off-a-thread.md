@@ -17,6 +17,7 @@ A thread that is not a daemon, or a `ThreadPoolExecutor` job that no daemon subm
 thread if it dies of `SessionClosed`, or of an error that wraps it. So `close` raises.
 
 The first fix used `threading.excepthook`. It missed a pool's job, which keeps its error in its future, and any program with a hook of its own.
+The second missed `raise ... from None`, and a pool's initializer and callbacks, whose errors are now read from the pool's log.
 
 ## Test
 
@@ -26,3 +27,8 @@ The first fix used `threading.excepthook`. It missed a pool's job, which keeps i
 
 Joining threads before the end would let that one finish, but would hang every thread that runs until it gets `SessionEnded`.
 Counting every error that comes after the end would fail a close over a job's ordinary one, such as a prefetcher's `StopIteration`.
+
+## What remains
+
+An exit handler that dies of `SessionClosed` is only printed. Failing the close for it was not tried: handlers that merely tidy the store, or end with a barrier,
+would then fail programs that lose nothing. tests/host/test_open_scripts.py shows it.

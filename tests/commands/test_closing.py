@@ -61,6 +61,16 @@ def _in_a_pool(work):
     return pool
 
 
+def _as_an_initializer(work):
+    ThreadPoolExecutor(1, initializer=work).submit(int)
+
+
+def _as_a_callback(work):
+    added = threading.Event()
+    ThreadPoolExecutor(1).submit(added.wait).add_done_callback(lambda _: work())
+    added.set()
+
+
 def _in_a_daemons_pool(work):
     (thread := threading.Thread(target=_in_a_pool, args=[work], daemon=True)).start()
     thread.join()
@@ -71,17 +81,19 @@ def _under_another_hook(work):
     threading.Thread(target=work).start()
 
 
-@pytest.mark.parametrize("start", [_in_a_pool, _in_a_daemons_pool, _under_another_hook])
+@pytest.mark.parametrize(
+    "start", [_in_a_pool, _as_an_initializer, _as_a_callback, _in_a_daemons_pool, _under_another_hook]
+)
 @pytest.mark.parametrize("outcome", ["raised", "wrapped", "caught"])
 def test_a_close_raises_if_it_breaks_off_a_pools_job(local, start, outcome):
     def wait():
         try:
             oarlock.store().wait(["never"], timeout_s=600)
-        except oarlock.SessionClosed as error:
+        except oarlock.SessionClosed:
             if outcome == "raised":
                 raise
             if outcome == "wrapped":
-                raise OSError("not saved") from error
+                raise OSError("not saved") from None
 
     local.on(2).call(lambda: bool(start(wait))).get()
     raises = pytest.raises(oarlock.SessionClosed, match=r"rank 2 .* broke one off")

@@ -1,11 +1,8 @@
 """A worker's exit gives its threads nearly all the time that it has, and keeps what they wrote."""
 
 import atexit
-import contextlib
 import ctypes
 import gc
-import gzip
-import hashlib
 import os
 import subprocess
 import threading
@@ -43,91 +40,16 @@ def test_a_worker_that_computes_through_a_fault_keeps_what_it_wrote(tmp_path):
     assert (tmp_path / "log0").read_text() == "kept"
 
 
-def test_exit_handlers_run_in_a_worker_that_computes_through_a_fault(tmp_path):
-    def work(ready):
-        atexit.register((tmp_path / "saved").touch)
-        with gzip.open(tmp_path / "log", "wb") as log:
-            log.write(b"kept")
-            ready()
-            time.sleep(600)
-
-    run_through_a_fault(tmp_path, work)
-    assert (tmp_path / "saved").exists()
-    assert gzip.decompress((tmp_path / "log").read_bytes()) == b"kept"
-
-
-def test_exit_handlers_run_beside_a_long_native_call(tmp_path):
-    def work(ready):
-        atexit.register((tmp_path / "saved").touch)
-        ready()
-        hashlib.pbkdf2_hmac("sha512", b"", b"", 2_000_000_000)
-
-    run_through_a_fault(tmp_path, work)
-    assert (tmp_path / "saved").exists()
-
-
-def test_exit_handlers_run_beside_a_command_that_swallows_the_error(tmp_path):
-    def work(ready):
-        atexit.register((tmp_path / "saved").touch)
-        ready()
-        while True:
-            with contextlib.suppress(Exception):
-                time.sleep(600)
-
-    run_through_a_fault(tmp_path, work)
-    assert (tmp_path / "saved").exists()
-
-
-def test_a_slow_exit_handler_does_not_keep_files_from_being_flushed(tmp_path):
-    def work(ready):
-        (log := open(tmp_path / "log", "w")).write("kept")  # noqa: SIM115
-        atexit.register(lambda: time.sleep(600) or log.close())
-        ready()
-        time.sleep(600)
-
-    run_through_a_fault(tmp_path, work)
-    assert (tmp_path / "log").read_text() == "kept"
-
-
-def test_a_command_that_is_handling_a_librarys_error_is_left_to_save(tmp_path):
-    def work(ready):
-        try:
-            raise ConnectionResetError
-        except OSError:
-            try:
-                ready()
-                time.sleep(600)
-            finally:
-                (tmp_path / "interrupted").touch()
-
-    run_through_a_fault(tmp_path, work)
-    assert not (tmp_path / "interrupted").exists()
-
-
-def test_a_frozen_file_is_flushed_beside_a_long_native_call(tmp_path):
+def test_so_it_does_if_it_has_frozen_its_objects(tmp_path):
     def work(ready):
         with open(tmp_path / "log", "w") as log:
             log.write("kept")
             gc.freeze()
             ready()
-            hashlib.pbkdf2_hmac("sha512", b"", b"", 2_000_000_000)
+            time.sleep(600)
 
     run_through_a_fault(tmp_path, work)
     assert (tmp_path / "log").read_text() == "kept"
-
-
-def test_a_command_that_has_had_the_error_is_left_to_save(tmp_path):
-    def work(ready):
-        ready()
-        with contextlib.suppress(oarlock.SessionEnded):
-            oarlock.store().wait(["never"], 600)
-        try:
-            time.sleep(600)
-        finally:
-            (tmp_path / "interrupted").touch()
-
-    run_through_a_fault(tmp_path, work)
-    assert not (tmp_path / "interrupted").exists()
 
 
 LIBRARY = """

@@ -1,13 +1,13 @@
 """Known faults of a script's or a worker's end. The README's known issues describe them."""
 
 import atexit
-import ctypes
-import os
 import subprocess
 import sys
+import time
 
 import pytest
 
+import oarlock
 from tests.support import sessions as rig
 from tests.support.faults_in_commands import run_through_a_fault
 
@@ -31,11 +31,20 @@ def test_a_script_that_hangs_is_reported_within_the_promise(tmp_path):
     assert run(tmp_path, "time.sleep(600 * oarlock.rank())\noarlock.barrier()", 2 * rig.PROMISE_S) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="no Python can run while a native call keeps the GIL")
-def test_exit_handlers_run_in_a_worker_that_keeps_the_gil_through_a_fault(tmp_path):
+@pytest.mark.xfail(strict=True, reason="a worker that is still in a command 1 s after a fault is killed")
+def test_exit_handlers_run_in_a_worker_that_computes_through_a_fault(tmp_path):
     def work(ready):
         atexit.register((tmp_path / "saved").touch)
-        ctypes.PyDLL(None).system(os.fsencode(f"touch '{tmp_path}/ready'; sleep 60"))
+        ready()
+        time.sleep(600)
 
     run_through_a_fault(tmp_path, work)
     assert (tmp_path / "saved").exists()
+
+
+@pytest.mark.xfail(strict=True, reason="as under Python, an exit handler's error is only printed")
+def test_a_close_raises_if_it_breaks_off_an_exit_handler():
+    with oarlock.Session(1) as session:
+        session.call(lambda: bool(atexit.register(oarlock.store().set, "saved", b""))).get()
+        with pytest.raises(oarlock.SessionClosed):
+            session.close(60)

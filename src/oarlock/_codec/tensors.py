@@ -132,7 +132,8 @@ def reduce_tensor(tensor: Any, may_move: bool = False, with_flags: bool = True) 
     import torch
 
     if (inner := completed(tensor)) is not tensor:
-        return _rebuild, (_same, (as_plain_tensor(inner),), type(inner), tensor.requires_grad)
+        arguments = _same, (as_plain_tensor(inner),), type(inner), tensor.requires_grad
+        return _rebuild, arguments, (vars(tensor), {}), None, None, restore
     kind, bases = type(tensor), (torch.Tensor, torch.nn.Parameter)
     if pickles_itself(kind, bases, ["__reduce_ex__"]):
         return NotImplemented

@@ -11,7 +11,6 @@ import math
 import os
 import select
 import socket
-import threading
 import time
 from collections.abc import Callable
 
@@ -48,8 +47,6 @@ class WorkerHealth:
         self.cause: Cause | None = None
         self.pushes_in_hand: dict[object, float] = {}
         """For each push that does not wait for its link: since when this worker has not answered it."""
-        self.told: set[int] = set()
-        """The threads in which the ending has been raised."""
         self.on_end: Callable[[], object] = lambda: None
         """Called on a thread of its own, which has nothing else to do by then."""
 
@@ -119,7 +116,6 @@ class WorkerHealth:
                 self.tell(Fault(expiry))
             elif not self.cause:
                 time.sleep(_native.slice_ns() / 1e9)
-        self.told.add(threading.get_ident())
         raise cause.error(self.spec.generation)
 
     def tell(self, message: Failure | Fault) -> bool:

@@ -68,8 +68,11 @@ def run_worker(start: WorkerStart) -> NoReturn:
         health = start_health(spec, start.rank, start.table, start.relay, start.verdict_fd)
     except SessionEnded:
         shutdown.exit_normally(0)
-    streams, stopper = None, late_work.CommandStopper(health)
-    health.worker.on_end = stopper.stop_in_time
+    late_work.watch_pools_log(health)
+    streams = deadline = None
+    health.worker.on_end = lambda: shutdown.flush_before_the_kill(
+        start.table.exit_left_s(health.cause), lambda: deadline is not None
+    )
     with contextlib.suppress(SessionEnded):
         try:
             _set_up_interpreter(start)
@@ -93,9 +96,6 @@ def run_worker(start: WorkerStart) -> NoReturn:
         except Exception as error:
             health.worker.end_if_exhausted(error, "go on" if health.words[JOINED] else "start")
             raise
-        finally:
-            stopper.has_left = True  # So that it raises nothing outside this block.
-    stopper.take_over_exit()
     deadline = shutdown.threads_deadline(start.table.exit_left_s(health.cause))
     streams_stopped = not streams or streams.join(deadline - time.monotonic())
     is_clean = shutdown.join_threads(deadline) and streams_stopped and not late_work.broken_off.is_set()

@@ -35,6 +35,7 @@ from oarlock._protocol import commands
 
 _AFTER_THREADS_S = 1.0
 """Kept for `atexit` functions and finalizers."""
+_FLUSH_S = 0.5
 _ALARM_AGAIN_S = 0.1
 """In case another thread gets the signal."""
 _BUFFERED_FILES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
@@ -166,6 +167,13 @@ class _AfterExitHandlers:
         else:
             flush_files()
             exit_as_c_does(self._status)
+
+
+def flush_before_the_kill(left_s: float, has_left_commands: Callable[[], bool]) -> None:
+    """On another thread, once the generation has ended. A long command keeps the worker from exiting."""
+    time.sleep(max(left_s - _FLUSH_S, 0))
+    if not has_left_commands():
+        flush_files()
 
 
 def threads_deadline(left_s: float) -> float:

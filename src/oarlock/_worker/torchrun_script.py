@@ -31,7 +31,6 @@ from oarlock._io.handshake import split_address
 from oarlock._os.threads import start_thread
 from oarlock._torch import registration
 from oarlock._torch.group_streams import GroupStreams
-from oarlock._worker.late_work import STOP_SIGNAL
 from oarlock._worker.preload import signal_handlers
 from oarlock._worker.script_watch import watch_script
 from oarlock._worker.shutdown import exit_normally, flush_files
@@ -63,7 +62,6 @@ def run_script(script: Script, restart_count: int) -> NoReturn:
     _catch_sudden_exits(health, streams)
     signal.signal(signal.SIGINT, signal_handlers.get(signal.SIGINT, signal.default_int_handler))
     signal.signal(signal.SIGHUP, signal_handlers.get(signal.SIGHUP, signal.SIG_DFL))
-    signal.signal(STOP_SIGNAL, signal.SIG_DFL)
     status = _run(script, health)
     # Within the command, so that threads and exit handlers can use collectives.
     try:
