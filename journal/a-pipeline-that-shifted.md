@@ -14,7 +14,7 @@
 - **The third** turns the burden round: after a failure, a value is refused unless something speaks for it. That alone would refuse many correct programs, so
   it has two new kinds of evidence. _collectives/reach.py shows that a failed command could not have reached a `send` or `recv`. And each link counts the
   values that its commands move, and notes whether one end has ever run ahead. Torch's messages are judged too, and those of a command's threads.
-- **Four holes in that,** from an independent check of the change, run by a model: the search could not see a `send` inside an autograd graph, so gradients
+- **Four holes in that,** from an independent check of the change, run by a model: the search could not see a `send` inside an autograd graph or behind a weak reference, so gradients
   shifted; a pool's job that sent after its command had returned was not judged; two commands that failed over one input counted as one step; and a step's tag
   passed although several commands received it.
 - **Tests.** tests/collectives/test_shifts.py plays pipelines that must be refused, and others that must go on. See also test_reach.py there, and

@@ -5,6 +5,7 @@ import json
 import logging
 import queue
 import types
+import weakref
 
 import numpy as np
 import pytest
@@ -74,6 +75,8 @@ def hold(_):
         (import_late,),
         (hold, {"stages": [LastStage()]}),
         (hold, LastStage),
+        (hold, weakref.proxy(hand_on)),
+        (hold, weakref.ref(hand_on)),
         (hold, np.array([Stage()])),
         (hold, (hand_on(x) for x in range(2))),
         (hold, [[index] for index in range(100_000)]),

@@ -213,3 +213,24 @@ def test_the_variables_of_a_call_that_must_wait_overtake_no_earlier_call(local):
 
     _, earlier, changing = asyncio.run(main())
     assert (set(earlier.gather()), changing.get(), set(local.call(step, model).gather())) == ({1}, 2, {2})
+
+
+def test_a_call_that_is_cancelled_between_its_push_and_its_number_is_never_issued(local, monkeypatch):
+    log, pushed, cancelled = local.call(Log), threading.Event(), threading.Event()
+    pusher = local._queue.streams.pusher
+
+    def push_and_wait(*arguments, push=pusher.push):
+        push(*arguments)
+        pushed.set()
+        cancelled.wait(60)
+
+    async def main():
+        monkeypatch.setattr(pusher, "push", push_and_wait)
+        call = asyncio.create_task(local.aio.send(Log.add, log, np.zeros(8 * MB, np.uint8)))
+        await asyncio.to_thread(pushed.wait, 60)
+        call.cancel()
+        await asyncio.wait([call])
+        cancelled.set()
+        return await (await local.aio.call(Log.read, log)).aio.get()
+
+    assert not asyncio.run(main())

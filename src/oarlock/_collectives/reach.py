@@ -13,6 +13,7 @@ import gc
 import logging
 import sys
 import traceback
+import weakref
 from collections.abc import Iterable, Iterator, Mapping
 from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any
@@ -65,8 +66,10 @@ def _within(value: Any) -> Iterable[Any]:
         return () if _is_silent(_module_of(vars(value))) else _without_builtins(vars(value))
     if issubclass(kind, type):
         return () if _is_silent(value.__module__) else [*value.__mro__, *vars(value).values()]
-    if issubclass(kind, np.ndarray) and value.dtype.hasobject:
+    if kind in weakref.ProxyTypes or (issubclass(kind, np.ndarray) and value.dtype.hasobject):
         raise _Reached  # The collector cannot see into it.
+    if issubclass(kind, weakref.ref):
+        return [weakref.ref.__call__(value), *gc.get_referents(value)]
     return () if kind.__module__.startswith(_RUNTIME_STATE) else [kind, *gc.get_referents(value)]
 
 
