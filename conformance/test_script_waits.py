@@ -20,6 +20,7 @@ def future():
     return dist.all_reduce(x, async_op=True).get_future()
 def backward():
     model(x).sum().backward()
+backward(), backward()  # The first takes a second, and the second rebuilds DDP's buckets.
 dist.barrier()
 rank or pathlib.Path("began").write_text(str(time.monotonic()))
 """

@@ -9,6 +9,7 @@ import threading
 import types
 from typing import Any
 
+_WAKE_NOBODY = "_call_check_cancel", "_discard_awaited_by"
 _SETTLES_A_COPY = "_chain_future.<locals>._call_set_state"
 
 
@@ -57,7 +58,7 @@ def _woken_by(callback: Any, loops_thread: int) -> Any:
     arguments = callback.args if isinstance(callback, functools.partial) else ()
     function = callback.func if arguments else callback
     module, name = (str(getattr(function, each, "")) for each in ("__module__", "__name__"))
-    if not module.startswith("asyncio.") or name == "_call_check_cancel":
+    if not module.startswith("asyncio.") or name in _WAKE_NOBODY:
         return None
     if not hasattr(function, "__code__"):
         return loops_thread
