@@ -160,7 +160,7 @@ def test_a_method_with_a_closure_compiles_to_one_graph_beside_another_stream(scr
     gate = Gate(tmp_path / "gate")
     cls, run = script["make"](gains := [1, 0, torch.ones(1)]), script["run_around"]
     with oarlock.Session(1, stall_timeout_s=120) as session:
-        (other := session.stream()).sync()
+        (other := session.stream()).call(int).get()
         net = session.call(script["build"], cls)
         for index, stream in enumerate([session, other, other, session]):
             gains[:] = index % 2 + 1, index // 2, torch.full((1,), index + 1.0)

@@ -352,7 +352,7 @@ def test_a_second_stream_hides_none_of_a_methods_parameters(opened):
     with oarlock.Session(1) as session:
         if opened == "after it":
             session.call(Model).get()
-        other = session.stream()
+        (other := session.stream()).call(int).get()
         for stream in (other, session, other):
             sizes.append(2)
             assert stream.call(describe, Model()).get() == describe(Model())

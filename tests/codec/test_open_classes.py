@@ -100,7 +100,7 @@ def test_a_registry_that_is_no_dict_or_list_has_a_subclass_under_its_own_key(ses
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the method's code forwards any arguments")
 def test_a_second_stream_leaves_the_parameters_in_a_methods_code(session):
-    session.stream().sync()
+    session.stream().call(int).get()
     run(
         """
         class Model:
