@@ -254,11 +254,11 @@ def test_a_classs_change_that_none_of_its_users_can_load_leaves_the_old_class(ro
         forget_errors(session)
 
 
-@pytest.mark.parametrize("layout", ["auto", "hosts"])
-def test_a_value_that_nobody_can_load_ends_no_session_with_a_rank_in_long_work(gate, layout):
+@pytest.mark.parametrize(("layout", "push"), [("auto", "small put"), ("hosts", "small argument")])
+def test_a_value_that_nobody_can_load_ends_no_session_with_a_rank_in_long_work(gate, layout, push):
     with open_session(3, layout, stall_timeout_s=2, on_error=lambda _: None) as session:
         session.on(0).send(gate.wait)
-        used = session.call(len, Weights(100, 1, [0, 1, 2]))
+        used = session.call(len, PUSHES[push](session, [0, 1, 2]))
         with pytest.raises(oarlock.CommandError, match="lacks the module"):
             used.get(timeout_s=60)
         with pytest.raises(AssertionError):
