@@ -29,7 +29,7 @@ different attributes, and that objects also arrive by `recv`. The agreement is n
 `__setstate__` out of order, and misses small values. Failing the other refs that the skipped command used misses state in globals. Letting the worker go on while the controller holds answers back leaves its files and
 its messages unguarded. Having it fail every command until the program has seen the error would fail good requests that were queued behind a bad one.
 
-**What it costs.** A module that only some hosts have now ends the generation, where it was a `CommandError`. If nobody can load a command, and a rank's earlier command waits for a later one, that is a cycle of waits, which ends the generation. So does a class's change that nobody can load, if workers have passed its objects on and some rank has none.
+**What it costs.** A module that only some hosts have now ends the generation, where it was a `CommandError`. If nobody can load a command, and a rank's earlier command waits for a later one, that is a cycle of waits, which ends the generation (`test_a_call_that_nobody_can_load_ends_no_pipeline`). Going on before the answer is known would need every collective, message and reply to carry the doubt. The fix stays, since it replaces a wrong answer with an error. So does a class's change that nobody can load, if workers have passed its objects on and some rank has none.
 
 **What is not covered.** A command that itself raises on some workers is reported as that command's failure, and what it changed elsewhere stays changed. A swap that is a separate command and a separate value for each rank is such a case too: each
 value either loads on all of its ranks or on none, and nothing says that they belong together. Ending the session over any `on(0).call` with a missing module would be the only cure.

@@ -52,3 +52,12 @@ def test_a_swap_of_a_separate_value_for_each_rank_mixes_nothing():
             session.on(rank).send(Model.swap, model, Weights(100, 1, [1]))
         totals.append(session.call(Model.step, model).get())
     assert set(totals) <= {3, 300}
+
+
+@pytest.mark.xfail(strict=True, raises=oarlock.SessionEnded, reason="agreeing on it makes a cycle of waits")
+def test_a_call_that_nobody_can_load_ends_no_pipeline():
+    with contextlib.suppress(oarlock.CommandError), oarlock.Session(2, stall_timeout_s=2) as session:
+        received = session.on(1).call(oarlock.recv, 0, tag=5)
+        session.send(len, Weights(100, 1, [0, 1]))
+        session.on(0).send(oarlock.send, "value", 1, tag=5)
+        assert received.get() == "value"

@@ -39,12 +39,15 @@ _CROWDED_S, _BACK_OFF_S = 0.0015, 0.02
 """A yield this long went to a process that does not yield back. For a while, the tunnel then just sleeps."""
 _SPARE_DESCRIPTORS, _SPARE_BYTES = 32, 16 << 20
 """For requests that were sent before it stopped taking them."""
+_RESERVED_RECORDS = 16
 _HANDSHAKES = 4
 """In a turn, the oldest first. Each takes far longer than a piece, and heartbeats wait for them."""
 _ENDED = select.POLLHUP | select.POLLERR
 _Events = tuple[int, int]
 good_pairs: dict[str, bytes] = {}
 """By folder, the last certificate and key that matched. A renewal writes one before the other."""
+_heap_reserve: list[bytes] = []
+"""Freed near a limit on address space, for what even a small piece needs."""
 
 
 def load_context(folder: str, listening: bool) -> ssl.SSLContext:
@@ -285,8 +288,10 @@ def _can_map(size_bytes: int) -> bool:
 
 def _piece_bytes() -> int:
     """OpenSSL's buffers grow with the pieces, and a connection cannot go on if they fail to."""
-    is_limited = resource.getrlimit(resource.RLIMIT_AS)[0] != resource.RLIM_INFINITY
-    return _SMALL_PIECE_BYTES if is_limited and not _can_map(_SPARE_BYTES // 2) else _PIECE_BYTES
+    if resource.getrlimit(resource.RLIMIT_AS)[0] == resource.RLIM_INFINITY or _can_map(_SPARE_BYTES // 2):
+        return _PIECE_BYTES
+    del _heap_reserve[:-1]  # The last keeps the others from going back to the system.
+    return _SMALL_PIECE_BYTES
 
 
 class _Tunnel:
@@ -386,6 +391,7 @@ def main(owner: int, stay: bool = False) -> None:
     os.closerange(3, max(map(int, os.listdir("/proc/self/fd"))) + 1)
     with open("/proc/self/comm", "w") as name:
         name.write("oarlock-tunnel")
+    _heap_reserve.extend(bytes(_RECORD_BYTES) for _ in range(_RESERVED_RECORDS))
     with socket.socket(fileno=0) as control:
         _Tunnel(control).run(owner, stay)
         os._exit(0)  # The kernel closes whatever is still being carried.
