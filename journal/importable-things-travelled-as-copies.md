@@ -16,7 +16,8 @@ process uses its own.
 `acts.act = acts.get("square")` workers ran the module's first choice, and after `lib.f = lib.scaled(lib.f, 10)` they dropped the wrapper. The sender cannot tell the import's function from the
 program's, so only the receiver can decide. Giving every lambda of a module the worker's globals was rejected, since a controller may itself be a module.
 
-The second version also sent the module's globals that such a function holds, for the worker to compare, so a partial over a lock was refused and one over a table was slow. They go by name.
+The second version also sent the module's globals that such a function holds, for the worker to compare, so a partial over a lock was refused and one over a table was slow. They go by name. It also compared the constants
+in a decorator's closure, so one that read `RANK` at import ran with the controller's. For a decorated function, only the wrappers count.
 
 State in the closure of a factory's function, such as a counter, is still a fresh copy for each call: it cannot be told from a setting that the program chose.
 

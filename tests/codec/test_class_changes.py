@@ -243,6 +243,25 @@ def test_assigning_the_constant_that_an_attribute_already_has_resets_it(session,
     )
 
 
+def test_an_assignment_to_a_fetched_class_reaches_the_worker_that_made_it(session):
+    def make():
+        class Options:
+            gain = 1
+
+        return Options
+
+    def raise_gain(cls):
+        cls.gain += 1
+        return cls()
+
+    cls = session.call(make).get()
+    for gain in (100, 200):
+        for _ in range(3):
+            session.call(raise_gain, cls).get()
+        cls.gain = gain
+        assert session.call(getattr, cls, "gain").gather() == [gain] * 2
+
+
 def test_noting_assignments_changes_nothing_for_any_metaclass():
     source = """if True:
         import abc, ctypes, enum, types, typing, oarlock

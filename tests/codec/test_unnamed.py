@@ -58,6 +58,11 @@ SOURCE = """
     GUARD, OTHER_ROWS = __import__("threading").Lock(), [0] * 5
     locked = functools.partial(lambda lock: lock.locked(), GUARD)
     CHOSEN = ROWS
+    def ranked(function):
+        rank = __import__("os").environ.get("RANK")
+        return lambda: function(rank)
+    @ranked
+    def own_rank(rank): return rank
     @once
     class Log(list): pass
     @traced
@@ -132,6 +137,11 @@ def test_a_decorators_state_is_the_workers_own(module):
     log = module.Log
     with oarlock.Session(1) as session:
         assert [session.call(lambda: log().append(0) or len(log())).get() for _ in range(2)] == [1, 2]
+
+
+def test_a_constant_that_a_decorator_read_at_import_is_each_workers_own(module):
+    with oarlock.Session(2) as session:
+        assert session.call(module.own_rank).gather() == ["0", "1"]
 
 
 def test_a_function_that_has_taken_anothers_place_in_its_module_arrives_as_itself(module):

@@ -1,7 +1,7 @@
 """Sends a function that a module keeps under another name than its own, and may have got from the program.
 
 It travels as a copy that has the receiver's own modules for globals. The receiver takes what its own import
-made if the two are alike. A decorator's state is never copied: the receiver must have the same wrappers.
+made if the two are alike. For a decorated one the same wrappers will do, and their state is never copied.
 """
 
 from __future__ import annotations
@@ -24,8 +24,8 @@ def reduce(value: Any, scope: functions.Scope) -> Any:
         return None
     name, route = found
     copy = (copies := _Copies(scope, name.partition(":")[0])).of(value)
-    if route and copies.has_state:
-        return _own_if_wrapped_alike, (name, route)
+    if route:
+        return _own_if_wrapped_alike, (name, route, None if copies.has_state else copy)
     return _own_if_alike, (name, copy)
 
 
@@ -152,13 +152,16 @@ def _is_same_code(one: Any, other: Any) -> bool:
     return type(one) is type(other) is functools.partial
 
 
-def _own_if_wrapped_alike(name: str, route: Route) -> Any:
+def _own_if_wrapped_alike(name: str, route: Route, copy: Any) -> Any:
+    """What the wrappers hold does not count, since a decorator may read the rank as it is imported."""
     inner = own = look_up(name)
     for label, key in route:
         inner = parts_of(inner).get(key) if label_of(inner) == label else None
-    if getattr(inner, "__qualname__", None) != (path := name.partition(":")[2]):
+    if getattr(inner, "__qualname__", None) == (path := name.partition(":")[2]):
+        return own
+    if copy is None:
         raise TypeError(
             f"{path} has other wrappers in this process's module than in the sender's, and they hold state. "
             "Wrap it in both, or leave the module's own in its place"
         )
-    return own
+    return copy

@@ -33,6 +33,7 @@ from oarlock._native import is_plain, is_unchanged, make_guard
 _CACHED_FUNCTION = type(functools.cache(id))
 _HASHED_BYTES = 1 << 20
 _FIRST_VERSION = 2
+_MAKERS_SERIALS = 1 << 32
 
 
 class UidPickler(Pickler):
@@ -344,6 +345,8 @@ class Snapshot:
     def _record_changes(self, attributes: dict[str, _Attribute]) -> None:
         record = self.record
         before, serial = record.fingerprints, record.serial
+        if not record.is_original:  # The worker that made the class may have numbered changes of its own.
+            serial += _MAKERS_SERIALS - serial % _MAKERS_SERIALS
         changed = [name for name in before if name not in attributes]
         changed += [name for name, each in attributes.items() if before.get(name) != each.fingerprint]
         # An update that holds a replaced value is written again without it, for later sessions and streams.
