@@ -6,10 +6,14 @@
 
 **Cause.** A worker's process must stay until all scripts have ended, or its links would break. Only `os._exit` and Python's own exit knew that.
 
-**Fix.** A C exit handler treats `exit(0)` as `os._exit(0)`. `os.execv` starts the program as a child, and waits for it without giving up the GIL, so
-the script's threads stop as they would have. Signals are passed on, and the child's status becomes the script's.
+**Fix.** A C exit handler treats `exit(0)` as `os._exit(0)`. `os.execv` starts the program as a child, and waits for it.
+Signals are passed on, and the child's status becomes the script's.
+
+**A fix that failed.** Keeping the GIL was meant to stop the script's other threads. Its own test failed under load, since they ran again between the child's end
+and the worker's. A thread in a native call would not have stopped either. So a script with other threads gets the real `exec`, and still counts as a lost rank.
 
 **What remains.** The program has another process id, and the script's memory and descriptors are not released. `_exit` or `execve` called from C cannot be
 caught, and still count as a lost rank.
 
-**Tests.** `test_a_script_may_end_by_running_another_program_or_by_cs_exit` and the one after it, in tests/host/test_run_scripts.py.
+**Tests.** `test_a_script_may_end_by_running_another_program_or_by_cs_exit` and the two after it, in tests/host/test_run_scripts.py.
+tests/host/test_open_scripts.py has what is left.

@@ -313,9 +313,8 @@ def test_a_script_may_end_by_running_another_program_or_by_cs_exit(tmp_path, end
     assert notes(tmp_path, "went on") == ["went on1"] * (not status) and not notes(tmp_path, "handler")
 
 
-def test_a_program_that_replaces_a_script_stops_its_threads_and_gets_its_signals(tmp_path):
+def test_a_program_that_replaces_a_script_gets_its_signals(tmp_path):
     source = """
-        threading.Thread(target=lambda: (await_notes("ready"), note("thread"))).start()
         line = "trap 'touch told; exit' TERM; sleep 3; touch ready; while sleep 0.1; do :; done"
         os.execvp("sh", ["sh", "-c", line])
     """
@@ -323,4 +322,13 @@ def test_a_program_that_replaces_a_script_stops_its_threads_and_gets_its_signals
         until((tmp_path / "ready").exists)
         program.process.terminate()
         assert program.finish(60)[0] == 128 + signal.SIGTERM
-    assert (tmp_path / "told").exists() and not notes(tmp_path, "thread")
+    assert (tmp_path / "told").exists()
+
+
+def test_no_thread_of_a_script_outlives_its_replacement(tmp_path):
+    source = """
+        threading.Thread(target=lambda: (await_notes("replaced"), note("thread"))).start()
+        os.execvp("sh", ["sh", "-c", "touch replaced; sleep 1"])
+    """
+    finish(tmp_path, source, *RUN)
+    assert not notes(tmp_path, "thread")

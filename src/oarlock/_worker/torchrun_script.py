@@ -16,6 +16,7 @@ import posix
 import signal
 import socket
 import sys
+import threading
 import traceback
 import types
 from dataclasses import dataclass
@@ -120,7 +121,7 @@ def _catch_sudden_exits(health: StreamHealth, streams: GroupStreams) -> None:
     """A worker's process must outlast its script. So a program that would replace it runs as its child."""
 
     def execve(path: Any, argv: Any, env: Any) -> NoReturn:
-        if not health.is_original or isinstance(path, int):
+        if not health.is_original or isinstance(path, int) or _has_other_threads():
             posix.execve(path, argv, env)
         _flush_output()
         _exit(health, streams, _native.await_successor(os.posix_spawn(path, argv, env)))
@@ -132,6 +133,12 @@ def _catch_sudden_exits(health: StreamHealth, streams: GroupStreams) -> None:
 
     vars(os).update(_exit=functools.partial(_exit, health, streams), execv=execv, execve=execve)
     _native.on_native_exit(functools.partial(os._exit, 0))
+
+
+def _has_other_threads() -> bool:
+    """Of the script's own. Only a real `exec` can stop those."""
+    ours = {each.ident for each in threading.enumerate() if each.name.startswith("oarlock-")}
+    return len(sys._current_frames().keys() - ours) > 1
 
 
 def _flush_output() -> None:
