@@ -20,7 +20,8 @@ listening threads wait for each other would end a job whose main threads compute
 Such a main thread now counts as working, and so does any script with a handler for a signal that is not a request to stop.
 
 **Two more kinds,** found by an independent check of failure detection, run by a model. A thread in a future's wait, or in DDP's backward pass, counted as working, since its
-stack ends in native code. The kernel now answers for it: it is blocked if it and every native thread have stayed in a private futex with no timeout from one look to the next.
+stack ends in native code. The kernel now answers for it: it is blocked while it and every native thread are in a private futex with no timeout. A first version also demanded that none had woken
+between looks, so each pause of the process started the clock again.
 Trusting the stack alone was rejected, because a native thread may be working towards that future. And a script that had ended, but kept its command open for an unreceived `isend`,
 did not count as finished. It now shows that it has ended. conformance/test_script_waits.py has both, and healthy scripts beside them.
 

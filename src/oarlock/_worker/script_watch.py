@@ -20,7 +20,7 @@ from oarlock._compat.threads import waits_for_a_thread
 from oarlock._health.status_table import ALL_BLOCKED_NS, MAIN_WAIT_NS
 from oarlock._health.stream_health import StreamHealth
 from oarlock._health.thread_waits import HELPER_NAME
-from oarlock._os.thread_sleeps import count_sleeps, is_parked
+from oarlock._os.thread_sleeps import is_parked
 from oarlock._protocol.timing import PING_S, now_ns
 
 _NOT_FOR_WORK = {signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT, signal.SIGCHLD}
@@ -31,22 +31,21 @@ class _NativeWaits:
     """Threads that wait in torch's native code, as for a future, or in DDP's backward pass."""
 
     def __init__(self) -> None:
-        self._sleeps: dict[int, int] = {}
+        self._were_parked = False
 
     def among(self, frames: dict[int, FrameType]) -> set[int]:
-        """None, unless they and all native threads have been parked since the last look."""
+        """None, unless they and all native threads are parked. One look may miss that, after a pause."""
         in_torch = {
             thread
             for thread, frame in frames.items()
             if f"{frame.f_globals.get('__name__')}.".startswith(("torch.", "oarlock._torch.futures."))
         }
-        before, self._sleeps = self._sleeps, {}
+        were_parked, self._were_parked = self._were_parked, False
         in_python = {each.native_id for each in threading.enumerate() if each.ident not in in_torch}
         with contextlib.suppress(OSError):
-            threads = set(map(int, os.listdir("/proc/self/task"))) - in_python if in_torch else set()
-            if all(map(is_parked, threads)):
-                self._sleeps = {thread: count_sleeps(os.getpid(), thread) for thread in threads}
-        return in_torch if before and before == self._sleeps else set()
+            threads = set(map(int, os.listdir("/proc/self/task"))) - in_python
+            self._were_parked = bool(in_torch) and all(map(is_parked, threads))
+        return in_torch if were_parked or self._were_parked else set()
 
 
 def watch_script(health: StreamHealth) -> None:
