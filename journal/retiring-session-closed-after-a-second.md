@@ -25,3 +25,8 @@ minute, so that case keeps an expected failure. A program that keeps a reference
 callers wait during a restart, for up to `retire_timeout_s`. Each `Ref` has one more field.
 
 A drain after `replace()` does not hurry the retiring session. That is right: the new one serves meanwhile, so nobody waits.
+
+**What an independent check of this fix, run by a model, found.** The early close cut a worker's saving thread in silence: workers now get
+the rest of `retire_timeout_s` to exit, and an unclean exit is reported. It cut a request that held only the store: taking the store now keeps
+the session. And half the patience bounded a request's age, where it should bound the caller's wait. Idle threads that keep both a loan and a
+reference stopped service for a minute. That is the price of not cutting paused requests, and has an expected failure.

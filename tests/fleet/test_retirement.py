@@ -49,6 +49,7 @@ HOLDINGS = {
     "result": lambda session, weights: session.call(abs, weights).get,
     "target": lambda session, _: partial(seven, session.on(0)),
     "stream": lambda session, _: partial(seven, session.stream()),
+    "store": lambda session, _: partial(lambda store: store.add("count", 7), session.store),
     "aio": lambda _, weights: lambda aio=weights.aio: asyncio.run(aio.get()),
 }
 
@@ -61,7 +62,7 @@ def test_a_session_stays_until_the_last_way_to_use_it_has_gone(holding):
         time.sleep(PAUSE_S)
         assert use() == 7
         del use
-        until(lambda: leased(hosts) == [1], 30)
+        until(lambda: holding == "store" or leased(hosts) == [1], 30)
 
 
 def test_a_session_that_is_used_by_other_means_stays():
@@ -135,3 +136,33 @@ def test_a_restart_waits_for_no_request_that_is_over(over):
             check_serves(supervisor.current()[0])
         start_a_restart(supervisor, hosts[0])
         assert hosts[0] not in hosts_of(pool.submit(supervisor.current).result(40)[0])
+
+
+def save_later(path, seconds):
+    threading.Thread(target=lambda: (time.sleep(seconds), path.touch()), daemon=False).start()
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(("work_s", "timeout_s"), [(10, 600), (600, 0)], ids=["in time", "too long"])
+def test_a_workers_thread_gets_the_old_sessions_time_or_is_reported(work_s, timeout_s, tmp_path):
+    failures, saved = [], tmp_path / "saved"
+    options = {"retire_timeout_s": timeout_s, "on_failure": failures.append}
+    with oarlock.Supervisor(with_weights, 1, **options) as supervisor:
+        supervisor.current()[0].call(save_later, saved, work_s).get()
+        supervisor.replace()
+        until(lambda: saved.exists() or failures, 40)
+        assert saved.exists() == (work_s < timeout_s)
+
+
+@pytest.mark.long
+def test_a_request_that_is_older_than_the_callers_patience_may_pause():
+    with (
+        ThreadPoolExecutor(1) as others,
+        oarlock.Supervisor(with_weights, 1, patience_s=24, retire_timeout_s=600) as supervisor,
+    ):
+        held = supervisor.current()
+        time.sleep(12)
+        for _ in range(2):
+            others.submit(supervisor.replace).result()
+        time.sleep(PAUSE_S)
+        request(*held)

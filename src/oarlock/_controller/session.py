@@ -44,6 +44,7 @@ from oarlock.errors import ChannelError, CommandError, FleetFull, OarlockError, 
 
 if TYPE_CHECKING:
     from oarlock._controller.commands.fetches import ErrorHandler
+    from oarlock._store.client import Store
 
 MAX_WORKERS = 512
 CLOSE_TIMEOUT_S = 7.0
@@ -167,7 +168,7 @@ class Session(SessionCommands):
     def _start(self, placement: Placement, settings: _Settings, count: int) -> None:
         self._placement, self._settings, self._count, self.name = placement, settings, count, settings.name
         self._closing = interruptible(threading.RLock())
-        self._replaced = self._was_ending_read = False
+        self._replaced = self._was_ending_read = self._was_store_taken = False
         self._verdicts: list[None] = []
         """Has an item once `close` has run, until a caller has taken it to raise the unseen error."""
         self._loss: SessionEnded | None = None
@@ -205,7 +206,7 @@ class Session(SessionCommands):
             undo.callback(generation.disconnect)
             undo.callback(self._leave, "the controller gave up starting the session")
             with self._doubting_lost_hosts():
-                self.store, self.members = generation.start()
+                self._store, self.members = generation.start()
             self.generation = spec.generation
             self._start_commands(generation, settings.on_error, self._log_levels, self._places)
             undo.callback(self._places.close)
@@ -239,6 +240,12 @@ class Session(SessionCommands):
             return None
         self._was_ending_read = True
         return cause.error(self.generation)
+
+    @property
+    def store(self) -> Store:
+        """The controller's client of this generation's store."""
+        self._was_store_taken = True
+        return self._store
 
     @property
     def dropped_output_bytes(self) -> int:
@@ -426,8 +433,11 @@ class Session(SessionCommands):
         return borrowed
 
     def _is_borrowed(self) -> bool:
-        """Whether anybody still has what `_lend` returned, or a stream, a target or a ref made since."""
-        return self._streams.fetches.borrowed() is not None
+        """Whether anybody still has what `_lend` returned, or a stream, a target or a ref made since.
+
+        There is only one client of the store, so whoever has taken that is taken to have it still.
+        """
+        return self._was_store_taken or self._streams.fetches.borrowed() is not None
 
     def _is_suspect(self) -> bool:
         return self._generation.health.is_suspect

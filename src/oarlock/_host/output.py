@@ -32,7 +32,7 @@ from oarlock._protocol.output import (
     STOPPED,
     TEXT,
 )
-from oarlock._protocol.timing import PING_S
+from oarlock._protocol.timing import LINK_SILENCE_S, PING_S
 
 _BACKLOG_BYTES = 1 << 20
 _CHECK_S = 0.1
@@ -192,7 +192,7 @@ class OutputSender:
     def after_spool(self, action: Callable[[], object]) -> None:
         """Calls it now, or once a controller that is still taking output has had it all."""
         self._is_leaving = True
-        if (self._spool and not self._is_stalled) or time.monotonic() - self._reassured_at < STALL_S:
+        if (self._spool and not self._is_stalled) or time.monotonic() - self._reassured_at < LINK_SILENCE_S:
             self._loop.after(STALL_S, lambda: self.after_spool(action))
         else:
             action()

@@ -52,15 +52,17 @@ class Retiree:
         # Otherwise the program reaches the workers in some way of its own, which nothing here can see.
         self._is_traceable = session._is_borrowed()
 
-    def await_last_use(self, timeout_s: float, loan_s: float, should_stop: Callable[[], bool]) -> None:
-        """A loan that is older than `loan_s` is no longer taken for a request."""
+    def await_last_use(self, timeout_s: float, hurry_s: float, should_stop: Callable[[], bool]) -> None:
+        """Loans that are younger than `timeout_s` hold it up, but for only `hurry_s` once it is hurried."""
         session, overdue = self.session, time.monotonic() + timeout_s
-        issued, active_at = -1, 0.0
+        issued, active_at, unhurried_at = -1, 0.0, time.monotonic()
         while not (session.ending or should_stop()) and (now := time.monotonic()) < overdue:
+            unhurried_at = unhurried_at if self.is_hurried else now
             if self._is_busy(issued):
                 issued, active_at = session._commands_issued(), now
             elif now - active_at >= _QUIET_S and not session._is_suspect():
-                is_done = (self.is_hurried and now - self._loans.latest_at > loan_s) or self._is_forgotten()
+                is_lent = now - self._loans.latest_at <= timeout_s and now - unhurried_at <= hurry_s
+                is_done = (self.is_hurried and not is_lent) or self._is_forgotten()
                 if is_done and not self._is_busy(issued):  # A last command may have come meanwhile.
                     return
                 self.is_lingering = True

@@ -20,6 +20,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Generic, TypeVar
 
+from oarlock._controller import worker_exits
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.backoff import Backoff
 from oarlock._controller.supervision.builder import RETRIED, Attempt, Builder, Job, discard
@@ -235,27 +236,30 @@ class Scheduler(Generic[_T]):
 
     def _retire(self, retiree: Retiree) -> None:
         """On its own thread. Lets those who still hold the session finish with it, and then ends it."""
-        session = retiree.session
-        loan_s = min(self._retire_timeout_s, self._longest_wait_s / 2)  # Those who wait need a set-up too.
-        retiree.await_last_use(self._retire_timeout_s, loan_s, lambda: self._builder.is_closed)
+        session, overdue = retiree.session, time.monotonic() + self._retire_timeout_s
+        hurry_s = self._longest_wait_s / 2  # Those who wait need a set-up too.
+        retiree.await_last_use(self._retire_timeout_s, hurry_s, lambda: self._builder.is_closed)
         if self._builder.is_closed:
             return
-        had_ended, was_idle = bool(session.ending), session._is_idle()
+        had_ended, was_idle, loss = bool(session.ending), session._is_idle(), None
+        is_needed = retiree.is_hurried or retiree is self._moving
+        left_s = 0 if is_needed else overdue - time.monotonic()  # Workers' threads may still be at work.
         try:
             if not had_ended:
-                session._end("the supervisor moved on to another session", keep_slots=True)
+                grace_s = max(left_s, session._usual_grace_s())
+                session._end("the supervisor moved on to another session", keep_slots=True, grace_s=grace_s)
+                loss = worker_exits.unclean(session._generation, False) if was_idle else session.ending
         finally:
-            self._inbox.put(partial(self._retired, retiree, had_ended, was_idle))
+            self._inbox.put(partial(self._retired, retiree, had_ended, loss))
             if self._builder.is_closed:  # The message may have come too late.
                 discard(session)
 
-    def _retired(self, retiree: Retiree, had_ended: bool, was_idle: bool) -> None:
+    def _retired(self, retiree: Retiree, had_ended: bool, loss: SessionEnded | None) -> None:
         del self.enders[retiree.session]
         self._roster.retiring.remove(retiree)
         if not (had_ended and self._roster.discard_if_ended(retiree)):
             self._roster.spent.append(retiree.session)
-            if not was_idle and (ending := retiree.session.ending):
-                self._unreported.append(ending)
+            self._unreported += [loss] if loss else []
         if retiree is self._moving:
             self._moving = None
         elif not retiree.is_hurried:
