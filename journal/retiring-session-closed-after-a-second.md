@@ -22,11 +22,12 @@ each `current()` also leaves a loan in its thread's or task's context. The sessi
 **Other attempts and costs.** Counting live `Ref`s alone, or threads alone, was not built: both miss requests. Loans still miss one that
 was handed to another thread. Its reference cannot be told from the loop's stale one, and honouring both would stop every caller for a
 minute, so that case keeps an expected failure. A program that keeps a reference and has a thread that lately asked and is now idle makes
-callers wait during a restart, for up to `retire_timeout_s`. Each `Ref` has one more field.
+callers wait during a restart, for 10 s. Each `Ref` has one more field.
 
 A drain after `replace()` does not hurry the retiring session. That is right: the new one serves meanwhile, so nobody waits.
 
 **What an independent check of this fix, run by a model, found.** The early close cut a worker's saving thread in silence: workers now get
 the rest of `retire_timeout_s` to exit, and an unclean exit is reported. It cut a request that held only the store: taking the store now keeps
 the session. And half the patience bounded a request's age, where it should bound the caller's wait. Idle threads that keep both a loan and a
-reference stopped service for a minute. That is the price of not cutting paused requests, and has an expected failure.
+reference stopped service for a minute. Nothing tells them from a paused request, so while no session serves a pause may last 10 s.
+A longer one is cut, and has an expected failure.

@@ -31,18 +31,6 @@ def test_a_request_that_was_handed_on_may_pause_while_others_wait_for_its_slots(
         check_serves(session)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="an idle thread looks like a request that pauses")
-def test_an_idle_thread_that_keeps_the_session_does_not_delay_a_restart():
-    with (
-        rig.fleet_of(1, 1, 1) as hosts,
-        ThreadPoolExecutor(1) as others,
-        oarlock.Supervisor(lambda session: session, 2, hosts=hosts, retire_timeout_s=600) as supervisor,
-    ):
-        check_serves(_kept := supervisor.current())
-        start_a_restart(supervisor, hosts[0])
-        others.submit(supervisor.current).result(10)
-
-
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="only a Python thread renews the reservation")
 def test_a_held_gil_does_not_cut_short_the_time_that_close_gave():
     source = """
@@ -54,3 +42,15 @@ def test_a_held_gil_does_not_cut_short_the_time_that_close_gave():
     """
     with rig.python(source) as program:
         assert program.finish()[0] == 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=oarlock.SessionClosed, reason="a long pause cannot be told from an idle thread"
+)
+def test_a_request_may_pause_for_long_during_a_drain_that_needs_a_restart():
+    with rig.fleet_of(1, 1, 1) as hosts, oarlock.Supervisor(lambda session: session, 2, hosts=hosts) as sup:
+        session = sup.current()
+        start_a_restart(sup, hosts[0])
+        with contextlib.suppress(AssertionError):
+            until(lambda: session.ending, 30)
+        check_serves(session)

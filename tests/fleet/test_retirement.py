@@ -79,7 +79,7 @@ def test_a_local_supervisor_has_a_standby_soon_after_a_replacement():
         supervisor.current()
         until(lambda: supervisor._roster.standbys, 60)
         supervisor.replace()
-        until(lambda: len(sessions) == 4, 30)
+        until(lambda: len(sessions) == 4, 10)
         check_serves(sessions[0])
 
 
@@ -166,3 +166,15 @@ def test_a_request_that_is_older_than_the_callers_patience_may_pause():
             others.submit(supervisor.replace).result()
         time.sleep(PAUSE_S)
         request(*held)
+
+
+@pytest.mark.long
+def test_an_idle_thread_that_keeps_the_session_delays_a_restart_only_briefly():
+    with (
+        rig.fleet_of(1, 1, 1) as hosts,
+        ThreadPoolExecutor(1) as others,
+        oarlock.Supervisor(lambda session: session, 2, hosts=hosts, retire_timeout_s=600) as supervisor,
+    ):
+        check_serves(_kept := supervisor.current())
+        start_a_restart(supervisor, hosts[0])
+        others.submit(supervisor.current).result(30)

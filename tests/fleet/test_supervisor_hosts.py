@@ -42,7 +42,7 @@ def drain(host):
 
 
 def moved_off(supervisor, host):
-    until(lambda: supervisor.current() and leased([host]) == [0], 30, "the host to empty")
+    until(lambda: leased([host]) == [0], 30, "the host to empty")
     check_serves(session := supervisor.current())
     return hosts_of(session)
 

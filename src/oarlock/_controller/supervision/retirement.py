@@ -17,6 +17,8 @@ from oarlock._controller.session import Session
 _POLL_S = 0.05
 _QUIET_S = 1.0
 """Before its time is up, a session must have had nothing to do for this long."""
+_OUTAGE_PAUSE_S = 10.0
+"""While nothing serves, a longer pause is taken for an idle thread, since all callers wait it out."""
 
 
 class Loan:
@@ -46,11 +48,17 @@ class Retiree:
         self.session, self._value, self._loans, self.ready_at = session, value, loans, ready_at
         self.is_hurried = False
         """Somebody waits for its slots."""
+        self._longest_pause_s = math.inf
         self.is_lingering = False
         """It has been idle, but the program may come back to it."""
         self._collect_at, self._collect_every_s = 0.0, _QUIET_S
         # Otherwise the program reaches the workers in some way of its own, which nothing here can see.
         self._is_traceable = session._is_borrowed()
+
+    def hurry(self, *, is_outage: bool) -> None:
+        self.is_hurried = True
+        if is_outage:
+            self._longest_pause_s = _OUTAGE_PAUSE_S
 
     def await_last_use(self, timeout_s: float, hurry_s: float, should_stop: Callable[[], bool]) -> None:
         """Loans that are younger than `timeout_s` hold it up, but for only `hurry_s` once it is hurried."""
@@ -62,7 +70,8 @@ class Retiree:
                 issued, active_at = session._commands_issued(), now
             elif now - active_at >= _QUIET_S and not session._is_suspect():
                 is_lent = now - self._loans.latest_at <= timeout_s and now - unhurried_at <= hurry_s
-                is_done = (self.is_hurried and not is_lent) or self._is_forgotten()
+                may_be_paused = is_lent and now - active_at < self._longest_pause_s
+                is_done = (self.is_hurried and not may_be_paused) or self._is_forgotten()
                 if is_done and not self._is_busy(issued):  # A last command may have come meanwhile.
                     return
                 self.is_lingering = True

@@ -148,7 +148,7 @@ class Scheduler(Generic[_T]):
 
     def _hurry_retiring(self) -> None:
         for retiree in self._roster.retiring:
-            retiree.is_hurried = True
+            retiree.hurry(is_outage=not self._roster.serving)
 
     def _turn(self) -> None:
         roster = self._roster
@@ -180,8 +180,6 @@ class Scheduler(Generic[_T]):
             waiter.wake()
         elif not all(map(self._seems_hung, outdated)):
             waiter.since = time.monotonic()
-        elif self._moving:
-            self._moving.is_hurried = True
 
     def _note_failure(self, error: BaseException) -> None:
         self._backoff.fail()
@@ -242,8 +240,7 @@ class Scheduler(Generic[_T]):
         if self._builder.is_closed:
             return
         had_ended, was_idle, loss = bool(session.ending), session._is_idle(), None
-        is_needed = retiree.is_hurried or retiree is self._moving
-        left_s = 0 if is_needed else overdue - time.monotonic()  # Workers' threads may still be at work.
+        left_s = 0 if retiree.is_hurried else overdue - time.monotonic()  # For workers' threads.
         try:
             if not had_ended:
                 grace_s = max(left_s, session._usual_grace_s())
@@ -363,6 +360,7 @@ class Scheduler(Generic[_T]):
         elif job.has_room_to_move and roster.serving is job.draining:
             roster.switch_to(None)
             self._moving = roster.retiring[-1]
+            self._hurry_retiring()
         else:
             self._backoff.fail()
 
