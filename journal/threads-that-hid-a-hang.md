@@ -19,10 +19,14 @@ An independent check of failure detection, run by a model, found the first three
 | How it showed | Cause | Fix |
 |---|---|---|
 | Once a thread had sent to one rank, its messages to another hid the hang from the first. | Such messages had one date for all peers. | Each direction has a date, and each thread a *round* of the directions that it uses. Coming back to one drops those that it passed over. |
-| A command that waited for a pool's last send was called stuck. | Only the awaited job counted. | So does every running job of a pool in which the awaited one is queued. |
+| A command that waited for a pool's last send was called stuck. | Only the awaited job counted. | So does the first exchange of each job that is ahead of it. |
 | A looping job hid a hang while an event loop held its future, or any other thread waited for it. | Any waiter would do. | Waits are followed through threads, futures and tasks, and must lead to the command's thread. |
 | A thread that kept doing collectives hid a hang. | They always counted as the command's. | They are aside too. They answer to their members, to other ranks' threads and to the command timeout. |
 | A command in `busy` was reported in a cycle, if its thread listened to the rank that waited for it. | The thread's wait stood for the whole stream. | A wait that is aside is followed only if it serves a waiter. |
+
+An independent check of that fix, run by a model, found three faults in it. A job that looped for ever hid the one that was queued behind it, so only its first exchange counts. A pool's
+initializer and callbacks did not count at all. And sums of every rank's thread answered a command's `recv`. A wait in a `ThreadPool`, or at the end of `asyncio.run`, is still not seen, and is a known issue.
+So is a cycle of commands whose threads mostly wait in shared collectives: hope is kept for each stream, and those waits renew it. It has had no attempt.
 
 - **Rejected.** Dating each peer alone would end a thread that deals values out, while one receiver is busy. Treating collectives just as messages would let a reporter
   hide a hung engine thread, and would end a server whose command only waits for its engine.

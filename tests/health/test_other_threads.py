@@ -216,6 +216,43 @@ def test_a_command_that_waits_for_a_pools_last_send_is_not_stuck():
         assert session.call(step, int(4 * LONG_S)).gather() == [None] * 3
 
 
+def test_an_endless_job_does_not_hide_that_the_one_behind_it_never_starts():
+    def step():
+        if oarlock.rank():
+            (pool := ThreadPoolExecutor(1)).submit(report, 2)
+            pool.submit(int).result()
+        NEEDS["a sum"]()
+
+    with three_workers(stall_timeout_s=STALL_S) as session, pytest.raises(oarlock.WorkerStuck):
+        session.on([0, 1]).call(step).get(timeout_s=rig.PROMISE_S)
+
+
+@pytest.mark.parametrize("where", ["initializer", "callback"])
+def test_a_command_that_waits_for_a_pool_waits_for_what_its_thread_does_between_jobs(where):
+    def step():
+        if oarlock.rank() == 2:
+            meet([1, 2], LONG_S)
+        elif oarlock.rank() == 1:
+            pool = ThreadPoolExecutor(1, initializer=lambda: where == "initializer" and meet([1, 2], LONG_S))
+            first = pool.submit((added := threading.Event()).wait)
+            first.add_done_callback(lambda _: where == "callback" and meet([1, 2], LONG_S))
+            added.set()
+            pool.submit(int).result()
+        return int(oarlock.allreduce(1))
+
+    with three_workers(stall_timeout_s=STALL_S) as session:
+        assert session.call(step).gather() == [3] * 3
+
+
+def test_sums_of_every_ranks_thread_hide_no_hang_from_a_recv():
+    def step():
+        start(meet, [0, 1, 2])
+        return work.block_forever() if oarlock.rank() == 1 else oarlock.recv(1)
+
+    with three_workers(stall_timeout_s=STALL_S) as session, pytest.raises(oarlock.WorkerStuck):
+        session.call(step).get(timeout_s=rig.PROMISE_S)
+
+
 def test_a_thread_that_deals_values_out_may_wait_for_one_rank_while_another_waits_for_it():
     def deal():
         for rank in (0, 2, 0, 2, 0):

@@ -66,6 +66,11 @@ def is_foreign_thread() -> bool:
     return isinstance(threading.current_thread(), threading._DummyThread)
 
 
+def threads_of(pool: Any) -> list[int]:
+    """The ids of a `ThreadPoolExecutor`'s threads."""
+    return [thread.ident for thread in list(pool._threads)]
+
+
 def holding(lock: Any) -> Callable[[], bool]:
     """Tells whether the calling thread holds an `RLock`, as it may in a signal handler or a finalizer."""
     is_held: Callable[[], bool] = lock._is_owned

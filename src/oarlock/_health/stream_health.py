@@ -37,7 +37,7 @@ from oarlock._health.status_table import (
     THREAD,
     StatusTable,
 )
-from oarlock._health.thread_waits import on_helper_thread, waits_for
+from oarlock._health.thread_waits import note_exchange, on_helper_thread, waits_for
 from oarlock._health.worker_health import WorkerHealth
 from oarlock._io.byte_stream import SLICE_S
 from oarlock._io.fd_passing import FdSocket
@@ -231,6 +231,8 @@ class StreamHealth:
             self.moved()
         else:
             self.message_moved(serves)
+        if threading.get_ident() != self._thread:
+            note_exchange()
         if self.spans is not None:
             self.spans.append(("collective", what, entered_ns, now))
         if not self._leased() or self.worker.cause:

@@ -146,8 +146,10 @@ class StreamHistory:
         return [own for own in aside if (collectives if own.entered else direction in own.serves)]
 
     def _serves_with_collectives(self, rank: int, wait: Wait | None) -> bool:
-        """Any may be what another rank's thread waits for. A command waits only for those that it shares."""
-        return bool(wait and wait.aside) or self.report.entered.total(rank) > self._entered_before.total(rank)
+        """Any may be what another rank's thread waits for. A command waits only in those that it shares."""
+        if wait and (wait.aside or not wait.entered):
+            return wait.aside
+        return self.report.entered.total(rank) > self._entered_before.total(rank)
 
     def _aside_direction(self, rank: int, wait: Wait | None) -> int | None:
         """The direction that the wait needs, if the last message in it was aside."""

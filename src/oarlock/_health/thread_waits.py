@@ -13,6 +13,7 @@ from concurrent.futures import Future
 from typing import Any, TypeAlias
 
 from oarlock._compat.asyncio_futures import name_waiting_threads, waiters_of
+from oarlock._compat.threads import threads_of
 from oarlock._protocol.timing import PING_S, now_s
 
 HELPER_NAME = "oarlock-nonblocking"
@@ -21,7 +22,7 @@ _Node: TypeAlias = Any
 
 
 class _Backlog:
-    """A pool's unfinished jobs. Whoever waits for one that is queued waits for those that are running."""
+    """A pool's unfinished jobs. Whoever waits for one that is queued waits for the pool's threads."""
 
     def __init__(self) -> None:
         self.jobs: dict[Future[Any], None] = {}
@@ -40,7 +41,9 @@ _awaited: dict[int, _Node] = {}
 """By the id of the thread that waits."""
 _jobs = weakref.WeakValueDictionary[int, Future[Any]]()
 """By the id of the thread that ran it last."""
-_backlogs = weakref.WeakKeyDictionary[Future[Any], _Backlog]()
+_backlogs = weakref.WeakValueDictionary[int, _Backlog]()
+"""By the id of each of its pool's threads."""
+_have_exchanged = weakref.WeakSet[Future[Any]]()
 
 
 def on_helper_thread() -> bool:
@@ -61,7 +64,8 @@ def track_waits() -> None:
     @functools.wraps(original_submit)
     def submit(pool: ThreadPoolExecutor, /, *args: Any, **kwargs: Any) -> Any:
         job = original_submit(pool, *args, **kwargs)
-        backlog = _backlogs[job] = vars(pool).setdefault("_oarlock_backlog", _Backlog())
+        backlog = vars(pool).setdefault("_oarlock_backlog", _Backlog())
+        _backlogs.update(dict.fromkeys(threads_of(pool), backlog))
         backlog.jobs[job] = None
         job.add_done_callback(backlog.jobs.pop)
         return job
@@ -94,10 +98,20 @@ def _waiters(node: _Node) -> Iterator[_Node]:
     yield from (thread for thread, awaited in _awaited.copy().items() if awaited == node)
     if not isinstance(node, int):
         yield from waiters_of(node)
-    elif (job := _jobs.get(node)) and job.running():
+        return
+    job = _jobs.get(node)
+    if job and job.running():
         yield job
-        if backlog := _backlogs.get(job):
-            yield from backlog.waiters()
+        if job in _have_exchanged:
+            return
+    if backlog := _backlogs.get(node):
+        yield from backlog.waiters()
+
+
+def note_exchange() -> None:
+    """A job counts for those queued behind it only through its first, since it may loop for ever."""
+    if job := _jobs.get(threading.get_ident()):
+        _have_exchanged.add(job)
 
 
 def waits_for(waiter: int, thread: int) -> bool:
