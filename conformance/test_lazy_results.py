@@ -3,6 +3,7 @@
 import gc
 import pickle
 import threading
+import uuid
 from datetime import timedelta
 
 import pytest
@@ -92,6 +93,22 @@ def test_a_lazy_result_that_has_failed_is_never_handed_over():
         for ref in (total, total, session.on(0).call(lambda x: x.view(1, 1), total)):
             with pytest.raises(oarlock.CommandError, match="Timed out"):
                 ref.get()
+
+
+def test_a_start_does_not_wait_for_a_collective_on_memory_that_an_unused_result_shares(torch_session):
+    def run(key):
+        buffer, name = torch.ones(2), dist.group.WORLD.group_name
+        dist.get_rank() and threading.Event().wait(0.2)
+        torch.ops._c10d_functional.all_reduce_(buffer[:1], "sum", name)
+        dist.get_rank() and oarlock.store().wait([key], 20)
+        torch.ops._c10d_functional.all_reduce_(buffer[1:], "sum", name)
+        dist.get_rank() or threading.Event().wait(1)
+        last = dist.all_reduce(torch.ones(1), async_op=True)
+        oarlock.store().set(key, b"")
+        last.wait()
+        return functional.wait_tensor(buffer).tolist()
+
+    assert torch_session.call(run, uuid.uuid4().hex).gather() == [[4, 4]] * 4
 
 
 def test_lazy_results_that_nobody_uses_are_freed(torch_session):

@@ -1,5 +1,6 @@
 """Known faults of the backend. The known issues list these."""
 
+import contextlib
 import subprocess
 import sys
 import threading
@@ -74,3 +75,24 @@ def test_a_torch_generator_that_a_preload_seeded_from_the_system_differs_among_w
     monkeypatch.syspath_prepend(tmp_path)
     with oarlock.Session(2, preload=["drawing"]) as session:
         assert len(set(session.call(lambda: sys.modules["drawing"].generator.initial_seed()).gather())) == 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=oarlock.SessionClosed, reason="the store ends before threads are joined"
+)
+def test_close_lets_an_async_save_finish(tmp_path):
+    def start():
+        from torch.distributed import checkpoint
+
+        class Writer(checkpoint.FileSystemWriter):
+            def reset(self, checkpoint_id=None):
+                with contextlib.suppress(oarlock.SessionClosed):
+                    oarlock.store().wait(["never"], 120)
+
+        checkpoint.async_save({"w": torch.ones(1)}, storage_writer=Writer(tmp_path))
+
+    with oarlock.Session(2, preload=["torch"], stall_timeout_s=120) as session:
+        session.call(dist.init_process_group, "oarlock").gather()
+        session.call(start).gather()
+        session.close(60)
+    assert (tmp_path / ".metadata").exists()

@@ -9,7 +9,8 @@ plain fetch did too. And `session.call(model, x).get()` kept every result on eve
 keeps the operation, and so its tensors, in a registry until that wait.
 
 **Fix.** Serializing such a tensor, or using it as an array, waits, and it arrives as a plain tensor. On workers plain `pickle` waits too, for torch's own
-object collectives. Each asynchronous collective takes the earlier ones that have succeeded out of the registry.
+object collectives. An asynchronous collective that finds all earlier ones finished takes them out of the registry. At first it took out any that had
+finished. That waits for all work on the same memory, so a start could block, and deadlock.
 
 A later check found that a second fetch of a failed sum on gloo returned the rank's input, since torch forgets an operation as it raises its error.
 The tensor's memory now remembers the failure. The first fix also dropped the wrapper's attributes, and with them its being a parameter.

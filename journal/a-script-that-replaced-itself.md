@@ -1,4 +1,4 @@
-# A script that ended by `os.execv` or C's `exit` counted as a lost rank
+# A script that ended by `os.execv` or C's `exit` counts as a lost rank
 
 **Found by.** Earlier checks of how scripts end, run by a model.
 
@@ -6,14 +6,12 @@
 
 **Cause.** A worker's process must stay until all scripts have ended, or its links would break. Only `os._exit` and Python's own exit knew that.
 
-**Fix.** A C exit handler treats `exit(0)` as `os._exit(0)`. `os.execv` starts the program as a child, and waits for it.
-Signals are passed on, and the child's status becomes the script's.
+**An attempt that was undone.** A C exit handler treated `exit(0)` as `os._exit(0)`. `os.execv` started the program as a child, kept the GIL while it waited,
+passed signals on, and took its status. An independent check, run by a model, showed that this turned a loud error into silent losses:
 
-**A fix that failed.** Keeping the GIL was meant to stop the script's other threads. Its own test failed under load, since they ran again between the child's end
-and the worker's. A thread in a native call would not have stopped either. So a script with other threads gets the real `exec`, and still counts as a lost rank.
+- The script's other threads ran again as the child ended, and overwrote its output. A second try left scripts with threads to the real `exec`.
+- Staying inside an exit handler skipped shared libraries' destructors, so Fortran's files were left empty.
+- A frozen child was never found, since its parent went on sending heartbeats.
+- Variables set by `putenv` were dropped.
 
-**What remains.** The program has another process id, and the script's memory and descriptors are not released. `_exit` or `execve` called from C cannot be
-caught, and still count as a lost rank.
-
-**Tests.** `test_a_script_may_end_by_running_another_program_or_by_cs_exit` and the two after it, in tests/host/test_run_scripts.py.
-tests/host/test_open_scripts.py has what is left.
+**Test.** `test_a_script_may_end_by_running_another_program` in tests/host/test_open_scripts.py, an expected failure.

@@ -14,6 +14,8 @@ collective, so a rank that skips one save can never join the others' with its ne
 
 ## Still open
 
+A save that is under way at `close` is broken off, and `close` raises, since the store ends before threads are joined. With gloo it finishes.
+
 A program's own thread that outlives its command has the same fault. conformance/test_open_backend.py shows it. These were considered, and not built.
 
 | Option | Why not |

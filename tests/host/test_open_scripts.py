@@ -50,11 +50,7 @@ def test_a_close_raises_if_it_breaks_off_an_exit_handler():
             session.close(60)
 
 
-@pytest.mark.xfail(strict=True, reason="only a real exec stops other threads, and that is a lost worker")
-def test_a_script_with_threads_may_end_by_running_another_program(tmp_path):
-    source = (
-        "import threading\n"
-        "threading.Thread(target=time.sleep, args=[600], daemon=True).start()\n"
-        "time.sleep(5) if oarlock.rank() else os.execv(sys.executable, [sys.executable, '-c', ''])"
-    )
+@pytest.mark.xfail(strict=True, reason="a process that really exits, or is replaced, counts as a lost worker")
+def test_a_script_may_end_by_running_another_program(tmp_path):
+    source = "time.sleep(5) if oarlock.rank() else os.execv(sys.executable, [sys.executable, '-c', ''])"
     assert run(tmp_path, source, 60) == 0

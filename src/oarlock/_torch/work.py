@@ -51,9 +51,8 @@ class CollectiveWork(dist.Work):  # type: ignore[misc]
         self._error: BaseException | None = None
         self._settled_by_task: Any = None
         self._future: Any = None
+        work_registry.release_unused()
         self.request = self._queue.submit(lambda: self._run(collective))
-        self.is_claimed = False
-        """Whether anybody has waited for it."""
         work_registry.note_started(self)
 
     def _run(self, collective: Callable[[], object]) -> None:
@@ -79,7 +78,6 @@ class CollectiveWork(dist.Work):  # type: ignore[misc]
 
     def wait(self, timeout: timedelta | None = None) -> bool:
         """As with gloo, the callbacks of its future have then run too."""
-        self.is_claimed = True
         self._queue.driver.note_wait(self.request)
         if not self.request.done:
             _wait(self._queue.wait, self.request, timeout)

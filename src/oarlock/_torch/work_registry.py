@@ -7,7 +7,6 @@ on all ranks but the one that is fetched, would stay for ever.
 from __future__ import annotations
 
 import weakref
-from collections import deque
 from typing import Any
 
 from oarlock._compat.torch_distributed import WorkRegistry
@@ -15,8 +14,8 @@ from oarlock._compat.torch_distributed import WorkRegistry
 _registry = WorkRegistry()
 _graph_inputs: dict[Any, list[Any]] = {}
 """The tensors of each eager operation that `wait_tensor` knows of, and that nobody has waited for."""
-_started = deque[weakref.ref[Any]]()
-"""Collectives, oldest first. The registry may be all that keeps one alive."""
+_unclaimed = weakref.WeakValueDictionary[int, Any]()
+"""The collectives for which no wait has returned. The registry may be all that keeps one alive."""
 
 
 def show_to_graphs(work: Any, tensors: list[Any]) -> Any:
@@ -28,27 +27,22 @@ def show_to_graphs(work: Any, tensors: list[Any]) -> Any:
     return work
 
 
+def release_unused() -> None:
+    """Only while none is under way, since it may share memory with one that has succeeded."""
+    if _unclaimed and _registry.size():
+        works = [work for each in _unclaimed.valuerefs() if (work := each())]
+        for work in works if all(each.has_succeeded for each in works) else ():
+            _unclaimed.pop(id(work), None)
+            _graph_inputs.pop(work, None)
+            _remove(work.result())
+
+
 def note_started(collective: Any) -> None:
-    """Also lets go of the earlier ones that have succeeded, and that nobody has waited for."""
-    while oldest := _take_oldest():
-        if (work := oldest()) and not work.is_claimed:
-            if not work.has_succeeded:
-                _started.appendleft(oldest)
-                break
-            if _registry.size():
-                _graph_inputs.pop(work, None)
-                _remove(work.result())
-    _started.append(weakref.ref(collective))
-
-
-def _take_oldest() -> weakref.ref[Any] | None:
-    try:
-        return _started.popleft()
-    except IndexError:
-        return None
+    _unclaimed[id(collective)] = collective
 
 
 def note_waited(work: Any) -> None:
+    _unclaimed.pop(id(work), None)
     if _graph_inputs:
         _remove(_graph_inputs.pop(work, []))
 

@@ -16,7 +16,6 @@ import posix
 import signal
 import socket
 import sys
-import threading
 import traceback
 import types
 from dataclasses import dataclass
@@ -60,7 +59,7 @@ def run_script(script: Script, restart_count: int) -> NoReturn:
     registration.ignore_master_address()
     if not script.keep_gloo:
         registration.replace_gloo(on_first_use=_announce)
-    _catch_sudden_exits(health, streams)
+    os._exit = functools.partial(_exit, health, streams)
     signal.signal(signal.SIGINT, signal_handlers.get(signal.SIGINT, signal.default_int_handler))
     signal.signal(signal.SIGHUP, signal_handlers.get(signal.SIGHUP, signal.SIG_DFL))
     status = _run(script, health)
@@ -115,30 +114,6 @@ def _free_port(address: str) -> int:
 def _announce() -> None:
     if current().health.rank == 0:
         print("oarlock: CPU process groups use Oarlock in place of gloo (--gloo keeps gloo)", file=sys.stderr)
-
-
-def _catch_sudden_exits(health: StreamHealth, streams: GroupStreams) -> None:
-    """A worker's process must outlast its script. So a program that would replace it runs as its child."""
-
-    def execve(path: Any, argv: Any, env: Any) -> NoReturn:
-        if not health.is_original or isinstance(path, int) or _has_other_threads():
-            posix.execve(path, argv, env)
-        _flush_output()
-        _exit(health, streams, _native.await_successor(os.posix_spawn(path, argv, env)))
-
-    def execv(path: Any, argv: Any) -> NoReturn:
-        if not health.is_original:
-            posix.execv(path, argv)
-        execve(path, argv, os.environ)
-
-    vars(os).update(_exit=functools.partial(_exit, health, streams), execv=execv, execve=execve)
-    _native.on_native_exit(functools.partial(os._exit, 0))
-
-
-def _has_other_threads() -> bool:
-    """Of the script's own. Only a real `exec` can stop those."""
-    ours = {each.ident for each in threading.enumerate() if each.name.startswith("oarlock-")}
-    return len(sys._current_frames().keys() - ours) > 1
 
 
 def _flush_output() -> None:

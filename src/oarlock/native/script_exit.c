@@ -3,7 +3,6 @@
 #include <poll.h>
 #include <signal.h>
 #include <stdatomic.h>
-#include <sys/wait.h>
 
 /* The buffers are never released, since they are needed after the interpreter has gone. */
 static struct {
@@ -46,46 +45,5 @@ static PyObject *py_stay_after_exit(PyObject *module, ARGUMENTS) {
     _exit(0);
 }
 
-#ifdef __GLIBC__ /* No other tells a handler the status. */
-static int64_t forks_of_script;
-
-static void end_script(int status, void *callback) {
-    if (status & 0xff || script.pid || forks != forks_of_script || !Py_IsInitialized()) return;
-    fflush(NULL);
-    PyGILState_Ensure();
-    PyObject_CallNoArgs(callback);
-}
-#endif
-
-static PyObject *py_on_native_exit(PyObject *module, ARGUMENTS) {
-    PyObject *callback;
-    PARSE("o", &callback);
-#ifdef __GLIBC__
-    forks_of_script = forks;
-    if (on_exit(end_script, Py_NewRef(callback))) return PyErr_NoMemory();
-#endif
-    Py_RETURN_NONE;
-}
-
-static pid_t successor;
-static void pass_on(int number) { kill(successor, number); }
-
-static PyObject *py_await_successor(PyObject *module, ARGUMENTS) {
-    static const int passed[] = {SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGALRM, SIGTERM};
-    uint64_t pid;
-    PARSE("n", &pid);
-    successor = pid;
-    signal(SIGCHLD, SIG_DFL);
-    for (size_t i = 0; i < sizeof passed / sizeof *passed; i++) signal(passed[i], pass_on);
-    siginfo_t end;
-    while (waitid(P_PID, successor, &end, WEXITED | WNOWAIT)) /* Unreaped, so its pid is never another's. */
-        if (errno != EINTR) return PyErr_SetFromErrno(PyExc_OSError);
-    return PyLong_FromLong(end.si_status + 128 * (end.si_code != CLD_EXITED));
-}
-
-static PyMethodDef functions[] = {EXPORT(prepare_to_stay),
-                                  EXPORT(stay_after_exit),
-                                  EXPORT(on_native_exit),
-                                  EXPORT(await_successor),
-                                  {NULL}};
+static PyMethodDef functions[] = {EXPORT(prepare_to_stay), EXPORT(stay_after_exit), {NULL}};
 ON_IMPORT(module) { return PyModule_AddFunctions(module, functions); }
