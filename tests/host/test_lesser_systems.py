@@ -66,4 +66,6 @@ def test_too_little_address_space_for_numpy_is_named(start, room_mib):
         except oarlock.OarlockError as error:
             print(error)
     """
-    assert "RLIMIT_AS" in rig.run(source)
+    with rig.python(source) as controller:
+        status, out, err = controller.finish(60)  # The agent has the same limit, and may log that.
+    assert status == 0 and "RLIMIT_AS" in out, err
