@@ -21,6 +21,9 @@ Without a digest, the marker that a parallel downloader keeps until it is done r
 A wrong guess: that any name of 64 hex digits is a SHA-256. huggingface_hub 2.9 links a repository's blob on to a shared file that is named by its Xet hash, so the first fix would have refused a good file there. Each link is now looked at, and
 other such names can only vouch for a file. So can metadata that is older than its file, since people save over what they downloaded.
 
+An independent check of this fix, run by a model, found that a second of slack refused a model that was saved at once, and that `sha256sum --tag` and names with a folder were ignored. Both are fixed. An older file that is moved over a download is refused, with the
+remedy: its times are those of a damaged copy that kept its times.
+
 **What is left, and why no fix is possible.** With no digest and no marker, these load: a gap of under 1 MiB, one that covers exactly whole tensors, and written zeros with an end that is not at a round offset. A good sparse copy is refused if its long run of zeros ends inside
 a row, or at a multiple of 4 KiB. Any bytes are valid weights. So for each damaged file there is a good model with zeros in that place, whose file has the same bytes and, after `cp --sparse=always`, the same holes. No rule can load one and refuse the other.
 

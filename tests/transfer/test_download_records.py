@@ -49,7 +49,19 @@ def in_a_list_of_checksums(folder, digest):
     return folder / NAME
 
 
-PLACES = [in_cache, in_shared_cache, in_local_dir, beside_its_checksum, in_a_list_of_checksums]
+def in_a_tagged_list(folder, digest):
+    (folder / "SHA256SUMS").write_text(f"SHA256 ({folder.name}/{NAME}) = {digest}\n")
+    return folder / NAME
+
+
+PLACES = [
+    in_cache,
+    in_shared_cache,
+    in_local_dir,
+    beside_its_checksum,
+    in_a_list_of_checksums,
+    in_a_tagged_list,
+]
 
 
 def second_tensor(data):
@@ -83,7 +95,7 @@ def test_a_good_sparse_copy_loads_if_it_has_a_digest(session, tmp_path, place):
 
 
 def test_a_model_that_was_saved_over_a_download_loads(session, tmp_path):
-    in_local_dir(tmp_path, "0" * 64, age_s=3600).write_bytes(data := save(layers()))
+    in_local_dir(tmp_path, "0" * 64, age_s=0.2).write_bytes(data := save(layers()))
     assert save(session.load_checkpoint(tmp_path).get()) == data
 
 

@@ -14,7 +14,7 @@ _DIGEST = re.compile(r"\b[0-9a-f]{64}\b", re.IGNORECASE)
 _MARKERS = {".aria2": "aria2", ".st": "axel", ".lftp-pget-status": "lftp"}
 """These fetch parts side by side into the file itself, and remove such a marker once they have all."""
 _MOST_LINKS, _MOST_RECORD_BYTES = 40, 16 << 20
-_CLOCK_SLACK_S = 1
+_TAGGED = re.compile(r"^SHA256 \((.*)\) = (\w+)$")
 
 
 class Digest(NamedTuple):
@@ -68,13 +68,13 @@ def _in_name(path: Path) -> Iterator[Digest]:
 
 
 def _in_checksum_files(path: Path) -> Iterator[Digest]:
-    """As `sha256sum` writes them."""
+    """As `sha256sum` writes them, also with `--tag` or from an outer folder."""
     own, shared = Path(f"{path}.sha256"), path.with_name("SHA256SUMS")
     for record in (own, shared):
         for line in _lines(record):
-            if digest := _DIGEST.match(line):
-                name = line[digest.end() :].lstrip(" *").removeprefix("./")
-                if record is own or name == path.name:
+            if digest := _DIGEST.match(line := _TAGGED.sub(r"\2  \1", line)):
+                named = Path(line[digest.end() :].lstrip(" *")).parts
+                if record is own or path.parts[-len(named) :] == named:
                     yield Digest(digest[0].lower(), record, True)
 
 
@@ -83,4 +83,4 @@ def _in_hugging_face_metadata(path: Path) -> Iterator[Digest]:
     for folder in path.parents:
         record = folder / ".cache/huggingface/download" / f"{path.relative_to(folder)}.metadata"
         if noted := re.fullmatch(r"\w+ ([0-9a-f]{64}) (\d+\.?\d*)", " ".join(_lines(record))):
-            yield Digest(noted[1], record, path.stat().st_mtime - _CLOCK_SLACK_S <= float(noted[2]))
+            yield Digest(noted[1], record, path.stat().st_mtime <= float(noted[2]))
