@@ -22,3 +22,17 @@
 Commands pay for following the controller's directory and path, for a second look at the lease, and for knowing their `exclusive` block. The shares were not measured apart, and
 a `statx` call for each command was added after these runs. Restarts pay for importing
 a preload again, and loads for hashing again. Both of those caches were deleted because no test of their staleness could be complete.
+
+## The later fixes
+
+0f2e57f and 84ea21f took turns on another such machine, which was slower that day. No step failed.
+
+| Measure | 0f2e57f | 84ea21f |
+|---|---|---|
+| `bench serve`, 16 workers on 2 hosts: p99, ms | 25.6, 29.5, 22.9 | 27.6, 24.7, 23.7 |
+| `bench commands`: thousands of sends a second | 198, 155, 177 | 171, 162, 172 |
+| … of calls | 84, 99, 88 | 87, 61, 78 |
+| … with the slowest form of a script's code | 28, 25, 31 | 34, 31, 29 |
+| 64 bytes sent and sent back between two workers, µs | 33, 26, 23 | 37, 38, 40 |
+
+Messages pay for being paired and dated.

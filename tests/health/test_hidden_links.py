@@ -9,6 +9,7 @@ import pytest
 import oarlock
 from tests.health.test_other_threads import start
 from tests.support import sessions as rig
+from tests.support.processes import until
 from tests.support.proxy import proxied_session
 
 pytestmark = pytest.mark.long
@@ -40,19 +41,24 @@ def test_a_readers_commands_hide_no_silent_link_of_its_thread():
             session.on(2).call(time.sleep, 0.05).get()
 
 
-@pytest.mark.parametrize("holder", [0, 2], ids=["the writer", "the reader"])
-@pytest.mark.parametrize("size_bytes", [20_000, 32 * rig.MB])
-@pytest.mark.parametrize("exchange", [message, a_sum])
-def test_a_gil_that_is_taken_again_and_again_hides_no_silent_link(exchange, size_bytes, holder):
+def expect_a_link_error_in_time(exchange, size_bytes, holder, is_silent_first=False):
     with proxied_session() as (session, proxy), pytest.raises(oarlock.LinkFailed):
         (other := session.stream()).call(oarlock.barrier).get()
         session.on([0, 2]).call(exchange, 1).gather()
         struck = proxy.strike("silence", "in", size_bytes // 4)
         ref = session.on([0, 2]).call(exchange, size_bytes)
+        until(lambda: struck or not is_silent_first)
         other.on(holder).send(lambda: (time.sleep(0.5), hog(60)))
         while not struck or time.monotonic() < struck[0] + rig.PROMISE_S:
             session.ending and ref.gather()
             time.sleep(0.05)
+
+
+@pytest.mark.parametrize("holder", [0, 2], ids=["the writer", "the reader"])
+@pytest.mark.parametrize("size_bytes", [20_000, 32 * rig.MB])
+@pytest.mark.parametrize("exchange", [message, a_sum])
+def test_a_gil_that_is_taken_again_and_again_hides_no_silent_link(exchange, size_bytes, holder):
+    expect_a_link_error_in_time(exchange, size_bytes, holder, is_silent_first=holder == 2)
 
 
 @pytest.mark.parametrize("holder", [0, 2], ids=["the writer", "the reader"])

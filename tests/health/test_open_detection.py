@@ -6,6 +6,7 @@ from multiprocessing.pool import ThreadPool
 import pytest
 
 import oarlock
+from tests.health.test_hidden_links import a_sum, expect_a_link_error_in_time, message
 from tests.health.test_other_threads import LONG_S, STALL_S, meet, start, three_workers
 from tests.health.test_simulation import PROMISE_S, each_seed
 from tests.support import sessions as rig
@@ -83,3 +84,11 @@ def test_sums_of_every_ranks_thread_hide_no_cycle():
             ref.get(timeout_s=rig.PROMISE_S)
         finally:
             session.restart().close()
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=False, reason="each hold delays the reading of what came before the silence")
+@pytest.mark.parametrize("size_bytes", [20_000, 32 * rig.MB])
+@pytest.mark.parametrize("exchange", [message, a_sum])
+def test_a_readers_holds_that_race_with_a_silence_do_not_delay_its_error(exchange, size_bytes):
+    expect_a_link_error_in_time(exchange, size_bytes, holder=2)

@@ -104,3 +104,11 @@ def test_a_start_outlasts_connections_that_each_take_as_long_as_placement_allows
         monkeypatch.setattr(Connector, "open", slow_open)
     with rig.fleet_of(1, 1) as hosts, oarlock.Session(2, hosts=hosts, preload=["slow_relays"]) as session:
         assert session.call(oarlock.rank).gather() == [0, 1]
+
+
+@pytest.mark.long
+def test_a_relay_owes_no_output_before_it_has_connected(monkeypatch, tmp_path):
+    (tmp_path / "slow_relays.py").write_text(SLOW_RELAYS.replace("2.8", "3.5"))
+    monkeypatch.syspath_prepend(tmp_path)
+    with rig.fleet_of(1, 1) as hosts, oarlock.Session(2, hosts=hosts, preload=["slow_relays"]) as session:
+        rig.works(session)

@@ -141,6 +141,7 @@ class Generation:
         store = _SessionStore(self, self.secret)
         self._cleanup.callback(store.close)
         self.members = wait_for_members(store)
+        self.output.is_timed = True
         return store, self.members
 
     def _lose_output(self, rank: int, problem: str) -> None:

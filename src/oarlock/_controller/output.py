@@ -57,6 +57,8 @@ class Output:
         """The most that a host has added to its workers' time to exit."""
         self.exit_codes: dict[int, int] = {}
         """By rank, of the workers that have gone."""
+        self.is_timed = False
+        """Whether the start is over, during which a relay may be blocked in a dial."""
         self.is_exit_awaited = False
         """Hosts are then told to stay for as long as their output is arriving."""
         self.silent_ranks: set[int] = set()
@@ -95,7 +97,7 @@ class Output:
         """Counts its own turns, so that no pause of this process is held against the host."""
         if not link.open:
             return
-        if link.channel.received_bytes > seen_bytes or self._holding_back:
+        if link.channel.received_bytes > seen_bytes or self._holding_back or not self.is_timed:
             seen_bytes, silence_s = link.channel.received_bytes, 0
             if self.is_exit_awaited:
                 self._reassure(link)
