@@ -1,6 +1,6 @@
 # What the checks of 0.6.0's fixes left open
 
-**Found by** independent checks of failure detection and of supervisors, run by a model, on 448828a. None of these has had an attempt yet. Each has an expected failure, which the known issues name. The causes are from reading.
+**Found by** independent checks of failure detection and of supervisors, run by a model, on 448828a. All have since been fixed, at least as they showed here, and each bug's own file says how and what is left. The causes are from reading.
 
 | How it showed | In 0.5.0 | Cause |
 |---|---|---|

@@ -4,10 +4,13 @@
 
 static setattrofunc pythons_own;
 static PyObject *watched;
+static PyInterpreterState *watcher;
 
 static int assign_and_note(PyObject *cls, PyObject *name, PyObject *value) {
     static uint64_t count;
     if (pythons_own(cls, name, value)) return -1;
+    /* All interpreters share the slot, but not the table or its GIL. */
+    if (PyInterpreterState_Get() != watcher) return 0;
     PyObject *address = PyLong_FromVoidPtr(cls);
     if (!address) return -1;
     PyObject *latest = Py_XNewRef(PyDict_GetItem(watched, address));
@@ -31,6 +34,7 @@ static PyObject *py_note_assignments(PyObject *module, ARGUMENTS) {
     PARSE("oo", &table, &methods);
     REQUIRE(PyDict_CheckExact(table) && PyList_CheckExact(methods));
     pythons_own = pythons_own ?: PyType_Type.tp_setattro;
+    watcher = PyInterpreterState_Get();
     Py_XSETREF(watched, Py_NewRef(table));
     for (Py_ssize_t i = 0; i < PyList_GET_SIZE(methods); i++) {
         PyObject *metaclass, *method;
