@@ -36,3 +36,13 @@ a preload again, and loads for hashing again. Both of those caches were deleted 
 | 64 bytes sent and sent back between two workers, µs | 33, 26, 23 | 37, 38, 40 |
 
 Messages pay for being paired and dated.
+
+77c5e31 and 8701f88, which has all of them, then took turns on a quiet one. No step failed.
+
+| Measure | 0.5.0 | 8701f88 |
+|---|---|---|
+| `bench serve`: p99, ms | 26.1, 25.0, 25.3 | 29.4, 24.6, 25.2 |
+| `bench commands`: thousands of sends a second | 632, 712, 629 | 259, 240, 259 |
+| … round trip, µs | 14, 12, 15 | 31, 20, 23 |
+| `bench recover --size 128MiB`, s | 0.20, 0.18, 0.19 | 0.24, 0.24, 0.25 |
+| `bench failover`: longest gap, ms | 58, 57, 57 | 60, 78, 69 |

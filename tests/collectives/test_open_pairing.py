@@ -39,3 +39,17 @@ def test_a_batch_that_is_the_largest_so_far_and_fails_at_the_usual_size_shifts_n
 def test_a_failure_that_shifts_nothing_ends_no_pipeline(program, gate):
     got, ending = play(program, gate)
     assert (got.get(1), ending) == (1, None)
+
+
+@pytest.mark.xfail(strict=True, raises=oarlock.CollectiveMismatch, reason="it may be the tag of all values")
+def test_a_links_first_tag_settles_a_failure_whose_error_is_unread(gate):
+    with oarlock.Session(2, on_error=lambda _: None) as session:
+        session.send(gate.wait)
+        first = session.on(0)
+        first.send(abs, first.call(int, "no number"))
+        first.send(oarlock.send, "value", 1, tag=1)
+        answer = session.on(1).call(oarlock.recv, 0, tag=1)
+        gate.open()
+        assert answer.get() == "value"
+        with pytest.raises(oarlock.CommandError):
+            session.sync()
