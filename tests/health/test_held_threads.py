@@ -13,6 +13,7 @@ from oarlock._controller.transfer import connection_budget, sender
 from oarlock._health.obligations import PeerClock
 from oarlock._health.status_table import BEATS, StatusTable
 from oarlock._health.stream_history import UNUSED, StreamHistory
+from oarlock._os.memfd import memory_file
 from oarlock._protocol.health import WorkerReport
 from oarlock._protocol.spec import Node
 from oarlock._store.unanswered import Unanswered
@@ -75,7 +76,7 @@ def test_a_thread_that_is_held_between_all_its_looks_cannot_hide_a_silent_link(i
 
 
 def test_a_relay_dates_a_workers_oldest_request_even_before_the_worker_has_looked():
-    clock, fd = Time(), os.memfd_create("table")
+    clock, fd = Time(), memory_file("table")
     row = StatusTable(fd, Node("host", "", 0, 1), 1).rows[0]
     os.close(fd)
     requests = Unanswered(clock, row.show_store_silence)

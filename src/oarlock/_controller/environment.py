@@ -26,6 +26,8 @@ from oarlock.errors import Cause, ChannelError, HostLost, OutOfResources, Refuse
 
 _SILENCE_S, _OWN_IMPORTS_S = 5.0, 60
 _POLL_S = 0.1
+_LIBRARY = sysconfig.get_path("stdlib")
+"""Read now, since `sysconfig` stays broken if its first use finds no free descriptor."""
 
 
 def check_settings(
@@ -98,9 +100,8 @@ def _search_path(*, own_interpreter: bool) -> tuple[list[bytes], list[bytes]]:
     The controller's standard library is left out, since the workers' interpreter may be another build. So are
     its installed packages, if the session chose an interpreter for the sake of that one's.
     """
-    library = sysconfig.get_path("stdlib")
-    archive = os.path.join(os.path.dirname(library), "python{}{}.zip".format(*sys.version_info))
-    standard = {library, archive, os.path.join(library, "lib-dynload")}
+    archive = os.path.join(os.path.dirname(_LIBRARY), "python{}{}.zip".format(*sys.version_info))
+    standard = {_LIBRARY, archive, os.path.join(_LIBRARY, "lib-dynload")}
     entries = [entry for entry in sys.path if isinstance(entry, str)]
     split = next((index for index, entry in enumerate(entries) if entry in standard), 0)
     before, after = entries[:split], [entry for entry in entries[split:] if entry not in standard]

@@ -43,7 +43,7 @@ _HOLD_NO_DATA = frozenset({io.BufferedReader, io.FileIO, io.BytesIO, io.StringIO
 """Their finalizers do no more than the kernel does at an exit."""
 _INERT_PACKAGES = sys.stdlib_module_names | {"numpy", "oarlock"}
 _TIDYING_MODULES = ("weakref", "_weakrefset", Finalizer.__module__)
-_TIDYING_BUILTINS = "_destroy", "_localdummy_destroyed"
+_TIDYING_BUILTINS = "_destroy", "_localdummy_destroyed", "clear_locals"
 """Their callbacks only remove an entry from a weak container, an ABC's cache or a `threading.local`."""
 _DATABASES = ("sqlite3", "dbm")
 """The only parts of `_INERT_PACKAGES` whose native objects write as they are freed."""
@@ -187,10 +187,12 @@ def join_threads(deadline: float) -> bool:
     def stop_waiting(*_: object) -> None:
         signal.setitimer(signal.ITIMER_REAL, 0)
         if names := [each.name for each in threading.enumerate() if not each.daemon and each is not main]:
+            abandoned.extend(names)  # From Python 3.13 on, the wait prints its exception and returns.
             raise TimeoutError(f"the worker is exiting without these threads: {', '.join(names)}")
         signal.setitimer(signal.ITIMER_REAL, _ALARM_AGAIN_S, _ALARM_AGAIN_S)
 
     main = threading.main_thread()
+    abandoned: list[str] = []
     signal.signal(signal.SIGALRM, stop_waiting)
     try:
         signal.setitimer(signal.ITIMER_REAL, max(deadline - time.monotonic(), _ALARM_AGAIN_S), _ALARM_AGAIN_S)
@@ -202,7 +204,7 @@ def join_threads(deadline: float) -> bool:
         with contextlib.suppress(Exception):
             print(f"oarlock: {str(error) or repr(error)}", file=sys.stderr)
         return False
-    return True
+    return not abandoned
 
 
 def exit_normally(status: int) -> NoReturn:

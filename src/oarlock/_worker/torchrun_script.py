@@ -162,7 +162,9 @@ def _run_as_main(script: Script) -> None:
     """The script stays `__main__`, since its threads and exit handlers may pickle its classes."""
     sys.argv = [script.name, *script.arguments]
     main = sys.modules["__main__"] = types.ModuleType("__main__")
-    vars(main).update(__builtins__=builtins, __annotations__={})
+    vars(main).update(__builtins__=builtins)
+    if sys.version_info < (3, 14):
+        main.__annotations__ = {}
     path = os.path.join(os.getcwd(), script.name)
     if script.is_module:
         sys.path.insert(0, os.getcwd())
