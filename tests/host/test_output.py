@@ -60,13 +60,56 @@ def test_past_the_spool_a_reader_that_never_reads_holds_up_neither_the_workers_n
 
 @pytest.mark.parametrize("layout", ["auto", "hosts"])
 def test_a_reader_that_keeps_reading_however_slowly_loses_nothing(layout, tmp_path):
-    with rig.settings_for(2, layout) as settings, flooding(settings, _LINES, tmp_path) as program:
+    with rig.settings_for(2, layout) as settings, flooding(settings, _LINES, tmp_path, 1 << 20) as program:
         head = os.read(program.process.stdout.fileno(), 10)
         for _ in range(30):
             time.sleep(STALL_S / 10)
             head += os.read(program.process.stdout.fileno(), 10)
         assert not (tmp_path / "printed").exists(), "output was queued without bound"
         assert numbers_in(head.decode() + program.output()) == list(range(_LINES))
+
+
+def read_slowly(program, is_over):
+    """Gives what it has read, at 100 KB/s."""
+    taken = bytearray()
+    while not is_over() and (data := os.read(program.process.stdout.fileno(), 4000)):
+        taken += data
+        time.sleep(0.04)
+    return taken.decode()
+
+
+def log_beside_a_slow_reader(folder, spool_bytes):
+    source = """
+        import pathlib, sys, oarlock, oarlock._os.spool
+        oarlock._os.spool.LIMIT_BYTES = int(sys.argv[3])
+
+        def step(first):
+            for number in range(first, first + 1000 * oarlock.rank()):
+                print(f"{number:0999}")
+            oarlock.barrier()
+
+        try:
+            with oarlock.Session(2) as session:
+                for first in range(0, int(sys.argv[1]), 1000):
+                    session.call(step, first).gather()
+        finally:
+            pathlib.Path(sys.argv[2]).touch()
+    """
+    with rig.python(source, lines := 32_000, over := folder / "over", spool_bytes) as program:
+        head = read_slowly(program, over.exists)
+        status, out, err = program.finish()
+    assert status == 0, err
+    assert numbers_in(head + out) == list(range(lines))
+
+
+def test_a_slow_reader_gets_no_worker_called_stuck(tmp_path):
+    log_beside_a_slow_reader(tmp_path, LIMIT_BYTES)
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the worker waits in print")
+def test_a_slow_reader_gets_no_worker_called_stuck_past_the_spool(tmp_path):
+    log_beside_a_slow_reader(tmp_path, 0)
 
 
 @pytest.mark.parametrize("lines", [5000, _LINES])

@@ -2,7 +2,7 @@
 
 Each of the two has one queue for all sessions, and a thread while there is something to write. That thread
 writes to the descriptor itself where it can. Python aborts if it exits while a thread holds a file's lock.
-While the reader takes nothing, a full queue goes on in a spool.
+A full queue goes on in a spool.
 """
 
 from __future__ import annotations
@@ -30,7 +30,7 @@ from oarlock._protocol.output import MAX_WAITING_BYTES, STALL_S
 from oarlock.errors import ResourceExhausted
 
 _POLL_S = 0.002
-_UNSPOOL_BYTES = 1 << 20
+_UNSPOOL_BYTES = 1 << 16
 OnLoss = Callable[[bytes], object]
 """Gets lines that could not be written."""
 _ATOMIC_CHARS = select.PIPE_BUF // 4 - 1
@@ -86,11 +86,7 @@ class Console:
 
     @property
     def waiting_bytes(self) -> int:
-        """In memory. A spool that has room counts for nothing, or workers would wait until it was empty."""
-        overflow_bytes = self._spool.overflow_bytes
-        if not self._spool:
-            return self._queued_bytes
-        return overflow_bytes and MAX_WAITING_BYTES + overflow_bytes
+        return self._queued_bytes + len(self._spool)
 
     @property
     def is_stalled(self) -> bool:
@@ -104,10 +100,10 @@ class Console:
     def _note_progress(self) -> None:
         self._moved_at, self.has_dropped = time.monotonic(), False
 
-    def post(self, lines: bytes, on_loss: OnLoss = len, *, cannot_wait: bool = False) -> None:
+    def post(self, lines: bytes, on_loss: OnLoss = len) -> None:
         """Queues whole lines of UTF-8. The caller keeps to `is_full`."""
         with self._lock:
-            if self._spool or (self._queued_bytes >= MAX_WAITING_BYTES and (cannot_wait or self.is_stalled)):
+            if self._spool or self._queued_bytes >= MAX_WAITING_BYTES:
                 self._spool.add(lines)
                 self._on_spooled_loss = on_loss
             else:
@@ -124,7 +120,7 @@ class Console:
     def _run(self) -> None:
         while True:
             with self._lock:
-                while self._spool and not self._queue:
+                while self._spool and self._queued_bytes < MAX_WAITING_BYTES:
                     self._unspool()
                 if not self._queue or self._is_abandoned:
                     self._is_writing = False

@@ -1,8 +1,8 @@
 """Receives workers' output from their relays, and labels each line with its rank.
 
-A reader that keeps reading loses nothing: once `MAX_WAITING_BYTES` wait for it, this stops taking more, and
-workers that print are slowed. Once it has also taken nothing for `STALL_S`, they go on, and their output
-waits on disk. What exceeds that spool, or cannot be written, is counted.
+Workers do not wait for the reader while the console's spool has room, since a worker that waits in `print`
+looks stuck. Past that, they are slowed to the reader's pace, or if it has taken nothing for `STALL_S` their
+output is dropped. That is counted, like whatever cannot be written.
 """
 
 from __future__ import annotations
@@ -26,7 +26,6 @@ from oarlock._protocol.output import (
     DROPPED,
     EXITED,
     FINISHED,
-    MAX_WAITING_BYTES,
     READING,
     SPOOLED,
     STALL_S,
@@ -66,7 +65,7 @@ class Output:
         self._links = [self._connect(rank, stream) for rank, stream in streams.items()]
         self._running, self._heard = set(self._links), threading.Event()
         self._holding_back, self._reassured_at = False, 0.0
-        self._is_ending, self._unspooled_at = False, -math.inf
+        self._unspooled_at = -math.inf
         self._dropped_bytes = self._reported_bytes = 0
         self._unwritten_bytes = dict.fromkeys(CONSOLES, 0)
         try:
@@ -162,11 +161,7 @@ class Output:
             return
         if not any(each.has_dropped for each in CONSOLES.values()):
             self._report_dropped()
-        console.post(
-            label + (b"\n" + label).join(lines) + b"\n",
-            partial(self._count_unwritten, fd),
-            cannot_wait=self._hurries,
-        )
+        console.post(label + (b"\n" + label).join(lines) + b"\n", partial(self._count_unwritten, fd))
 
     def _count_unwritten(self, fd: int, lines: bytes) -> None:
         self._unwritten_bytes[fd] += len(_LABEL.sub(b"", lines))
@@ -181,17 +176,8 @@ class Output:
         """Whether a host is sending a backlog from its disk, which would be lost with its relay."""
         return time.monotonic() - self._unspooled_at < STALL_S
 
-    @property
-    def _hurries(self) -> bool:
-        """Then whatever the reader is not ready for goes to this machine's disk."""
-        return self._is_ending or self._is_unspooling
-
     def _must_hold_back(self) -> bool:
-        hurries = self._hurries
-        return any(
-            (each.is_full if hurries else each.waiting_bytes >= MAX_WAITING_BYTES) and not each.is_stalled
-            for each in CONSOLES.values()
-        )
+        return any(each.is_full and not each.is_stalled for each in CONSOLES.values())
 
     def _pace(self) -> None:
         self._holding_back, now = self._must_hold_back(), time.monotonic()
@@ -212,7 +198,6 @@ class Output:
     def wait_for_stop(self, timeout_s: float, after_fault: bool) -> None:
         """Waits for what was printed before the generation ended. After a fault, not for silent hosts."""
         until = time.monotonic() + timeout_s
-        self._is_ending = True
         while any(link.open for link in self._running.copy()) and (
             time.monotonic() < until or self._is_unspooling
         ):
@@ -228,7 +213,6 @@ class Output:
     def wait_for_exit(self, timeout_s: float) -> None:
         """Waits until every host's workers have exited, and then while a reader takes their output."""
         until = time.monotonic() + timeout_s
-        self._is_ending = True
         self._thread.join(timeout_s)
         while timeout_s and self._is_unspooling and self._thread.is_alive():
             self._thread.join(_QUIET_S)

@@ -20,5 +20,6 @@ ALIVE = 43
 """Sent every `PING_S` on an idle link, until the workers have gone or been killed."""
 
 MAX_WAITING_BYTES = 16 << 20
+"""So much waits in memory, and more on disk."""
 STALL_S = 2.0
-"""Output goes to disk once `MAX_WAITING_BYTES` wait for a reader that has taken nothing for this long."""
+"""Nobody waits for a reader that has taken nothing for this long."""
