@@ -69,14 +69,6 @@ def test_a_thread_may_use_its_own_group_across_commands():
         assert session.call(lambda pair: pair[0].join() or pair[1].item(), started).gather() == [2, 2]
 
 
-@pytest.mark.xfail(strict=True, reason="nothing shows whether its seed came from the system")
-def test_a_torch_generator_that_a_preload_seeded_from_the_system_differs_among_workers(tmp_path, monkeypatch):
-    (tmp_path / "drawing.py").write_text("import torch\n(generator := torch.Generator()).seed()\n")
-    monkeypatch.syspath_prepend(tmp_path)
-    with oarlock.Session(2, preload=["drawing"]) as session:
-        assert len(set(session.call(lambda: sys.modules["drawing"].generator.initial_seed()).gather())) == 2
-
-
 @pytest.mark.xfail(
     strict=True, raises=oarlock.SessionClosed, reason="the store ends before threads are joined"
 )

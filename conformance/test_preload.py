@@ -25,3 +25,22 @@ def test_a_preload_that_has_computed_leaves_working_threads_and_unshared_random_
             results += second.call(step).gather(30)
     assert [mean for mean, _ in results] == [3] * 4
     assert len({tuple(draws) for _, draws in results}) == 4
+
+
+def test_a_torch_generator_that_a_preload_seeded_from_the_system_differs_among_workers(tmp_path, monkeypatch):
+    (tmp_path / "drawing.py").write_text("""if True:
+        import copy
+        from torch import Generator, initial_seed, rand
+        one, other, reset = Generator(), Generator(), Generator()
+        twin = Generator().manual_seed(one.seed())
+        other.seed(), reset.seed(), rand(5, generator=other)
+        own = [one, other, other.clone_state(), copy.deepcopy(other), Generator().manual_seed(initial_seed())]
+        given = [Generator(), reset.manual_seed(2**63 + 5), copy.deepcopy(reset)]
+        def draws(): return [rand(2, generator=each).tolist() for each in (twin, *own, *given)]
+    """)
+    monkeypatch.syspath_prepend(tmp_path)
+    with oarlock.Session(3, preload=["drawing"]) as session:
+        rows = session.call(lambda: sys.modules["drawing"].draws()).gather()
+        assert session.call(lambda: type(sys.modules["torch"].Generator.seed) is type(str.join)).get()
+    assert [len(set(map(tuple, each))) for each in zip(*rows, strict=True)] == [3] * 6 + [1] * 3
+    assert all(row[0] == row[1] != row[2] == row[3] == row[4] for row in rows)

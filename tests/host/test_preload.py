@@ -271,3 +271,51 @@ def test_a_detached_process_that_a_module_starts_ends_with_its_template(afterwar
 def test_each_worker_has_its_own_position_in_a_listing(preloading):
     with oarlock.Session(2, **preloading("import os; entries = os.scandir(HERE)")) as session:
         assert evaluate(session, "[each.name for each in entries]") == [["loaded.py"]] * 2
+
+
+_SCRATCH = """
+    import os, shutil, tempfile
+    folder, held = pathlib.Path(tempfile.mkdtemp(dir=HERE)), tempfile.TemporaryDirectory()
+    (folder / "table").write_text("table")
+    (named := tempfile.NamedTemporaryFile(buffering=0)).write(b"head")
+    def put(path, mode="w"):
+        with open(path, mode) as file:
+            return file.write(os.environ["RANK"])
+"""
+
+
+def run_on(session, rank, expression):
+    return session.on(rank).call(lambda: eval(expression, vars(sys.modules["loaded"]))).get()
+
+
+@pytest.mark.parametrize(
+    "write", ["put(folder / 'table')", "put(held.name + '/./new')", "put(named.name)", "named.write(b'x')"]
+)
+def test_no_worker_overwrites_what_another_wrote_in_a_preloads_temporary_files(write, preloading):
+    with oarlock.Session(2, **preloading(_SCRATCH)) as session:
+        assert [run_on(session, 1, write) for _ in range(2)] == [1, 1]
+        with pytest.raises(oarlock.CommandError, match=r"Another worker has written .* put the rank"):
+            run_on(session, 0, write)
+
+
+def test_workers_may_use_a_preloads_temporary_folder_in_ways_that_mix_nothing(preloading):
+    with oarlock.Session(2, **preloading(_SCRATCH)) as session:
+        assert (
+            evaluate(session, "(folder / 'table').read_text(), named.seek(0), named.read()")
+            == [("table", 0, b"head")] * 2
+        )
+        evaluate(session, "put(folder / os.environ['RANK']), put(folder / 'log', 'a'), put(HERE / 'beside')")
+        evaluate(session, "os.open(folder / 'lock', os.O_CREAT | os.O_RDWR | os.O_TRUNC)")
+        for rank in range(2):
+            run_on(session, rank, "put(folder / 'part'), os.replace(folder / 'part', folder / 'whole')")
+            run_on(session, rank, "os.mkdir(sub := folder / 'sub'), put(sub / 'x'), shutil.rmtree(sub)")
+        assert evaluate(session, "(folder / 'whole').read_text()") == ["1"] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Python hears nothing of a native write")
+def test_native_code_overwrites_nothing_in_a_preloads_temporary_folder(preloading):
+    write = "__import__('ctypes').CDLL(None).creat(bytes(folder / 'new'), 0o600) < 0 and 1 / 0"
+    with oarlock.Session(2, **preloading(_SCRATCH)) as session:
+        run_on(session, 1, write)
+        with pytest.raises(oarlock.CommandError):
+            run_on(session, 0, write)

@@ -21,7 +21,7 @@ from functools import partial
 from typing import Any
 
 from oarlock._protocol.spec import RANK_VARIABLES
-from oarlock._worker import preload_generators
+from oarlock._worker import preload_generators, preload_scratch
 from oarlock._worker.preload_descriptors import Renewal, open_fds, plan_renewals
 from oarlock._worker.shutdown import flush_files, remember_files, survey
 from oarlock.errors import Refused
@@ -36,11 +36,11 @@ signal_handlers: dict[int, Any] = {}
 
 
 def preload(modules: Sequence[str]) -> list[int]:
-    """Returns the descriptors that the modules opened. Raises `Refused`, or what an import raises."""
+    """Returns the descriptors that workers must inherit. Raises `Refused`, or what an import raises."""
     fds_before, shared_before = open_fds(), _nameless_shared_memory()
     gc.freeze()  # From here on, the collector lists only what the modules made.
     survey.begin()
-    with preload_generators.noting_unseeded(), _leaving_to_workers():
+    with preload_generators.noting_unseeded(), preload_scratch.noting_scratch(), _leaving_to_workers():
         for name in modules:
             with _refusing_rank_variables(name):
                 importlib.import_module(name)
@@ -54,7 +54,7 @@ def preload(modules: Sequence[str]) -> list[int]:
     if open_fds() - fds_before:
         gc.collect()  # Or a worker could renew a descriptor that has been closed since.
     _renewals.extend(plan_renewals(opened := sorted(open_fds() - fds_before)))
-    return opened
+    return opened + preload_scratch.open_claims()
 
 
 @contextlib.contextmanager
@@ -154,6 +154,7 @@ def separate() -> None:
     """Gives a newly forked worker its own random state, file positions, pipes and event loops."""
     survey.begin()
     preload_generators.reseed()
+    preload_scratch.guard()
     for finalizer in _finalizers:
         finalizer.atexit = False  # It may remove a temporary folder that other workers still need.
     for renew in _renewals:

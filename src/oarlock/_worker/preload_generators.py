@@ -6,6 +6,7 @@ One that was given a seed keeps it, and so does one that was given a state, as b
 from __future__ import annotations
 
 import contextlib
+import functools
 import gc
 import importlib
 import random
@@ -16,16 +17,22 @@ from typing import Any
 
 import numpy as np
 
+from oarlock._compat.classes import replace_methods
+from oarlock._torch.registration import when_imported
+
 _BLOCK = 1 << 16
 _OWN_SEEDS_BLOCKS = 1 << 10
 """How far a generator is searched for in the output of its own seed. Other seeds get one block."""
 _SKIPPED, _COMPARED = 624, 4
 """A Mersenne twister that was seeded again begins with words that no other start gives out."""
+_TORCH_SEEDERS = "seed", "manual_seed", "set_state", "__setstate__", "clone_state"
 
 _plain: weakref.WeakSet[random.Random] = weakref.WeakSet()
 _sequences: list[Any] = []
 _bits: list[Any] = []
 _legacy: list[Any] = []
+_torch: dict[bytes, list[Any]] = {}
+"""By their state, since those that were made to draw alike must go on doing so."""
 
 
 @contextlib.contextmanager
@@ -39,7 +46,7 @@ def noting_unseeded() -> Iterator[None]:
 
     seeding.randbits = randbits
     try:
-        with _noting_plain_generators():
+        with _noting_plain_generators(), _noting_torch_generators():
             yield
     finally:
         seeding.randbits = system_bits
@@ -77,6 +84,41 @@ def _noting_plain_generators() -> Iterator[None]:
         yield
     finally:
         kind.seed, kind.getstate, kind.setstate = originals
+
+
+@contextlib.contextmanager
+def _noting_torch_generators() -> Iterator[None]:
+    """The collector does not list them, and only the call of `seed` shows that a seed is the system's."""
+    seeded: dict[int, Any] = {}
+    system_seeds, undo, is_noting = set(), contextlib.ExitStack(), True
+
+    def noting(method: Any) -> Any:
+        @functools.wraps(method)
+        def call(generator: Any, *args: Any) -> Any:
+            result = method(generator, *args)
+            if is_noting:
+                if method.__name__ == "seed":
+                    system_seeds.add(result)
+                each = result if method.__name__ == "clone_state" else generator
+                seeded[id(each)] = each
+            return result
+
+        return call
+
+    def watch(torch: Any) -> None:
+        if is_noting:
+            system_seeds.add(torch.initial_seed())
+            originals = {name: vars(torch.Generator)[name] for name in _TORCH_SEEDERS}
+            replace_methods(torch.Generator, {name: noting(each) for name, each in originals.items()})
+            undo.callback(replace_methods, torch.Generator, originals)
+
+    with undo:
+        when_imported(watch, "torch")
+        yield
+    is_noting = False
+    for each in seeded.values():
+        if each.initial_seed() in system_seeds:
+            _torch.setdefault(bytes(each.get_state().tolist()), []).append(each)
 
 
 def _is_among(seeds: Any, entropies: list[int]) -> bool:
@@ -122,3 +164,7 @@ def reseed() -> None:
         numpy_random.seed()
     if torch := sys.modules.get("torch"):
         torch.default_generator.seed()
+    for first, *twins in _torch.values():
+        seed = first.seed()
+        for each in twins:
+            each.manual_seed(seed)
