@@ -44,8 +44,4 @@ Each of these has a correct twin that issues the same commands, makes the same c
 | The first batch on a link fails between two values. | The first step fails after its only `recv`. | Both are refused. |
 | A loop that issues `recv` first skips a step whose `recv` failed. | It tries that `recv` again. | Both are refused. |
 
-## A regression that is open
-
-An independent check of clients' records, run by a model, had 11 of 77 generations ended over a correctly tagged value. A command whose input failed counts as one that could have sent, and a
-link's first tag settles nothing, since it may be the tag of all values. No attempt has been made. Two ideas: search the function of a command whose input failed, as for one that raised;
-and deliver a first value with a tag other than 0, but refuse the next if it has the same. The test is `test_a_links_first_tag_settles_a_failure_whose_error_is_unread`.
+Two later bugs in these rules have files of their own: [a `send` that the search could not see](a-send-that-no-search-saw.md), and [a link's first value](a-links-first-value-was-refused.md).

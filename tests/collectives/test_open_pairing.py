@@ -1,10 +1,19 @@
 """Ways in which a collective or a message can still meet the wrong counterpart."""
 
+import contextlib
+
 import pytest
 
 import oarlock
 from tests.collectives.test_counterparts import crosswise_in_a_home_made_pool, total
-from tests.collectives.test_shifts import is_refused, play
+from tests.collectives.test_hidden_sends import (
+    SENDS_FIRST,
+    count_and_fail,
+    in_a_context,
+    taken_out,
+    wrong_answers,
+)
+from tests.collectives.test_shifts import first_value_after, is_refused, play, send_parts
 
 
 @pytest.mark.xfail(strict=True, reason="nothing shows which stream a job in a program's own pool is for")
@@ -41,15 +50,32 @@ def test_a_failure_that_shifts_nothing_ends_no_pipeline(program, gate):
     assert (got.get(1), ending) == (1, None)
 
 
+@pytest.mark.xfail(strict=True, reason="it looks like an error of a command that never sends")
+def test_a_first_send_that_is_hidden_and_fails_does_not_shift_another_functions(gate):
+    assert wrong_answers(gate, SENDS_FIRST, [taken_out, in_a_context, in_a_context], (0, 0)) == {}
+
+
 @pytest.mark.xfail(strict=True, raises=oarlock.CollectiveMismatch, reason="it may be the tag of all values")
-def test_a_links_first_tag_settles_a_failure_whose_error_is_unread(gate):
-    with oarlock.Session(2, on_error=lambda _: None) as session:
+@pytest.mark.parametrize("how", ["stage", "pickled"])
+def test_a_links_first_tag_settles_a_failure_whose_error_is_unread(gate, how):
+    def fail(first):
+        if how == "stage":
+            first.send(send_parts, [0], 0, None)
+        else:
+            first.send(sum, [first.call(int, "no number")])
+
+    assert first_value_after(fail, gate, tag=1) == "value"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=oarlock.CollectiveMismatch, reason="it may have had a hidden way to send"
+)
+def test_an_error_of_a_command_with_state_ends_no_pipeline_that_runs_ahead(gate):
+    with contextlib.suppress(oarlock.CommandError), oarlock.Session(2, on_error=lambda _: None) as session:
         session.send(gate.wait)
-        first = session.on(0)
-        first.send(abs, first.call(int, "no number"))
-        first.send(oarlock.send, "value", 1, tag=1)
-        answer = session.on(1).call(oarlock.recv, 0, tag=1)
+        session.on(0).send(oarlock.send, 0, 1)
+        session.on(0).send(count_and_fail, "unrelated")
+        session.on(0).send(oarlock.send, 1, 1)
+        answers = [session.on(1).call(oarlock.recv, 0) for _ in range(2)]
         gate.open()
-        assert answer.get() == "value"
-        with pytest.raises(oarlock.CommandError):
-            session.sync()
+        assert answers[1].get() == 1

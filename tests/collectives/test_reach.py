@@ -1,9 +1,11 @@
 """Which failed commands could have gone on to a `send` or a `recv`."""
 
+import contextvars
 import functools
 import json
 import logging
 import queue
+import threading
 import types
 import weakref
 
@@ -11,7 +13,7 @@ import numpy as np
 import pytest
 
 import oarlock
-from oarlock._collectives.reach import could_have_exchanged
+from oarlock._collectives.reach import Reach, reach_of_error
 
 log = logging.getLogger(__name__)
 forward = functools.partial(oarlock.send, to=1)
@@ -83,7 +85,7 @@ def hold(_):
     ],
 )
 def test_a_command_that_can_reach_one_could(command):
-    assert could_have_exchanged(error_of(*command))
+    assert reach_of_error(error_of(*command))[0] is Reach.SEEN
 
 
 @pytest.mark.parametrize(
@@ -98,4 +100,41 @@ def test_a_command_that_can_reach_one_could(command):
     ],
 )
 def test_any_other_could_not(command):
-    assert not could_have_exchanged(error_of(*command))
+    assert reach_of_error(error_of(*command))[0] is not Reach.SEEN
+
+
+hidden, kept = contextvars.ContextVar("hidden"), {}
+
+
+def let_go():
+    global gone
+    gone = None
+    fail()
+
+
+def import_a_library_with_state():
+    import signal
+
+    signal.getsignal(fail())
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        (lambda: (fail(), hidden.get()()),),
+        (lambda: kept.pop(0, print)(fail()),),
+        (hold, threading.local()),
+        (lambda: (fail(), threading.current_thread().link()),),
+        (let_go,),
+        (import_a_library_with_state,),
+    ],
+)
+def test_finding_nothing_is_no_proof_where_something_could_hide_or_have_gone(command):
+    assert reach_of_error(error_of(*command))[0] is Reach.UNSEEN
+
+
+@pytest.mark.parametrize(
+    "command", [(int, "x"), (fail,), (hold, (1, "a")), (lambda: np.ones(2) + np.ones(3),)]
+)
+def test_it_is_one_for_code_that_has_only_values(command):
+    assert reach_of_error(error_of(*command))[0] is Reach.NONE

@@ -275,3 +275,45 @@ def test_a_stage_that_is_never_called_shifts_nothing(gate, how):
         gate.open()
         got.append(answer.get())
     assert not got and isinstance(session.ending, oarlock.CollectiveMismatch)
+
+
+def first_value_after(fail, gate, tag):
+    with oarlock.Session(2, on_error=lambda _: None) as session:
+        session.send(gate.wait)
+        fail(session.on(0))
+        session.on(0).send(oarlock.send, "value", 1, tag=tag)
+        answer = session.on(1).call(oarlock.recv, 0, tag=tag)
+        gate.open()
+        value = answer.get()
+        with pytest.raises(oarlock.CommandError):
+            session.sync()
+    return value
+
+
+@pytest.mark.parametrize("tag", [0, 1])
+@pytest.mark.parametrize("keywords", [{}, {"ndigits": 1}])
+def test_a_first_value_passes_an_unread_failure_of_an_input_to_a_function_that_cannot_send(
+    gate, tag, keywords
+):
+    def fail(first):
+        bad = first.call(int, "no number")
+        first.send(abs, 1)
+        first.send(round, bad, **keywords)
+        first.call(check, bad)
+
+    assert first_value_after(fail, gate, tag) == "value"
+
+
+def test_a_skipped_command_that_could_send_through_another_argument_shifts_nothing(gate):
+    got = []
+    with contextlib.suppress(oarlock.OarlockError), oarlock.Session(2, on_error=lambda _: None) as session:
+        session.send(gate.wait)
+        first = session.on(0)
+        forward, bad = first.call(functools.partial, oarlock.send, to=1), first.call(check, -1)
+        first.send(abs, 1)
+        first.send(operator.call, forward, bad)
+        answer = session.on(1).call(oarlock.recv, 0)
+        first.send(oarlock.send, 2, 1)
+        gate.open()
+        got.append(answer.get())
+    assert not got and isinstance(session.ending, oarlock.CollectiveMismatch)

@@ -236,6 +236,18 @@ class Decoder:
     def _function(self, name: str | int) -> Any:
         return functions.build(self._definitions, name, {}, 0, ()) if isinstance(name, int) else look_up(name)
 
+    def peek(self, form: int, payload: Any) -> tuple[Any, list[Any]] | None:
+        """The function of a simple call that lacked an input, and the values of its other refs."""
+        if form == POSITIONAL:
+            head, _, rest = bytes(payload).partition(b"\0")
+            name, args = int(head[1:]) if head.startswith(b"#") else head.decode(), marshal.loads(rest)
+        elif form == FLAT:
+            name, args, _ = marshal.loads(payload)
+        else:
+            return None  # Loading it again would run the program's code.
+        values = [self._resolve_if_held(arg[0]) for arg in args if type(arg) is tuple]
+        return self._function(name), [each for each in values if type(each) is not Unavailable]
+
     def call(self, form: int, payload: Any) -> Any:
         return self._run(self._call, form, payload)
 

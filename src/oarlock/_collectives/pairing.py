@@ -9,14 +9,16 @@ had the error.
 
 from __future__ import annotations
 
+import sys
 import threading
+import traceback
 from collections import deque
 from typing import NamedTuple, TypeAlias
 
 import msgspec
 from msgspec.structs import replace
 
-from oarlock._health.failed_commands import KEPT_FAILURES, FailedCommand
+from oarlock._health.failed_commands import KEPT_FAILURES, FailedCommand, mark_of
 from oarlock._health.stream_health import StreamHealth
 
 Label: TypeAlias = tuple[str, int]
@@ -101,15 +103,20 @@ class Pairing:
         return command if command > earlier or command == self._health.command else 0
 
     def _failures_between(self, earlier: int, command: int) -> list[FailedCommand]:
-        """As of `command`. Each one's `others` is cut down to the peer, if that has been given work since."""
+        """As of `command`. Each one's `others` is cut down to the peer, if that has been given work since.
+
+        A function that is moving a value now could have moved one then, whatever a search made of it.
+        """
         health = self._health
         if earlier == command or not (failures := health.failed.since(earlier)):
             return []
         peer, targets = {self._peer}, health.targets
         works_now = command == health.command and (targets is None or self._peer in targets)
+        running = {mark_of(frame.f_code) for frame, _ in traceback.walk_stack(sys._getframe())}
         return [
             replace(
                 each,
+                unseen_in=each.unseen_in * (each.unseen_in not in running),
                 told_at=each.told_at * (each.told_at < command),
                 raised_at=each.raised_at * (each.raised_at < command),
                 others=peer if works_now else each.others & peer,
@@ -157,6 +164,8 @@ class Pairing:
         if doubt and taker.command < taken_in < sent_in != sender.command:
             return self._explain(doubt, self._peer, sent_in, taken_in)
         if not self._has_lagged:
+            if not self._recent or _order(sent_in, taken_in) == _order(sender.command, taker.command):
+                theirs, ours = (_without_unrelated(each, min(sent_in, taken_in)) for each in (theirs, ours))
             theirs, ours = _without_shared(theirs, ours, min(sent_in, taken_in))
         for each in theirs:
             if sender.is_complete(each.command) and not taker.is_complete(taken_in):
@@ -179,6 +188,17 @@ class Pairing:
             f"perhaps before a {'send' if rank == self._peer else 'recv'}. To go on after such a failure, "
             "give each value its own tag, such as its step, or get the error before issuing more"
         )
+
+
+def _order(sent_in: int, taken_in: int) -> int:
+    return (sent_in > taken_in) - (sent_in < taken_in)
+
+
+def _without_unrelated(failures: list[FailedCommand], before: int) -> list[FailedCommand]:
+    """For ends that take turns in their usual order, where a shift would leave one of them an extra turn."""
+    if len(failures) == KEPT_FAILURES:
+        return failures
+    return [f for f in failures if not f.unseen_in or (f.command >= before and f.others)]
 
 
 def _without_shared(

@@ -1,26 +1,32 @@
-"""Tells whether a command that raised could have gone on to a `send` or a `recv`. In doubt, it could.
+"""Tells whether a command that failed could have gone on to a `send` or a `recv`.
 
 The search starts from the frames of its traceback, and follows what their code names and their variables
 hold. It does not enter the code of libraries that send nothing themselves, but does look into their objects,
-which may hold the program's.
+which may hold the program's. It sees only what the command has left, and only what the collector can see. So
+finding nothing is no proof, unless all that it met is inert.
 """
 
 from __future__ import annotations
 
 import contextlib
 import dis
+import enum
 import gc
 import logging
 import sys
 import traceback
 import weakref
 from collections.abc import Iterable, Iterator, Mapping
-from types import CodeType, FrameType, FunctionType, ModuleType
-from typing import Any
+from types import CellType, CodeType, FrameType, FunctionType, ModuleType
+from typing import Any, TypeAlias
 
 import numpy as np
 
+from oarlock._compat.bytecode import nested_code, variables_of
+
 _SILENT_PACKAGES = sys.stdlib_module_names | {"ml_dtypes", "numpy", "oarlock", "torch"}
+_INERT_PACKAGES = frozenset({"builtins", "json", "math", "numpy", "oarlock", "re", "time"})
+"""These keep nothing of the program's that a later call could get back."""
 _ESCAPES = frozenset({"__import__", "eval", "exec", "globals", "import_module", "modules"})
 """Names by which code reaches what it does not name."""
 _HAND_OVERS = frozenset({"put", "put_nowait", "autograd", "distributed", "ops"})
@@ -30,29 +36,78 @@ _RUNTIME_STATE = "oarlock._collectives", "oarlock._health", "oarlock._store"
 _MOST_OBJECTS = 2000
 
 
+class Reach(enum.Enum):
+    NONE = enum.auto()
+    """Its code has only values to work on, in which nothing can hide and from which nothing can be taken."""
+    UNSEEN = enum.auto()
+    """No way was found, but the command may have had one, such as a link that it has since let go of."""
+    SEEN = enum.auto()
+
+
+Finding: TypeAlias = tuple[Reach, CodeType | None]
+"""With the outermost code of the program's in the command, if that is known."""
+
+
 class _Reached(Exception):
     pass
 
 
-def could_have_exchanged(error: BaseException) -> bool:
-    """For the error of a command whose function was called."""
+def reach_of_error(error: BaseException) -> Finding:
+    """For a command whose function was called."""
     frames = [
         frame
         for frame, _ in traceback.walk_tb(error.__traceback__)
         if not _module_of(frame.f_globals).startswith(("oarlock._codec", "oarlock._worker"))
     ]
-    if not frames:
-        return isinstance(error, TypeError)  # Arguments that do not fit leave no frame of their function.
+    if not frames:  # Arguments that do not fit leave no frame of their function.
+        return Reach.SEEN if isinstance(error, TypeError) else Reach.NONE, None
+    own = (each.f_code for each in frames if _package_of(each.f_globals) not in _SILENT_PACKAGES)
+    return _search([*frames]), next(own, None)
+
+
+def reach_of_call(function: Any, arguments: Iterable[Any]) -> Finding:
+    """For a command that was skipped. Nothing is known of the argument that it lacked."""
+    reach = Reach.SEEN if _search([function, *arguments]) is Reach.SEEN else Reach.UNSEEN
+    return reach, function.__code__ if type(function) is FunctionType else None
+
+
+def _search(waiting: list[Any]) -> Reach:
     seen: dict[int, Any] = {}
-    waiting: list[Any] = frames
     try:
         while waiting and len(seen) + len(waiting) <= _MOST_OBJECTS:
             if id(value := waiting.pop()) not in seen:
                 seen[id(value)] = value
                 waiting += [each for each in _within(value) if type(each) not in _ATOMS]
+        return Reach.SEEN if waiting else Reach.NONE if all(map(_is_inert, seen.values())) else Reach.UNSEEN
     except Exception:  # Also from a program's metaclass, or a thread that is changing these objects.
-        return True
-    return bool(waiting)
+        return Reach.SEEN
+
+
+def _is_inert(value: Any) -> bool:
+    kind = type(value)
+    if kind is FrameType:
+        return _is_inert_code(value.f_code, value.f_globals)
+    if kind is FunctionType:
+        return _is_inert_code(value.__code__, value.__globals__)
+    if kind is ModuleType:
+        return _package_of(vars(value)) in _INERT_PACKAGES
+    if issubclass(kind, type):
+        return value.__module__.partition(".")[0] in _INERT_PACKAGES
+    return kind in (tuple, CellType, np.ndarray) or issubclass(kind, np.number)
+
+
+def _is_inert_code(code: CodeType, namespace: Mapping[str, Any]) -> bool:
+    if (package := _package_of(namespace)) in _SILENT_PACKAGES:
+        return package in _INERT_PACKAGES
+    return not variables_of(code)[1] and all(
+        each.argval in _INERT_PACKAGES for inner in nested_code(code) for each in _imports(inner)
+    )
+
+
+def _imports(code: CodeType) -> list[dis.Instruction]:
+    if dis.opmap["IMPORT_NAME"] not in code.co_code[::2]:
+        return []
+    return [each for each in dis.get_instructions(code) if each.opname == "IMPORT_NAME"]
 
 
 def _within(value: Any) -> Iterable[Any]:
@@ -60,7 +115,7 @@ def _within(value: Any) -> Iterable[Any]:
     if kind is FrameType:
         return [*value.f_locals.values(), *_named_by(value.f_code, value.f_globals)]
     if kind is FunctionType:
-        held = value.__closure__, value.__defaults__, value.__kwdefaults__, vars(value)
+        held = value.__closure__, value.__defaults__, value.__kwdefaults__, vars(value) or None
         return [*held, *_named_by(value.__code__, value.__globals__)]
     if issubclass(kind, ModuleType):
         return () if _is_silent(_module_of(vars(value))) else _without_builtins(vars(value))
@@ -83,9 +138,7 @@ def _named_by(code: CodeType, namespace: Mapping[str, Any]) -> Iterator[Any]:
             raise _Reached
         with contextlib.suppress(KeyError):
             yield namespace[name]
-    if dis.opmap["IMPORT_NAME"] in code.co_code[::2] and not all(
-        _is_silent(each.argval) for each in dis.get_instructions(code) if each.opname == "IMPORT_NAME"
-    ):
+    if not all(_is_silent(each.argval) for each in _imports(code)):
         raise _Reached
     for constant in code.co_consts:
         if type(constant) is CodeType:
@@ -107,6 +160,10 @@ def _is_silent(module: str) -> bool:
 
 def _module_of(namespace: Mapping[str, Any]) -> str:
     return str(namespace.get("__name__"))
+
+
+def _package_of(namespace: Mapping[str, Any]) -> str:
+    return _module_of(namespace).partition(".")[0]
 
 
 def _without_builtins(namespace: Mapping[str, Any]) -> list[Any]:

@@ -3,16 +3,23 @@
 from __future__ import annotations
 
 from collections import deque
+from types import CodeType
 
 from msgspec import Struct
 
 KEPT_FAILURES = 256
 
 
+def mark_of(code: CodeType | None) -> int:
+    return hash(code) | 1
+
+
 class FailedCommand(Struct, array_like=True):
     command: int
     root: int
     """The key of the command that raised, which is another if this one used its result."""
+    unseen_in: int = 0
+    """If a search found no way for it to send or receive, the `mark_of` its function. Otherwise zero."""
     told_at: int = 0
     """The command before which the program had its error, if only in `on_error`, or zero."""
     raised_at: int = 0

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import inspect
 import logging
@@ -14,8 +15,8 @@ from types import CoroutineType
 from typing import Any
 
 from oarlock._codec.decoder import POSITIONAL, Decoder, Stale
-from oarlock._collectives.reach import could_have_exchanged
-from oarlock._health.failed_commands import FailedCommand
+from oarlock._collectives.reach import Finding, Reach, reach_of_call, reach_of_error
+from oarlock._health.failed_commands import FailedCommand, mark_of
 from oarlock._health.status_table import ENTERED_IN
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.frames import Payload
@@ -70,6 +71,8 @@ class Executor:
         self._event_loop: Any = None
         self._called_in = 0
         """The latest command whose function was called."""
+        self._skipped: tuple[int, Finding] = 0, (Reach.SEEN, None)
+        """The latest command whose input failed and whose function is known, and what that could reach."""
         self._span: tuple[str, int] | None = None
         """While a trace is recorded: the name of the function that is running, and when it began."""
         self._handlers: dict[int, Callable[[int, int, Payload], None]] = {
@@ -102,7 +105,7 @@ class Executor:
                 wait(is_eager)
                 frames = receive()
                 health.end_idle()
-            frames.reverse()
+            batch, frames = frames, frames[::-1]
             while frames:
                 kind, detail, number, payload = frame = frames.pop()
                 if number != health.command + 1:
@@ -119,6 +122,7 @@ class Executor:
                             self._complete(result)
                             del result
                     except BaseException as error:
+                        self._note_call(error, detail, batch[health.command - batch[0][2]][3])
                         self._report_unnamed(health.command, error)
                 else:
                     handlers[kind](detail, number, payload)
@@ -146,10 +150,18 @@ class Executor:
                 self._decoder.on_call = self._begin_span
             result = self._decoder.call(detail, payload)
             return self._complete(result) if type(result) is CoroutineType or health.pending else result
+        except BaseException as error:
+            self._note_call(error, detail, payload)
+            raise
         finally:
             self._decoder.on_call = None
             if self._span:
                 self._end_span(*self._span)
+
+    def _note_call(self, error: BaseException, form: int, payload: Any) -> None:
+        with contextlib.suppress(Exception):  # Another stream may have removed its function.
+            if isinstance(error, InputFailed) and (call := self._decoder.peek(form, payload)):
+                self._skipped = self._health.command, reach_of_call(*call)
 
     def _before_call(self) -> None:
         """The lease is checked again after decoding, which can take any time."""
@@ -301,13 +313,22 @@ class Executor:
 
     def _report(self, number: int, error: BaseException, is_value: bool = False) -> Raised:
         health, raised = self._health, self._describe(number, error)
-        if not is_value and (number != self._called_in or could_have_exchanged(error)):
-            health.failed.append(FailedCommand(number, raised.root))
+        if not is_value:
+            reach, code = self._reach(number, error)
+            if reach is not Reach.NONE:
+                health.failed.append(
+                    FailedCommand(number, raised.root, mark_of(code) * (reach is Reach.UNSEEN))
+                )
         self._tell_monitor(number, raised, bool(exhaustion(error)))
         self._replier.failure(commands.FAILURE, self._first_key + number, raised)
         if health.pending:
             health.pending()
         return raised
+
+    def _reach(self, number: int, error: BaseException) -> Finding:
+        if number == self._called_in:
+            return reach_of_error(error)
+        return self._skipped[1] if number == self._skipped[0] else (Reach.SEEN, None)
 
     def _report_value(self, number: int, error: BaseException) -> Raised:
         if not isinstance(error, InputFailed) or error.key in unloaded:

@@ -1,0 +1,101 @@
+"""A failed command whose way to its `send` or `recv` no search can see shifts no value either."""
+
+import contextlib
+import contextvars
+import functools
+
+import pytest
+
+import oarlock
+
+link = contextvars.ContextVar("link")
+links, counts = {}, {}
+
+
+def connect():
+    exchange = functools.partial(oarlock.send, to=1) if oarlock.rank() == 0 else lambda _: oarlock.recv(0)
+    link.set(exchange)
+    return exchange
+
+
+def expect(step):
+    links[step] = connect()
+
+
+def checked(step, is_bad):
+    if is_bad:
+        raise ValueError("a bad step")
+    return step
+
+
+def in_a_context(step, is_bad):
+    value = checked(step, is_bad)
+    return link.get()(value)
+
+
+def taken_out(step, is_bad):
+    return links.pop(step)(checked(step, is_bad))
+
+
+def cleaned_up(step, is_bad):
+    try:
+        return links[step](checked(step, is_bad))
+    finally:
+        del links[step]
+
+
+def wrong_answers(gate, turns, stages, bad):
+    """`turns` has pairs of a rank and a step. The command of the pair `bad` fails."""
+    wrong = {}
+    with contextlib.suppress(oarlock.OarlockError), oarlock.Session(2, on_error=lambda _: None) as session:
+        session.send(gate.wait)
+        answers = {}
+        for turn in turns:
+            rank, step = turn
+            session.on(rank).send(expect, step)
+            ref = session.on(rank).call(stages[step], step, turn == bad)
+            if rank and turn != bad:
+                answers[step] = ref
+        gate.open()
+        for step, ref in answers.items():
+            if (got := ref.get(1)) != step:
+                wrong[step] = got
+    return wrong if "own tag" in str(session.ending) else wrong or "not refused"
+
+
+SENDS_FIRST = [(rank, step) for step in range(3) for rank in (0, 1)]
+RECEIVES_FIRST = [(rank, step) for step in range(3) for rank in (1, 0)]
+RUNS_AHEAD = [(0, step) for step in range(4)] + [(1, step) for step in range(3)]
+
+
+@pytest.mark.parametrize("stage", [in_a_context, taken_out, cleaned_up])
+@pytest.mark.parametrize("bad", [(0, 0), (0, 1), (1, 1)])
+def test_a_stage_whose_link_is_hidden_shifts_nothing(gate, stage, bad):
+    assert wrong_answers(gate, SENDS_FIRST, [stage] * 3, bad) == {}
+
+
+@pytest.mark.parametrize("turns", [SENDS_FIRST, RECEIVES_FIRST, RUNS_AHEAD])
+@pytest.mark.parametrize("rank", [0, 1])
+def test_nor_does_one_that_fails_at_its_first_call(gate, turns, rank):
+    assert wrong_answers(gate, turns, [taken_out, in_a_context, taken_out, taken_out], (rank, 1)) == {}
+
+
+def count_and_fail(name):
+    counts[name] = counts.get(name, 0) + 1
+    raise ValueError(name)
+
+
+@pytest.mark.parametrize("turns", [SENDS_FIRST, RECEIVES_FIRST])
+@pytest.mark.parametrize("ranks", [[0], [1], [0, 1]])
+def test_another_functions_error_ends_no_pipeline_whose_stages_take_turns(gate, turns, ranks):
+    with contextlib.suppress(oarlock.CommandError), oarlock.Session(2, on_error=lambda _: None) as session:
+        session.send(gate.wait)
+        session.send(connect)
+        refs = {}
+        for index, (rank, step) in enumerate(turns):
+            if index % 2 == 0:
+                session.on(ranks).send(count_and_fail, "unrelated")
+            refs[rank, step] = session.on(rank).call(in_a_context, step, False)
+        gate.open()
+        got = [refs[1, step].get() for step in range(3)]
+    assert got == [0, 1, 2]
