@@ -6,6 +6,7 @@
 - **Fix.** _worker/preload_descriptors.py sorts every descriptor that the imports opened, and refuses the kernel objects that it does not know. It finds a pair's
   other end by binding a name to the first. Named pipes, files open for update, and nameless temporary files had the same fault.
 - **Later,** an independent check of the change, run by a model, found a shared `scandir` and `NamedTemporaryFile`. The first now has its own position, and the second is refused if it is empty.
-- **Native threads stay open.** That check saw ONNX Runtime's abort workers, and JAX's hang them. Refusing every native thread would refuse harmless ones too, such as an allocator's.
+  It was first known by its name, which missed one with a `prefix`. Now `tempfile` is watched.
+- **Native threads** have [a file of their own](preload-left-native-threads.md).
 - **Left as it was.** Datagram and listening sockets stay shared, as a program that forks would have them.
 - **Tests.** `test_each_worker_has_its_own_*` and `test_what_workers_would_mix_up_is_refused_with_the_remedy` in tests/host/test_preload.py.

@@ -73,14 +73,3 @@ def test_a_lasting_thread_follows_a_change_of_directory_beside_several_streams(t
         session.call(ask, questions := session.call(start)).get()
         monkeypatch.chdir(tmp_path)
         assert session.call(ask, questions).get() == str(tmp_path)
-
-
-@pytest.mark.xfail(strict=True, reason="it looks like an allocator's thread, which a fork may well lose")
-def test_a_preload_that_leaves_a_native_thread_is_refused(tmp_path, monkeypatch):
-    (tmp_path / "threaded.py").write_text(
-        "from ctypes import *\nlibc = CDLL(None)\n"
-        "libc.pthread_create(byref(c_ulong()), None, libc.pause, None)\n"
-    )
-    monkeypatch.syspath_prepend(tmp_path)
-    with pytest.raises(oarlock.Refused):
-        oarlock.Session(1, preload=["threaded"]).close()

@@ -5,6 +5,7 @@ import ctypes
 import os
 import signal
 import sqlite3
+import subprocess
 import sys
 import textwrap
 from contextlib import closing
@@ -115,6 +116,7 @@ def test_a_restart_imports_only_once_the_old_preload_has_let_go(preloading):
         ("import ctypes; kept = ctypes.CDLL(None).eventfd(0, 0)", "a descriptor"),
         ("import tempfile; kept = tempfile.TemporaryFile()", "a temporary file"),
         ("import tempfile; kept = tempfile.NamedTemporaryFile()", "a temporary file"),
+        ("from tempfile import *; kept = NamedTemporaryFile(prefix='own-')", "a temporary file"),
     ],
     ids=[
         "event",
@@ -128,6 +130,7 @@ def test_a_restart_imports_only_once_the_old_preload_has_let_go(preloading):
         "eventfd",
         "file",
         "named file",
+        "file with a prefix",
     ],
 )
 def test_what_workers_would_mix_up_is_refused_with_the_remedy(source, text, preloading):
@@ -319,3 +322,71 @@ def test_native_code_overwrites_nothing_in_a_preloads_temporary_folder(preloadin
         run_on(session, 1, write)
         with pytest.raises(oarlock.CommandError):
             run_on(session, 0, write)
+
+
+@pytest.mark.parametrize(
+    "read",
+    ["int(dict(os.environ).get('RANK', 0))", "{'RANK': '0', **os.environ}['RANK'] != '0'"],
+    ids=["as a number", "as text"],
+)
+def test_a_module_that_reads_its_rank_from_a_copy_of_the_environment_is_refused(read, preloading):
+    with pytest.raises(oarlock.Refused, match=r"copied this from the environment .* in a function"):
+        oarlock.Session(2, **preloading(f"import os; place = {read}")).close()
+
+
+def test_a_module_may_copy_the_environment_and_put_it_back(preloading):
+    options = preloading("""
+        import os, subprocess, unittest.mock
+        def helpers_rank(**more): return subprocess.check_output("echo $RANK", shell=True, **more).strip()
+        seen = helpers_rank(), helpers_rank(env={**os.environ, "RANK": "7"})
+        assert os.environ.copy() == dict(os.environ.items()) and len(dict(os.environb)) == len(os.environ)
+        with unittest.mock.patch.dict(os.environ, clear=True):
+            assert not os.environ
+    """)
+    with oarlock.Session(2, **options) as session:
+        assert evaluate(session, "(*seen, helpers_rank())") == [(b"", b"7", b"0"), (b"", b"7", b"1")]
+
+
+def test_a_modules_own_freeze_hides_no_generator(preloading):
+    options = preloading("from gc import *; import numpy; dice = numpy.random.default_rng(); freeze()")
+    with oarlock.Session(2, **options) as session:
+        assert len(set(evaluate(session, "dice.random()"))) == 2
+        assert evaluate(session, "freeze(), len(get_objects()) < 100") == [(None, True)] * 2
+
+
+_THREADED = """
+#include <pthread.h>
+#include <unistd.h>
+static pthread_t thread;
+static void *serve(void *_) { for (;;) pause(); }
+void start(void) { pthread_create(&thread, 0, serve, 0); }
+void stop(void) { if (thread) pthread_cancel(thread), pthread_join(thread, 0), thread = 0; }
+#ifdef ON_FORK
+__attribute__((constructor)) static void prepare(void) { pthread_atfork(0, 0, ON_FORK); }
+#endif
+"""
+
+
+def with_native_thread(folder, *flags):
+    command = ["cc", "-shared", "-fPIC", "-pthread", *flags, "-xc", "-", "-o", folder / "serving.so"]
+    subprocess.run(command, input=_THREADED.encode(), check=True)
+    return "import ctypes, os; (library := ctypes.CDLL(str(HERE / 'serving.so'))).start()"
+
+
+def test_a_preload_that_leaves_a_native_thread_is_refused(preloading, tmp_path):
+    with pytest.raises(oarlock.Refused, match=r"a native one of \S*serving.so.* out of preload"):
+        oarlock.Session(1, **preloading(with_native_thread(tmp_path))).close()
+    bare = "from ctypes import *; c = CDLL(None); c.pthread_create(byref(c_ulong()), None, c.pause, None)"
+    with pytest.raises(oarlock.Refused, match="a native one"):
+        oarlock.Session(1, **preloading(bare)).close()
+
+
+def test_a_native_thread_is_allowed_if_its_library_starts_it_again_after_a_fork(preloading, tmp_path):
+    with oarlock.Session(1, **preloading(with_native_thread(tmp_path, "-DON_FORK=start"))) as session:
+        assert evaluate(session, "library.stop() and 0") == [0]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing shows what the handler does")
+def test_a_native_thread_that_its_librarys_fork_handler_forgets_is_refused(preloading, tmp_path):
+    with pytest.raises(oarlock.Refused):
+        oarlock.Session(1, **preloading(with_native_thread(tmp_path, "-DON_FORK=0"))).close()

@@ -8,26 +8,22 @@ fork, or refuses it, and `separate` does the rest in each worker.
 from __future__ import annotations
 
 import contextlib
-import ctypes
 import gc
 import importlib
 import os
 import signal
 import sys
-import threading
 import weakref
 from collections.abc import Iterator, Sequence
 from functools import partial
 from typing import Any
 
-from oarlock._protocol.spec import RANK_VARIABLES
 from oarlock._worker import preload_generators, preload_scratch
 from oarlock._worker.preload_descriptors import Renewal, open_fds, plan_renewals
+from oarlock._worker.preload_ranks import refusing_rank_variables
+from oarlock._worker.preload_threads import refuse_threads, thread_ids
 from oarlock._worker.shutdown import flush_files, remember_files, survey
 from oarlock.errors import Refused
-
-_OMP_PAUSE_HARD = 2
-_THREAD_EXIT_S = 1.0
 
 _finalizers: list[weakref.finalize[Any, Any]] = []
 _renewals: list[Renewal] = []
@@ -37,15 +33,12 @@ signal_handlers: dict[int, Any] = {}
 
 def preload(modules: Sequence[str]) -> list[int]:
     """Returns the descriptors that workers must inherit. Raises `Refused`, or what an import raises."""
-    fds_before, shared_before = open_fds(), _nameless_shared_memory()
+    fds_before, shared_before, threads_before = open_fds(), _nameless_shared_memory(), thread_ids()
     gc.freeze()  # From here on, the collector lists only what the modules made.
     survey.begin()
     with preload_generators.noting_unseeded(), preload_scratch.noting_scratch(), _leaving_to_workers():
-        for name in modules:
-            with _refusing_rank_variables(name):
-                importlib.import_module(name)
-    _refuse_threads()
-    _stop_openmp_threads()
+        _import(modules)
+    refuse_threads(threads_before)
     remember_files()
     flush_files()
     survey.needs_teardown()  # A worker cannot list what it inherits.
@@ -55,6 +48,23 @@ def preload(modules: Sequence[str]) -> list[int]:
         gc.collect()  # Or a worker could renew a descriptor that has been closed since.
     _renewals.extend(plan_renewals(opened := sorted(open_fds() - fds_before)))
     return opened + preload_scratch.open_claims()
+
+
+def _import(modules: Sequence[str]) -> None:
+    """A module's own `gc.freeze` would hide what it has made. The template freezes all of it afterwards."""
+    freeze = gc.freeze
+
+    def put_off() -> None:
+        if not is_importing:  # A module has kept it.
+            gc.freeze()
+
+    gc.freeze, is_importing = put_off, True
+    try:
+        for name in modules:
+            with refusing_rank_variables(name):
+                importlib.import_module(name)
+    finally:
+        gc.freeze, is_importing = freeze, False
 
 
 @contextlib.contextmanager
@@ -74,44 +84,6 @@ def _leaving_to_workers() -> Iterator[None]:
 
 def _directory() -> str:
     return os.readlink("/proc/self/cwd")
-
-
-@contextlib.contextmanager
-def _refusing_rank_variables(module: str) -> Iterator[None]:
-    """A module that took their absence for rank 0 of 1 would make that of every worker."""
-    kind: Any = type(os.environ)
-    original, asked = kind.__getitem__, set()
-    for name in RANK_VARIABLES:
-        os.environ.pop(name, None)  # Those of whatever started the agent.
-
-    def get(environment: Any, name: Any) -> Any:
-        try:
-            return original(environment, name)
-        except KeyError:
-            asked.add(os.fsdecode(name))
-            raise
-
-    kind.__getitem__ = get
-    try:
-        yield
-    finally:
-        kind.__getitem__ = original
-        if names := sorted(asked.intersection(RANK_VARIABLES)):
-            raise Refused(
-                f"preloading {module} reads {', '.join(names)}, which no worker has yet. "
-                "Read that in a function, or take the module out of preload"
-            )
-
-
-def _refuse_threads() -> None:
-    others = [thread for thread in threading.enumerate() if thread is not threading.current_thread()]
-    for thread in others:
-        thread.join(_THREAD_EXIT_S / len(others))
-    if names := [thread.name for thread in others if thread.is_alive()]:
-        raise Refused(
-            f"preloading left threads running, which a fork would lose: {', '.join(names)}. "
-            "Start them in a command, or take their module out of preload"
-        )
 
 
 def _nameless_shared_memory() -> set[tuple[str, str]]:
@@ -139,15 +111,6 @@ def _refuse_shared_memory(before: set[tuple[str, str]]) -> None:
             "preloading left shared memory, such as a multiprocessing value or queue, which a host's workers "
             f"would all write to: {', '.join(names)}. Make it in a command, or take its module out of preload"
         )
-
-
-def _stop_openmp_threads() -> None:
-    """GNU OpenMP hangs in a forked child if its parent has a thread pool. It makes a new one when needed."""
-    with open("/proc/self/maps", "rb") as maps:
-        paths = {line.split(maxsplit=5)[-1].strip() for line in maps if b"/libgomp" in line}
-    for path in paths:
-        with contextlib.suppress(OSError, AttributeError):
-            ctypes.CDLL(os.fsdecode(path), os.RTLD_NOLOAD).omp_pause_resource_all(_OMP_PAUSE_HARD)
 
 
 def separate() -> None:

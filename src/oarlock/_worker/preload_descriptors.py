@@ -17,6 +17,7 @@ from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from typing import NoReturn, TypeAlias
 
+from oarlock._worker.preload_scratch import temporary_paths
 from oarlock.errors import Refused
 
 Renewal: TypeAlias = Callable[[], object]
@@ -63,8 +64,7 @@ def _refuse(what: str) -> NoReturn:
 
 def _is_scratch(path: str, status: os.stat_result) -> bool:
     """A named one with content is more likely there to be read."""
-    has_temporary_name = re.fullmatch(r"tmp\w{8}(\..*)?", os.path.basename(path))
-    return not status.st_nlink or bool(has_temporary_name and not status.st_size)
+    return not status.st_nlink or (path in temporary_paths and not status.st_size)
 
 
 def _access(fd: int) -> int:

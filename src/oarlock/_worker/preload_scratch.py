@@ -24,7 +24,7 @@ from oarlock._os.memfd import memory_file
 
 _F_OFD_SETLK = 37
 _LOCK = struct.Struct("hhqqi4x")
-_roots: set[str] = set()
+temporary_paths: set[str] = set()
 _files: list[Any] = []
 _claims: list[int] = []
 """If anything was left, a file in which each worker locks one byte for each of its paths."""
@@ -34,15 +34,15 @@ _claims: list[int] = []
 def noting_scratch() -> Iterator[None]:
     with noting_temporary_paths() as paths:
         yield
-    _roots.update(os.path.realpath(os.fsdecode(each)) for each in paths if os.path.exists(each))
-    if _roots:
+    temporary_paths.update(os.path.realpath(os.fsdecode(each)) for each in paths if os.path.exists(each))
+    if temporary_paths:
         named = [each for each in gc.get_objects() if type(each) is NAMED_FILE and not each.closed]
         _files.extend(each for each in named if not fcntl.fcntl(each, fcntl.F_GETFL) & os.O_APPEND)
 
 
 def open_claims() -> list[int]:
     """Returns the descriptors that workers must inherit."""
-    _claims.extend([memory_file("oarlock-scratch")] if _roots else [])
+    _claims.extend([memory_file("oarlock-scratch")] if temporary_paths else [])
     return _claims
 
 
@@ -76,7 +76,7 @@ def _hear(event: str, args: tuple[Any, ...]) -> None:
 def _lock(name: Any, kind: int) -> None:
     try:
         path = os.path.realpath(os.fsdecode(name))
-        if any(path == root or path.startswith(root + "/") for root in _roots):
+        if any(path == root or path.startswith(root + "/") for root in temporary_paths):
             place = xxh3_64_intdigest(os.fsencode(path)) >> 2
             fcntl.fcntl(_claims[0], _F_OFD_SETLK, _LOCK.pack(kind, os.SEEK_SET, place, 1, 0))
     except BlockingIOError:
