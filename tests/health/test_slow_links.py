@@ -112,3 +112,36 @@ def test_a_relay_owes_no_output_before_it_has_connected(monkeypatch, tmp_path):
     monkeypatch.syspath_prepend(tmp_path)
     with rig.fleet_of(1, 1) as hosts, oarlock.Session(2, hosts=hosts, preload=["slow_relays"]) as session:
         rig.works(session)
+
+
+PUSHES = {
+    "an argument": lambda ranks, value: ranks.send(len, value),
+    "a put": lambda ranks, value: ranks.put(value),
+    "a scatter, one by one": lambda ranks, value: ranks.scatter(iter([value, 0])),
+}
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("push", PUSHES)
+def test_a_rank_whose_next_command_awaits_a_push_is_not_stuck(push):
+    """Rank 1 is not behind the slow link, but its command also waits for rank 2's copy."""
+    with proxied_session(stall_timeout_s=3) as (session, proxy):
+        stream = session.stream()
+        answer = stream.on(0).call(lambda: [oarlock.recv(rank) for rank in (1, 2)])
+        proxy.crawl(6, bytes_per_s=400_000)
+        PUSHES[push](stream.on([2, 1]), np.ones(4 * rig.MB, np.uint8))
+        stream.on([1, 2]).send(oarlock.send, "here", 0)
+        assert answer.get() == ["here"] * 2
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("push_is_for", ["another stream", "another rank", "a rank that hangs"])
+def test_no_other_push_hides_a_hang(push_is_for):
+    with proxied_session(stall_timeout_s=2) as (session, proxy):
+        stream = session.stream() if push_is_for == "another stream" else session
+        if push_is_for == "a rank that hangs":
+            session.on(2).send(time.sleep, 600)
+        session.on(0).send(oarlock.recv, 2)
+        proxy.crawl(rig.PROMISE_S, bytes_per_s=200_000)
+        with pytest.raises(oarlock.WorkerStuck, match="rank 2"):
+            stream.on(3 if push_is_for == "another rank" else 2).put(np.ones(4 * rig.MB, np.uint8))

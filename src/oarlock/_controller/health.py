@@ -22,7 +22,7 @@ from oarlock._io.frames import Frame, pack, unpack
 from oarlock._io.loop import Connection, Loop
 from oarlock._os.silence import Clock, Silence, clock_of
 from oarlock._os.threads import start_thread
-from oarlock._protocol.health import FROM_MONITOR, ControllerReport, Ended, Fault, FullQueue, Lease
+from oarlock._protocol.health import FROM_MONITOR, ControllerReport, Ended, Fault, FullQueue, Lease, Push
 from oarlock._protocol.spec import Spec
 from oarlock._protocol.timing import PING_S, now_ns, now_s
 from oarlock._store.unanswered import Unanswered
@@ -128,6 +128,7 @@ class ControllerHealth:
         """Reports stand for heartbeats here. The monitor itself excuses a GIL that holds those up."""
         self._expectations: set[Expectation] = set()
         self._blocked: dict[object, tuple[int, Callable[[], list[int]], int]] = {}
+        self._pushed_ns: dict[tuple[int, frozenset[int]], int] = {}
         self._renewal = self.expect(spec.store_lost("is frozen or cut off"))
         self._renewal.is_streamed = True
         self.unlaunched = {node.first for node in spec.nodes[1:]}
@@ -165,6 +166,10 @@ class ControllerHealth:
             yield
         finally:
             del self._blocked[key]
+
+    def note_push(self, stream: int, ranks: frozenset[int]) -> None:
+        """For any thread, whenever a value moves that a coming command for `ranks` needs."""
+        self._pushed_ns[stream, ranks] = now_ns()
 
     def start_heartbeat(self, stream: ByteStream) -> None:
         """For the thread that starts the generation."""
@@ -255,7 +260,10 @@ class ControllerHealth:
             min(links, key=lambda link: link[1]),
             max(proven, key=lambda link: link[2] - link[1]),
         )
-        return ControllerReport(now, self.issued(), queues, oldest, dials, longest, list(self.unlaunched))
+        pushes = [Push(*key, self._pushed_ns.pop(key)) for key in self._pushed_ns.copy()]
+        return ControllerReport(
+            now, self.issued(), queues, oldest, dials, longest, list(self.unlaunched), pushes
+        )
 
     def disconnect(self) -> None:
         if self._monitor:

@@ -118,6 +118,8 @@ class Monitor:
         self.graph.full_queues = [
             (q.stream, q.ranks, clock.to_monitor(q.since_ns)) for q in report.full_queues
         ]
+        for push in report.pushes:
+            self.graph.observe_push(push.stream, push.ranks, clock.to_monitor(push.moved_ns))
         self._reports += 1
         self._count_heartbeat(now)
 

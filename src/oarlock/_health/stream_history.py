@@ -33,6 +33,8 @@ class StreamHistory:
         self.heard_at = self.moved_at = clock.heard_at
         self.aside_moved_at = self._aside_collective_at = -math.inf
         """When anything last moved that the running command does not wait for, and when a collective did."""
+        self.pushed_at = -math.inf
+        """When a value last moved for a coming command, while it had none to run."""
         self.holds_gil = self.starves_a_push = False
         self.is_behind_busy = False
         """Whether its thread waits for the GIL, while another stream of its worker is in `busy`."""
@@ -163,7 +165,7 @@ class StreamHistory:
 
     def owes_progress_since(self, needed_since: float = -math.inf) -> float:
         """The later of `needed_since` and its last progress, moved on by the time that was excused."""
-        since = max(needed_since, self.moved_at)
+        since = max(needed_since, self.moved_at, self.pushed_at)
         return since + self._excused.total_s(since)
 
     def has_passed(self, rank: int, wait: Wait) -> bool:

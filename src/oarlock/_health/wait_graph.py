@@ -100,6 +100,12 @@ class WaitGraph:
                 )
                 members[worker.rank].observe(worker, each, excused)
 
+    def observe_push(self, stream: int, ranks: frozenset[int], moved_at: float) -> None:
+        """Its command comes only when all of `ranks` have the value, so it is the progress of each."""
+        for vertex in self.streams.get(stream, ()):
+            if vertex.rank in ranks and vertex.report.idle:
+                vertex.pushed_at = moved_at
+
     def _behind_link(self, report: StreamReport, vertex: StreamHistory, fed_ns: list[int]) -> StreamReport:
         """While its next command is queued behind other streams', their bytes are its progress."""
         if not report.idle or (stream := vertex.stream) >= min(len(fed_ns), len(self.issued)):

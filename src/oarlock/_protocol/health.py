@@ -227,6 +227,14 @@ class FullQueue(Struct, array_like=True):
     since_ns: int
 
 
+class Push(Struct, array_like=True):
+    """A value that `ranks` need for a coming command on `stream` is on its way."""
+
+    stream: int
+    ranks: frozenset[int]
+    moved_ns: int
+
+
 class ControllerReport(Struct, tag=True):
     """From the controller, every `PING_S` in which it can run Python."""
 
@@ -242,6 +250,8 @@ class ControllerReport(Struct, tag=True):
     """The link that polls have found silent for longest, from when until when. No held GIL excuses that."""
     unlaunched: list[int] = []
     """The first ranks of the hosts that it has yet to launch. It times those launches itself."""
+    pushes: list[Push] = []
+    """Those that have moved since its last report."""
 
 
 class Fault(Struct, tag=True):

@@ -224,7 +224,7 @@ class CommandQueue:
             )
         with self.transfer() as transfer:
             self.await_staging_room(ranks.order)
-            self.streams.pusher.push(transfer, [(payload, ranks.order)])
+            self.streams.pusher.push(transfer, ranks, [(payload, ranks.order)])
             number = self.sequencer.issue(kind, form | commands.STAGED, marshal.dumps(transfer), ranks)
         self.note_staged(number, dict.fromkeys(ranks.order, payload.size_bytes))
         return number

@@ -19,6 +19,7 @@ from functools import partial
 from typing import Any, TypeVar
 
 from oarlock._codec.values import Serialized
+from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.sequencer import Ticket, ticket
 from oarlock._controller.generation import PUSH_THREAD, Generation
 from oarlock._controller.transfer import routes, shard_names
@@ -97,17 +98,21 @@ class Pusher:
     def push(
         self,
         transfer: int,
+        audience: Ranks,
         values: Iterable[tuple[Serialized, list[int]]],
         keep: bool = False,
         progress: Progress | None = None,
     ) -> None:
-        """Stages each value on its ranks. Raises `SessionEnded`, or `ValueError` if a value changes."""
+        """Stages each value on its ranks, for a command to `audience`.
+
+        Raises `SessionEnded`, or `ValueError` if a value changes.
+        """
         if values := list(values):
             outer, own = self.is_pushing(), ticket.get() or Ticket()
             try:
                 _this_thread.pushing = own.is_pushing = True
                 own.check()
-                _Push(self, progress).deliver(transfer, values, keep)
+                _Push(self, audience, progress).deliver(transfer, values, keep)
             finally:
                 _this_thread.pushing, own.is_pushing = outer, False
 
@@ -129,8 +134,9 @@ class Pusher:
 
 
 class _Push:
-    def __init__(self, pusher: Pusher, progress: Progress | None) -> None:
+    def __init__(self, pusher: Pusher, audience: Ranks, progress: Progress | None) -> None:
         self._pusher, self._generation, self._progress = pusher, pusher.generation, progress
+        self._moved = partial(pusher.generation.health.note_push, audience.stream, audience.members)
         self._jobs = Jobs(pusher.generation, pusher.threads, pusher.connections, progress and self._report)
         self._targets: list[Target] = []
         self._choosing = interruptible(threading.Lock())
@@ -150,7 +156,9 @@ class _Push:
     def _read(self, value: Serialized, job: Callable[[], _T]) -> _T:
         """Runs a job that reads the value. One that reads the caller's arrays must never be left behind."""
         is_in_files = isinstance(value, CheckpointShare)
-        return self._pusher.file_reads.run(self._jobs.check, job) if is_in_files else job()
+        result = self._pusher.file_reads.run(self._jobs.check, job) if is_in_files else job()
+        self._moved()
+        return result
 
     def deliver(self, transfer: int, values: list[tuple[Serialized, list[int]]], keep: bool) -> None:
         self._total_bytes = sum(value.size_bytes * len(ranks) for value, ranks in values)
@@ -323,7 +331,9 @@ class _Push:
         hear: Callable[[Arrived], None] | None = None,
     ) -> Exchange:
         connections, check = self._pusher.connections, self._jobs.check
-        exchange = Exchange(self._generation, connections, check, target.rank, hear or target.hear)
+        exchange = Exchange(
+            self._generation, connections, check, target.rank, hear or target.hear, self._moved
+        )
         exchange.start(request, pieces)
         return exchange
 

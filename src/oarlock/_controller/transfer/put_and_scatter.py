@@ -72,9 +72,9 @@ def place(
                     large.append((serialized, owners))
                 else:
                     # An iterator may reuse its buffer for the next value, so this one must go first.
-                    queue.streams.pusher.push(transfer, [(serialized, owners)], keep)
+                    queue.streams.pusher.push(transfer, ranks, [(serialized, owners)], keep)
             del serialized
-        queue.streams.pusher.push(transfer, large, keep, progress)
+        queue.streams.pusher.push(transfer, ranks, large, keep, progress)
         number = queue.sequencer.issue(commands.SCATTER, 0, marshal.dumps((transfer, inline)), ranks)
     if staged_bytes:
         queue.note_staged(number, staged_bytes)

@@ -65,6 +65,7 @@ class Exchange:
         check: Watch,
         rank: int,
         hear: Callable[[Arrived], None],
+        on_progress: Callable[[], None],
     ) -> None:
         self._generation, self._pool, self._check, self._rank, self._on_answer = (
             generation,
@@ -74,6 +75,7 @@ class Exchange:
             hear,
         )
         self._owed = generation.health.expect(_failure(generation, rank, "its link is silent"), [rank])
+        self._on_progress = on_progress
         self._stream: ByteStream | None = None
         self._answer: Inbound | None = None
 
@@ -142,6 +144,7 @@ class Exchange:
     def _on_slice(self, moved: bool = False) -> None:
         if moved:
             self._owed.renew()
+            self._on_progress()
             self._check()
         else:
             self._read_answers()
@@ -161,4 +164,5 @@ class Exchange:
                 None if answer.final else Inbound(self._answer.stream, limit_bytes=MAX_MESSAGE_BYTES)
             )
             self._owed.renew()
+            self._on_progress()
             self._on_answer(answer)
