@@ -61,6 +61,8 @@ def spin(stop: Tensor) -> int:
 def start(stop: Tensor) -> int:
     return torch.jit.wait(torch.jit.fork(spin, stop))
 ''')
+    import warnings
+    warnings.filterwarnings("ignore", "`torch.jit.(fork|wait)` is deprecated")
     torch.jit._async.wait(torch.jit._async.fork(spinning.start, stop))
     dist.send(torch.ones(1), 0), child.wait(), first.wait()
 else:
