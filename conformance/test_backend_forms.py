@@ -94,3 +94,51 @@ def test_only_some_ranks_need_give_all_to_alls_sizes(torch_session):
         return got.tolist()
 
     assert torch_session.call(run).gather() == [[0, 1, 2, 3]] * 4
+
+
+def test_a_timeout_may_be_none_or_a_number_and_coalesced_lists_may_be_named(torch_session):
+    def run():
+        group, parts = dist.group.WORLD, [[torch.zeros(1)] for _ in range(4)]
+        a, b, c = (torch.tensor([float(dist.get_rank())]) for _ in range(3))
+        group.allgather_coalesced(output_lists=parts, input_list=[a]).wait()
+        group.broadcast(a, 1, None).wait()
+        group.broadcast(b, 2, 60.0).wait()
+        group.reduce(c, 0, dist.ReduceOp.MAX, None).wait()
+        return torch.cat([a, b, c, *parts[3]]).tolist()
+
+    assert torch_session.call(run).get() == [1, 2, 3, 3]
+
+
+def test_the_work_of_a_blocking_operation_has_its_results(torch_session):
+    def run():
+        (options := dist.AllreduceOptions()).asyncOp = False
+        work = dist.group.WORLD.allreduce([torch.ones(1)], options)
+        return [each.item() for each in work.get_future().wait()], [each.item() for each in work.result()]
+
+    assert torch_session.call(run).gather() == [([4], [4])] * 4
+
+
+def test_an_irecv_whose_message_came_early_has_it_without_a_wait(torch_session):
+    def run():
+        if dist.get_rank() == 3:
+            dist.send(torch.ones(2), 0, tag=1)
+            dist.send(torch.ones(1), 0, tag=2)
+        elif not dist.get_rank():
+            dist.recv(torch.zeros(1), 3, tag=2)
+            work = dist.irecv(early := torch.zeros(2), 3, tag=1)
+            seen = early.tolist()
+            early += 1
+            work.wait()
+            return seen, early.tolist()
+
+    assert torch_session.call(run).gather()[0] == ([1, 1], [2, 2])
+
+
+def test_the_profiler_sees_each_operation(torch_session):
+    def run():
+        with torch.profiler.profile() as profile:
+            dist.all_reduce(total := torch.ones(1))
+            dist.broadcast(total, 0, async_op=True).wait()
+        return total.item(), [each.name for each in profile.events() if each.name.startswith("oarlock")]
+
+    assert torch_session.call(run).gather() == [(4, ["oarlock:allreduce", "oarlock:broadcast"])] * 4

@@ -1,7 +1,9 @@
 """A functional collective, and so a tensor-parallel layer, returns its result before that is complete."""
 
+import contextlib
 import gc
 import pickle
+import sys
 import threading
 import uuid
 from datetime import timedelta
@@ -120,3 +122,46 @@ def test_lazy_results_that_nobody_uses_are_freed(torch_session):
     for _ in range(50):
         torch_session.call(lambda: functional.all_reduce(torch.ones(2), "sum", dist.group.WORLD)).get()
     assert all(now <= then + 1 for now, then in zip(torch_session.call(count).gather(), before, strict=True))
+
+
+@pytest.mark.parametrize("backend", ["oarlock", "gloo"])
+def test_freeing_unused_results_takes_no_wait_from_another_stream(backend):
+    """Compiled code reuses a buffer for its next sum. Rank 0's other stream is held as it frees results."""
+
+    def meet(key, timeout_s):
+        with contextlib.suppress(TimeoutError):
+            dist.get_rank() or oarlock.store().wait([key], timeout_s)
+
+    def leave_unused(group):
+        torch.ops._c10d_functional.all_reduce_(buffer := torch.ones(1), "sum", group.group_name)
+        oarlock.barrier()
+        return buffer
+
+    def free_slowly(group):
+        def hold(frame, event, _):
+            if event == "call" and frame.f_code.co_name == "remove" and not dist.get_rank():
+                oarlock.store().set("freeing", b"")
+                meet("started", 1)
+
+        sys.setprofile(hold)
+        work = dist.barrier(group, async_op=True)
+        sys.setprofile(None)
+        work.wait()
+
+    def reuse(buffer, group):
+        meet("freeing", 2)
+        functional.wait_tensor(buffer)
+        dist.get_rank() and (oarlock.store().wait(["started"], 60), threading.Event().wait(1))
+        torch.ops._c10d_functional.all_reduce_(buffer, "sum", group.group_name)
+        dist.get_rank() or oarlock.store().set("started", b"") or threading.Event().wait(0.3)
+        return functional.wait_tensor(buffer).item()
+
+    with oarlock.Session(2, preload=["torch"], stall_timeout_s=120) as session:
+        session.call(dist.init_process_group, "oarlock").gather()
+        ours, second = session.call(dist.new_group), session.call(dist.new_group, backend=backend)
+        other = session.stream()
+        (buffer := other.call(leave_unused, ours)).gather()
+        if backend == "gloo":  # Its operations are not seen, so this is about the thread's own last sum.
+            (buffer := session.call(leave_unused, ours)).gather()
+        other.send(free_slowly, ours)
+        assert session.call(reuse, buffer, second).gather() == [4, 4]

@@ -8,6 +8,7 @@ import threading
 import pytest
 import torch
 import torch.distributed as dist
+from torch.distributed import _functional_collectives as functional
 
 import oarlock
 
@@ -15,11 +16,6 @@ SCRIPTS = {
     "more than 15 groups share an order": """
 groups = [dist.new_group() for _ in range(16)][:: 1 if dist.get_rank() else -1]
 [work.wait() for work in [dist.all_reduce(torch.ones(1), group=each, async_op=True) for each in groups]]
-""",
-    "the profiler sees no collectives": """
-with torch.profiler.profile() as profile:
-    dist.all_reduce(torch.ones(1))
-assert any("allreduce" in event.name for event in profile.events())
 """,
     "CommDebugMode sees only functional collectives": """
 from torch.distributed.tensor.debug import CommDebugMode
@@ -88,3 +84,16 @@ def test_close_lets_an_async_save_finish(tmp_path):
         session.call(start).gather()
         session.close(60)
     assert (tmp_path / ".metadata").exists()
+
+
+@pytest.mark.xfail(strict=True, reason="torch frees an operation only in a wait, which may block")
+def test_a_gloo_groups_unused_results_are_freed():
+    def leave_unused():
+        for _ in range(50):
+            functional.all_reduce(torch.ones(2), "sum", dist.group.WORLD)
+            dist.barrier()
+        return torch._C._distributed_c10d._get_work_registry_size()
+
+    with oarlock.Session(2, preload=["torch"], stall_timeout_s=60) as session:
+        session.call(dist.init_process_group, "gloo").gather()
+        assert max(session.call(leave_unused).gather()) <= 1

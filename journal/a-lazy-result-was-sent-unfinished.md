@@ -18,6 +18,7 @@ The tensor's memory now remembers the failure. The first fix also dropped the wr
 **Not kept.** None of these was built. Having a finished operation drop its tensors would still leak the operation. Waiting for a command's result
 would miss tensors inside other values. Waiting in the wrapper's finalizer would block whichever thread collects it.
 
-**What remains.** Gloo's own operations stay in the registry if their results are never used, as they do under torchrun.
+**What remains.** Gloo's own operations stay in the registry if their results are never used, as they do under torchrun. Python cannot see whether
+one has finished, so a wait could block for ever, and one on another thread could [take a later sum's](another-stream-took-a-sums-wait.md). It has an expected failure.
 
 **Test.** conformance/test_lazy_results.py.

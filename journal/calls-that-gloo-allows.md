@@ -7,6 +7,9 @@ Most have one cause. A group written in Python replaces torch's own methods, and
 | Call | Fix |
 |---|---|
 | Keywords such as `root=` and `timeout=` | They are translated in one place. |
+| A last argument of `None` or seconds for the timeout | It is dropped, as a `timedelta` was. |
+| The future of an operation with `asyncOp=False` | It held an empty list, and now holds the results. Each blocking call makes a handle, for 0.8 µs. |
+| Profiling | Each operation records its own event while the profiler runs. |
 | Meta and fake tensors | The operation does nothing if all of its tensors are such. Gloo does nothing if any is. |
 | Tensors inside `torch.func.grad` | They are unwrapped. |
 | DDP's native FP16 hook | It cannot read a future that Python made, so DDP gets torch's Python hook. |
@@ -21,6 +24,6 @@ Most have one cause. A group written in Python replaces torch's own methods, and
 
 conformance/test_open_backend.py has these. None of the options was built.
 
-- **The profiler and `CommDebugMode`** watch the dispatcher. Its kernels need a native backend, which torch 2.13 does not let Python subclass.
+- **`CommDebugMode`** watches the dispatcher. Its kernels need a native backend, which torch 2.13 does not let Python subclass.
 - **Nothing listens on `MASTER_PORT`.** A `TCPStore` there would take connections without the secret, in every job, and would take the port from scripts that
   start their own. Answering such clients from the session's store would part them from a server that rank 0 does start.

@@ -158,10 +158,7 @@ class PointToPoint:
         return transfer
 
     def irecv(self, into: np.ndarray, ranks: Sequence[int], scope: str, tag: int) -> Transfer:
-        """Starts to receive from any one of `ranks`. The array will be in the transfer's `buffer`.
-
-        That is `into` itself, unless the message was read before this call.
-        """
+        """Starts to receive from any one of `ranks`. `into` is the transfer's `buffer`."""
         peers, tag = [self._peer(rank, "recv from") for rank in ranks], _checked(tag)
         if not (transfer := self._post_receive(into, ranks, scope, tag)).done:
             for peer in peers:
@@ -302,7 +299,11 @@ class PointToPoint:
         self._check(message.peer, transfer.tag, transfer.buffer, message.tag, message.header)
         pairing = self._peers[message.peer].pairing
         self._check_pairing(pairing, message.origin, transfer.posting, transfer.scope, transfer.tag)
-        transfer.peers, transfer.kind, transfer.buffer = (message.peer,), message.header.kind, message.value
+        if transfer.scope == _OWN_SCOPE:
+            transfer.buffer = message.value
+        elif message.value is not transfer.buffer:  # It came before its receive, for which nobody need wait.
+            deliver(message.value, transfer.buffer, self._peers[message.peer].reader.moved)
+        transfer.peers, transfer.kind = (message.peer,), message.header.kind
         transfer.complete()
 
     def _check_pairing(

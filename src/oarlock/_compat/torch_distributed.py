@@ -58,6 +58,12 @@ def replace_native_fp16_hook(group_type: type) -> None:
     cls._register_builtin_comm_hook = register_hook
 
 
+def profiler_test() -> Callable[[], bool]:
+    """A native function that says whether the calling thread is being profiled."""
+    test: Callable[[], bool] = sys.modules["torch"].autograd._profiler_enabled
+    return test
+
+
 def set_object_pickler(pickler: Callable[[Any], Any]) -> None:
     """Torch's object collectives then call `pickler(file).dump(value)`."""
     vars(sys.modules[C10D_MODULE])["_pickler"] = pickler

@@ -6,17 +6,19 @@ import functools
 import inspect
 from collections.abc import Callable, Iterable
 from datetime import timedelta
+from types import NoneType
 from typing import Any
 
 import torch
 
+from oarlock._compat.torch_distributed import profiler_test
 from oarlock._compat.torch_tensors import lacks_elements
 from oarlock._torch.arrays import NotInMemory
-from oarlock._torch.work import FINISHED
+from oarlock._torch.work import Finished
 
 _OWN_NAMES = {
-    **dict.fromkeys(("output_tensors", "output_tensor", "output"), "outputs"),
-    **dict.fromkeys(("input_tensors", "input_tensor", "input"), "inputs"),
+    **dict.fromkeys(("output_tensors", "output_tensor", "output_lists", "output"), "outputs"),
+    **dict.fromkeys(("input_tensors", "input_tensor", "input_list", "input"), "inputs"),
     **dict.fromkeys(("root", "op"), "opts"),
     "tensor": "tensors",
     "outputTensor": "output",
@@ -27,21 +29,31 @@ _OWN_NAMES = {
     "srcRank": "source",
 }
 """For the keywords of torch's overloads, where a method has no parameter of the same name."""
+_TIMEOUTS = timedelta, float, NoneType
+is_profiling = profiler_test()
 
 
 def operation(method: Callable[..., Any]) -> Callable[..., Any]:
-    """Takes torch's keywords, ignores a `timeout`, and does nothing if all tensors are meta or fake."""
+    """Takes torch's keywords, ignores a `timeout`, and does nothing if all tensors are meta or fake.
+
+    Torch's profiler would not see the call, which bypasses its dispatcher.
+    """
     own = inspect.signature(method).parameters
 
     @functools.wraps(method)
     def call(*args: Any, timeout: timedelta | None = None, **named: Any) -> Any:
         if named:
             named = {name if name in own else _OWN_NAMES.get(name, name): named[name] for name in named}
+        if isinstance(args[-1], _TIMEOUTS):
+            args = args[:-1]
         try:
-            return method(*(args[:-1] if type(args[-1]) is timedelta else args), **named)
+            if not is_profiling():
+                return method(*args, **named)
+            with torch.profiler.record_function(f"oarlock:{method.__name__}"):
+                return method(*args, **named)
         except NotInMemory:
             if _all_lack_elements([*args, *named.values()]):
-                return FINISHED
+                return Finished([])
             raise
 
     return call

@@ -31,11 +31,11 @@ from oarlock._compat.torch_tensors import gradient_wrapper_test
 from oarlock._os.process_control import move_heap_to_huge_pages
 from oarlock._torch import operations
 from oarlock._torch.arrays import readable, target
-from oarlock._torch.call_forms import operation
+from oarlock._torch.call_forms import is_profiling, operation
 from oarlock._torch.group_streams import GroupStreams
 from oarlock._torch.operations import Collective, Members
 from oarlock._torch.reduce_ops import SUMS
-from oarlock._torch.work import FINISHED, CollectiveWork, TransferWork
+from oarlock._torch.work import CollectiveWork, Finished, TransferWork
 from oarlock._torch.work_registry import show_to_graphs
 from oarlock.store.torch import TorchStore
 
@@ -139,7 +139,7 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
                 self._last_started[context] = work.request
             return show_to_graphs(work, results)
         run()
-        return FINISHED
+        return Finished(results)
 
     # Reductions
 
@@ -331,6 +331,7 @@ def _all_reduce(tensor: Any, op: Any = _SUM, group: Any = None, async_op: bool =
         and not async_op
         and type(chosen := dist.group.WORLD if group is None else group) is ProcessGroup
         and not _coalescing
+        and not is_profiling()
         and not _has_torch_function(tensor)
         and (found := chosen._plain_sum(tensor))
     ):

@@ -21,7 +21,11 @@ from oarlock._torch.futures import new_future
 
 
 class Finished(dist.Work):  # type: ignore[misc]
-    """An operation that blocked until it was done."""
+    """An operation that blocked until it had filled `results`."""
+
+    def __init__(self, results: list[Any]) -> None:
+        super().__init__()
+        self._results = results
 
     def wait(self, timeout: timedelta | None = None) -> bool:
         return True
@@ -32,13 +36,13 @@ class Finished(dist.Work):  # type: ignore[misc]
     def is_success(self) -> bool:
         return True
 
+    def result(self) -> list[Any]:
+        return self._results
+
     def get_future(self) -> Any:
         future = torch.futures.Future()
-        future.set_result([])
+        future.set_result(self._results)
         return future
-
-
-FINISHED = Finished()
 
 
 class CollectiveWork(dist.Work):  # type: ignore[misc]
@@ -51,6 +55,7 @@ class CollectiveWork(dist.Work):  # type: ignore[misc]
         self._error: BaseException | None = None
         self._settled_by_task: Any = None
         self._future: Any = None
+        self.starter = threading.get_ident()
         work_registry.release_unused()
         self.request = self._queue.submit(lambda: self._run(collective))
         work_registry.note_started(self)

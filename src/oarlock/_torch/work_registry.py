@@ -2,10 +2,14 @@
 
 Torch removes an entry only in `wait_tensor`. So the result of a functional collective that nobody uses, as
 on all ranks but the one that is fetched, would stay for ever.
+
+`wait_tensor` takes every entry for that memory, and whoever calls it next finds nothing to wait for. So a
+result must never be removed once its memory may be in use for another operation.
 """
 
 from __future__ import annotations
 
+import threading
 import weakref
 from typing import Any
 
@@ -16,6 +20,8 @@ _graph_inputs: dict[Any, list[Any]] = {}
 """The tensors of each eager operation that `wait_tensor` knows of, and that nobody has waited for."""
 _unclaimed = weakref.WeakValueDictionary[int, Any]()
 """The collectives for which no wait has returned. The registry may be all that keeps one alive."""
+_releasing = threading.RLock()
+"""Keeps a collective from entering the registry between a look at `_unclaimed` and the removals."""
 
 
 def show_to_graphs(work: Any, tensors: list[Any]) -> Any:
@@ -28,17 +34,28 @@ def show_to_graphs(work: Any, tensors: list[Any]) -> Any:
 
 
 def release_unused() -> None:
-    """Only while none is under way, since it may share memory with one that has succeeded."""
-    if _unclaimed and _registry.size():
+    """Only while none is under way, since it may share memory with one that has succeeded.
+
+    Another thread's are left to it, since it may be about to reuse their memory with gloo.
+    """
+    if not (_unclaimed and _registry.size()):
+        return
+    with _releasing:
         works = [work for each in _unclaimed.valuerefs() if (work := each())]
         for work in works if all(each.has_succeeded for each in works) else ():
-            _unclaimed.pop(id(work), None)
-            _graph_inputs.pop(work, None)
-            _remove(work.result())
+            if not _is_another_live_thread(work.starter):
+                _unclaimed.pop(id(work), None)
+                _graph_inputs.pop(work, None)
+                _remove(work.result())
+
+
+def _is_another_live_thread(ident: int) -> bool:
+    return ident != threading.get_ident() and any(each.ident == ident for each in threading.enumerate())
 
 
 def note_started(collective: Any) -> None:
-    _unclaimed[id(collective)] = collective
+    with _releasing:
+        _unclaimed[id(collective)] = collective
 
 
 def note_waited(work: Any) -> None:
