@@ -25,6 +25,9 @@ A check of the fix, run by a model, found a third: directories were compared by 
 replaced. They are compared by inode and time of birth: `test_workers_enter_a_folder_that_has_taken_the_old_ones_name`.
 
 Threads that stayed behind read the old folder's files for new commands. A job in one of Python's pools now takes the directory of the thread that
-submits it: `test_a_pools_job_runs_in_the_directory_of_the_command_that_submits_it`. Any other lasting thread still stays, which is open
-(tests/host/test_open_hosts.py). It shares its directory with streams that must stay, and nothing of ours runs in it. Giving each stream a directory as it opens
-would mend that, but a command's own `os.chdir` or `os.umask` would then silently miss the other streams.
+submits it: `test_a_pools_job_runs_in_the_directory_of_the_command_that_submits_it`.
+
+Any other lasting thread stayed, since it shared its directory with streams that must stay, and nothing of ours ran in it. Giving each stream a directory as it opens was rejected: a
+command's own `os.chdir` or `os.umask` would silently miss the other streams. Now a signal has the thread move itself (`native/directories.c`), and none is sent until streams have parted. A thread
+goes to the latest directory when its stream is between commands, and comes back if that stream then runs an earlier one: `test_a_lasting_thread_follows_a_change_of_directory_beside_several_streams`
+and the two after it. Threads that native code or `_thread` started, or that block all signals, are not moved.

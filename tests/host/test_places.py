@@ -2,9 +2,11 @@
 
 import importlib.util
 import os
+import queue
 import subprocess
 import sys
 import sysconfig
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -13,6 +15,7 @@ import pytest
 import oarlock
 from tests.host.test_environments import permitted
 from tests.support import sessions as rig
+from tests.support.processes import until
 
 
 @pytest.fixture
@@ -78,6 +81,63 @@ def test_a_pools_job_runs_in_the_directory_of_the_command_that_submits_it(gate, 
         assert session.call(ask, pool).get() == str(tmp_path)
         gate.open()
         assert (earlier.get(), session.call(os.getcwd).get()) == (first, str(tmp_path))
+
+
+def start_reader():
+    def answer():
+        while True:
+            questions.get().put(os.getcwd())
+
+    questions = queue.SimpleQueue()
+    threading.Thread(target=answer, daemon=True).start()
+    return questions
+
+
+def ask_reader(questions, first=int):
+    first()
+    questions.put(answers := queue.SimpleQueue())
+    return answers.get()
+
+
+def test_a_lasting_thread_follows_a_change_of_directory_beside_several_streams(folders, monkeypatch):
+    permitted("unshare")
+    with oarlock.Session(1) as session:
+        streams, readers = (session, session.stream()), []
+        for asking, folder in zip((0, 1, 1, 0, 0), (*folders, Path.cwd(), *folders), strict=True):
+            readers += [each.call(start_reader) for each in streams]
+            [each.sync() for each in streams]
+            monkeypatch.chdir(folder)
+            assert {streams[asking].call(ask_reader, each).get() for each in readers} == {str(folder)}
+
+
+def test_a_thread_is_with_its_streams_earlier_commands_while_another_stream_is_ahead(
+    gate, folders, monkeypatch
+):
+    permitted("unshare")
+    with oarlock.Session(1) as session:
+        other, reader, first = session.stream(), session.call(start_reader), os.getcwd()
+        held = other.call(gate.wait)
+        waiting = session.call(lambda reader, _: ask_reader(reader), reader, held)
+        running = other.call(ask_reader, other.call(start_reader))
+        until(lambda: gate.reached)
+        monkeypatch.chdir(folders[0])
+        assert session.stream().call(ask_reader, reader).get() == str(folders[0])
+        gate.open()
+        assert (waiting.get(), running.get()) == (first, first)
+
+
+def test_a_running_commands_thread_stays_in_its_directory(gate, folders, monkeypatch):
+    permitted("unshare")
+    with oarlock.Session(1) as session:
+        running, first = session.call(ask_reader, session.call(start_reader), gate.wait), os.getcwd()
+        until(lambda: gate.reached)
+        monkeypatch.chdir(folders[0])
+        assert session.stream().call(os.getcwd).get() == str(folders[0])
+        gate.open()
+        assert running.get() == first
+        reader = session.call(start_reader)
+        session.send(os.chdir, folders[1])
+        assert session.call(ask_reader, reader).get() == str(folders[1])
 
 
 def test_workers_enter_a_folder_that_has_taken_the_old_ones_name(folders, monkeypatch):

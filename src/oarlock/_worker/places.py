@@ -1,4 +1,8 @@
-"""Follows the controller's working directory and `sys.path`. A command's own changes stay if they can."""
+"""Follows the controller's working directory and `sys.path`. A command's own changes stay if they can.
+
+Streams that disagree have a directory each. A thread that a command started is in its stream's while that
+runs a command, and otherwise in the latest.
+"""
 
 from __future__ import annotations
 
@@ -8,8 +12,11 @@ import importlib
 import os
 import sys
 import threading
+from dataclasses import dataclass
 
+from oarlock._codec import transactions
 from oarlock._codec.module_files import choose_files
+from oarlock._native import move_thread
 from oarlock._protocol.environment import Environment, Place
 
 _lock = threading.Lock()
@@ -18,18 +25,42 @@ _Directory = tuple[bytes, tuple[int, ...]]
 _version = 0
 _directory: _Directory = b"", ()
 """The name and identity of the one that was last given to the whole process."""
-_stream = threading.local()
-"""Has `directory` once a stream has one of its own."""
-_has_parted = False
-"""Whether any stream has."""
 _home = b""
 """The agent's directory, for when this host lacks the controller's."""
+_latest = _directory
+_by_stream: dict[int, _Directory] = {}
+"""The directories of the streams that have their own."""
+_followers: dict[int, _Follower] = {}
+"""By the id of the `Thread`."""
+_paths: dict[bytes, bytes] = {}
+"""Those that threads have been sent to, which may read them at any later time."""
+
+
+@dataclass
+class _Follower:
+    """A thread that a command started."""
+
+    thread: threading.Thread
+    stream: int
+    directory: _Directory
+    has_moved: bool = False
+
+    def move(self, directory: _Directory, path: bytes) -> None:
+        if not (native_id := self.thread.native_id):
+            return
+        # One that shares its stream's directory goes on doing so, and follows a command's own changes.
+        if self.has_moved or not _is_same(b"/proc/self/task/%d/cwd" % native_id, path):
+            # It may have begun a pool's job meanwhile.
+            if id(self.thread) not in _followers or not move_thread(native_id, _paths.setdefault(path, path)):
+                return
+            self.has_moved = True
+        self.directory = directory
 
 
 def begin(environment: Environment) -> None:
     """For a process that is still in the agent's directory."""
-    global _directory, _home
-    _directory = environment.directory, ()
+    global _directory, _latest, _home
+    _directory = _latest = environment.directory, ()
     with contextlib.suppress(OSError):
         _home = os.getcwdb()
     _enter(environment.directory)
@@ -42,13 +73,13 @@ def _enter(directory: bytes) -> None:
             return os.chdir(each)
 
 
-def _follow_directory(directory: _Directory, is_only_stream: bool) -> None:
+def _follow_directory(stream: int, directory: _Directory, is_only_stream: bool) -> None:
     """Other streams may still have earlier commands to run, so they stay where they are if Linux allows."""
-    global _directory, _has_parted
-    if directory == getattr(_stream, "directory", _directory):
+    global _directory
+    if directory == _by_stream.get(stream, _directory):
         return
-    if hasattr(_stream, "directory") or (not is_only_stream and _take_own_directory()):
-        _stream.directory, _has_parted = directory, True
+    if stream in _by_stream or (not is_only_stream and _take_own_directory()):
+        _by_stream[stream], transactions.on_start = directory, _on_start
     else:
         _directory = directory
     _enter(directory[0])
@@ -61,21 +92,59 @@ def _take_own_directory() -> bool:
 def directory_for_job() -> bytes | None:
     """The calling thread's, if a pool's threads may be in another."""
     with contextlib.suppress(OSError):
-        return os.getcwdb() if _has_parted else None
+        return os.getcwdb() if _by_stream else None
     return None
 
 
 def enter_for_job(directory: bytes | None) -> None:
-    """Moves only the calling thread."""
+    """Moves only the calling thread, which from now on goes where its jobs do."""
+    drop_follower(threading.current_thread())
     if directory and directory != directory_for_job() and _take_own_directory():
         _enter(directory)
 
 
+def add_follower(thread: threading.Thread) -> None:
+    """Before the caller starts it."""
+    stream, parent = transactions.calling_stream(), _followers.get(id(threading.current_thread()))
+    directory = parent.directory if parent else _by_stream.get(stream, _directory)
+    _followers.setdefault(id(thread), _Follower(thread, stream, directory))
+
+
+def drop_follower(thread: threading.Thread) -> None:
+    _followers.pop(id(thread), None)
+
+
+def _is_same(one: bytes, other: bytes) -> bool:
+    with contextlib.suppress(OSError, ValueError):
+        return os.path.samefile(one, other)
+    return False
+
+
+def _move_followers(stream: int) -> None:
+    """On that stream's own thread, with the lock held."""
+    for each in _followers.copy().values():
+        if each.stream == stream:
+            if each.directory != (own := _by_stream.get(stream, _directory)):
+                with contextlib.suppress(OSError):
+                    each.move(own, os.getcwdb())
+        elif each.directory != _latest and transactions.running.get(each.stream) is None:
+            each.move(_latest, _latest[0] if os.path.isdir(_latest[0]) else _home)
+
+
+def _on_start(stream: int) -> None:
+    if _followers:
+        with _lock:
+            _move_followers(stream)
+
+
 def follow(place: Place, is_only_stream: bool) -> None:
     """On a stream's own thread."""
-    global _version
+    global _version, _latest
+    stream, directory = transactions.calling_stream(), (place.directory, place.identity)
     with _lock:
-        _follow_directory((place.directory, place.identity), is_only_stream)
+        _follow_directory(stream, directory, is_only_stream)
+        _latest = directory if place.version > _version else _latest
+        _move_followers(stream)
         if place.version <= _version:  # Another stream has brought it, or a later one.
             return
         _version = place.version
