@@ -58,11 +58,15 @@ class AsyncStream(AsyncWorkers):
 
     async def _sync(self, queues: list[CommandQueue], stream: int | None) -> None:
         fetches, sequencers = self._queue.fetches, [queue.sequencer for queue in queues]
+
+        def look() -> None:
+            fetches.raise_if_any_failed(fetches.sync_needs(sequencers), stream)
+
         for queue in queues:
-            await queue.bridge.run(bool)  # Behind the calls that wait to be issued.
+            await queue.bridge.run(bool, look=look)  # Behind the calls that wait to be issued.
         start = partial(fetches.start_sync, sequencers, fetches.sync_needs(sequencers))
         while True:
-            request, settled = await self._run(start)
+            request, settled = await self._run(start, look=look)
             await settled
             if fetches.has_synced(request, stream):
                 return

@@ -17,7 +17,7 @@ from functools import partial
 from typing import Any, TypeVar
 
 from oarlock._controller.commands.exclusive_and_busy import Block, Exclusive
-from oarlock._controller.commands.sequencer import Ticket, WouldBlock, may_block, ticket
+from oarlock._controller.commands.sequencer import LOOK_S, Look, Ticket, WouldBlock, may_block, ticket
 from oarlock._controller.generation import AIO_THREAD, Generation
 from oarlock._os.threads import start_thread
 from oarlock.errors import SessionEnded
@@ -70,6 +70,7 @@ class AsyncBridge:
         call: Callable[[], _T],
         is_quick: bool = True,
         capture: Callable[[], Callable[[], _T]] | None = None,
+        look: Look | None = None,
     ) -> _T:
         """`call` issues one command. If it raises `WouldBlock` it is called again, so it must allow that.
 
@@ -94,7 +95,14 @@ class AsyncBridge:
         context, own = contextvars.copy_context(), Ticket()
         context.run(ticket.set, own)
         try:
-            return await asyncio.wrap_future(backlog.add(partial(context.run, call)))
+            issued = asyncio.wrap_future(backlog.add(partial(context.run, call)))
+            try:
+                while look and not (await asyncio.wait([issued], timeout=LOOK_S))[0]:
+                    look()
+                return await issued
+            finally:
+                if not issued.cancel() and not issued.cancelled():
+                    issued.exception()  # Or asyncio would log it.
         except BaseException as error:
             with self._exclusive.lock:
                 own.is_cancelled = True

@@ -17,7 +17,7 @@ from oarlock._controller.commands.futures import CallbackThread, Fetch
 from oarlock._controller.commands.polls import Poll, Polls, Value
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.results import Error, Need, Request
-from oarlock._controller.commands.sequencer import Sequencer, WouldBlock
+from oarlock._controller.commands.sequencer import Look, Sequencer, WouldBlock
 from oarlock._controller.exhaustion import named
 from oarlock._controller.generation import Generation, ignoring_the_end
 from oarlock._os.latch import Latch
@@ -45,6 +45,8 @@ class Fetches:
         self._sequencers = sequencers
         self._syncs: dict[Request, None] = {}
         """Those that end early for an error."""
+        self._ripe_s = 0.0
+        """Errors that ripen by this time may be raised."""
         self.count = 0
         """Changes with every fetch."""
         self.borrowed: Callable[[], object] = type(None)
@@ -56,20 +58,28 @@ class Fetches:
         generation.soon(lambda: generation.loop.every(PING_S / 4, self.callbacks.tick))
 
     def _ask(
-        self, request: Request, sequencer: Sequencer, ranks: Ranks, rank: int | None, expiry_s: float
+        self,
+        request: Request,
+        sequencer: Sequencer,
+        ranks: Ranks,
+        rank: int | None,
+        expiry_s: float,
+        look: Look | None = None,
     ) -> int:
         """Issues the command that brings a request's values. The first of its needs made them."""
         self.count += 1
         with self._results.lock:
             self._results.register(request)
         payload = marshal.dumps((request.id, request.needs[0][0], rank))
-        return sequencer.issue(FETCH, 0, payload, ranks, expiry_s)
+        return sequencer.issue(FETCH, 0, payload, ranks, expiry_s, look)
 
-    def _ask_to_sync(self, request: Request, sequencers: Sequence[Sequencer], expiry_s: float) -> int:
+    def _ask_to_sync(
+        self, request: Request, sequencers: Sequence[Sequencer], expiry_s: float, look: Look | None = None
+    ) -> int:
         with self._results.lock:
             self._results.register(request)
         for sequencer in sequencers:
-            number = sequencer.sync(expiry_s)
+            number = sequencer.sync(expiry_s, look)
         if len(sequencers) > 1:
             self._links.flush()
         return number
@@ -128,13 +138,16 @@ class Fetches:
             poll = None if timeout_s is None else self._polls.begin(request, holders.stream)
 
             def ask(expiry_s: float) -> int:
-                number = self._ask(request, sequencer, ranks, rank, expiry_s)
+                number = self._ask(
+                    request, sequencer, ranks, rank, expiry_s, partial(self.raise_if_failed, request)
+                )
                 if poll:
                     poll.number = number
                 return number
 
             try:
-                is_settled = self._wait(request, ask, ranks, expiry_s)
+                if not (is_settled := self._wait(request, ask, ranks, expiry_s)):
+                    self.raise_if_failed(request)
             except BaseException:
                 self._withdraw(request)
                 raise
@@ -143,6 +156,30 @@ class Fetches:
         if request.error:
             self._raise(request.error)
         return _values(request)
+
+    def raise_if_failed(self, request: Request) -> None:
+        """Raises the ripe error of a fetch, which need not have been issued."""
+        with self._results.lock:
+            error = request.error or self._results.known_error(request)
+        if isinstance(error, Failure) and error.ripe_at_s <= self._ripe_s:
+            self._raise(error)
+
+    def raise_if_any_failed(self, needs: Sequence[Need], stream: int | None) -> None:
+        """The same for a `sync`."""
+        with self._results.lock:
+            failure = self._early_error(needs)
+        if failure:
+            self.raise_unseen(stream)
+
+    def _early_error(self, needs: Sequence[Need]) -> Failure | None:
+        """A ripe and unseen one, of those commands or an earlier one, which other ranks are still in."""
+        last = {ranks.stream: command for command, ranks in needs}
+        for key, failure in list(self._failures.unseen.items()):
+            stream, command = split_key(key)
+            is_awaited = failure.ripe_at_s <= self._ripe_s and command <= last.get(stream, 0)
+            if is_awaited and not self._results.is_finished_everywhere(key):
+                return failure
+        return None
 
     def _resume(self, value: Value, expiry_s: float, timeout_s: float | None) -> Request | None:
         """Waits for the fetch that a timed-out `get` left. Returns it, if it can stand for a new one."""
@@ -268,12 +305,14 @@ class Fetches:
         sees it first, the wait goes on.
         """
         needs, expiry_s = self.sync_needs(sequencers), self._expiry_s(timeout_s)
+        look = partial(self.raise_if_any_failed, needs, stream)
         while True:
             request = Request(needs, ignores_failures=True)
-            ask = partial(self._ask_to_sync, request, sequencers)
+            ask = partial(self._ask_to_sync, request, sequencers, look=look)
             try:
                 self._syncs[request] = None
                 if not self._wait(request, ask, sequencers[-1].everyone, expiry_s):
+                    look()
                     raise TimeoutError(f"earlier commands did not finish within {timeout_s:g} s")
             finally:
                 self._syncs.pop(request, None)
@@ -343,16 +382,12 @@ class Fetches:
                 self._polls.drop_old(now_s)
         if not (failures.by_key or failures.unreported or failures.abandoned):
             return
-        now_s -= max(self._generation.health.unjudged_s + SHOWN_WITHIN_S - GRACE_S, 0)
+        self._ripe_s = now_s = now_s - max(self._generation.health.unjudged_s + SHOWN_WITHIN_S - GRACE_S, 0)
         with results.lock:
             results.fail_early(now_s)
             for request in list(self._syncs):
-                last = {ranks.stream: command for command, ranks in request.needs}
-                for key, failure in list(failures.unseen.items()):
-                    stream, command = split_key(key)
-                    is_awaited = failure.ripe_at_s <= now_s and command <= last.get(stream, 0)
-                    if is_awaited and not results.is_finished_everywhere(key):
-                        results.settle(request, failure)
+                if failure := self._early_error(request.needs):
+                    results.settle(request, failure)
             ripe = failures.take_unreported(lambda failure: failure.ripe_at_s <= now_s)
             failures.age(now_s)
         self._report_later(ripe)

@@ -118,7 +118,8 @@ class AsyncRef:
     async def _fetch(self, count: int, rank: int | None) -> Any:
         ref, fetches = self._ref, self._ref.queue.fetches
         future, leave = await ref.queue.bridge.run(
-            lambda: fetches.fetch_or_resume(*ref._request(count), rank)
+            lambda: fetches.fetch_or_resume(*ref._request(count), rank),
+            look=lambda: fetches.raise_if_failed(ref._request(count)[0]),
         )
         try:
             return await future

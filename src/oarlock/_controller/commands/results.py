@@ -133,7 +133,7 @@ class Results:
         for request in ready:
             if request.on_settled and self._has_all_it_needs(request):
                 may_have_failed = request.inputs or self.failures.by_key
-                error = (self._known_error(request) if may_have_failed else None) or request.error
+                error = (self.known_error(request) if may_have_failed else None) or request.error
                 if error or len(request.values) == request.count:
                     ready += request.dependents
                     self.settle(request, error)
@@ -156,7 +156,7 @@ class Results:
                 return False
         return True
 
-    def _known_error(self, request: Request) -> Error | None:
+    def known_error(self, request: Request) -> Error | None:
         for earlier in request.inputs:
             if earlier.error:
                 return earlier.error
@@ -182,7 +182,7 @@ class Results:
     def fail_early(self, now_s: float) -> None:
         """Fails the requests whose errors are ripe, although other ranks are still in those commands."""
         for request in list(self.requests.values()) if self.failures.by_key else ():
-            error = self._known_error(request)
+            error = self.known_error(request)
             if isinstance(error, Failure) and error.ripe_at_s <= now_s:
                 dependents = request.dependents
                 self.settle(request, error)

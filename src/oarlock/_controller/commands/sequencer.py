@@ -19,6 +19,7 @@ import threading
 import time
 import weakref
 from collections import deque
+from collections.abc import Callable
 from contextvars import ContextVar
 from itertools import repeat, starmap
 from types import SimpleNamespace
@@ -51,6 +52,9 @@ _INTERRUPTED = "a signal handler or a finalizer cannot wait for a queue that it 
 
 Freed = int | tuple[int, int] | bytes
 """A result's key, or a class's uid."""
+Look = Callable[[], None]
+"""Is called every `LOOK_S` while a command waits to be issued, and raises if there is no more point in it."""
+LOOK_S = 0.05
 may_block: ContextVar[bool] = ContextVar("oarlock_may_block", default=True)
 
 
@@ -70,6 +74,10 @@ class Ticket:
 
 ticket: ContextVar[Ticket | None] = ContextVar("oarlock_ticket", default=None)
 _sequencers: weakref.WeakSet[Sequencer] = weakref.WeakSet()
+
+
+def _next_look_s(expiry_s: float, look: Look | None) -> float:
+    return min(expiry_s, time.monotonic() + LOOK_S) if look else expiry_s
 
 
 def _disown_sessions() -> None:
@@ -129,14 +137,20 @@ class Sequencer:
         return self._exclusive.epoch
 
     def issue(
-        self, kind: int, detail: int, payload: bytes | list[Any], ranks: Ranks, expiry_s: float = math.inf
+        self,
+        kind: int,
+        detail: int,
+        payload: bytes | list[Any],
+        ranks: Ranks,
+        expiry_s: float = math.inf,
+        look: Look | None = None,
     ) -> int:
         """Returns the command's number. Blocks until it may be issued, or raises `WouldBlock` at `expiry_s`.
 
-        Raises `SessionEnded`.
+        Raises `SessionEnded`, or what `look` does.
         """
         if self.freed:
-            self._free(expiry_s, None)
+            self._free(expiry_s, None, look)
         if is_prefetch := kind == CALL and self.prefetch:
             detail, self.prefetch = detail | is_prefetch, 0
         outer, noted = kind, ranks if kind <= CALL or kind == SCATTER else None
@@ -147,7 +161,7 @@ class Sequencer:
             ticket.get()
             or (number := self.numbering.post(self.write, outer, detail, payload, noted, None)) < 0
         ):
-            number = self._post_slowly(outer, detail, payload, noted, kind in _USERS_KINDS, expiry_s)
+            number = self._post_slowly(outer, detail, payload, noted, kind in _USERS_KINDS, expiry_s, look)
         if is_prefetch:
             self.prefetching = number
         elif noted is None:
@@ -156,11 +170,11 @@ class Sequencer:
             self._links.start_batching()
         return number
 
-    def sync(self, expiry_s: float) -> int:
+    def sync(self, expiry_s: float, look: Look | None = None) -> int:
         """Has the workers acknowledge all commands so far. Asking again, as a poll does, adds nothing."""
         number = self._last_sync
         if number != self.number or self.everyone.lowest(self._generation.results.done) >= number:
-            self._last_sync = number = self.issue(commands.SYNC, 0, b"", self.everyone, expiry_s)
+            self._last_sync = number = self.issue(commands.SYNC, 0, b"", self.everyone, expiry_s, look)
         return number
 
     def define_code(self, payload: bytes) -> None:
@@ -180,7 +194,14 @@ class Sequencer:
         return kind, [prefix, *payload] if isinstance(payload, list) else prefix + payload
 
     def _post_slowly(
-        self, kind: int, detail: int, payload: Any, noted: Any, is_users: bool, expiry_s: float
+        self,
+        kind: int,
+        detail: int,
+        payload: Any,
+        noted: Any,
+        is_users: bool,
+        expiry_s: float,
+        look: Look | None = None,
     ) -> int:
         generation, exclusive = self._generation, self._exclusive
         generation.refuse_if_forked()
@@ -193,14 +214,24 @@ class Sequencer:
             expiry_s = 0  # Whatever it would wait for may need a lock that this thread holds.
         cost = -self.numbering.post(self.write, kind, detail, payload, None, -1)
         check = self._check_ticket if is_users else generation.check
-        while not is_users or exclusive.wait(expiry_s, check):
-            patience_s = -1 if expiry_s == math.inf else max(expiry_s - time.monotonic(), 0) + grace_s
+
+        def check_and_look() -> None:
+            check()
+            if look:
+                look()
+
+        while not is_users or exclusive.wait(expiry_s, check_and_look):
+            until_s = _next_look_s(expiry_s, look)
+            patience_s = -1 if until_s == math.inf else max(until_s - time.monotonic(), 0) + grace_s
             # Ctrl-C can land just after a call, which would leave the lock held, but not after unpacking.
             (taken,) = map(self._lock.acquire, [True], [patience_s])
             if not taken:
-                break
+                if until_s == expiry_s:
+                    break
+                check_and_look()
+                continue
             try:
-                if (limit := self._make_room(cost, expiry_s)) is None:
+                if (limit := self._make_room(cost, expiry_s, look)) is None:
                     break
                 with exclusive.lock:
                     check()
@@ -229,7 +260,7 @@ class Sequencer:
                 self.numbering.post(self.write, commands.AFTER, 0, marshal.dumps(others), None, _UNLIMITED)
             self._barrier = barrier
 
-    def _make_room(self, cost: int, expiry_s: float) -> int | None:
+    def _make_room(self, cost: int, expiry_s: float, look: Look | None) -> int | None:
         """Waits until `cost` fits. Returns how far commands may go before the next look, or None if late."""
         self._generation.check()
         self.stop()
@@ -247,7 +278,7 @@ class Sequencer:
         while numbering.spent + cost + _RESERVE_BYTES > self._repaid + WINDOW_BYTES:
             if not self._checkpoints:
                 self._checkpoints.append((numbering.number, numbering.spent))
-            if not self.await_command(self._checkpoints[0][0], self.everyone, expiry_s):
+            if not self.await_command(self._checkpoints[0][0], self.everyone, expiry_s, look):
                 return None
             self._repay()
         next_checkpoint = max(self._checkpointed + _CHECKPOINT_BYTES, numbering.spent + cost)
@@ -258,7 +289,9 @@ class Sequencer:
         while self._checkpoints and self._checkpoints[0][0] <= reached:
             self._repaid = self._checkpoints.popleft()[1]
 
-    def await_command(self, number: int, ranks: Ranks, expiry_s: float = math.inf) -> bool:
+    def await_command(
+        self, number: int, ranks: Ranks, expiry_s: float = math.inf, look: Look | None = None
+    ) -> bool:
         """Whether `ranks` finish a command by `expiry_s`. The monitor hears who holds the caller up."""
         generation, reached = self._generation, Latch()
         if expiry_s <= time.monotonic():
@@ -270,10 +303,14 @@ class Sequencer:
             generation.results.add(request)
         self._links.flush()
         with generation.health.blocked(self._stream, lambda: self._backed_up(number, ranks)):
-            if not reached.wait(expiry_s - time.monotonic()):
+            try:
+                while not reached.wait((until_s := _next_look_s(expiry_s, look)) - time.monotonic()):
+                    if not look or until_s == expiry_s:
+                        return False
+                    look()
+            finally:
                 with generation.results.lock:
                     generation.results.requests.pop(request.id, None)
-                return False
         generation.check()
         return True
 
@@ -282,7 +319,7 @@ class Sequencer:
         done, latest = self._generation.results.done[self._stream], self.sets.latest()
         return [rank for rank in ranks.order if done[rank] < number and latest[rank] > done[rank] + 1]
 
-    def _free(self, expiry_s: float, limit: int | None) -> None:
+    def _free(self, expiry_s: float, limit: int | None, look: Look | None = None) -> None:
         keys: list[Freed] = []
         receipt = SimpleNamespace(last=0)
         try:
@@ -292,7 +329,7 @@ class Sequencer:
                 self._share_out(keys, index)
             payload = marshal.dumps(keys)
             if self.numbering.post(self.write, FREE, 0, payload, receipt, limit) < 0 and limit is None:
-                self._post_slowly(FREE, 0, payload, receipt, False, expiry_s)
+                self._post_slowly(FREE, 0, payload, receipt, False, expiry_s, look)
             self._uncounted.append(receipt.last)
         except BaseException:  # Such as Ctrl-C. Streams count the frees, so each must be issued just once.
             if not receipt.last:
