@@ -1,13 +1,10 @@
 """Faults that are still reported late, or where there is none."""
 
-import asyncio
-from multiprocessing.pool import ThreadPool
-
 import pytest
 
 import oarlock
 from tests.health.test_hidden_links import a_sum, expect_a_link_error_in_time, message
-from tests.health.test_other_threads import LONG_S, STALL_S, meet, start, three_workers
+from tests.health.test_other_threads import STALL_S, meet, start, three_workers
 from tests.health.test_simulation import PROMISE_S, each_seed
 from tests.support import sessions as rig
 
@@ -48,32 +45,6 @@ def test_a_session_outlasts_a_crowd_on_its_core():
         ending = program.line(180)
         program.finish()
     assert ending == "None"
-
-
-async def leave_to_the_executor(*call):
-    asyncio.get_running_loop().run_in_executor(None, *call)
-
-
-UNSEEN_WAITS = {
-    "ThreadPool": lambda function, *arguments: ThreadPool(1).apply(function, arguments),
-    "the end of asyncio.run": lambda *call: asyncio.run(leave_to_the_executor(*call)),
-}
-
-
-@pytest.mark.xfail(
-    strict=True, raises=oarlock.WorkerStuck, reason="nothing leads from that thread to the command"
-)
-@pytest.mark.parametrize("way", UNSEEN_WAITS)
-def test_a_command_that_waits_for_its_threads_collectives_is_not_stuck(way):
-    def step():
-        if oarlock.rank() == 1:
-            UNSEEN_WAITS[way](meet, [1, 2], 2 * LONG_S)
-        elif oarlock.rank() == 2:
-            meet([1, 2], 2 * LONG_S)
-        oarlock.barrier()
-
-    with three_workers(stall_timeout_s=STALL_S) as session:
-        session.call(step).gather()
 
 
 @pytest.mark.xfail(strict=False, raises=TimeoutError, reason="the threads' waits give their streams hope")

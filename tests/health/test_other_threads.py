@@ -7,10 +7,12 @@ import queue
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.pool import ThreadPool
 
 import pytest
 
 import oarlock
+from tests.health.test_thread_waits import leave_to_the_executor
 from tests.support import sessions as rig
 from tests.support import work
 
@@ -335,3 +337,37 @@ def test_a_thread_that_passes_values_on_answers_to_its_own_peer(command, gate):
         session.on(2).send(work_and_send, 1, LONG_S)
         session.on(1).send(run)
         assert session.on(0).call(receive).get() == ("ready", "done")
+
+
+FURTHER_WAITS = {
+    "ThreadPool": lambda function, *arguments: ThreadPool(1).apply(function, arguments),
+    "the end of asyncio.run": lambda *call: asyncio.run(leave_to_the_executor(*call)),
+}
+
+
+@pytest.mark.parametrize("way", FURTHER_WAITS)
+def test_a_command_that_waits_for_its_threads_collectives_is_not_stuck(way):
+    def step():
+        if oarlock.rank() == 1:
+            FURTHER_WAITS[way](meet, [1, 2], 2 * LONG_S)
+        elif oarlock.rank() == 2:
+            meet([1, 2], 2 * LONG_S)
+        oarlock.barrier()
+
+    with three_workers(stall_timeout_s=STALL_S) as session:
+        session.call(step).gather()
+
+
+def test_a_thread_pools_job_that_loops_hides_no_job_that_hangs():
+    def step():
+        if oarlock.rank() == 1:
+            (pool := ThreadPool(2)).apply_async(report, [2])
+            pool.apply(time.sleep, [600])
+        elif oarlock.rank() == 0:
+            oarlock.recv(1)
+
+    with (
+        three_workers(stall_timeout_s=STALL_S) as session,
+        pytest.raises(oarlock.WorkerStuck, match="rank 1"),
+    ):
+        session.call(step).get(timeout_s=rig.PROMISE_S)

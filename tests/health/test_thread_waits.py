@@ -4,6 +4,7 @@ import asyncio
 import concurrent.futures as futures
 import threading
 import time
+from multiprocessing.pool import ThreadPool
 
 import pytest
 
@@ -39,6 +40,18 @@ async def behind_it_in_a_loop(pool, job):
     await [asyncio.get_running_loop().run_in_executor(pool, each) for each in (job, int)][-1]
 
 
+async def leave_to_the_executor(*call):
+    asyncio.get_running_loop().run_in_executor(None, *call)
+
+
+def in_a_thread_pool(wait, threads=1):
+    def run(_, *arguments):
+        with ThreadPool(threads) as pool:
+            wait(pool, *arguments)
+
+    return run
+
+
 WAITS = {
     "result": lambda pool, job: pool.submit(job).result(),
     "exception": lambda pool, job: pool.submit(job).exception(),
@@ -60,6 +73,18 @@ WAITS = {
     "asyncio.as_completed": in_a_loop(lambda job: next(iter(asyncio.as_completed([job])))),
     "a task group": in_a_loop(in_a_group),
     "another thread's loop": through_another_threads_loop,
+    "the end of asyncio.run": lambda pool, job: asyncio.run(leave_to_the_executor(job)),
+    "apply": in_a_thread_pool(lambda pool, job: pool.apply(job)),
+    "a ThreadPool's map": in_a_thread_pool(lambda pool, job: pool.map(lambda f: f(), [int, job, int]), 2),
+    "imap": in_a_thread_pool(lambda pool, job: list(pool.imap(lambda f: f(), [job]))),
+    "imap's next": in_a_thread_pool(lambda pool, job: pool.imap_unordered(lambda f: f(), [job]).next(60)),
+    "imap's iterable": in_a_thread_pool(lambda pool, job: list(pool.imap(str, (f() for f in [job])))),
+    "a callback": in_a_thread_pool(lambda pool, job: pool.apply_async(int, callback=lambda _: job()).get()),
+    "apply behind it": in_a_thread_pool(lambda pool, job: (pool.apply_async(job), pool.apply(int))),
+    "a ThreadPool's join": in_a_thread_pool(
+        lambda pool, job: (pool.apply_async(job), pool.close(), pool.join())
+    ),
+    "a ThreadPool's initializer": lambda pool, job: ThreadPool(1, job).apply(int),
 }
 
 
@@ -105,6 +130,16 @@ NO_WAITS = {
     "a loop's future": beside_a_loop(lambda job: asyncio.get_running_loop().run_in_executor(None, job)),
     "a loose task": beside_a_loop(lambda job: asyncio.create_task(asyncio.to_thread(job))),
     "a loose gather": beside_a_loop(lambda job: asyncio.gather(asyncio.to_thread(job))),
+    "nobody's apply": in_a_thread_pool(lambda pool, job, done: (pool.apply_async(job), until(done))),
+    "another apply": in_a_thread_pool(
+        lambda pool, job, done: (pool.apply_async(job), pool.apply(until, [done])), 2
+    ),
+    "another ThreadPool": in_a_thread_pool(
+        lambda pool, job, done: (pool.apply_async(job), ThreadPool(1).apply(until, [done]))
+    ),
+    "apply behind a job that has exchanged": in_a_thread_pool(
+        lambda pool, job, done: (pool.apply_async(lambda: (oarlock.barrier(), job())), pool.apply(int))
+    ),
     "a task group's body": lambda pool, job, done: asyncio.run(inside_a_group(job, done)),
 }
 

@@ -40,6 +40,19 @@ def name_waiting_threads() -> None:
     base._create_and_install_waiters = install_and_name
 
 
+def thread_with_id(ident: int) -> threading.Thread | None:
+    found: threading.Thread | None = threading._active.get(ident)  # type: ignore[attr-defined]
+    return found
+
+
+def settled_by(thread: threading.Thread) -> tuple[Any, ...]:
+    """The future that `asyncio.run` awaits last, if this is the thread that joins its loop's executor."""
+    notes = vars(thread).copy()
+    function = getattr(notes.get("_target"), "__func__", None)
+    is_joiner = getattr(function, "__qualname__", "") == "BaseEventLoop._do_shutdown"
+    return notes.get("_args", ()) if is_joiner else ()
+
+
 def waiters_of(future: Any) -> list[Any]:
     """The threads, by id, and the other futures that wait for a future of either kind, except in `result`."""
     if not hasattr(future, "get_loop"):

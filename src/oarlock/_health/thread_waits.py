@@ -12,13 +12,21 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from typing import Any, TypeAlias
 
-from oarlock._compat.asyncio_futures import name_waiting_threads, waiters_of
+from oarlock._compat.asyncio_futures import name_waiting_threads, settled_by, thread_with_id, waiters_of
+from oarlock._compat.imports import when_imported
+from oarlock._compat.multiprocessing_pools import (
+    POOL_MODULE,
+    POOL_WAITS,
+    name_running_jobs,
+    note_pool_exchange,
+    pool_waiters,
+)
 from oarlock._compat.threads import threads_of
 from oarlock._protocol.timing import PING_S, now_s
 
 HELPER_NAME = "oarlock-nonblocking"
 _Node: TypeAlias = Any
-"""A thread's id, or a future of either kind."""
+"""A thread's id, a future of either kind, or the result of a `multiprocessing` pool."""
 
 
 class _Backlog:
@@ -58,6 +66,7 @@ def track_waits() -> None:
     _track(Future, "result", lambda future: future)
     _track(Future, "exception", lambda future: future)
     name_waiting_threads()
+    when_imported(_track_pools, POOL_MODULE)
     original_submit: Callable[..., Any] = ThreadPoolExecutor.submit
     original_begin = Future.set_running_or_notify_cancel
 
@@ -79,6 +88,12 @@ def track_waits() -> None:
     Future.set_running_or_notify_cancel = begin  # type: ignore[method-assign, assignment]
 
 
+def _track_pools(module: Any) -> None:
+    name_running_jobs(module)
+    for cls, name in POOL_WAITS:
+        _track(getattr(module, cls), name, lambda result: result)
+
+
 def _track(cls: type, name: str, node_of: Callable[[Any], _Node]) -> None:
     original = getattr(cls, name)
 
@@ -95,10 +110,14 @@ def _track(cls: type, name: str, node_of: Callable[[Any], _Node]) -> None:
 
 
 def _waiters(node: _Node) -> Iterator[_Node]:
-    yield from (thread for thread, awaited in _awaited.copy().items() if awaited == node)
+    awaited = _awaited.copy()
+    yield from (thread for thread, each in awaited.items() if each == node)
     if not isinstance(node, int):
         yield from waiters_of(node)
         return
+    if found := thread_with_id(node):
+        yield from settled_by(found)
+        yield from pool_waiters(found, awaited)
     job = _jobs.get(node)
     if job and job.running():
         yield job
@@ -112,6 +131,7 @@ def note_exchange() -> None:
     """A job counts for those queued behind it only through its first, since it may loop for ever."""
     if job := _jobs.get(threading.get_ident()):
         _have_exchanged.add(job)
+    note_pool_exchange()
 
 
 def waits_for(waiter: int, thread: int) -> bool:

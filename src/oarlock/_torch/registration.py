@@ -6,19 +6,17 @@ does not matter what was imported before, or how.
 
 from __future__ import annotations
 
-import importlib.util
 import os
 import sys
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
-from importlib.machinery import ModuleSpec
-from types import ModuleType
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from oarlock._codec.closures import find_current
 from oarlock._collectives import api
 from oarlock._collectives.context import current
 from oarlock._collectives.handles import GroupHandle
+from oarlock._compat.imports import when_imported as when_imported
 from oarlock._compat.torch_checkpoints import SAVER_MODULE, reroute_background_saves
 from oarlock._compat.torch_compiler import TRACER_MODULE, guard_copied_globals, hide_from_compiler
 from oarlock._compat.torch_distributed import (
@@ -42,7 +40,7 @@ _made = Counter[tuple[str, ...]]()
 
 def install() -> None:
     """Registers the backend as soon as this process has imported torch, which may be now."""
-    when_imported(_register)
+    when_imported(_register, C10D_MODULE)
     when_imported(lambda saver: reroute_background_saves(saver, _route_for_save), SAVER_MODULE)
     when_imported(complete_before_pickling, LAZY_RESULTS_MODULE)
     when_imported(guard_copied_globals, TRACER_MODULE)
@@ -51,7 +49,7 @@ def install() -> None:
 
 def ignore_master_address() -> None:
     """Makes `env://` use the session's store, whatever `MASTER_ADDR` says."""
-    when_imported(lambda _: rendezvous_handlers().update(env=_session_rendezvous))
+    when_imported(lambda _: rendezvous_handlers().update(env=_session_rendezvous), C10D_MODULE)
 
 
 def replace_gloo(on_first_use: Callable[[], None]) -> None:
@@ -65,7 +63,7 @@ def replace_gloo(on_first_use: Callable[[], None]) -> None:
             first_use.pop()()
         return {"cpu": BACKEND}
 
-    when_imported(lambda _: override_device_backends(choose))
+    when_imported(lambda _: override_device_backends(choose), C10D_MODULE)
 
 
 def separate_groups(follows_timeouts: bool) -> GroupStreams:
@@ -73,42 +71,6 @@ def separate_groups(follows_timeouts: bool) -> GroupStreams:
     global _streams
     _streams = GroupStreams(follows_timeouts)
     return _streams
-
-
-def when_imported(action: Callable[[Any], None], name: str = C10D_MODULE) -> None:
-    """Calls `action` with one of torch's modules, once that exists."""
-    if name in sys.modules:
-        action(sys.modules[name])
-    else:
-        sys.meta_path.insert(0, _ImportHook(action, name))
-
-
-class _ImportHook:
-    """Lets the usual finders find the module, and runs an action right after its code."""
-
-    def __init__(self, action: Callable[[Any], None], name: str) -> None:
-        self._action, self._name, self._finding = action, name, False
-
-    def find_spec(
-        self, name: str, path: Sequence[str] | None, target: ModuleType | None = None
-    ) -> ModuleSpec | None:
-        if name != self._name or self._finding:
-            return None
-        self._finding = True
-        try:
-            spec = importlib.util.find_spec(name)
-        finally:
-            self._finding = False
-        if spec and spec.loader:
-            execute = spec.loader.exec_module
-
-            def exec_module(module: ModuleType) -> None:
-                execute(module)
-                if module.__name__ == name:  # Some loaders serve many modules.
-                    self._action(module)
-
-            spec.loader.exec_module = exec_module  # type: ignore[method-assign]
-        return spec
 
 
 def _register(c10d: Any) -> None:
