@@ -147,6 +147,8 @@ NO_WAITS = {
 @pytest.fixture(scope="module")
 def session():
     with oarlock.Session(1) as session:
+        # From Python 3.14, a worker's first pool starts a process that stays, to track semaphores.
+        session.call(lambda: ThreadPool(1).terminate()).get()
         yield session
 
 
