@@ -1,6 +1,7 @@
 """Workers that fork from a template with PyTorch in it behave as if each had imported it."""
 
 import sys
+import threading
 
 import oarlock
 
@@ -44,3 +45,15 @@ def test_a_torch_generator_that_a_preload_seeded_from_the_system_differs_among_w
         assert session.call(lambda: type(sys.modules["torch"].Generator.seed) is type(str.join)).get()
     assert [len(set(map(tuple, each))) for each in zip(*rows, strict=True)] == [3] * 6 + [1] * 3
     assert all(row[0] == row[1] != row[2] == row[3] == row[4] for row in rows)
+
+
+def test_a_worker_exits_though_its_own_threads_have_the_stacks_of_a_preloads_pool(tmp_path, monkeypatch):
+    def occupy():
+        for _ in range(20):
+            threading.Thread(target=threading.Event().wait, daemon=True).start()
+        return sys.modules["torch"].get_num_threads()
+
+    (tmp_path / "pooled.py").write_text("import torch\ntorch.set_num_threads(8)")
+    monkeypatch.syspath_prepend(tmp_path)
+    with oarlock.Session(1, preload=["pooled"]) as session:
+        assert session.call(occupy).get() == 8

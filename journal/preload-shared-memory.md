@@ -19,3 +19,6 @@ them.
 The first version refused mutexes too. A check of the fix, run by a model, showed that this refused any preload that used `tqdm`, as
 `from_pretrained` does. A mutex holds no data, and no longer outlives its generation, so it is allowed:
 `test_a_mutex_is_allowed_and_a_dead_holder_does_not_block_the_next_generation`.
+
+Another such check found that `SharedMemory(create=True)` passed, since it makes up a name. One that the imports make so, and keep, is now removed and refused:
+`test_a_shared_memory_object_is_refused_only_if_the_module_gave_it_no_name`.

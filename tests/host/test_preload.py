@@ -3,12 +3,14 @@
 import contextlib
 import ctypes
 import os
+import re
 import signal
 import sqlite3
 import subprocess
 import sys
 import textwrap
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
@@ -390,3 +392,45 @@ def test_a_native_thread_is_allowed_if_its_library_starts_it_again_after_a_fork(
 def test_a_native_thread_that_its_librarys_fork_handler_forgets_is_refused(preloading, tmp_path):
     with pytest.raises(oarlock.Refused):
         oarlock.Session(1, **preloading(with_native_thread(tmp_path, "-DON_FORK=0"))).close()
+
+
+@pytest.mark.parametrize("mode", "wa")
+def test_a_lock_on_a_file_that_a_module_opened_for_writing_excludes_other_workers(mode, preloading, tmp_path):
+    options = preloading(f"""
+        from fcntl import *
+        log = open(HERE / "log", "{mode}b", 0)
+        def take(): return flock(log, LOCK_EX | LOCK_NB) or log.write(b"x")
+    """)
+    with oarlock.Session(2, **options) as session:
+        for rank in (0, 1, 0):
+            run_on(session, rank, "take()")
+            with pytest.raises(oarlock.CommandError, match="BlockingIOError"):
+                run_on(session, 1 - rank, "take()")
+            run_on(session, rank, "flock(log.fileno(), LOCK_UN)")
+    assert (tmp_path / "log").read_text() == "xxx"
+
+
+@pytest.mark.parametrize("redirect", ["sys.stdout = log", "os.dup2(log.fileno(), 1)"])
+def test_workers_print_where_a_module_has_redirected_its_output(redirect, preloading, tmp_path, capfd):
+    options = preloading(f"""
+        import io, os, sys
+        log, sys.stderr = open(HERE / "log", "a"), io.TextIOWrapper(sys.stderr.buffer)
+        {redirect}
+    """)
+    with oarlock.Session(2, **options) as session:
+        evaluate(session, "print('out'), print('err', file=sys.stderr)")
+    assert (tmp_path / "log").read_text() == "out\n" * 2 and "[rank 1] err" in capfd.readouterr().err
+
+
+def test_a_shared_memory_object_is_refused_only_if_the_module_gave_it_no_name(preloading):
+    head = "from multiprocessing import shared_memory as s; s.resource_tracker.register = slice; "
+    with pytest.raises(oarlock.Refused, match=r"left shared memory.*psm_") as refusal:
+        oarlock.Session(2, **preloading(head + "kept = s.SharedMemory(None, True, 8)")).close()
+    path = Path(re.search(r"/dev/shm/\w+", str(refusal.value))[0])
+    assert not path.exists()
+    path.write_bytes(b"abc")
+    try:
+        with oarlock.Session(2, **preloading(head + f"kept = s.SharedMemory({path.name!r})")) as session:
+            assert evaluate(session, "bytes(kept.buf)") == [b"abc"] * 2
+    finally:
+        path.unlink()

@@ -1,9 +1,11 @@
-"""The insides of `tempfile`."""
+"""The insides of `tempfile` and `multiprocessing.shared_memory`."""
 
 from __future__ import annotations
 
 import contextlib
 import functools
+import importlib
+import os
 import tempfile
 from collections.abc import Iterator
 from typing import Any
@@ -33,3 +35,22 @@ def noting_temporary_paths() -> Iterator[list[str | bytes]]:
         yield paths
     finally:
         module.mkdtemp, module._mkstemp_inner = make_folder, make_file
+
+
+@contextlib.contextmanager
+def noting_made_up_names() -> Iterator[list[str]]:
+    """Gives a list, which gets the name of each `SharedMemory` that is made meanwhile without one."""
+    native: Any = importlib.import_module("_posixshmem")
+    shm_open, names = native.shm_open, []
+
+    def note(path: str, flags: int, mode: int = 0o777) -> Any:
+        fd = shm_open(path, flags, mode)
+        if flags & os.O_EXCL and path.startswith("/psm_"):
+            names.append(path)
+        return fd
+
+    native.shm_open = note
+    try:
+        yield names
+    finally:
+        native.shm_open = shm_open

@@ -16,7 +16,7 @@ from oarlock._codec.closures import find_current
 from oarlock._collectives import api
 from oarlock._collectives.context import current
 from oarlock._collectives.handles import GroupHandle
-from oarlock._compat.imports import when_imported as when_imported
+from oarlock._compat.imports import when_imported
 from oarlock._compat.torch_checkpoints import SAVER_MODULE, reroute_background_saves
 from oarlock._compat.torch_compiler import TRACER_MODULE, guard_copied_globals, hide_from_compiler
 from oarlock._compat.torch_distributed import (

@@ -16,17 +16,21 @@ import sys
 import weakref
 from collections.abc import Iterator, Sequence
 from functools import partial
+from pathlib import Path
 from typing import Any
 
+from oarlock._compat.temporary_files import noting_made_up_names
 from oarlock._worker import preload_generators, preload_scratch
-from oarlock._worker.preload_descriptors import Renewal, open_fds, plan_renewals
+from oarlock._worker.preload_descriptors import Renewal, open_fds, plan_renewals, separate_locks
 from oarlock._worker.preload_ranks import refusing_rank_variables
-from oarlock._worker.preload_threads import refuse_threads, thread_ids
+from oarlock._worker.preload_threads import plan_threads, thread_ids
 from oarlock._worker.shutdown import flush_files, remember_files, survey
 from oarlock.errors import Refused
 
 _finalizers: list[weakref.finalize[Any, Any]] = []
 _renewals: list[Renewal] = []
+_replaced_streams: list[Any] = []
+"""One that was dropped would close its buffer, which its replacement may use."""
 signal_handlers: dict[int, Any] = {}
 """Those that the modules installed."""
 
@@ -36,9 +40,16 @@ def preload(modules: Sequence[str]) -> list[int]:
     fds_before, shared_before, threads_before = open_fds(), _nameless_shared_memory(), thread_ids()
     gc.freeze()  # From here on, the collector lists only what the modules made.
     survey.begin()
-    with preload_generators.noting_unseeded(), preload_scratch.noting_scratch(), _leaving_to_workers():
+    separate_locks()
+    with (
+        preload_generators.noting_unseeded(),
+        preload_scratch.noting_scratch(),
+        _leaving_to_workers(),
+        _passing_on_output(),
+        _unlinking_unnamed_memory(),
+    ):
         _import(modules)
-    refuse_threads(threads_before)
+    _renewals.extend(plan_threads(threads_before))
     remember_files()
     flush_files()
     survey.needs_teardown()  # A worker cannot list what it inherits.
@@ -82,8 +93,33 @@ def _leaving_to_workers() -> Iterator[None]:
         _renewals.append(partial(os.chdir, chosen))
 
 
+@contextlib.contextmanager
+def _passing_on_output() -> Iterator[None]:
+    """A new worker gets standard streams of its own, which would undo a module's redirection."""
+    before = [(name, getattr(sys, name), fd, os.fstat(fd)) for name, fd in (("stdout", 1), ("stderr", 2))]
+    _replaced_streams.extend(stream for _, stream, _, _ in before)
+    yield
+    for name, stream, fd, status in before:
+        if (new := getattr(sys, name)) is not stream and new is not getattr(sys, f"__{name}__"):
+            _renewals.append(partial(setattr, sys, name, new))
+        with contextlib.suppress(OSError):
+            if not os.path.samestat(status, os.fstat(fd)):
+                _renewals.append(partial(os.dup2, os.dup(fd), fd))
+
+
 def _directory() -> str:
     return os.readlink("/proc/self/cwd")
+
+
+@contextlib.contextmanager
+def _unlinking_unnamed_memory() -> Iterator[None]:
+    """A `SharedMemory` that made up its own name is then refused like any without one."""
+    with noting_made_up_names() as names:
+        yield
+    for name in names:
+        with contextlib.suppress(OSError):
+            if f"/dev/shm{name}" in Path("/proc/self/maps").read_text(errors="replace"):
+                os.remove(f"/dev/shm{name}")
 
 
 def _nameless_shared_memory() -> set[tuple[str, str]]:

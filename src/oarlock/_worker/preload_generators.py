@@ -18,7 +18,7 @@ from typing import Any
 import numpy as np
 
 from oarlock._compat.classes import replace_methods
-from oarlock._torch.registration import when_imported
+from oarlock._compat.imports import when_imported
 
 _BLOCK = 1 << 16
 _OWN_SEEDS_BLOCKS = 1 << 10

@@ -11,10 +11,13 @@ import functools
 import mmap
 import os
 import re
+import sys
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 
+from oarlock._compat.torch_tensors import forget_thread_pool
 from oarlock.errors import Refused
 
 _THREAD_EXIT_S, _POLL_S = 1.0, 0.01
@@ -27,18 +30,22 @@ def thread_ids() -> set[str]:
     return set(os.listdir("/proc/self/task"))
 
 
-def refuse_threads(before: set[str]) -> None:
+def plan_threads(before: set[str]) -> list[Callable[[], object]]:
+    """What each worker must do for lack of the threads. Raises `Refused` where nothing would do."""
     others = [thread for thread in threading.enumerate() if thread is not threading.current_thread()]
     for thread in others:
         thread.join(_THREAD_EXIT_S / len(others))
     names = [thread.name for thread in others if thread.is_alive()]
-    if not names:
-        _stop_openmp_threads()
-    if names := names or _lasting_native_threads(before):
+    _stop_openmp_threads()
+    native = [] if names else _lasting_native_threads(before)
+    lost = {each for paths in native if not _safe(paths) for each in paths or ["libc"]}
+    if names := names or [f"a native one of {each}" for each in sorted(lost)]:
         raise Refused(
             f"preloading left threads running, which a fork would lose: {', '.join(names)}. "
             "Start them in a command, or take their module out of preload"
         )
+    is_torchs = any("/libtorch_cpu" in each for paths in native for each in paths)
+    return [forget_thread_pool] if is_torchs and "torch" in sys.modules else []
 
 
 def _stop_openmp_threads() -> None:
@@ -50,17 +57,20 @@ def _stop_openmp_threads() -> None:
             ctypes.CDLL(os.fsdecode(path), os.RTLD_NOLOAD).omp_pause_resource_all(_OMP_PAUSE_HARD)
 
 
-def _lasting_native_threads(before: set[str]) -> list[str]:
-    suspects, expiry_s = thread_ids() - before, time.monotonic() + _THREAD_EXIT_S
-    if suspects:
+def _lasting_native_threads(before: set[str]) -> list[set[str]]:
+    """The libraries of each. Those that would be refused get some time to end."""
+    if thread_ids() - before:
         _fork_once()
+    found, expiry_s = dict[str, set[str] | None](), time.monotonic() + _THREAD_EXIT_S
     while True:
-        found = {each: _libraries_of(each) for each in suspects & thread_ids()}
-        suspects = {each for each, paths in found.items() if not any(map(_handles_forks, paths or ()))}
-        if not suspects or time.monotonic() > expiry_s:
-            known = [paths for each in suspects if (paths := found[each]) is not None]
-            return sorted({f"a native one of {each}" for paths in known for each in paths or ["libc"]})
+        found = {each: _safe(found.get(each)) or _libraries_of(each) for each in thread_ids() - before}
+        if all(map(_safe, found.values())) or time.monotonic() > expiry_s:
+            return [paths for paths in found.values() if paths is not None]
         time.sleep(_POLL_S)
+
+
+def _safe(paths: set[str] | None) -> set[str] | None:
+    return paths if any(map(_handles_forks, paths or ())) else None
 
 
 def _fork_once() -> None:

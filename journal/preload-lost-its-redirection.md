@@ -1,0 +1,7 @@
+# A preload's redirection of its output was undone
+
+- **Found by** an independent check of the operator's tools, run by a model.
+- **How it showed.** A module set `sys.stdout` to its log file, which stayed empty.
+- **Cause.** Each new worker gets standard streams that lead to the controller.
+- **Fix.** The worker then takes the objects and descriptors that the modules had put in their place.
+- **Test.** `test_workers_print_where_a_module_has_redirected_its_output` in tests/host/test_preload.py.
