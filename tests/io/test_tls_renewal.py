@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 import oarlock
-from tests.support.sessions import fleet_of, works
+from tests.support.sessions import fleet_of, python, works
 
 _MANUAL = (Path(__file__).parents[2] / "docs/security.md").read_text()
 *AUTHORITY, NEW_KEY, SIGN = re.search(r"```sh\n(.*?)```", _MANUAL, re.S)[1].splitlines()
@@ -87,3 +87,41 @@ def test_a_second_renewal_falls_back_on_the_latest_pair(places, tmp_path, option
     run(folders["agents"], NEW_KEY)
     with oarlock.Session(2, hosts=hosts, **options) as session:
         pushes(session)
+
+
+@pytest.mark.parametrize("side", ["controller", "agents"])
+def test_sessions_run_and_start_while_the_authority_is_being_written(places, side):
+    folders, hosts = places
+    with oarlock.Session(2, hosts=hosts) as first:
+        (folders[side] / "tls/ca.crt").write_text("")
+        pushes(first)
+        with first.restart() as session:
+            pushes(session)
+
+
+def test_an_unusable_authority_brings_back_none_that_was_taken_out(places, tmp_path):
+    folders, hosts = places
+    run(folders["agents"], NEW_KEY)
+    run(tmp_path / "next", *AUTHORITY)
+    for text in ((tmp_path / "next/ca.crt").read_text(), ""):
+        (folders["agents"] / "tls/ca.crt").write_text(text)
+        with pytest.raises(oarlock.Refused, match="certificate"):
+            oarlock.Session(2, hosts=hosts)
+
+
+@pytest.mark.parametrize("side", ["controller", "agents"])
+def test_sessions_run_and_start_while_reads_of_a_certificate_stall(places, side):
+    source = """
+        import os, sys, oarlock
+        from tests.io.test_tls_renewal import pushes
+        folder, *hosts = sys.argv[1:]
+        with oarlock.Session(2, hosts=hosts) as first:
+            os.mkfifo(f"{folder}/stalled")
+            os.rename(f"{folder}/stalled", f"{folder}/tls/tls.crt")
+            pushes(first)
+            with first.restart() as session:
+                pushes(session)
+    """
+    folders, hosts = places
+    with python(source, folders[side], *hosts) as program:
+        program.output()

@@ -71,21 +71,21 @@ def check_files() -> None:
 
 
 def good_pair(path: str = "") -> bytes:
-    """The last certificate and key that matched, which a process that starts in mid-renewal cannot know."""
+    """The last good pair and its authority, which a process that starts in mid-renewal cannot know."""
     if not (path := path or folder()):
         return b""
-    from oarlock._io.tls_tunnel import good_pairs, refresh
+    from oarlock._io.tls_tunnel import good_files, refresh
 
     refresh(path)
-    return good_pairs.get(path, b"")
+    return good_files.get(path, b"")
 
 
 def adopt_pair(pair: bytes) -> None:
     """Takes another process's `good_pair`."""
     if pair:
-        from oarlock._io.tls_tunnel import good_pairs
+        from oarlock._io.tls_tunnel import good_files
 
-        good_pairs[folder()] = pair
+        good_files[folder()] = pair
 
 
 def fork_tunnels(fork: Fork) -> None:

@@ -13,6 +13,7 @@ writes "+" and 32 bytes that identify the TLS session, or "-" and why it failed,
 
 from __future__ import annotations
 
+import _thread
 import contextlib
 import functools
 import hashlib
@@ -29,8 +30,9 @@ from typing import cast
 
 _FILES = "ca.crt", "tls.crt", "tls.key"
 _PIECE_BYTES, _SMALL_PIECE_BYTES, _RECORD_BYTES = 1 << 18, 1 << 12, 1 << 15
-_PAIR_BYTES, _MFD_CLOEXEC = 1 << 15, 1
+_KEPT_BYTES, _MFD_CLOEXEC = 1 << 15, 1
 _TICK_S, _IDLE_S, _LAST_WORDS_S = 0.25, 1.0, 1.5
+_STALLED_S, _READ_AGAIN_S = 0.5, 30.0
 _LINGER_S = 5.0
 """How long the far end may take nothing of what was written before a close."""
 _EAGER_S = 0.0002
@@ -44,8 +46,11 @@ _HANDSHAKES = 4
 """In a turn, the oldest first. Each takes far longer than a piece, and heartbeats wait for them."""
 _ENDED = select.POLLHUP | select.POLLERR
 _Events = tuple[int, int]
-good_pairs: dict[str, bytes] = {}
-"""By folder, the last certificate and key that matched. A renewal writes one before the other."""
+good_files: dict[str, bytes] = {}
+"""By folder, the last certificate and key that matched, a zero byte, and the last authority that loaded.
+A renewal writes them one after another."""
+_readings: dict[tuple[int, str], _Reading] = {}
+"""By process and folder, one whose result nobody has had."""
 _heap_reserve: list[bytes] = []
 """Freed near a limit on address space, for what even a small piece needs."""
 
@@ -53,55 +58,123 @@ _heap_reserve: list[bytes] = []
 def load_context(folder: str, listening: bool) -> ssl.SSLContext:
     """Reads the files again if they have changed. Raises `ValueError`, naming the one at fault.
 
-    The last good pair stands in for one that cannot be used. The authority is always the present one.
+    The last good pair stands in for one that cannot be used, and so does the last good authority. Both do
+    while reads stall.
     """
-    authority, *pair = paths = [os.path.join(folder, name) for name in _FILES]
+    good = good_files.get(folder)
+    if (files := _read_in_time(folder) if good else _read_all(folder)) is None:
+        if context := _fall_back(folder, listening, b""):
+            return context
+        files = _read_all(folder)
     try:
-        return _from_files(folder, listening, _versions(paths), authority, *pair)
+        context, is_current = _from_files(folder, listening, files)
     except ValueError:
-        if folder in good_pairs:
-            with contextlib.suppress(OSError, ValueError):
-                return _from_memory(listening, _versions([authority]), authority, good_pairs[folder])
+        if good and (context := _fall_back(folder, listening, files[0])):
+            return context
         raise
+    if is_current:
+        _remember(folder, files[0], b"\n".join(files[1:]))
+    return context
 
 
 def refresh(folder: str) -> None:
-    """Without this, a renewal could fall back on a pair that an earlier one has replaced."""
+    """Without this, a renewal could fall back on files that an earlier one has replaced."""
     with contextlib.suppress(ValueError, OSError, MemoryError, ImportError):
         load_context(folder, listening=False)
 
 
-def _versions(paths: list[str]) -> tuple[int, ...]:
+def _remember(folder: str, authority: bytes, pair: bytes) -> None:
+    if len(pair) <= _KEPT_BYTES:
+        good_files[folder] = pair + b"\0" + (authority if len(pair + authority) <= _KEPT_BYTES else b"")
+
+
+def _fall_back(folder: str, listening: bool, present_authority: bytes) -> ssl.SSLContext | None:
+    pair, _, last_authority = good_files[folder].partition(b"\0")
+    for authority in filter(None, (present_authority, last_authority)):
+        with contextlib.suppress(OSError, ValueError):
+            context = _from_memory(listening, authority, pair)
+            _remember(folder, authority, pair)
+            return context
+    return None
+
+
+def _read_all(folder: str) -> tuple[bytes, ...]:
+    """A file that cannot be read counts as empty."""
+    files = [b""] * len(_FILES)
+    for index, name in enumerate(_FILES):
+        with contextlib.suppress(OSError):
+            status = os.stat(path := os.path.join(folder, name))
+            files[index] = _read(path, status.st_ctime_ns, status.st_size)
+    return tuple(files)
+
+
+@functools.lru_cache(12)
+def _read(path: str, *version: int) -> bytes:
+    with open(path, "rb", buffering=0) as file:
+        return file.readall()
+
+
+class _Reading:
+    """Reads a folder on a thread that touches nothing else, and is left behind if it stalls."""
+
+    def __init__(self, folder: str) -> None:
+        self.files: tuple[bytes, ...] | None = None
+        self.began_at, self.unfinished = time.monotonic(), _thread.allocate_lock()
+        self.unfinished.acquire()
+        _thread.start_new_thread(self._run, (folder,))
+
+    def _run(self, folder: str) -> None:
+        with contextlib.suppress(MemoryError):
+            self.files = _read_all(folder)
+        self.unfinished.release()
+
+
+def _read_in_time(folder: str) -> tuple[bytes, ...] | None:
+    """None while reads stall, since callers carry heartbeats. With no room for a thread, it blocks."""
+    reading = _readings.get(key := (os.getpid(), folder))
+    if not reading or time.monotonic() - reading.began_at > _READ_AGAIN_S:
+        if _is_address_space_limited():
+            return _read_all(folder)
+        try:
+            reading = _readings[key] = _Reading(folder)
+        except (RuntimeError, MemoryError):
+            return _read_all(folder)
+    if reading.unfinished.acquire(timeout=max(reading.began_at + _STALLED_S - time.monotonic(), 0)):
+        reading.unfinished.release()
+    if reading.files:
+        _readings.pop(key, None)
+    return reading.files
+
+
+@functools.lru_cache(4)
+def _from_files(folder: str, listening: bool, files: tuple[bytes, ...]) -> tuple[ssl.SSLContext, bool]:
+    """Also says whether `files` is what it loaded."""
+    paths = [os.path.join(folder, name) for name in _FILES]
     try:
-        return tuple(os.stat(path).st_ctime_ns for path in paths)
+        for path in paths:
+            os.stat(path)
     except OSError as error:
         raise ValueError(
             f"OARLOCK_TLS must name a folder with {', '.join(_FILES)}: {error.filename}: {error.strerror}"
         ) from None
+    return _context(listening, *paths), all(files) and _read_all(folder) == files
 
 
 @functools.lru_cache(4)
-def _from_files(folder: str, listening: bool, versions: object, authority: str, *pair: str) -> ssl.SSLContext:
-    context = _context(listening, authority, *pair)
-    with (
-        contextlib.suppress(OSError, ValueError),
-        open(pair[0], "rb") as first,
-        open(pair[1], "rb") as second,
-    ):
-        both = first.read() + b"\n" + second.read()
-        if len(both) <= _PAIR_BYTES and _versions([authority, *pair]) == versions:
-            good_pairs[folder] = both
-    return context
+def _from_memory(listening: bool, authority: bytes, pair: bytes) -> ssl.SSLContext:
+    with _in_memory(authority) as first, _in_memory(pair) as second:
+        return _context(listening, first, second, second)
 
 
-@functools.lru_cache(4)
-def _from_memory(listening: bool, versions: object, authority: str, pair: bytes) -> ssl.SSLContext:
+@contextlib.contextmanager
+def _in_memory(data: bytes) -> Generator[str]:
     """`ssl` reads a key only from a path."""
     import ctypes  # Some builds of Python lack `os.memfd_create`.
 
-    with open(ctypes.CDLL(None).memfd_create(b"oarlock-pair", _MFD_CLOEXEC), "wb", buffering=0) as file:
-        file.write(pair)
-        return _context(listening, authority, path := f"/proc/self/fd/{file.fileno()}", path)
+    with open(ctypes.CDLL(None).memfd_create(b"oarlock-tls", _MFD_CLOEXEC), "wb") as file:
+        file.write(data)
+        file.flush()
+        yield f"/proc/self/fd/{file.fileno()}"
 
 
 def _context(listening: bool, authority: str, certificate: str, key: str) -> ssl.SSLContext:
@@ -246,9 +319,9 @@ def _serve(
     """Yields the events to wait for on `network` and `plain`, and is sent those that came."""
     network.setblocking(False)
     plain.setblocking(False)
-    folder, _, owners_pair = request[1:].partition(b"\0")
-    if owners_pair:
-        good_pairs.setdefault(os.fsdecode(folder), owners_pair)
+    folder, _, owners_files = request[1:].partition(b"\0")
+    if owners_files:
+        good_files.setdefault(os.fsdecode(folder), owners_files)
     with contextlib.suppress(EOFError, OSError):
         try:
             connection = _Connection(network, plain, load_context(os.fsdecode(folder), request[0] == 1))
@@ -286,9 +359,13 @@ def _can_map(size_bytes: int) -> bool:
     return True
 
 
+def _is_address_space_limited() -> bool:
+    return resource.getrlimit(resource.RLIMIT_AS)[0] != resource.RLIM_INFINITY
+
+
 def _piece_bytes() -> int:
     """OpenSSL's buffers grow with the pieces, and a connection cannot go on if they fail to."""
-    if resource.getrlimit(resource.RLIMIT_AS)[0] == resource.RLIM_INFINITY or _can_map(_SPARE_BYTES // 2):
+    if not _is_address_space_limited() or _can_map(_SPARE_BYTES // 2):
         return _PIECE_BYTES
     del _heap_reserve[:-1]  # The last keeps the others from going back to the system.
     return _SMALL_PIECE_BYTES
@@ -319,7 +396,7 @@ class _Tunnel:
                 owned_at = now
             if now - ticked_at > _TICK_S:
                 ticked_at = now
-                for folder in list(good_pairs):
+                for folder in list(good_files):
                     refresh(folder)
                 for task in {task for task in self._tasks.values() if task.waits[0] & select.POLLOUT}:
                     if task.abandoned:
@@ -345,7 +422,7 @@ class _Tunnel:
         if len(self._tasks) + _SPARE_DESCRIPTORS > hard or not _can_map(_SPARE_BYTES):
             self._control.shutdown(socket.SHUT_RD)
         try:
-            request, fds, _, _ = socket.recv_fds(self._control, 2 * _PAIR_BYTES, 2)
+            request, fds, _, _ = socket.recv_fds(self._control, 2 * _KEPT_BYTES, 2)
         except BlockingIOError:
             return False
         if len(fds) == 2:

@@ -1,0 +1,14 @@
+# A stalled certificate folder ended sessions, or hung the controller
+
+**Found by.** The model that was fixing TLS, following a lead from reading.
+
+**How it showed.** With `tls.crt` replaced by a pipe that nobody wrote to, the agents' sessions ended with `StoreLost`. On the controller's side, the program hung with no error.
+
+**Cause.** Agents, tunnels and the controller look at the files several times a second and at each connection, on the threads that carry heartbeats.
+
+**Fix.** A process that has good files reads on a thread that touches nothing else, and waits half a second for it. After that it uses the files that it remembers, without waiting again.
+
+**Costs and limits.** Each look starts a short thread, also in agents and tunnels. None starts under a limit on address space, where a thread can die before it has run, so a stall blocks there as before.
+So it does in a process that has never read the folder.
+
+**Test.** `test_sessions_run_and_start_while_reads_of_a_certificate_stall` in tests/io/test_tls_renewal.py.
