@@ -26,3 +26,16 @@ A later independent check of the operator's tools, run by a model, killed one wo
 and the logs that the others had written were empty, because only workers in a command were waited for. Now all are. A restart
 after a fault takes as long as the slowest survivor's exit, at most 1 s. The test is
 `test_a_supervisors_restart_lets_idle_survivors_flush_their_files` in tests/commands/test_exits_after_faults.py.
+
+## The controller guessed who was alive
+
+An independent check of a record of requests, run by a model, found three more losses of files. After a relay's death, `close` and `restart()` killed its
+workers at once, because the end of the link for output was taken for their exit. So it was for a host that `HostLost` named, and for the rank that `WorkerStuck` named.
+And if only the controller had lost the store, the workers knew of no end when they were killed.
+
+The controller no longer chooses whom to wait for. It asks each agent to stop the generation, and the agent, which sees the relay, passes the cause on. It kills
+what is left when the relay has finished, a second after the end on that host, or 1.5 s after the relay's death. A relay that does not answer is killed first, alone, since
+its workers see that for themselves. The controller waits by itself only for relays whose agent has gone.
+
+A restart of a healthy session now waits for the workers' exit too, for at most that second. One after a frozen worker takes 1 s longer, and one after a lost relay 1.5 s.
+The tests follow `end_by` in tests/commands/test_exits_after_faults.py.

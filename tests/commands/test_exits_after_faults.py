@@ -10,9 +10,11 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import oarlock
+from tests.host.test_containers import network
+from tests.host.test_environments import permitted
 from tests.support import sessions as rig
 from tests.support.fleet import host_paused
-from tests.support.processes import Process, until
+from tests.support.processes import Process, part_of, until
 from tests.support.proxy import proxied_session
 
 
@@ -84,3 +86,84 @@ def test_a_close_waits_for_output_that_is_crossing_a_slow_link(capfd):
         proxy.crawl(20, 100_000)
         session.on(2).call(lambda: print(("x" * 99 + "\n") * 100_000, end="")).get()
     assert capfd.readouterr().out.count("\n") == 100_000
+
+
+def logs_in(folder):
+    return {path.name: path.read_text() for path in folder.iterdir()}
+
+
+def end_by(how, session):
+    (session.restart() if how == "restart" else session).close()
+
+
+@pytest.mark.parametrize("how", ["close", "restart"])
+def test_workers_that_lose_their_relay_still_have_their_second(how, tmp_path):
+    with oarlock.Session(2) as session:
+        _log = session.call(open_log, tmp_path)
+        session.sync()
+        part_of(session, "relay").kill()
+        until(lambda: session.ending)
+        end_by(how, session)
+        assert logs_in(tmp_path) == {"0": "served", "1": "served"}
+
+
+def test_so_have_those_whose_relay_is_frozen_when_nothing_else_can_tell_them(tmp_path):
+    with rig.open_session(2, (1, 1)) as session:
+        _log = session.call(open_log, tmp_path)
+        session.sync()
+        store = part_of(session, "store")
+        part_of(session, "relay", 1).pause()
+        store.kill()
+        until(lambda: session.ending)
+        session.restart().close()
+        assert logs_in(tmp_path) == {"0": "served", "1": "served"}
+
+
+def test_a_restart_lets_a_stuck_worker_flush_its_files(tmp_path):
+    with oarlock.Session(2, stall_timeout_s=1) as session:
+        _log = session.call(open_log, tmp_path)
+        session.sync()
+        with pytest.raises(oarlock.WorkerStuck):
+            session.call(lambda: time.sleep(600) if oarlock.rank() else oarlock.barrier()).get()
+        session.restart().close()
+        assert logs_in(tmp_path) == {"0": "served", "1": "served"}
+
+
+@pytest.mark.parametrize("has_lost_the_store", [False, True])
+def test_a_restart_gives_workers_their_second_though_they_know_of_no_fault(has_lost_the_store, tmp_path):
+    with rig.open_session(2, (1, 1)) as session:
+        _log = session.call(open_log, tmp_path)
+        session.sync()
+        if has_lost_the_store:  # As when only the controller's end of the connection is reset.
+            session._generation.health.end = lambda _: None
+            session._generation.end(session._spec.store_lost("has died or been disconnected"))
+        session.restart().close()
+        assert logs_in(tmp_path) == {"0": "served", "1": "served"}
+
+
+def test_a_host_that_hears_of_a_close_late_has_its_time_to_exit(tmp_path):
+    """Packets for the second host go to a wrong hardware address for a while."""
+    source = """
+        import atexit, os, subprocess, sys, threading, time, oarlock, tests.support.sessions as rig
+        def ip(words, *under):
+            subprocess.run([*under, "ip", *words.split()], check=True)
+        def save_slowly(folder):
+            atexit.register(lambda: (time.sleep(2), os.mkdir(folder)))
+        agent = [sys.executable, "-m", "oarlock", "agent", "--slots", 1]
+        with rig.Program(*agent) as near, rig.Program("unshare", "-n", *agent) as far:
+            near.line(), far.line()
+            ip(f"link add near type veth peer name far netns {far.pid}")
+            for name, last, under in ("near", 1, []), ("far", 2, ["nsenter", "-t", str(far.pid), "-n"]):
+                ip(f"address add 10.1.0.{last}/24 dev {name}", *under)
+                ip(f"link set {name} up", *under)
+                ip("link set lo up", *under)
+            with oarlock.Session(2, hosts=["10.1.0.1:7420", "10.1.0.2:7420"]) as session:
+                assert session.members[1].host == "10.1.0.2:7420"
+                session.on(1).call(save_slowly, sys.argv[1]).get()
+                ip("neighbour replace 10.1.0.2 dev near lladdr 02:00:00:00:00:01")
+                threading.Timer(1.2, ip, ["neighbour del 10.1.0.2 dev near"]).start()
+                session.close(60)
+    """
+    permitted(*(private := network()), "sh", "-c", "ip link add type veth && nsenter --version", "sh")
+    rig.run(source, tmp_path / "saved", under=private, env=rig.environment(OARLOCK_PLAINTEXT="1"))
+    assert (tmp_path / "saved").exists()

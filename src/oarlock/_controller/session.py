@@ -339,11 +339,11 @@ class Session(SessionCommands):
         self._verdicts.append(None)
 
     def restart(self) -> Session:
-        """Kills this generation at once and returns the next: the same layout, with new processes.
+        """Ends this generation at once and returns the next: the same layout, with new processes.
 
-        Lost hosts are replaced, and the others keep their ranks. Once this returns, no old worker starts a
-        command. Raises what `Session` does; it then
-        holds no slots, and can be called again.
+        Old workers have a second to exit, and once this returns none starts a command. Lost hosts are
+        replaced, and the others keep their ranks. Raises what `Session` does; it then holds no slots, and
+        can be called again.
         """
         self._generation.refuse_if_forked()
         if not self._may_wait():
@@ -379,7 +379,7 @@ class Session(SessionCommands):
         keep_slots: bool = False,
         is_judged: bool = False,
     ) -> None:
-        """Runs once, on the owner's thread. Workers get `grace_s` to exit by themselves.
+        """Runs once, on the owner's thread. Workers get `grace_s` to exit, or a second if that is more.
 
         With `is_judged` a verdict follows, which the program's exit must take if nobody else does.
         """
@@ -402,16 +402,13 @@ class Session(SessionCommands):
             if grace_s:
                 worker_exits.await_all(generation, cause, self._owner)
             else:
-                generation.output.wait_for_stop(
-                    KILL_AFTER_S, is_fault := cause.kind != SessionClosed.__name__
-                )
-                if is_fault:
-                    worker_exits.await_survivors(generation, cause)
+                generation.output.wait_for_stop(KILL_AFTER_S, cause.kind != SessionClosed.__name__)
 
     def _kill_workers(self) -> None:
-        self._placement.stop()
+        self._placement.stop(lets_exit=True)
         hosts = zip(self._spec.nodes, self._placement.reservations, strict=False)
         self._killed_ranks = {node.first for node, reservation in hosts if reservation.open}
+        worker_exits.await_orphans(self._generation, self._killed_ranks)
 
     def _end(self, why: str, *, keep_slots: bool, grace_s: float | None = None) -> None:
         """Lets workers exit cleanly, by default in their usual time. Waits for no command."""

@@ -5,11 +5,12 @@ from __future__ import annotations
 import os
 import signal
 import time
+from collections.abc import Set
 from typing import TYPE_CHECKING
 
 from oarlock._controller.owner import Owner
 from oarlock._protocol.timing import KILL_AFTER_S, PING_S
-from oarlock.errors import Cause, HostLost, SessionClosed, SessionEnded, StoreLost, WorkerFrozen, WorkerStuck
+from oarlock.errors import Cause, SessionClosed, SessionEnded
 
 if TYPE_CHECKING:
     from oarlock._controller.generation import Generation
@@ -40,17 +41,12 @@ def await_all(generation: Generation, cause: Cause, owner: Owner) -> None:
         output.wait_for_exit(PING_S)
 
 
-def await_survivors(generation: Generation, cause: Cause) -> None:
-    """After a fault, lets the workers that can still run have its error and exit, in the usual time."""
-    output, ranks = generation.output, set(range(generation.spec.size))
-    if cause.kind in (WorkerFrozen.__name__, WorkerStuck.__name__):
-        ranks -= {cause.rank}
-    elif cause.kind in (HostLost.__name__, StoreLost.__name__):
-        for node in generation.spec.nodes:
-            if node.host == cause.host and node.first not in output.stopped_ranks:
-                ranks -= {*node.ranks}
+def await_orphans(generation: Generation, gone: Set[int]) -> None:
+    """For the workers of relays that have lost their agents. `gone` has the other hosts' first ranks."""
+    output, nodes = generation.output, generation.spec.nodes
     while time.monotonic() < generation.ended_at + KILL_AFTER_S and not output.is_finished:
-        if ranks.issubset(output.exit_codes.copy()):
+        firsts, exited = output.stopped_ranks - gone, output.exit_codes.copy()
+        if all(rank in exited for node in nodes if node.first in firsts for rank in node.ranks):
             return
         time.sleep(_LOOK_S)
 

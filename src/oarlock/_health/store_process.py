@@ -17,9 +17,9 @@ from oarlock._os.reserves import run_through_shortages, spare_descriptors
 from oarlock._protocol.commands import MAX_STREAMS
 from oarlock._protocol.health import FROM_CONTROLLER, FROM_HOST, HEARTBEAT_ECHO, Ended, Fault, Stack
 from oarlock._protocol.spec import Node, Spec
-from oarlock._protocol.timing import KILL_AFTER_S, PING_S, now_s
+from oarlock._protocol.timing import KILL_AFTER_S, PING_S, STORE_SILENCE_S, now_s
 from oarlock._store.server import StoreServer
-from oarlock.errors import CorruptFrame, OutOfResources
+from oarlock.errors import CorruptFrame, OutOfResources, SessionClosed
 
 _TICKS_A_RENEWAL = 2
 
@@ -148,4 +148,13 @@ class Service:
             for connection in (*self._verdict_links, *map(self._holders.__getitem__, holders)):
                 connection.post(ended)
             self._store.end(cause)
-            self._loop.after(KILL_AFTER_S, self._loop.stop)
+            # A relay that lost the store before it heard of a close would not know its workers' time to exit.
+            overdue = now_s() + STORE_SILENCE_S * (cause.kind == SessionClosed.__name__)
+            self._loop.after(KILL_AFTER_S, partial(self._stop_once_heard, overdue))
+
+    def _stop_once_heard(self, overdue: float) -> None:
+        unaware = [node for node, link in self._holders.items() if link.open and node not in self._ended]
+        if any(unaware) and now_s() < overdue:
+            self._loop.after(PING_S, partial(self._stop_once_heard, overdue))
+        else:
+            self._loop.stop()

@@ -26,8 +26,8 @@ from oarlock._os.memfd import memory_file
 from oarlock._os.reserves import out_of_descriptors, run_through_shortages, shortage, spare_descriptors
 from oarlock._protocol.agent import RankTimes
 from oarlock._protocol.health import Ended
-from oarlock._protocol.timing import PING_S
-from oarlock.errors import Cause, ChannelError, HostLost, LinkFailed, OutOfResources
+from oarlock._protocol.timing import PING_S, STORE_SILENCE_S
+from oarlock.errors import Cause, ChannelError, HostLost, LinkFailed, OutOfResources, SessionClosed
 
 _WHO = "its relay"
 _TIMES_S = 1.0
@@ -60,6 +60,7 @@ class Relay:
             loop, spec, self._table, link, lambda text: self._health.fault(LinkFailed, text)
         )
         self._pool = WorkerPool(loop, start, self._table, self._commands.connect_worker)
+        self._store_pid, self._is_finished = 0, False
         if not spec.store:
             self._start_store(interface)
         self._health = HostHealth(
@@ -77,7 +78,7 @@ class Relay:
 
     def _start_store(self, interface: str) -> None:
         with listen(interface, 0) as listener:
-            fork(
+            self._store_pid = fork(
                 "oarlock-store",
                 [listener.fileno()],
                 lambda: Service(self._spec, listener, self._secret).run(),
@@ -135,12 +136,18 @@ class Relay:
             self._health.hear_agent(float(message[0].body))
         elif message and message[0].route == "end":
             self._health.hear_death(msgspec.msgpack.decode(message[0].body, type=Cause))
+        elif message and message[0].route == "stop":
+            self._health.end(msgspec.msgpack.decode(message[0].body, type=Cause))
         elif message and message[1]:
             self._pool.accept(message[0], ByteStream(message[1]))
         elif message and message[0].route != "stack":  # The kernel has closed the connection.
             self._run_out(out_of_descriptors(_WHO))
 
     def _reaped(self, pid: int, code: int) -> None:
+        if pid == self._store_pid:
+            self._store_pid = 0
+            if self._is_finished:
+                self._loop.stop()
         rank = None
         try:
             rank = self._pool.reaped(pid, code)
@@ -153,7 +160,16 @@ class Relay:
         self._commands.stop()
         self._commands.tell_controller(Ended(cause))
         self._start.report_ending(cause)
-        self._pool.shut_down(self._table.exit_grace_s(cause), cause.exit_work_s, self._loop.stop)
+        self._pool.shut_down(self._table.exit_grace_s(cause), cause.exit_work_s, self._finish)
+
+    def _finish(self) -> None:
+        """After a close it stays while its store does, which may have yet to reach another host."""
+        self._is_finished, cause = True, self._health.cause
+        if not (self._store_pid and cause and cause.kind == SessionClosed.__name__):
+            return self._loop.stop()
+        self._loop.after(STORE_SILENCE_S, self._loop.stop)
+        with contextlib.suppress(ChannelError):
+            self._agent.try_send(Hello("exiting"))
 
     def _report_times(self) -> None:
         """For the agent's metrics."""

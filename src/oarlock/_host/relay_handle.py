@@ -1,14 +1,16 @@
 """The agent's hold on one generation's processes on this host: the relay, and all that descends from it.
 
-Unless the controller asks, nothing is killed before the workers have had their error and their time to exit.
+Only a start that has failed is killed before the workers have had their error and their second to exit.
 """
 
 from __future__ import annotations
 
 import contextlib
+import os
 import signal
 import socket
 from collections.abc import Callable
+from functools import partial
 
 import msgspec
 
@@ -20,7 +22,7 @@ from oarlock._io.handshake import Hello
 from oarlock._io.loop import Loop
 from oarlock._protocol.agent import RankTimes
 from oarlock._protocol.spec import Node, Spec
-from oarlock._protocol.timing import DEAD_RELAY_S, KILL_AFTER_S, ORPHAN_S, now_s
+from oarlock._protocol.timing import DEAD_RELAY_S, KILL_AFTER_S, ORPHAN_S, PING_S, now_s
 from oarlock.errors import Cause, ChannelError, HostLost
 
 _LAST_WORDS_S = 0.2
@@ -48,6 +50,9 @@ class RelayHandle:
         self._cause: Cause | None = None
         self._how, self._has_workers, self._is_reaped = "has died", False, False
         self._ending: Cause | None = None
+        self._stop_cause: Cause | None = None
+        self._ended_at: float | None = None
+        self._has_hung_up = False
         self.closing_since: float | None = None
         """When the controller gave the workers a time of its own choosing in which to exit."""
         loop.on_readable(socket.fd, self._hear)
@@ -56,6 +61,10 @@ class RelayHandle:
     def cause(self) -> Cause:
         """The first that was reported. If none was, the relay itself is to blame."""
         return self._cause or self._lost(f"lost its relay, which {self._how}")
+
+    @property
+    def is_going(self) -> bool:
+        return self.killed or bool(self._stop_cause)
 
     def _lost(self, text: str) -> Cause:
         return of_host(self.node, HostLost, text)
@@ -69,8 +78,11 @@ class RelayHandle:
     def _hear(self) -> None:
         if not self._read():
             # The store may still have to tell the other hosts.
+            self._has_hung_up = True
             self._loop.on_readable(self._socket.fd, None)
             self._loop.after(DEAD_RELAY_S if self._has_workers else _LAST_WORDS_S, self.kill)
+        if self._stop_cause and not self._has_workers:
+            self.kill()
 
     def _read(self) -> bool:
         """Returns whether the relay is still there."""
@@ -87,6 +99,7 @@ class RelayHandle:
                     self._has_workers = False
                 elif word == "ended":
                     self.explain(cause := msgspec.msgpack.decode(body, type=Cause))
+                    self._ended_at = now_s()
                     self.closing_since = now_s() if cause.exit_grace_s > KILL_AFTER_S else None
                 elif word == "failed":
                     self.explain(self._lost(f"could not start a relay: {body.decode()}"))
@@ -111,9 +124,28 @@ class RelayHandle:
         self._pass_on_ending()
 
     def _pass_on_ending(self) -> None:
-        if self._ending:
+        if cause := self._stop_cause or self._ending:
+            word = "stop" if self._stop_cause else "end"
             with contextlib.suppress(ChannelError):
-                self._socket.try_send(Hello("end", body=msgspec.msgpack.encode(self._ending)))
+                self._socket.try_send(Hello(word, body=msgspec.msgpack.encode(cause)))
+
+    def stop(self, cause: Cause) -> None:
+        """Ends the generation here, and kills it once its workers have exited or have had their second."""
+        self.explain(cause)
+        self._stop_cause = cause
+        self._pass_on_ending()
+        self._loop.after(0, partial(self._kill_when_due, now_s()))  # Once the relay has been read.
+
+    def _kill_when_due(self, asked_at: float) -> None:
+        if not self._has_workers or (self._ended_at and now_s() > self._ended_at + KILL_AFTER_S + PING_S):
+            return self.kill()
+        if self.killed or self._has_hung_up or self._is_reaped:
+            return
+        if not self._ended_at and now_s() > min(self._heard_at, asked_at) + KILL_AFTER_S:
+            # A frozen relay tells its workers nothing, but they see its death.
+            containment.kill_strays(self.pid)
+            os.kill(self.pid, signal.SIGKILL)
+        self._loop.after(PING_S, partial(self._kill_when_due, asked_at))
 
     def abandon(self) -> None:
         self.end(self._lost("lost its agent, which was shut down"))

@@ -109,13 +109,15 @@ class Reservations:
                 reservation.slots = max(in_use, min(request.slots, reservation.slots + self._free))
             elif isinstance(request, Stop):
                 reservation.keeps_slots = request.keep_slots
-                if relay:
+                if relay and request.cause and request.lets_exit:
+                    relay.stop(request.cause)
+                elif relay:
                     relay.explain(request.cause)
                     relay.kill()
         self._answer(reservation)
 
     def _answer(self, reservation: Reservation) -> None:
-        if not (reservation.relay and reservation.relay.killed):
+        if not (reservation.relay and reservation.relay.is_going):
             reservation.carried_out = reservation.asked
             reservation.slots *= reservation.keeps_slots
         held = Held(

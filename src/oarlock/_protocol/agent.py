@@ -29,7 +29,9 @@ class Stop(Struct, tag=True):
 
     keep_slots: bool
     cause: Cause | None = None
-    """Why the generation ended, for the agent's log."""
+    """Why the generation ended."""
+    lets_exit: bool = False
+    """Whether workers first get that as their error, and what is left of their second to exit."""
 
 
 class Renew(Struct, tag=True):

@@ -67,9 +67,9 @@ class Placement(ABC):
     def _fill(self) -> None:
         """Reserves whatever is missing."""
 
-    def stop(self, *, keep_slots: bool = True, overdue: float = math.inf) -> None:
+    def stop(self, *, keep_slots: bool = True, lets_exit: bool = False, overdue: float = math.inf) -> None:
         """Kills what runs, and blocks until it has gone. A silent agent's reservation is closed."""
-        ask_all(((each, Stop(keep_slots, self.ending)) for each in self.reservations), overdue)
+        ask_all(((each, Stop(keep_slots, self.ending, lets_exit)) for each in self.reservations), overdue)
         self.suspected.update(
             reservation.connector.host for reservation in self.reservations if reservation.went_silent
         )
