@@ -29,3 +29,16 @@ The last is worse than the bug, since a torn save can replace a good one. Interr
 time to the kill, and a longer step would still be saved torn. A native call that keeps the GIL lets no handler run in any design.
 
 Under a tracer, Python 3.11 spins at a function's first instruction while the main thread's signal is pending. That was first taken for a slow flush.
+
+## The search for files took longer than the second
+
+An independent check of a record of requests, run by a model, found the files empty on survivors with 3 million objects, and on 32 that had imported PyTorch on 6 cores.
+Files were found by a loop over the collector's objects, which shared the GIL with the command, and none was flushed until it ended.
+
+A worker now notes each buffered file as it is made, by wrapping the slot behind the three classes' `__init__`, so a flush costs the same on any heap. A faster search would only have moved
+the limit, and a wrapper around `open` would miss the modules that have kept the original, and files that are made without it.
+
+Two more losses were of the same kind, in that something slow came before the flush. A full pipe held up the files behind it, so those on disk now go first. An exit handler that outlasted
+the second left all unflushed, so after a fault those on disk are also flushed before the handlers. A `close` with more time does not do that, since a daemon thread may be writing until a handler stops it.
+
+The three tests follow the two above. A native call that keeps the GIL for the whole second still lets nothing be flushed.

@@ -3,8 +3,10 @@
 import atexit
 import ctypes
 import gc
+import io
 import os
 import subprocess
+import tempfile
 import threading
 import time
 
@@ -47,6 +49,53 @@ def test_so_it_does_if_it_has_frozen_its_objects(tmp_path):
             gc.freeze()
             ready()
             time.sleep(600)
+
+    run_through_a_fault(tmp_path, work)
+    assert (tmp_path / "log").read_text() == "kept"
+
+
+def test_so_it_does_with_a_large_heap(tmp_path):
+    def work(ready):
+        gc.disable()
+        with open(tmp_path / "log", "w") as log:
+            log.write("kept")
+            heap = [[] for _ in range(5_000_000)]
+            ready()
+            while heap:
+                pass
+
+    run_through_a_fault(tmp_path, work)
+    assert (tmp_path / "log").read_text() == "kept"
+
+
+def test_so_it_does_however_its_files_were_made_and_though_a_pipe_is_full(tmp_path):
+    def work(ready):
+        class Plain(io.BufferedWriter): ...
+
+        class Chained(io.BufferedRandom):
+            def __init__(self, path):
+                super().__init__(io.FileIO(path, "w+"))
+
+        pipe = open(os.pipe()[1], "wb", buffering=1 << 22)  # noqa: SIM115
+        pipe.write(bytes(1 << 21))
+        files = [Plain(io.FileIO(tmp_path / "log0", "w")), Chained(tmp_path / "log1")]
+        for _ in range(1000):
+            open(os.devnull).close()
+        files += tempfile.NamedTemporaryFile(prefix="log", dir=tmp_path), (tmp_path / "log3").open("ab")  # noqa: SIM115
+        for each in files:
+            each.write(b"kept")
+        ready()
+        time.sleep(600)
+
+    run_through_a_fault(tmp_path, work)
+    assert [each.read_text() for each in tmp_path.glob("log*")] == ["kept"] * 4
+
+
+def test_an_exit_handler_that_outlasts_the_second_after_a_fault_costs_no_file(tmp_path):
+    def work(ready):
+        (log := (tmp_path / "log").open("w")).write("kept")
+        atexit.register(lambda: time.sleep(600) or log)
+        ready()
 
     run_through_a_fault(tmp_path, work)
     assert (tmp_path / "log").read_text() == "kept"

@@ -24,8 +24,9 @@ from oarlock._native import guard_stack_dumps
 from oarlock._os.threads import start_thread
 from oarlock._protocol.environment import LogLevels, set_log_levels
 from oarlock._protocol.spec import Member, Spec
+from oarlock._protocol.timing import KILL_AFTER_S
 from oarlock._torch import registration
-from oarlock._worker import late_work, preload, shutdown
+from oarlock._worker import late_work, open_files, preload, shutdown
 from oarlock._worker.inbox import Inbox
 from oarlock._worker.receiver import Receiver
 from oarlock._worker.streams import Streams
@@ -99,13 +100,15 @@ def run_worker(start: WorkerStart) -> NoReturn:
     deadline = shutdown.threads_deadline(start.table.exit_left_s(health.cause))
     streams_stopped = not streams or streams.join(deadline - time.monotonic())
     is_clean = shutdown.join_threads(deadline) and streams_stopped and not late_work.broken_off.is_set()
+    if not (cause := health.cause) or not (cause.exit_work_s or cause.exit_grace_s > KILL_AFTER_S):
+        open_files.flush_disk_files()  # The exit handlers may not finish in so short a time.
     shutdown.exit_normally(0 if is_clean else os.EX_TEMPFAIL)
 
 
 def _set_up_interpreter(start: WorkerStart) -> None:
     os.environ.update(start.spec.rank_variables(start.rank))
+    open_files.watch_files()
     preload.separate()
-    shutdown.remember_files_at_freezes()
     faulthandler.enable()
     faulthandler.register(STACK_SIGNAL, start.stacks, all_threads=False, chain=False)
     guard_stack_dumps(STACK_SIGNAL)

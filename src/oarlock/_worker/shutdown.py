@@ -11,7 +11,6 @@ from __future__ import annotations
 import atexit
 import contextlib
 import ctypes
-import functools
 import gc
 import inspect
 import io
@@ -30,15 +29,19 @@ from oarlock._codec.decoder import release_classes
 from oarlock._compat import program
 from oarlock._compat.finalizers import Finalizer
 from oarlock._native import await_threads_at_exit
-from oarlock._os.process_control import exit_as_c_does, flush_c_streams
+from oarlock._os.process_control import exit_as_c_does
 from oarlock._protocol import commands
+from oarlock._worker.open_files import BUFFERED_FILES
+from oarlock._worker.open_files import flush_files as flush_files
+from oarlock._worker.open_files import remember_files as remember_files
 
 _AFTER_THREADS_S = 1.0
 """Kept for `atexit` functions and finalizers."""
 _FLUSH_S = 0.5
+_SWITCH_INTERVAL_S = 0.0002
+"""How long a flush waits for a command's GIL, after each write."""
 _ALARM_AGAIN_S = 0.1
 """In case another thread gets the signal."""
-_BUFFERED_FILES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
 _HOLD_NO_DATA = frozenset({io.BufferedReader, io.FileIO, io.BytesIO, io.StringIO, socket.socket})
 """Their finalizers do no more than the kernel does at an exit."""
 _INERT_PACKAGES = sys.stdlib_module_names | {"numpy", "oarlock"}
@@ -91,40 +94,6 @@ def _acts_at_teardown(each: Any, harmless: Set[type]) -> bool:
         return True
 
 
-_frozen_files: weakref.WeakSet[Any] = weakref.WeakSet()
-
-
-def _open_files() -> list[Any]:
-    return [each for each in gc.get_objects() if issubclass(type(each), _BUFFERED_FILES)]
-
-
-def remember_files() -> None:
-    """For a template, whose objects a worker cannot list."""
-    _frozen_files.update(_open_files())
-
-
-def remember_files_at_freezes() -> None:
-    """A command's own `gc.freeze` would hide them too."""
-    freeze = gc.freeze
-
-    @functools.wraps(freeze)
-    def remember_and_freeze() -> None:
-        remember_files()
-        freeze()
-
-    gc.freeze = remember_and_freeze
-
-
-def flush_files() -> None:
-    """Flushes C's streams, the standard ones, and every Python file that a preload or a command opened."""
-    files: list[Any] = [sys.stdout, sys.stderr, *_open_files(), *_frozen_files]
-    files += sys.__stdout__, sys.__stderr__
-    for each in files:
-        with contextlib.suppress(Exception):
-            each.flush()
-    flush_c_streams()
-
-
 class _AfterCollection:
     """Frees the globals of `__main__`, if the teardown's collection has not.
 
@@ -159,7 +128,7 @@ class _AfterExitHandlers:
         release_classes()
         gc.collect()
         await_threads_at_exit()
-        if survey.needs_teardown(_HOLD_NO_DATA | {*_BUFFERED_FILES}):
+        if survey.needs_teardown(_HOLD_NO_DATA | {*BUFFERED_FILES}):
             # The relay's objects stay referenced from this stack, so none closes a reused descriptor.
             gc.unfreeze()
             flush_files()
@@ -173,6 +142,7 @@ def flush_before_the_kill(left_s: float, has_left_commands: Callable[[], bool]) 
     """On another thread, once the generation has ended. A long command keeps the worker from exiting."""
     time.sleep(max(left_s - _FLUSH_S, 0))
     if not has_left_commands():
+        sys.setswitchinterval(min(sys.getswitchinterval(), _SWITCH_INTERVAL_S))
         flush_files()
 
 

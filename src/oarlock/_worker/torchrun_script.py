@@ -31,9 +31,10 @@ from oarlock._io.handshake import split_address
 from oarlock._os.threads import start_thread
 from oarlock._torch import registration
 from oarlock._torch.group_streams import GroupStreams
+from oarlock._worker.open_files import flush_files
 from oarlock._worker.preload import signal_handlers
 from oarlock._worker.script_watch import watch_script
-from oarlock._worker.shutdown import exit_normally, flush_files
+from oarlock._worker.shutdown import exit_normally
 from oarlock.errors import SessionEnded
 
 

@@ -1,0 +1,63 @@
+"""Knows the buffered files of preloads and commands, so that flushing them takes no search of the heap."""
+
+from __future__ import annotations
+
+import contextlib
+import gc
+import io
+import sys
+import weakref
+from collections.abc import Iterable
+from typing import Any
+
+from oarlock._native import note_files
+from oarlock._os.process_control import flush_c_streams
+
+BUFFERED_FILES: tuple[type, ...] = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
+_references: list[weakref.ref[Any]] = []
+
+
+def remember_files() -> None:
+    """Those that have been made since the collector's objects were last frozen."""
+    found = [each for each in gc.get_objects() if issubclass(type(each), BUFFERED_FILES)]
+    _references.extend(map(weakref.ref, found))
+
+
+def watch_files() -> None:
+    """Once, in a worker. Any earlier, it would note the relay's files, whose descriptors have been reused."""
+    remember_files()
+    for kind, base in enumerate(BUFFERED_FILES):
+        classes = [base]
+        for each in classes:
+            classes += type.__subclasses__(each)
+        note_files(_references, kind, vars(base)["__init__"], classes)
+
+
+def _files() -> list[Any]:
+    return [file for each in _references.copy() if (file := each()) is not None]
+
+
+def _is_on_disk(file: Any) -> bool:
+    """Makes no system call, each of which would hand the GIL to a command that is still running."""
+    with contextlib.suppress(Exception):
+        raw = (file.buffer if isinstance(file, io.TextIOWrapper) else file).raw
+        return type(raw) is io.FileIO and raw.seekable()
+    return False
+
+
+def _flush(files: Iterable[Any]) -> None:
+    for each in files:
+        with contextlib.suppress(Exception):
+            each.flush()
+
+
+def flush_disk_files() -> None:
+    """Leaves out pipes, sockets and whatever else could wait for another party."""
+    _flush(filter(_is_on_disk, _files()))
+
+
+def flush_files() -> None:
+    """Flushes C's streams, the standard ones, and every Python file that a preload or a command opened."""
+    flush_disk_files()
+    _flush([sys.stdout, sys.stderr, *_files(), sys.__stdout__, sys.__stderr__])
+    flush_c_streams()
