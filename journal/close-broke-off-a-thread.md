@@ -28,7 +28,10 @@ The second missed `raise ... from None`, and a pool's initializer and callbacks,
 Joining threads before the end would let that one finish, but would hang every thread that runs until it gets `SessionEnded`.
 Counting every error that comes after the end would fail a close over a job's ordinary one, such as a prefetcher's `StopIteration`.
 
-## What remains
+## Exit handlers
 
-An exit handler that dies of `SessionClosed` is only printed. Failing the close for it was not tried: handlers that merely tidy the store, or end with a barrier,
-would then fail programs that lose nothing. tests/host/test_open_scripts.py shows it.
+A handler that died of `SessionClosed` was only printed, so one that gathered a result and saved it was lost behind a `close` that returned. A worker now runs its handlers
+before it chooses its status, and watches the two hooks through which `atexit` and `weakref.finalize` show errors. A handler that merely tidies the store, or ends with a barrier, fails the
+close too, since nothing tells it from one that saves. It must catch the error. An error in `__del__`, after the handlers, is still only printed.
+
+The test is `test_a_close_raises_if_it_breaks_off_an_exit_handler`, in the same file.

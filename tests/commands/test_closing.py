@@ -8,7 +8,9 @@ import signal
 import sys
 import threading
 import time
+import weakref
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from traceback import extract_stack
 
 import numpy as np
@@ -98,6 +100,28 @@ def test_a_close_raises_if_it_breaks_off_a_pools_job(local, start, outcome):
     local.on(2).call(lambda: bool(start(wait))).get()
     raises = pytest.raises(oarlock.SessionClosed, match=r"rank 2 .* broke one off")
     with contextlib.nullcontext() if outcome == "caught" or start is _in_a_daemons_pool else raises:
+        local.close(60)
+
+
+@pytest.mark.parametrize(
+    "register", [atexit.register, partial(weakref.finalize, sys)], ids=["atexit", "weakref"]
+)
+@pytest.mark.parametrize("outcome", ["raised", "wrapped", "caught", "another error"])
+def test_a_close_raises_if_it_breaks_off_an_exit_handler(local, register, outcome):
+    def save():
+        try:
+            oarlock.barrier() if outcome == "wrapped" else oarlock.store().set("saved", b"")
+        except oarlock.SessionClosed:
+            if outcome == "raised":
+                raise
+            if outcome == "wrapped":
+                raise OSError("not saved") from None
+        if outcome == "another error":
+            raise OSError("not tidied")
+
+    local.on(2).call(lambda: bool(register(save))).get()
+    raises = pytest.raises(oarlock.SessionClosed, match=r"rank 2 .* exit handler .* in a command")
+    with raises if outcome in ("raised", "wrapped") else contextlib.nullcontext():
         local.close(60)
 
 

@@ -7,7 +7,6 @@ import time
 
 import pytest
 
-import oarlock
 from tests.support import sessions as rig
 from tests.support.faults_in_commands import run_through_a_fault
 
@@ -40,14 +39,6 @@ def test_exit_handlers_run_in_a_worker_that_computes_through_a_fault(tmp_path):
 
     run_through_a_fault(tmp_path, work)
     assert (tmp_path / "saved").exists()
-
-
-@pytest.mark.xfail(strict=True, reason="as under Python, an exit handler's error is only printed")
-def test_a_close_raises_if_it_breaks_off_an_exit_handler():
-    with oarlock.Session(1) as session:
-        session.call(lambda: bool(atexit.register(oarlock.store().set, "saved", b""))).get()
-        with pytest.raises(oarlock.SessionClosed):
-            session.close(60)
 
 
 @pytest.mark.xfail(strict=True, reason="a process that really exits, or is replaced, counts as a lost worker")

@@ -1,11 +1,14 @@
-"""Notices the work of threads and pools that the session's close has broken off."""
+"""Notices the work of threads, pools and exit handlers that the session's close has broken off."""
 
 from __future__ import annotations
 
 import logging
+import sys
 import threading
 import traceback
+from types import TracebackType
 
+from oarlock._compat.program import run_exit_functions
 from oarlock._health.stream_health import StreamHealth
 from oarlock.errors import SessionClosed, SessionEnded
 
@@ -13,15 +16,42 @@ broken_off = threading.Event()
 """Set if the close has made a thread or a job fail, although the exit waits for it."""
 
 
-def note_failure(health: StreamHealth, error: BaseException) -> None:
-    """Of such a thread or job. Libraries wrap the ending in errors, and native ones keep only its text."""
+def _comes_of_the_close(health: StreamHealth, error: BaseException) -> bool:
+    """Libraries wrap the ending in errors, and native ones keep only its text."""
     if not (cause := health.cause) or cause.kind != SessionClosed.__name__:
-        return
+        return False
     ending, chain = str(SessionEnded(health.spec.generation, "")), [error]
     while (earlier := chain[-1].__context__) is not None and earlier not in chain:  # Even after `from None`.
         chain.append(earlier)
-    if any(ending in "".join(traceback.format_exception(each)) for each in chain):
+    return any(ending in "".join(traceback.format_exception(each)) for each in chain)
+
+
+def note_failure(health: StreamHealth, error: BaseException) -> None:
+    """Of such a thread or job."""
+    if _comes_of_the_close(health, error):
         broken_off.set()
+
+
+def run_exit_handlers(health: StreamHealth) -> bool:
+    """Returns whether the close made none fail. `weakref.finalize` shows its errors by `sys.excepthook`."""
+    is_whole, unraisable, uncaught = True, sys.unraisablehook, sys.excepthook
+
+    def note(error: BaseException | None) -> None:
+        nonlocal is_whole
+        is_whole = is_whole and not (error is not None and _comes_of_the_close(health, error))
+
+    def note_unraisable(report: sys.UnraisableHookArgs) -> None:
+        note(report.exc_value)
+        unraisable(report)
+
+    def note_uncaught(kind: type[BaseException], error: BaseException, frames: TracebackType | None) -> None:
+        note(error)
+        uncaught(kind, error, frames)
+
+    sys.unraisablehook, sys.excepthook = note_unraisable, note_uncaught
+    run_exit_functions()
+    sys.unraisablehook, sys.excepthook = unraisable, uncaught
+    return is_whole
 
 
 def watch_pools_log(health: StreamHealth) -> None:
