@@ -22,5 +22,5 @@ first. The test is `test_a_silent_link_for_output_ends_the_generation` in tests/
 freezer holds does not show as stopped, so only `timeout_s` bounds that.
 
 A later check lost output behind a queue of 3 s. The relay stayed for only 2 s without word from the controller, and now stays for 6.5 s. It
-also found that a GIL held for 9 s during `close` stops the renewals, so that the agent kills exiting workers. That has had no attempt, and
-has an expected failure.
+also found that a GIL held for 9 s during `close` stops the renewals, so that the agent kills exiting workers. That is in
+lost-controller-kept-slots-while-closing.md.

@@ -31,19 +31,6 @@ def test_a_request_that_was_handed_on_may_pause_while_others_wait_for_its_slots(
         check_serves(session)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="only a Python thread renews the reservation")
-def test_a_held_gil_does_not_cut_short_the_time_that_close_gave():
-    source = """
-        import atexit, ctypes, threading, time, oarlock
-        session = oarlock.Session(1)
-        session.call(lambda: atexit.register(time.sleep, 16) and None).get()
-        threading.Timer(1, ctypes.PyDLL(None).sleep, [13]).start()
-        session.close(60)
-    """
-    with rig.python(source) as program:
-        assert program.finish()[0] == 0
-
-
 @pytest.mark.xfail(
     strict=True, raises=oarlock.SessionClosed, reason="a long pause cannot be told from an idle thread"
 )

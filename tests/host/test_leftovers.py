@@ -81,3 +81,16 @@ def test_a_forked_child_that_leaves_the_block_spares_its_parents_fleet():
                 print(session.call(oarlock.size).get())
     """
     assert rig.run(source) == "1\n"
+
+
+@pytest.mark.long
+def test_a_held_gil_does_not_cut_short_the_time_that_close_gave():
+    source = """
+        import atexit, ctypes, threading, time, oarlock
+        session = oarlock.Session(1)
+        session.call(lambda: atexit.register(time.sleep, 16) and None).get()
+        threading.Timer(1, ctypes.PyDLL(None).sleep, [13]).start()
+        session.close(60)
+    """
+    with rig.python(source) as program:
+        assert program.finish()[0] == 0

@@ -30,6 +30,7 @@ from oarlock._controller.log_levels import LevelTracker
 from oarlock._controller.owner import Owner, is_runtime_thread
 from oarlock._controller.placement.host_list import Hosts
 from oarlock._controller.placement.placement import FleetPlacement, LocalPlacement, Placement
+from oarlock._controller.placement.reservation import renewing_without_the_gil
 from oarlock._controller.program_exit import AtExit
 from oarlock._io.handshake import PeerExhausted
 from oarlock._native import fail_at_exit
@@ -396,6 +397,8 @@ class Session(SessionCommands):
             steps.callback(self._kill_workers)
             steps.callback(self._streams.pusher.close)
             steps.callback(generation.disconnect)
+            if grace_s + work_s > KILL_AFTER_S:
+                steps.enter_context(renewing_without_the_gil(self._placement.reservations))
             self._leave(why, grace_s, work_s)
             cause = generation.cause
             assert cause

@@ -103,7 +103,8 @@ class Reservations:
             raise ChannelError("the controller reads no answers")
         reservation.heard_at = now_s()
         for _, _, number, payload in frames:
-            request, reservation.asked, relay = unpack(payload, TO_AGENT), number, reservation.relay
+            request, relay = unpack(payload, TO_AGENT), reservation.relay
+            reservation.asked = max(reservation.asked, number)  # A renewal may have no number.
             if isinstance(request, Take):
                 in_use = relay.node.count if relay else 0
                 reservation.slots = max(in_use, min(request.slots, reservation.slots + self._free))

@@ -14,3 +14,9 @@ def ping(fd: int, words: memoryview, period_ms: int, /) -> None:
 
     A frame's detail is `words[0]`. Its number is the time, which is also stored in `words[1]`.
     """
+
+def repeat(fds: memoryview, frame: bytes, stop_fd: int, period_ms: int, /) -> None:
+    """Without the GIL, writes a short frame to each of `fds` that has room, until `stop_fd` is readable.
+
+    `fds` holds C ints. The frame goes whole, so other threads may write short ones too.
+    """

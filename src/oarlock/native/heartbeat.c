@@ -1,5 +1,6 @@
 /* Heartbeats that need no GIL. */
 #include "frames.h"
+#include "quiet_write.h"
 #include "waiting.h"
 #include <errno.h>
 #include <poll.h>
@@ -46,5 +47,21 @@ static PyObject *py_ping(PyObject *module, ARGUMENTS) {
     Py_RETURN_NONE;
 }
 
-static PyMethodDef functions[] = {EXPORT(now_ns), EXPORT(beat), EXPORT(ping), {NULL}};
+static PyObject *py_repeat(PyObject *module, ARGUMENTS) {
+    Buffer fds = {0}, frame = {0};
+    uint64_t stop_fd, period_ms;
+    PARSE("rrnn", &fds, &frame, &stop_fd, &period_ms);
+    struct pollfd stop = {.fd = stop_fd, .events = POLLIN};
+    PyThreadState *thread = PyEval_SaveThread();
+    while (poll(&stop, 1, period_ms) <= 0)
+        for (size_t i = 0; i < fds.len / sizeof(int); i++) {
+            struct pollfd link = {.fd = ((int *)fds.buf)[i], .events = POLLOUT};
+            if (poll(&link, 1, 0) > 0 && link.revents == POLLOUT)
+                write_quietly(link.fd, &(struct iovec){frame.buf, frame.len}, 1);
+        }
+    PyEval_RestoreThread(thread);
+    Py_RETURN_NONE;
+}
+
+static PyMethodDef functions[] = {EXPORT(now_ns), EXPORT(beat), EXPORT(ping), EXPORT(repeat), {NULL}};
 ON_IMPORT(module) { return PyModule_AddFunctions(module, functions); }

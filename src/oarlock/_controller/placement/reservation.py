@@ -6,24 +6,28 @@ Silence alone never closes a reservation, because that would end workers that a 
 
 from __future__ import annotations
 
+import contextlib
 import math
 import os
 import select
 import socket
 import threading
-from collections.abc import Iterable
+from array import array
+from collections.abc import Iterable, Iterator
 from contextvars import ContextVar
 
+from oarlock._controller.forks import close_in_children
 from oarlock._controller.placement.connectors import Connector
-from oarlock._io.byte_stream import SLICE_S, Inbound, Watch, read_frame
+from oarlock._io.byte_stream import SLICE_S, ByteStream, Inbound, Watch, read_frame
 from oarlock._io.channel import Channel
 from oarlock._io.frames import pack, unpack
 from oarlock._io.handshake import Hello
+from oarlock._native import repeat
 from oarlock._os.locks import interruptible
 from oarlock._os.threads import start_thread
 from oarlock._protocol.agent import FROM_AGENT, RENEW_S, Held, Renew, Stop, Take
 from oarlock._protocol.timing import now_s
-from oarlock.errors import ChannelError
+from oarlock.errors import ChannelError, ResourceExhausted
 
 ANSWER_S = 3.0
 """An agent that has not answered for this long is passed over."""
@@ -107,6 +111,11 @@ class Reservation:
             self.close()
             return None
 
+    def copy_link(self) -> ByteStream:
+        """To write on. It has no descriptor if the reservation is closed. Raises `OSError`."""
+        with self._lock:
+            return close_in_children(ByteStream([os.dup(self._channel.stream.write_fd)] if self.open else []))
+
     def close(self) -> None:
         """The agent then kills what runs under the reservation, and frees its slots."""
         with self._lock:
@@ -125,6 +134,20 @@ def ask_all(requests: Iterable[tuple[Reservation, Take | Stop]], overdue: float 
         for fd in fds:
             poller.register(fd, select.POLLIN)
         poller.poll(SLICE_S * 1000)
+
+
+@contextlib.contextmanager
+def renewing_without_the_gil(reservations: Iterable[Reservation]) -> Iterator[None]:
+    """For a close, when no other heartbeat is left. If it cannot have a thread, the `Renewer` must do."""
+    with contextlib.ExitStack() as stack:
+        with contextlib.suppress(OSError, MemoryError, ResourceExhausted, RuntimeError):
+            links = [stack.enter_context(contextlib.closing(each.copy_link())) for each in reservations]
+            fds = memoryview(array("i", [link.write_fd for link in links]))
+            stack.callback(os.close, stop_fd := os.eventfd(0))
+            how = fds, pack(Renew()), stop_fd, int(RENEW_S * 1000)
+            stack.callback(start_thread("oarlock-heartbeat", repeat, *how).join)
+            stack.callback(os.eventfd_write, stop_fd, 1)
+        yield
 
 
 class Renewer:
