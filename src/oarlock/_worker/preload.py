@@ -21,10 +21,11 @@ from typing import Any
 
 from oarlock._compat.temporary_files import noting_made_up_names
 from oarlock._worker import preload_generators, preload_scratch
+from oarlock._worker.open_files import flush_files, remember_files
 from oarlock._worker.preload_descriptors import Renewal, open_fds, plan_renewals, separate_locks
 from oarlock._worker.preload_ranks import refusing_rank_variables
 from oarlock._worker.preload_threads import plan_threads, thread_ids
-from oarlock._worker.shutdown import flush_files, remember_files, survey
+from oarlock._worker.shutdown import survey
 from oarlock.errors import Refused
 
 _finalizers: list[weakref.finalize[Any, Any]] = []

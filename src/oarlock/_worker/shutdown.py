@@ -31,9 +31,7 @@ from oarlock._compat.finalizers import Finalizer
 from oarlock._native import await_threads_at_exit
 from oarlock._os.process_control import exit_as_c_does
 from oarlock._protocol import commands
-from oarlock._worker.open_files import BUFFERED_FILES
-from oarlock._worker.open_files import flush_files as flush_files
-from oarlock._worker.open_files import remember_files as remember_files
+from oarlock._worker.open_files import BUFFERED_FILES, flush_files
 
 _AFTER_THREADS_S = 1.0
 """Kept for `atexit` functions and finalizers."""
