@@ -24,3 +24,7 @@ freezer holds does not show as stopped, so only `timeout_s` bounds that.
 A later check lost output behind a queue of 3 s. The relay stayed for only 2 s without word from the controller, and now stays for 6.5 s. It
 also found that a GIL held for 9 s during `close` stops the renewals, so that the agent kills exiting workers. That is in
 lost-controller-kept-slots-while-closing.md.
+
+A default `close` had also been seen to raise on such a link with output undelivered. Of 13 runs on shaped links with queues of 3 to 4 s, one did so: the link slowed the command that printed, `close` gave up on
+that, and then allowed the output only the workers' second. It now waits for output that is still arriving in that case too. No other way to the loss was found.
+The test is `test_a_close_that_gives_up_on_a_command_still_waits_for_output_on_a_slow_link`.

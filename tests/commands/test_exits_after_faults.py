@@ -167,3 +167,14 @@ def test_a_host_that_hears_of_a_close_late_has_its_time_to_exit(tmp_path):
     permitted(*(private := network()), "sh", "-c", "ip link add type veth && nsenter --version", "sh")
     rig.run(source, tmp_path / "saved", under=private, env=rig.environment(OARLOCK_PLAINTEXT="1"))
     assert (tmp_path / "saved").exists()
+
+
+@pytest.mark.long
+def test_a_close_that_gives_up_on_a_command_still_waits_for_output_on_a_slow_link(capfd):
+    with proxied_session() as (session, proxy):
+        proxy.crawl(12, 100_000)
+        session.on(2).call(lambda: print(("x" * 99 + "\n") * 20_000, end="")).get()
+        session.on(0).send(time.sleep, 600)
+        with pytest.raises(oarlock.SessionClosed, match="unfinished commands"):
+            session.close()
+    assert capfd.readouterr().out.count("\n") == 20_000

@@ -403,7 +403,7 @@ class Session(SessionCommands):
             cause = generation.cause
             assert cause
             if grace_s:
-                worker_exits.await_all(generation, cause, self._owner)
+                worker_exits.await_all(generation, cause, self._owner, is_default_close=bool(work_s))
             else:
                 generation.output.wait_for_stop(KILL_AFTER_S, cause.kind != SessionClosed.__name__)
 

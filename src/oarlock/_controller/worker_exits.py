@@ -27,15 +27,16 @@ _UNCLEAN: dict[int | None, str] = {
 _LOOK_S = 0.002
 
 
-def await_all(generation: Generation, cause: Cause, owner: Owner) -> None:
+def await_all(generation: Generation, cause: Cause, owner: Owner, is_default_close: bool) -> None:
     """For as long as `cause` allows them, unless somebody hurries the owner or their host falls silent.
 
     A default close leaves the limit to the hosts, since their last output may be long on its way.
     """
     output, until = generation.output, time.monotonic() + max(cause.exit_grace_s, KILL_AFTER_S)
     output.is_exit_awaited = True
+    is_open_ended = is_default_close and cause.kind == SessionClosed.__name__
     while True:
-        due = max(until + output.exit_delay_s, time.monotonic() + KILL_AFTER_S if cause.exit_work_s else 0)
+        due = max(until + output.exit_delay_s, time.monotonic() + KILL_AFTER_S if is_open_ended else 0)
         left_s = min(due, owner.hurried_at + KILL_AFTER_S) + PING_S - time.monotonic()
         if left_s <= PING_S or output.is_finished:
             return output.wait_for_exit(max(left_s, 0))
