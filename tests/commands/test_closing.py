@@ -120,7 +120,7 @@ def test_a_close_raises_if_it_breaks_off_an_exit_handler(local, register, outcom
             raise OSError("not tidied")
 
     local.on(2).call(lambda: bool(register(save))).get()
-    raises = pytest.raises(oarlock.SessionClosed, match=r"rank 2 .* exit handler .* in a command")
+    raises = pytest.raises(oarlock.SessionClosed, match=r"rank 2 .* exit handler: .* in a command")
     with raises if outcome in ("raised", "wrapped") else contextlib.nullcontext():
         local.close(60)
 

@@ -1,6 +1,7 @@
 """Known faults of a script's or a worker's end. The README's known issues describe them."""
 
 import atexit
+import ctypes
 import subprocess
 import sys
 import time
@@ -39,6 +40,21 @@ def test_exit_handlers_run_in_a_worker_that_computes_through_a_fault(tmp_path):
 
     run_through_a_fault(tmp_path, work)
     assert (tmp_path / "saved").exists()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a Python file cannot be flushed without the GIL"
+)
+def test_a_worker_that_holds_its_gil_through_a_fault_keeps_what_it_wrote(tmp_path):
+    def work(_):
+        libc = ctypes.PyDLL(None)
+        with open(tmp_path / "log", "w") as log:
+            log.write("kept")
+            libc.creat(bytes(tmp_path / "ready"), 0o600)
+            libc.sleep(600)
+
+    run_through_a_fault(tmp_path, work)
+    assert (tmp_path / "log").read_text() == "kept"
 
 
 @pytest.mark.xfail(strict=True, reason="a process that really exits, or is replaced, counts as a lost worker")
