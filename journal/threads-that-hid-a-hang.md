@@ -25,7 +25,7 @@ An independent check of failure detection, run by a model, found the first three
 | A command in `busy` was reported in a cycle, if its thread listened to the rank that waited for it. | The thread's wait stood for the whole stream. | A wait that is aside is followed only if it serves a waiter. |
 
 An independent check of that fix, run by a model, found three faults in it. A job that looped for ever hid the one that was queued behind it, so only its first exchange counts. A pool's
-initializer and callbacks did not count at all. And sums of every rank's thread answered a command's `recv`. A cycle of commands whose threads mostly wait in shared collectives is a known issue: hope is kept for each stream, and those waits renew it. It has had no attempt.
+initializer and callbacks did not count at all. And sums of every rank's thread answered a command's `recv`.
 
 - **Rejected.** Dating each peer alone would end a thread that deals values out, while one receiver is busy. Treating collectives just as messages would let a reporter
   hide a hung engine thread, and would end a server whose command only waits for its engine.

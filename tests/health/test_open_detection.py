@@ -2,9 +2,7 @@
 
 import pytest
 
-import oarlock
 from tests.health.test_hidden_links import a_sum, expect_a_link_error_in_time, message
-from tests.health.test_other_threads import STALL_S, meet, start, three_workers
 from tests.health.test_simulation import PROMISE_S, each_seed
 from tests.support import sessions as rig
 
@@ -45,16 +43,6 @@ def test_a_session_outlasts_a_crowd_on_its_core():
         ending = program.line(180)
         program.finish()
     assert ending == "None"
-
-
-@pytest.mark.xfail(strict=False, raises=TimeoutError, reason="the threads' waits give their streams hope")
-def test_sums_of_every_ranks_thread_hide_no_cycle():
-    with three_workers(stall_timeout_s=STALL_S) as session, pytest.raises(oarlock.WorkerStuck):
-        ref = session.call(lambda: (start(meet, [0, 1, 2]), oarlock.recv((oarlock.rank() + 1) % 3)))
-        try:
-            ref.get(timeout_s=rig.PROMISE_S)
-        finally:
-            session.restart().close()
 
 
 @pytest.mark.long

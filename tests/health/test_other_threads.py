@@ -371,3 +371,45 @@ def test_a_thread_pools_job_that_loops_hides_no_job_that_hangs():
         pytest.raises(oarlock.WorkerStuck, match="rank 1"),
     ):
         session.call(step).get(timeout_s=rig.PROMISE_S)
+
+
+def test_sums_of_every_ranks_thread_hide_no_cycle():
+    def step():
+        start(meet, [0, 1, 2])
+        oarlock.recv((oarlock.rank() + 1) % 3)
+
+    with three_workers(stall_timeout_s=STALL_S) as session, pytest.raises(oarlock.WorkerStuck) as caught:
+        session.call(step).get(timeout_s=rig.PROMISE_S)
+    assert "cycle of waits" in caught.value.cause and "barrier" not in caught.value.cause
+
+
+def test_a_thread_that_serves_a_third_rank_hides_no_cycle():
+    def step():
+        while oarlock.rank() == 2:
+            oarlock.recv(1)
+        if oarlock.rank() == 1:
+            start(report, 2)
+        oarlock.recv(1 - oarlock.rank())
+
+    with three_workers(stall_timeout_s=STALL_S) as session, pytest.raises(oarlock.WorkerStuck) as caught:
+        session.call(step).get(timeout_s=rig.PROMISE_S)
+    assert "cycle of waits" in caught.value.cause
+
+
+def test_commands_may_wait_for_each_other_while_a_thread_of_one_deals_values_out():
+    def deal():
+        oarlock.send("first", 0)
+        report(2, 0.1)
+        oarlock.send(oarlock.recv(2), 0)
+
+    def step():
+        if oarlock.rank() == 2:
+            oarlock.recv(1)
+            return work_and_send(1, LONG_S)
+        if oarlock.rank() == 1:
+            start(deal)
+            return oarlock.recv(0)
+        return oarlock.send([oarlock.recv(1), oarlock.recv(1)], 1)
+
+    with three_workers(stall_timeout_s=STALL_S) as session:
+        assert session.call(step).get(1) == ["first", "done"]

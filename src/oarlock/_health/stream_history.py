@@ -24,6 +24,12 @@ class DatedWait(NamedTuple):
     since: float
 
 
+class OtherThreads:
+    """Those of a stream whose command is waiting too. They have a hope of their own."""
+
+    hopeful_at = -math.inf
+
+
 class StreamHistory:
     def __init__(self, rank: int, stream: int, clock: PeerClock) -> None:
         self.rank, self.stream, self.clock = rank, stream, clock
@@ -50,6 +56,7 @@ class StreamHistory:
         """A command with a backlog behind it, and when another member was first idle or far ahead."""
         self.hopeful_at = clock.heard_at
         """When it, or somebody that it waits for, was last known to be able to move."""
+        self.threads = OtherThreads()
         self._messages: dict[int, tuple[int, float, float]] = {}
         """By peer: the message that it waits for, when that was begun, and when bytes were on their way."""
         self._entered_before = UNUSED.entered

@@ -23,7 +23,7 @@ from oarlock._health.causes import Step
 from oarlock._health.mismatch import MismatchFinder, note_failure
 from oarlock._health.obligations import Obligation, PeerClock, deadline
 from oarlock._health.script_hangs import script_hangs
-from oarlock._health.stream_history import UNUSED, StreamHistory
+from oarlock._health.stream_history import UNUSED, OtherThreads, StreamHistory
 from oarlock._protocol.health import LONG_BACKLOG, HostReport, StreamReport, Wait
 from oarlock._protocol.spec import Node, Spec
 from oarlock._protocol.timing import DEFAULT_STALL_S, END_S, LINK_SILENCE_S, PING_S
@@ -32,6 +32,7 @@ from oarlock.errors import Cause
 _WAITERS_ALLOWANCE_S = 1.0
 """A waiter gets this much over the command timeout, so that the one that it waits for is named first."""
 _Why: TypeAlias = str | tuple[int, Wait]
+_Waiter: TypeAlias = StreamHistory | OtherThreads
 _Awaited: TypeAlias = dict[StreamHistory, tuple[float, _Why]]
 """The vertices that hold others up: since when, and how."""
 
@@ -262,35 +263,50 @@ class WaitGraph:
         return Obligation(since, self._link_limit_s, explain)
 
     def _dead_ends(self, vertices: list[StreamHistory], all_steps: list[Step]) -> Iterator[Obligation]:
-        """A waiter has hope while anybody that it waits for, directly or not, is free to move."""
+        """A waiter has hope while anybody that it waits for, directly or not, is free to move.
+
+        A waiting command has none from its stream's other threads. Theirs goes only to those that they serve.
+        """
         steps, served_at = _steps_to_follow(vertices, all_steps)
-        waiting: dict[StreamHistory, int] = {}
+        commands = {vertex for vertex, wait, _ in steps if not wait.aside}
+        waiting: dict[_Waiter, int] = {}
         for vertex, wait, _ in steps:
-            waiting[vertex] = min(wait.since_ns, waiting.get(vertex, wait.since_ns))
+            waiter = vertex.threads if wait.aside and vertex in commands else vertex
+            waiting[waiter] = min(wait.since_ns, waiting.get(waiter, wait.since_ns))
         for vertex in vertices:
-            if vertex not in waiting or (vertex.is_held and (vertex.report.busy or vertex.is_behind_busy)):
-                vertex.hopeful_at = vertex.heard_at
-            else:
-                began = vertex.clock.to_monitor(waiting[vertex])
-                vertex.hopeful_at = max(vertex.hopeful_at, vertex.moved_at, served_at[vertex], began)
-        waiters = defaultdict(list)
+            for waiter in (vertex, vertex.threads) if vertex.threads in waiting else (vertex,):
+                if waiter not in waiting or (
+                    vertex.is_held and (vertex.report.busy or vertex.is_behind_busy)
+                ):
+                    waiter.hopeful_at = vertex.heard_at
+                else:
+                    began = vertex.clock.to_monitor(waiting[waiter])
+                    aside_at = -math.inf if waiter in commands else served_at[vertex]
+                    waiter.hopeful_at = max(waiter.hopeful_at, vertex.moved_at, aside_at, began)
+        waiters = defaultdict[_Waiter, list[_Waiter]](list)
+        with_threads = {vertex for vertex in commands if vertex.has_threads}
         for vertex, wait, peer in steps:
+            waiter = vertex.threads if wait.aside and vertex in commands else vertex
             if wait.any_of and peer not in waiting:
                 # No one of them is waited for, so it is their progress that gives hope.
                 aside_at = peer.served_at(vertex.rank, wait)
-                vertex.hopeful_at = max(vertex.hopeful_at, peer.owes_progress_since(), aside_at)
+                waiter.hopeful_at = max(waiter.hopeful_at, peer.owes_progress_since(), aside_at)
             elif not (wait.peers and peer.has_passed(vertex.rank, wait)):
-                waiters[peer].append(vertex)
+                waiters[peer].append(waiter)
+                if peer in with_threads:
+                    waiter.hopeful_at = max(waiter.hopeful_at, peer.served_at(vertex.rank, wait))
+                    if peer.waits_serving(vertex.rank, wait):
+                        waiters[peer.threads].append(waiter)
         yield from self._late_messages(all_steps)
-        for source in sorted(waiters, key=lambda vertex: -vertex.hopeful_at):
+        for source in sorted(waiters, key=lambda each: -each.hopeful_at):
             reached = [source]
             while reached:
-                for vertex in waiters.get(reached.pop(), ()):
-                    if vertex.hopeful_at < source.hopeful_at:
-                        vertex.hopeful_at = source.hopeful_at
-                        reached.append(vertex)
-        if steps:
-            vertex = min(waiting, key=lambda each: each.hopeful_at + each.stall_limit_s(self._spec))
+                for waiter in waiters.get(reached.pop(), ()):
+                    if waiter.hopeful_at < source.hopeful_at:
+                        waiter.hopeful_at = source.hopeful_at
+                        reached.append(waiter)
+        if stuck := [each for each in waiting if isinstance(each, StreamHistory)]:
+            vertex = min(stuck, key=lambda each: each.hopeful_at + each.stall_limit_s(self._spec))
             explain = partial(self._explain_dead_end, vertex, steps)
             yield Obligation(vertex.hopeful_at, vertex.stall_limit_s(self._spec), explain, vertex.stream)
 
@@ -307,9 +323,12 @@ class WaitGraph:
 
     def _explain_dead_end(self, vertex: StreamHistory, all_steps: list[Step]) -> Cause:
         def steps_of(waiter: StreamHistory) -> list[Step]:
-            return [step for step in all_steps if step[0] is waiter]
+            steps = [step for step in all_steps if step[0] is waiter]
+            # Threads that have hope are no part of it.
+            is_free = waiter.waits_for_others and waiter.threads.hopeful_at > hopeful_at
+            return [step for step in steps if not (step[1].aside and is_free)]
 
-        reached, frontier = {vertex}, [vertex]
+        reached, frontier, hopeful_at = {vertex}, [vertex], vertex.hopeful_at
         while frontier:
             steps = steps_of(waiter := frontier.pop())
             ahead = {p for _, w, p in steps if not (w.peers and p.has_passed(waiter.rank, w))} - reached
