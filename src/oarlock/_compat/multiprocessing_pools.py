@@ -45,9 +45,9 @@ def name_running_jobs(module: Any) -> None:
     module.ThreadPool.__init__, module.ThreadPool._setup_queues = start_and_name, make_telling_queues
 
 
-def note_pool_exchange() -> None:
-    if (notes := vars(threading.current_thread())).get(_JOB) is not None:
-        notes[_HAS_EXCHANGED] = True
+def note_pool_exchange(thread: object) -> None:
+    if getattr(thread, _JOB, None) is not None:
+        setattr(thread, _HAS_EXCHANGED, True)
 
 
 def pool_waiters(thread: object, awaited: Mapping[int, Any]) -> Iterator[int]:

@@ -131,7 +131,7 @@ def note_exchange() -> None:
     """A job counts for those queued behind it only through its first, since it may loop for ever."""
     if job := _jobs.get(threading.get_ident()):
         _have_exchanged.add(job)
-    note_pool_exchange()
+    note_pool_exchange(thread_with_id(threading.get_ident()))
 
 
 def waits_for(waiter: int, thread: int) -> bool:
