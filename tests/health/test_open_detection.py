@@ -1,10 +1,17 @@
 """Faults that are still reported late, or where there is none."""
 
+import contextlib
+import time
+
+import numpy as np
 import pytest
 
-from tests.health.test_hidden_links import a_sum, expect_a_link_error_in_time, message
+import oarlock
+from tests.health.test_hidden_links import a_sum, expect_a_link_error_in_time, hog, message
 from tests.health.test_simulation import PROMISE_S, each_seed
+from tests.host.test_containers import network
 from tests.support import sessions as rig
+from tests.support.proxy import proxied_session
 
 
 @pytest.mark.xfail(strict=True, reason="no poll can speak for the first hold, or for the latest")
@@ -51,3 +58,49 @@ def test_a_session_outlasts_a_crowd_on_its_core():
 @pytest.mark.parametrize("exchange", [message, a_sum])
 def test_a_readers_holds_that_race_with_a_silence_do_not_delay_its_error(exchange, size_bytes):
     expect_a_link_error_in_time(exchange, size_bytes, holder=2)
+
+
+@pytest.mark.long
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="each hold is excused, though no bytes wait unread"
+)
+def test_a_workers_repeated_holds_of_the_gil_do_not_delay_a_silent_pushs_error():
+    with proxied_session() as (session, proxy), contextlib.suppress(oarlock.LinkFailed):
+        session.on(2).put(value := np.ones(2 * rig.MB, np.uint8))  # Its connection stays open.
+        (other := session.stream().on(2)).call(hog, 0).get()
+        other.send(hog, 60, 3)
+        struck = proxy.strike("silence", "in", rig.MB)
+        try:
+            session.on(2).put(value)
+        finally:
+            assert time.monotonic() - struck[0] < rig.PROMISE_S
+
+
+CONGESTED = """
+    import subprocess, sys, numpy, oarlock, tests.support.sessions as rig
+
+    agent = [sys.executable, "-m", "oarlock", "agent", "--slots", 4, "--listen", "0.0.0.0:7420"]
+    with rig.Program(*agent) as near, rig.Program("unshare", "-n", *agent) as far:
+        near.line(), far.line()
+        commands = [f"ip link add near type veth peer name far netns {far.pid}"]
+        for number, device, ip in (1, "near", "ip"), (2, "far", f"nsenter -t {far.pid} -n ip"):
+            commands += [f"{ip} link set {each} up" for each in ("lo", device)]
+            commands += [f"{ip} address add 10.1.0.{number}/24 dev {device}"]
+        commands += [f"nsenter -t {far.pid} -n tc qdisc add dev far root {sys.argv[1]}"]
+        subprocess.run(" && ".join(commands), shell=True, check=True)
+        try:
+            with oarlock.Session(8, hosts=["10.1.0.1", "10.1.0.2"], placement_timeout_s=60) as session:
+                for _ in range(12):
+                    session.stream().send(lambda: oarlock.alltoall(numpy.ones((8, 1 << 18), "u1")))
+                session.sync()
+        except oarlock.SessionEnded as error:
+            print(error)
+"""
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="TCP starves one of 192 connections for 7 s")
+def test_many_streams_share_a_narrow_link():
+    limit = "tbf rate 20mbit burst 256k latency 20ms"
+    under = network("ip link add probe type veth", f"tc qdisc add dev probe root {limit}", "hash nsenter")
+    assert rig.run(CONGESTED, limit, under=under, env=rig.environment(OARLOCK_PLAINTEXT="1")) == ""
