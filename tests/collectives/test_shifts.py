@@ -317,3 +317,45 @@ def test_a_skipped_command_that_could_send_through_another_argument_shifts_nothi
         gate.open()
         got.append(answer.get())
     assert not got and isinstance(session.ending, oarlock.CollectiveMismatch)
+
+
+def send_rows(step, positions, is_bad):
+    if is_bad:
+        raise ValueError("a bad step")
+    for position in positions:
+        oarlock.send(step, 1, tag=position)
+
+
+def receive_rows(positions):
+    return {oarlock.recv(0, tag=position) for position in positions}
+
+
+@pytest.mark.parametrize(("sends", "receives"), [(1, 1), (1, 1100), (1100, 1), (1100, 1100)])
+def test_a_tag_is_not_new_because_many_others_came_after_it(gate, sends, receives):
+    got = []
+    with contextlib.suppress(oarlock.OarlockError), oarlock.Session(2, on_error=lambda _: None) as session:
+        session.send(gate.wait)
+        for step in range(3):
+            for positions in np.split(np.arange(1100), sends):
+                session.on(0).send(send_rows, step, positions.tolist(), step == 1)
+            if step < 2:
+                answers = [
+                    session.on(1).call(receive_rows, each.tolist())
+                    for each in np.split(np.arange(1100), receives)
+                ]
+        gate.open()
+        got.append(answers[0].get())
+    assert not got and "own tag" in session.ending.cause
+
+
+def test_tags_in_no_order_stay_new_after_many_values(gate):
+    with contextlib.suppress(oarlock.CommandError), oarlock.Session(2, on_error=lambda _: None) as session:
+        session.send(gate.wait)
+        for step in range(1200):
+            tags = [step * 7919 % 10007]
+            session.on(0).send(send_rows, step, tags, step == 1198)
+            if step != 1198:
+                answer = session.on(1).call(receive_rows, tags)
+        gate.open()
+        got = answer.get()
+    assert got == {1199}

@@ -50,19 +50,22 @@ class Posting(NamedTuple):
 class _End:
     """How many values the commands at one end of a link have moved."""
 
-    __slots__ = ("command", "count", "usual")
+    __slots__ = ("command", "count", "first_labels", "usual")
 
     def __init__(self) -> None:
         self.command = self.count = 0
         """Of the latest."""
         self.usual = 0
         """The most of any earlier one."""
+        self.first_labels: deque[Label] = deque(maxlen=_RECENT_VALUES)
+        """Of each recent command. A shift begins at a command's first value, however many follow it."""
 
-    def add(self, command: int) -> None:
+    def add(self, command: int, label: Label) -> None:
         if command == self.command:
             self.count += 1
         else:
             self.command, self.count, self.usual = command, 1, max(self.usual, self.count)
+            self.first_labels.append(label)
 
     def is_complete(self, command: int) -> bool:
         return command == self.command and 0 < self.usual <= self.count
@@ -78,6 +81,7 @@ class Pairing:
         """Of the values that have been received."""
         self._recent: deque[tuple[Label, int, int]] = deque(maxlen=_RECENT_VALUES)
         """With the commands that sent and took each."""
+        self._highest_tag = 0
         self._has_lagged = False
         """Whether one end has ever gone on to its next command before the other had begun on the last."""
         self._doubt: FailedCommand | None = None
@@ -135,17 +139,23 @@ class Pairing:
         doubt, self._doubt = self._doubt, None
         if sent_in != sender.command and taken_in != taker.command:
             self._has_lagged |= sent_in <= taker.command or taken_in <= sender.command
-        if (theirs or ours or doubt) and not self._is_settled_by(label):
+        if (theirs or ours or doubt) and not self._is_settled_by(label, max(len(theirs), len(ours))):
             shift = self._judge(sent_in, taken_in, theirs, ours, doubt)
-        sender.add(sent_in)
-        taker.add(taken_in)
+        sender.add(sent_in, label)
+        taker.add(taken_in, label)
+        if label[1] > self._highest_tag:
+            self._highest_tag = label[1]
         self._recent.append((label, sent_in, taken_in))
         return shift
 
-    def _is_settled_by(self, label: Label) -> bool:
+    def _is_settled_by(self, label: Label, failures: int) -> bool:
         """A new tag names its value only in a program whose last tag was one command's at each end."""
         if not (recent := list(self._recent)):
             return False
+        if label in self._sender.first_labels or label in self._taker.first_labels:
+            return False
+        if failures == KEPT_FAILURES and label[1] <= self._highest_tag:
+            return False  # They may have skipped a round of more tags than are remembered.
         last = recent[-1]
         return not any(each[0] == label or (each[0] == last[0] and each != last) for each in recent)
 
