@@ -136,6 +136,7 @@ class ControllerHealth:
         self._ticked_ns, self._leases_end_at = now_ns(), float("inf")
         self.issued: Callable[[], list[int]] = list
         """Gives the last command number of each stream."""
+        self.given: Callable[[], list[list[int]]] = list
         self.store_requests = Unanswered(self._clock)
         """Those of `session.store`. Any thread may use it."""
         self.is_suspect = False
@@ -262,7 +263,7 @@ class ControllerHealth:
         )
         pushes = [Push(*key, self._pushed_ns.pop(key)) for key in self._pushed_ns.copy()]
         return ControllerReport(
-            now, self.issued(), queues, oldest, dials, longest, list(self.unlaunched), pushes
+            now, self.issued(), queues, oldest, dials, longest, list(self.unlaunched), pushes, self.given()
         )
 
     def disconnect(self) -> None:

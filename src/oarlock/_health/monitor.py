@@ -115,6 +115,7 @@ class Monitor:
         ranks = range(self._spec.size)
         self._dials = [(rank, clock.to_monitor(since_ns)) for rank, since_ns in report.dials if rank in ranks]
         self.graph.issued = report.issued
+        self.graph.observe_given(report.given)
         self.graph.full_queues = [
             (q.stream, q.ranks, clock.to_monitor(q.since_ns)) for q in report.full_queues
         ]

@@ -36,7 +36,10 @@ class StreamHistory:
         self.report = UNUSED
         self.waits: list[DatedWait] = []
         self.failures: dict[int, Failure] = {}
-        self.heard_at = self.moved_at = clock.heard_at
+        self.heard_at = self.moved_at = self._own_moved_at = clock.heard_at
+        """The last leaves out passing over commands that gave it nothing to do, such as other ranks'."""
+        self._given = math.inf
+        """The last command that did, as far as the controller has said."""
         self.aside_moved_at = self._aside_collective_at = -math.inf
         """When anything last moved that the running command does not wait for, and when a collective did."""
         self.pushed_at = -math.inf
@@ -98,7 +101,9 @@ class StreamHistory:
             busy_ns -= old.excused_ns
         else:
             self.moved_at, self.needed_since = clock.to_monitor(report.moved_ns), math.inf
-            self._excused.forget_before(self.moved_at)
+            if excused or not self._has_only_passed(old):
+                self._own_moved_at = self.moved_at
+                self._excused.forget_before(self.moved_at)
         start = max(before, self.moved_at)
         # A thread that has the GIL, or is blocked on anything else, does not keep waking to ask for it.
         if not (report.sleeps and old.sleeps):
@@ -111,6 +116,17 @@ class StreamHistory:
             # Only the amount is known. It goes at the end of the interval if `busy` still lasts.
             start = self.heard_at - busy_ns / 1e9 if report.busy else start
             self._excused.add(start, start + busy_ns / 1e9)
+
+    def _has_only_passed(self, old: StreamReport) -> bool:
+        """Between commands, its threads' collectives and messages are progress too."""
+        new = self.report
+        is_still = (new.waiting_ns, new.entered, new.sent) == (old.waiting_ns, old.entered, old.sent)
+        return self._given <= old.done < new.done and is_still
+
+    def note_given(self, command: int) -> None:
+        """Its host may have reported that command first."""
+        if command != self._given:
+            self._given, self._own_moved_at = command, self.moved_at
 
     @property
     def is_held(self) -> bool:
@@ -172,7 +188,7 @@ class StreamHistory:
 
     def owes_progress_since(self, needed_since: float = -math.inf) -> float:
         """The later of `needed_since` and its last progress, moved on by the time that was excused."""
-        since = max(needed_since, self.moved_at, self.pushed_at)
+        since = max(needed_since, self._own_moved_at, self.pushed_at)
         return since + self._excused.total_s(since)
 
     def has_passed(self, rank: int, wait: Wait) -> bool:

@@ -101,6 +101,11 @@ class WaitGraph:
                 )
                 members[worker.rank].observe(worker, each, excused)
 
+    def observe_given(self, given: list[list[int]]) -> None:
+        for stream, commands in enumerate(given):
+            for vertex, command in zip(self.streams.get(stream, ()), commands, strict=False):
+                vertex.note_given(command)
+
     def observe_push(self, stream: int, ranks: frozenset[int], moved_at: float) -> None:
         """Its command comes only when all of `ranks` have the value, so it is the progress of each."""
         for vertex in self.streams.get(stream, ()):

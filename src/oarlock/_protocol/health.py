@@ -252,6 +252,8 @@ class ControllerReport(Struct, tag=True):
     """The first ranks of the hosts that it has yet to launch. It times those launches itself."""
     pushes: list[Push] = []
     """Those that have moved since its last report."""
+    given: list[list[int]] = []
+    """By stream and rank, the last command that gave the rank something to run, or to send back."""
 
 
 class Fault(Struct, tag=True):

@@ -71,7 +71,10 @@ class Fetches:
         with self._results.lock:
             self._results.register(request)
         payload = marshal.dumps((request.id, request.needs[0][0], rank))
-        return sequencer.issue(FETCH, 0, payload, ranks, expiry_s, look)
+        number = sequencer.issue(FETCH, 0, payload, ranks, expiry_s, look)
+        for each in request.needs[0][1].order if rank is None else (rank,):
+            sequencer.sets.fetched[each] = number
+        return number
 
     def _ask_to_sync(
         self, request: Request, sequencers: Sequence[Sequencer], expiry_s: float, look: Look | None = None

@@ -22,7 +22,7 @@ from oarlock._collectives.links import is_far
 from oarlock._controller.commands.async_bridge import AsyncBridge
 from oarlock._controller.commands.exclusive_and_busy import Busy, Exclusive
 from oarlock._controller.commands.fetches import ErrorHandler, Fetches
-from oarlock._controller.commands.ranks import Ranks
+from oarlock._controller.commands.ranks import Ranks, RankSets
 from oarlock._controller.commands.refs import Ref
 from oarlock._controller.commands.results import Need, Request
 from oarlock._controller.commands.sequencer import Sequencer, WouldBlock, may_block
@@ -68,6 +68,7 @@ class Streams:
         self.class_users = ClassUsers()
         self._opening = interruptible(threading.RLock())
         generation.health.issued = lambda: [queue.sequencer.number for queue in self.queues]
+        generation.health.given = lambda: [queue.sets.given() for queue in self.queues]
         try:
             self.open()
         except BaseException:
@@ -104,7 +105,7 @@ class CommandQueue:
         self._generation, self._results = streams.generation, streams.generation.results
         self.sequencer: Sequencer = Sequencer(streams.generation, index, streams.exclusive, streams.busy)
         self.log_levels, self.place = streams.log_levels.for_stream(), StreamPlace(streams.places)
-        self.sets = self.sequencer.sets
+        self.sets: RankSets = self.sequencer.sets
         self.plain_ref = partial(Ref, self)
         """Takes the number and the ranks of a command that used no refs."""
         self.bridge: AsyncBridge = AsyncBridge(streams.generation, streams.exclusive)

@@ -49,6 +49,8 @@ class RankSets:
         self._cached: dict[frozenset[int], Ranks] = {}
         self._alive: set[weakref.ref[Ranks]] = set()
         self._latest_of_dropped = [0] * size
+        self.fetched = [0] * size
+        """For each rank, the number of the latest fetch of one of its values."""
         self.everyone = self.of(range(size))
 
     def of(self, ranks: Iterable[int]) -> Ranks:
@@ -73,3 +75,6 @@ class RankSets:
         for ranks in alive:
             ranks.raise_to_last(latest)
         return latest
+
+    def given(self) -> list[int]:
+        return list(map(max, self.latest(), self.fetched))

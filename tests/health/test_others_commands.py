@@ -1,0 +1,58 @@
+"""Every worker reads every command, but only its own are its progress."""
+
+import contextlib
+import threading
+import time
+
+import pytest
+
+import oarlock
+from tests.support.sessions import PROMISE_S, open_session
+
+TRAFFIC = {
+    "calls": lambda session, refs: session.on(2).call(int).get(),
+    "dropped refs": lambda session, refs: refs.pop(),
+    "fetches": lambda session, refs: refs[0].gather(),
+    "flood": lambda session, refs: [session.on(2).send(int) for _ in range(200)],
+}
+
+
+@pytest.mark.parametrize(("traffic", "layout"), [*((each, "auto") for each in TRAFFIC), ("calls", "hosts")])
+def test_they_hide_no_recv_that_will_never_be_answered(traffic, layout):
+    with contextlib.suppress(oarlock.SessionEnded), open_session(3, layout, stall_timeout_s=2) as session:
+        refs = [session.on(2).call(int) for _ in range(300)]
+        session.on(1).send(oarlock.recv, 0)
+        expiry_s = time.monotonic() + PROMISE_S
+        while not session.ending and time.monotonic() < expiry_s:
+            TRAFFIC[traffic](session, refs)
+            time.sleep(0.05)
+        session.on(0).send(oarlock.send, "too late", 1)
+    assert isinstance(session.ending, oarlock.WorkerStuck) and session.ending.rank == 0
+
+
+def send_slowly():
+    def run():
+        for _ in range(60):
+            time.sleep(0.1)
+            oarlock.send(None, 2)
+        oarlock.send("value", 1)
+
+    threading.Thread(target=run).start()
+
+
+@pytest.mark.parametrize("work", ["commands", "fetches", "thread"])
+def test_a_ranks_own_work_among_them_is_progress(work):
+    with oarlock.Session(3, stall_timeout_s=4) as session:
+        own = session.on(0).call(int)
+        answer = session.on(1).call(oarlock.recv, 0).fetch()
+        if work == "thread":
+            session.on(0).send(send_slowly)
+        for _ in range(60):
+            if work == "thread":
+                session.on(2).call(oarlock.recv, 0).get()
+                continue
+            session.on(2).call(time.sleep, 0.1).get()
+            own.get() if work == "fetches" else session.on(0).send(int)
+        if work != "thread":
+            session.on(0).send(oarlock.send, "value", 1)
+        assert answer.result() == "value"
