@@ -10,7 +10,7 @@ for `command_timeout_s`, and the error at that limit named no host to avoid.
 
 **Fix.** The wait for a preload asks the supervisor whether to go on. One that has taken 5 s and twice the longest so far is given up if
 anything waits for it, and its host is blamed. A start that is itself needed gets twice as long at each try, and one that `replace()` is
-waiting for has that call's patience.
+waiting for has that call's patience, unless a drain is waiting too. A later check found that case: `test_a_replacements_preload_that_hangs_does_not_stop_a_drain`.
 
 **Test.** `tests/fleet/test_supervisor_waits.py`: `test_a_preload_that_hangs_on_one_host_does_not_stop_recovery` and
 `test_a_preload_that_has_become_slow_gets_through`.

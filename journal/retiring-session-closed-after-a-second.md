@@ -31,3 +31,6 @@ the rest of `retire_timeout_s` to exit, and an unclean exit is reported. It cut 
 the session. And half the patience bounded a request's age, where it should bound the caller's wait. Idle threads that keep both a loan and a
 reference stopped service for a minute. Nothing tells them from a paused request, so while no session serves a pause may last 10 s.
 A longer one is cut, and has an expected failure.
+
+0.5.0 cut both of the requests that are still open after 1 s, so neither is new. Only the callers' wait of 10 s is. No rule can serve both sides: a thread that keeps the session and
+sleeps for ever does exactly what a paused request does, until that wakes.

@@ -16,6 +16,9 @@ hosts, unless a link is in doubt.
 A later check found the same with a host that had no room for the weights. A limit met in `set_up` now blames its host at once,
 and so does a third ending in a row.
 
+A third found it with a host that lacked the model's file. A command of `set_up` that raises there twice, with no success between, now blames it too:
+`test_a_host_on_which_a_command_of_set_up_keeps_raising_is_left`.
+
 **Test.** `tests/fleet/test_supervisor_hosts.py`: `test_hosts_that_cannot_reach_each_other_give_way_to_spare_ones`,
 `test_a_host_on_which_set_up_keeps_failing_is_left` and `test_a_host_that_ends_one_generation_after_another_is_left`.
 

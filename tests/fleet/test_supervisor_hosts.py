@@ -200,6 +200,38 @@ def test_a_host_on_which_set_up_keeps_failing_is_left(ailment):
         assert hosts_of(supervisor.current()[0]) == hosts[1:]
 
 
+def test_a_host_on_which_a_command_of_set_up_keeps_raising_is_left():
+    def set_up(session):
+        session.call(lambda: "SICK" in os.environ and open("/no/such/model").close()).get()
+        return session
+
+    with sick_and_healthy() as hosts, oarlock.Supervisor(set_up, 1, hosts=hosts) as supervisor:
+        for _ in range(2):
+            with pytest.raises(oarlock.CommandError, match="FileNotFoundError"):
+                supervisor.current()
+        assert hosts_of(supervisor.current()) == hosts[1:]
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("ends", [True, False], ids=["slow", "hung"])
+def test_a_drain_restarts_no_session_for_the_slots_of_its_own_successor(ends):
+    """There is room for one more session, and then only for the drained rank."""
+
+    def set_up(session):
+        set_ups.append(session)
+        if len(set_ups) == 2:
+            until(lambda: set_ups[0].ending or (failures if ends else session.ending), 100)
+        served.append(not set_ups[0].ending)
+        return session
+
+    set_ups, failures, served = [], [], []
+    options = {"on_failure": failures.append, "patience_s": 300 if ends else 20}
+    with rig.fleet_of(*[1] * 5) as hosts, oarlock.Supervisor(set_up, 2, hosts=hosts, **options) as supervisor:
+        drain(host := hosts_of(supervisor.current())[0])
+        until(lambda: host not in hosts_of(supervisor.current()), 100)
+        assert all(served)
+
+
 def test_a_host_that_ends_one_generation_after_another_is_left():
     with sick_and_healthy() as hosts, oarlock.Supervisor(SetUps(), 1, hosts=hosts) as supervisor:
         for _ in range(3):

@@ -8,6 +8,7 @@ import signal
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pytest
@@ -317,6 +318,28 @@ def test_a_preload_that_hangs_on_one_host_does_not_stop_recovery(standby, tmp_pa
         Process(first.members[0].pid).kill()
         until(lambda: first.ending)
         assert hosts_of(supervisor.current()) == [hosts[0 if standby else 1]]
+
+
+@pytest.mark.long
+@pytest.mark.usefixtures("patient_placement")
+def test_a_replacements_preload_that_hangs_does_not_stop_a_drain(tmp_path, monkeypatch):
+    (tmp_path / "stalling.py").write_text(
+        "import os, time\nif 'STALL' in os.environ:\n    open(os.environ['STALL'], 'w'), time.sleep(600)"
+    )
+    monkeypatch.syspath_prepend(tmp_path)
+    with (
+        agent("--slots", "1", env=os.environ | {"STALL": str(begun := tmp_path / "begun")}) as stalling,
+        rig.fleet_of(1, 1) as (first, last),
+        ThreadPoolExecutor(1) as pool,
+        oarlock.Supervisor(
+            lambda session: session, 1, hosts=[first, stalling.host, last], preload=["stalling"]
+        ) as supervisor,
+    ):
+        supervisor.current()
+        replaced = pool.submit(supervisor.replace)
+        until(begun.exists, 60)
+        cli("drain", first)
+        assert hosts_of(replaced.result(60)) == [last]
 
 
 @pytest.mark.long

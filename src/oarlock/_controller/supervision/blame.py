@@ -33,6 +33,8 @@ class Blame:
         """Of the last start, if it failed."""
         self._streak = "", 0
         """The host that the latest endings name, and how many in a row do."""
+        self._raised_on: set[str] = set()
+        """Where commands of `set_up` have raised since one last succeeded."""
 
     def start_failed(self, error: SessionEnded, hosts: Sequence[str]) -> None:
         """The session has suspected `error.host`, which may only have been unable to reach the store."""
@@ -45,14 +47,17 @@ class Blame:
         self._last_store_host = ""
         if ending:
             self.ended(ending, hosts, tolerated=1)
-        elif isinstance(error, CommandError) and error.type_name in _SHORTAGES:
-            self._suspected.add(error.host)
+        elif isinstance(error, CommandError):
+            if error.type_name in _SHORTAGES or error.host in self._raised_on:
+                self._suspected.add(error.host)
+            self._raised_on.add(error.host)
         elif isinstance(error, ResourceExhausted):
             for host in {host for host in hosts if re.search(rf"\bon {re.escape(host)}\b", str(error))}:
                 self._suspected.add(host)
 
     def set_up_succeeded(self, hosts: Sequence[str]) -> None:
         self._last_store_host = ""
+        self._raised_on.clear()
         if not self._has_lost_link:  # A set-up need not use the links between workers.
             self._suspected.difference_update(hosts)
 

@@ -1,4 +1,4 @@
-"""Decides when a session that is no longer handed out has been finished with.
+"""Decides when a session that is no longer handed out has been finished with, and ends it.
 
 A program never says that a request is over. What it still refers to shows whether it can use the session at
 all. Failing that, its loans suggest whether it will, which is acted on only while somebody needs the slots.
@@ -8,11 +8,16 @@ from __future__ import annotations
 
 import gc
 import math
+import os
 import time
 import weakref
 from collections.abc import Callable
 
-from oarlock._controller.session import Session
+from oarlock._controller import worker_exits
+from oarlock._controller.program_exit import AtExit
+from oarlock._controller.session import CLOSE_TIMEOUT_S, Session
+from oarlock._os.latch import Latch
+from oarlock.errors import SessionEnded
 
 _POLL_S = 0.05
 _QUIET_S = 1.0
@@ -49,6 +54,10 @@ class Retiree:
         self.is_hurried = False
         """Somebody waits for its slots."""
         self._longest_pause_s = math.inf
+        self._is_in_long_exit, self._was_idle, self._ended = False, False, Latch()
+        self._in_the_way_since = math.inf
+        self.loss: SessionEnded | None = None
+        """What `end` has cut short."""
         self.is_lingering = False
         """It has been idle, but the program may come back to it."""
         self._collect_at, self._collect_every_s = 0.0, _QUIET_S
@@ -76,6 +85,40 @@ class Retiree:
                     return
                 self.is_lingering = True
             time.sleep(_POLL_S)
+
+    def end(self, left_s: float) -> None:
+        """Unless it is hurried, workers' threads get `left_s`. The program's exit waits for them."""
+        session, at_exit = self.session, AtExit(self._await_end)
+        self._is_in_long_exit, self._was_idle = not self.is_hurried, session._is_idle()
+        grace_s = max(left_s * self._is_in_long_exit, session._usual_grace_s())
+        at_exit.register()
+        try:
+            session._end("the supervisor moved on to another session", keep_slots=True, grace_s=grace_s)
+            self.loss = worker_exits.unclean(session._generation, False) if self._was_idle else session.ending
+        finally:
+            self._ended.set()
+            at_exit.cancel()
+
+    def _await_end(self) -> None:
+        if os.getpid() == self.session._generation.pid:
+            self._ended.wait()
+            self.raise_loss()
+
+    def raise_loss(self) -> None:
+        """Once, and not if it is the error that the program has had from a command."""
+        loss, self.loss = self.loss, None
+        if loss and (self._was_idle or not self.session._generation.end_seen):
+            raise loss
+
+    def note_in_the_way(self, hurry_s: float, *, is_outage: bool) -> None:
+        """An attempt has failed for lack of slots. Those that keep failing cut a long exit short."""
+        self._in_the_way_since = min(self._in_the_way_since, now := time.monotonic())
+        if now - self._in_the_way_since > max(0 if is_outage else hurry_s, CLOSE_TIMEOUT_S):
+            self.cut_exit_short()
+
+    def cut_exit_short(self) -> None:
+        if self._is_in_long_exit:
+            self.session._hurry("the supervisor could wait no longer")
 
     def _is_busy(self, issued: int) -> bool:
         return not self.session._is_idle() or issued != self.session._commands_issued()

@@ -20,7 +20,6 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Generic, TypeVar
 
-from oarlock._controller import worker_exits
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.backoff import Backoff
 from oarlock._controller.supervision.builder import RETRIED, Attempt, Builder, Job, discard
@@ -65,6 +64,7 @@ class Scheduler(Generic[_T]):
     ) -> None:
         self._roster, self._builder = roster, builder
         self._longest_wait_s, self._retire_timeout_s = longest_wait_s, retire_timeout_s
+        self._hurry_s = longest_wait_s / 2  # Those who wait for an old session's slots need a set-up too.
         self._give_up_after_s = longest_wait_s
         """For a set-up that is in the way of another. It doubles, so one that is only slow gets through."""
         self._inbox: queue.SimpleQueue[Callable[[], object]] = queue.SimpleQueue()
@@ -235,28 +235,24 @@ class Scheduler(Generic[_T]):
     def _retire(self, retiree: Retiree) -> None:
         """On its own thread. Lets those who still hold the session finish with it, and then ends it."""
         session, overdue = retiree.session, time.monotonic() + self._retire_timeout_s
-        hurry_s = self._longest_wait_s / 2  # Those who wait need a set-up too.
-        retiree.await_last_use(self._retire_timeout_s, hurry_s, lambda: self._builder.is_closed)
+        retiree.await_last_use(self._retire_timeout_s, self._hurry_s, lambda: self._builder.is_closed)
         if self._builder.is_closed:
             return
-        had_ended, was_idle, loss = bool(session.ending), session._is_idle(), None
-        left_s = 0 if retiree.is_hurried else overdue - time.monotonic()  # For workers' threads.
+        had_ended = bool(session.ending)
         try:
             if not had_ended:
-                grace_s = max(left_s, session._usual_grace_s())
-                session._end("the supervisor moved on to another session", keep_slots=True, grace_s=grace_s)
-                loss = worker_exits.unclean(session._generation, False) if was_idle else session.ending
+                retiree.end(overdue - time.monotonic())
         finally:
-            self._inbox.put(partial(self._retired, retiree, had_ended, loss))
+            self._inbox.put(partial(self._retired, retiree, had_ended))
             if self._builder.is_closed:  # The message may have come too late.
                 discard(session)
 
-    def _retired(self, retiree: Retiree, had_ended: bool, loss: SessionEnded | None) -> None:
+    def _retired(self, retiree: Retiree, had_ended: bool) -> None:
         del self.enders[retiree.session]
         self._roster.retiring.remove(retiree)
         if not (had_ended and self._roster.discard_if_ended(retiree)):
             self._roster.spent.append(retiree.session)
-            self._unreported += [loss] if loss else []
+            self._unreported += [retiree.loss] if retiree.loss else []
         if retiree is self._moving:
             self._moving = None
         elif not retiree.is_hurried:
@@ -272,7 +268,7 @@ class Scheduler(Generic[_T]):
             return limit_s
         if attempt.avoid:  # A standby's.
             return limit_s if self._unreported or roster.needs_successor else math.inf
-        if roster.serving and attempt.version in roster.replacements:
+        if roster.serving and not roster.serving.is_draining and attempt.version in roster.replacements:
             return math.inf
         return math.ldexp(limit_s, self._builder.imports_given_up)
 
@@ -301,7 +297,8 @@ class Scheduler(Generic[_T]):
                 avoid=frozenset() if roster.needs_successor else roster.hosts_in_use(),
                 is_outage=not serving,
                 can_wait=bool(roster.retiring) or not roster.missing,
-                draining=serving if serving and serving.is_draining else None,
+                # A set-up that is only slow has the room for a second session, and needs no restart.
+                draining=serving if serving and serving.is_draining and not self._set_ups else None,
             )
             self._start(attempt, partial(self._builder.attempt, attempt))
 
@@ -364,6 +361,16 @@ class Scheduler(Generic[_T]):
         else:
             self._backoff.fail()
 
+    def _make_room(self, attempt: Attempt[_T], is_replacement: bool) -> None:
+        serving = self._roster.serving
+        if attempt.is_outage or is_replacement:
+            self._hurry_retiring()
+            for retiree in self._roster.retiring:
+                retiree.note_in_the_way(self._hurry_s, is_outage=not serving)
+        is_move = serving and serving.is_draining and not self._roster.replacements
+        if is_move or (attempt.is_outage and self._builder.longest_set_up_s is not None):
+            self._give_up_on_oldest_set_up()
+
     def _fail(self, attempt: Attempt[_T], error: BaseException) -> None:
         """An attempt that began before a call of `replace` says nothing about that call."""
         if self._builder.is_closed:
@@ -371,10 +378,8 @@ class Scheduler(Generic[_T]):
         waiting = [each for each in self.waiters if not (each.has_left or each.is_final)]
         concerned = [each for each in waiting if each.version <= attempt.version]
         self._note_failure(error)
-        if isinstance(error, FleetFull) and (attempt.is_outage or any(each.replaces for each in concerned)):
-            self._hurry_retiring()
-            if attempt.is_outage and self._builder.longest_set_up_s is not None:
-                self._give_up_on_oldest_set_up()
+        if isinstance(error, FleetFull):
+            self._make_room(attempt, any(each.replaces for each in concerned))
         if attempt.gave_up and concerned:
             self.is_suspended = not self._roster.serving
         elif attempt.gave_up:

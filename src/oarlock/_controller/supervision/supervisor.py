@@ -16,12 +16,13 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
+from functools import partial
 from types import TracebackType
 from typing import Any, Generic, Self, TypeVar
 
 from oarlock._controller.session import CLOSE_TIMEOUT_S, Session
 from oarlock._controller.supervision.builder import Builder
-from oarlock._controller.supervision.retirement import Loan
+from oarlock._controller.supervision.retirement import Loan, Retiree
 from oarlock._controller.supervision.roster import Replica, Roster
 from oarlock._controller.supervision.scheduler import POLL_S, Scheduler, Waiter
 from oarlock._os.threads import start_thread
@@ -164,7 +165,8 @@ class Supervisor(Generic[_T]):
     def close(self) -> None:
         """Closes the session that serves as `Session.close` does, and all the others.
 
-        A `set_up` that is running loses its session, and gets 7 s to return.
+        A `set_up` that is running loses its session, and gets 7 s to return. Workers of an old session that
+        are already exiting keep the rest of `retire_timeout_s`, and it raises if they do not exit cleanly.
         """
         self.__exit__(None, None, None)
 
@@ -197,9 +199,11 @@ class Supervisor(Generic[_T]):
     def _close_sessions(self, kind: object, error: BaseException | None, traceback: Any) -> None:
         """The scheduler ends those that nobody was given."""
         with contextlib.ExitStack() as steps:
+            for retiree in self._roster.retiring:
+                steps.push(partial(_report_loss, retiree, error))
             steps.callback(self._await_threads, with_jobs=error is None)
             for retiree in self._roster.retiring:
-                steps.callback(_close_retiring, retiree.session, kind, error, traceback)
+                steps.push(partial(_close_retiring, retiree, error))
             if serving := self._roster.serving:
                 steps.callback(serving.session.__exit__, kind, error, traceback)
 
@@ -218,11 +222,26 @@ class Supervisor(Generic[_T]):
             time.sleep(POLL_S / 10)
 
 
-def _close_retiring(session: Session, *exit_arguments: Any) -> None:
-    """A fault is no error of the program's: the supervisor has already moved on, often for that reason."""
+def _close_retiring(
+    retiree: Retiree, error: BaseException | None, _: object, since: object, __: object
+) -> None:
+    """`error` ended the program's block, and `since` came from closing another session.
+
+    A fault is no error of the program's: the supervisor has already moved on, often for that reason.
+    """
+    if isinstance(error, KeyboardInterrupt) or isinstance(since, KeyboardInterrupt):
+        retiree.cut_exit_short()
     try:
-        session.__exit__(*exit_arguments)
+        retiree.session.__exit__(error and type(error), error, None)
     except SessionClosed:  # Work was killed by this very call.
         raise
     except SessionEnded as ending:
         _log_failure(ending)
+
+
+def _report_loss(retiree: Retiree, error: BaseException | None, _: object, since: object, __: object) -> None:
+    """Of a session that was already exiting. The scheduler has stopped, so `on_failure` will not hear."""
+    if not since and (not error or (isinstance(error, SystemExit) and not error.code)):
+        retiree.raise_loss()
+    elif retiree.loss:
+        _log_failure(retiree.loss)
