@@ -10,6 +10,9 @@
 the two apart would run the user's code behind their back.
 
 At first, an entry that referred to its owner or to one of its attributes, or an owner with `__getstate__`, still replaced the whole attribute. Such references are now resolved on the worker, in its own object.
-An entry that shares a mutable object from deeper in its owner, or an owner with `__reduce__`, still does.
 
-**Tests.** `test_reading_a_cached_property_in_a_classs_data_leaves_the_rest_of_the_workers_copy` and the two after it, in tests/codec/test_class_changes.py.
+An entry that shared an object from deeper in the attribute, or an owner with `__reduce__`, still did. Now workers remember each mutable object that came in such an attribute. A path of keys and
+indexes was rejected, since it leads to another object once a worker has inserted one, and so was an address, which a new list reuses. Lists and dicts cannot be held weakly, so a worker
+keeps the deeper ones that it has dropped until the attribute is replaced or the class dies. An owner that `copyreg` reduces still counts as changed.
+
+**Tests.** `test_reading_a_cached_property_in_a_classs_data_leaves_the_rest_of_the_workers_copy` and the five after it, in tests/codec/test_class_changes.py.

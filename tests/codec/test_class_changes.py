@@ -1,9 +1,12 @@
 """Whatever the controller changes in a class reaches every worker, or somebody gets an error."""
 
 import enum
+import functools
+import gc
 import subprocess
 import sys
 import threading
+import weakref
 
 import numpy as np
 import pytest
@@ -424,6 +427,65 @@ def test_reading_a_cached_property_that_shares_its_objects_data_leaves_the_worke
         """,
         s=session,
     )
+
+
+@pytest.mark.parametrize("extra", ["", "def __reduce__(self): return Log, (), vars(self)"])
+@pytest.mark.parametrize("page", ["[]", "collections.deque()"])
+def test_reading_a_cached_property_that_shares_deeper_data_leaves_the_workers_copy(session, page, extra):
+    run(
+        f"""
+        import collections
+        class Log:
+            def __init__(self): self.pages = [{page}, {page}]
+            last = functools.cached_property(lambda self: {{"page": self.pages[-1]}})
+            {extra}
+        class Service:
+            log = Log()
+        def look():
+            return [page is Service.log.last["page"] for page in Service.log.pages]
+        s.send(lambda: Service.log.pages.insert(0, []) or Service.log.pages.append([]))
+        assert Service.log.last and s.call(look).get() == [False, False, True, False]
+        Service.log.last["page"] = Service.log.pages[0]
+        assert s.call(look).get() == [False, True, False, False]
+        with oarlock.Session(1) as later:
+            assert later.call(look).get() == [True, False]
+        Service.log.pages[1].append(1)
+        assert s.call(look).get() == [True, False]
+        """,
+        s=session,
+    )
+
+
+def test_a_cached_value_may_share_what_another_object_in_the_attribute_holds(session):
+    run(
+        """
+        class Part:
+            def __init__(self, whole): self.whole, self.notes = whole, []
+            add = functools.cached_property(lambda self: self.whole["parts"][0].notes.append)
+        class Service:
+            whole = {}
+            whole["parts"] = [Part(whole), Part(whole)]
+        def note():
+            Service.whole["parts"][1].add(0)
+            return len(Service.whole["parts"][0].notes)
+        assert s.call(note).get() == 1
+        assert Service.whole["parts"][1].add and s.call(note).get() == 2
+        """,
+        s=session,
+    )
+
+
+def test_a_class_is_freed_though_workers_remember_the_lists_in_its_data(session):
+    def define():
+        class Node:
+            kind = functools.cached_property(lambda _: Node)
+
+        Node.all = [[Node()]]
+        return session.call(weakref.ref, Node)
+
+    held = define()
+    session.sync()
+    until(lambda: gc.collect() < 0 or session.call(lambda held: gc.collect() < 0 or not held(), held).get())
 
 
 def test_a_cached_value_that_refers_to_its_object_still_does_on_the_workers(session):

@@ -69,22 +69,6 @@ def test_overlapping_commands_each_have_their_own_attributes_of_a_function_that_
     assert slow.get() == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cached value cannot travel by itself")
-def test_reading_a_cached_property_that_shares_deeper_data_leaves_the_workers_copy(session):
-    run(
-        """
-        class Log:
-            def __init__(self): self.pages = [[]]
-            first = functools.cached_property(lambda self: self.pages[0])
-        class Service:
-            log = Log()
-        s.send(lambda: Service.log.pages.append([]))
-        assert Service.log.first == [] and s.call(lambda: len(Service.log.pages)).get() == 2
-        """,
-        s=session,
-    )
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hook runs without the class's keywords")
 def test_a_registry_that_is_no_dict_or_list_has_a_subclass_under_its_own_key(session, tmp_path, monkeypatch):
     hook = "def __init_subclass__(cls, tag='plain'): setattr(Base, tag, cls)"

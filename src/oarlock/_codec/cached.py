@@ -1,37 +1,40 @@
 """What a `cached_property` has stored in an object that is in a class's data.
 
 Merely reading the property changes the controller's object. So each such entry is versioned as an attribute
-of its own, and the rest of the object, with what workers have made of it, stays. An entry may refer to the
-object and to its attributes, which are then the worker's. One that shares a mutable object from deeper in it
-cannot travel alone, and counts as a change to the whole.
+of its own, and the rest of the object, with what workers have made of it, stays. Workers remember the mutable
+objects that came in such an attribute, and an entry that shares one, its *anchor*, gets the worker's.
 """
 
 from __future__ import annotations
 
 import copyreg
 import functools
-from collections.abc import Callable
+import gc
+import weakref
+from collections.abc import Callable, Container
 from dataclasses import dataclass
+from types import BuiltinMethodType, MethodType
 from typing import Any
 
 from oarlock._codec.blocks import load
+from oarlock._native import is_plain
 
 PREFIX = "<cached>"
+_LOST = object()
+Place = tuple[int, str]
+"""The index of a remembered object, and the name of one of its attributes, or "" for itself."""
 
 
 @dataclass(frozen=True)
 class Entry:
     value: Any
-    anchors: dict[str, Any]
-    """What it may share with its owner, by attribute. The owner itself has no name."""
+    anchors: dict[Place, Any]
 
 
 def names_in(value: Any) -> list[str]:
     """The entries that the object's cached properties may make in its `__dict__`."""
     kind: Any = type(value)
     if not (kind.__dictoffset__ and kind.__weakrefoffset__) or kind in copyreg.dispatch_table:
-        return []
-    if any(getattr(kind, name) is not getattr(object, name) for name in ("__reduce_ex__", "__reduce__")):
         return []
     descriptors = [each for cls in kind.__mro__ for each in vars(cls).values()]
     return [
@@ -41,14 +44,13 @@ def names_in(value: Any) -> list[str]:
 
 def reduce_without(value: Any, names: list[str]) -> Any:
     """Only for a fingerprint."""
-    make, arguments, state, items, pairs = value.__reduce_ex__(5)
-    own, slots = _parts_of(state)
+    if isinstance(reduced := value.__reduce_ex__(5), str) or len(reduced) < 3:
+        return reduced
+    own, slots = _parts_of(reduced[2])
     return (
-        make,
-        arguments,
+        *reduced[:2],
         ({name: each for name, each in own.items() if name not in names}, slots),
-        items,
-        pairs,
+        *reduced[3:],
     )
 
 
@@ -59,29 +61,88 @@ def _parts_of(state: Any) -> tuple[dict[Any, Any], Any]:
     return (state, None) if isinstance(state, dict) else ({}, state)
 
 
-def entries(attribute: str, objects: list[Any], is_mutable: Callable[[Any], bool]) -> dict[str, Entry]:
-    """By the name under which each is updated. `objects` are those that workers remember of the attribute."""
-    found = {}
-    for index, owner in enumerate(objects):
-        state, names = _parts_of(owner.__getstate__())[0], names_in(owner)
-        sent = {name: each for name, each in vars(owner).items() if name in state and state[name] is each}
-        others = {id(each): name for name, each in sent.items() if name not in names and each is not owner}
-        anchors = {"": owner} | {name: sent[name] for name in others.values() if is_mutable(sent[name])}
-        for name in filter(sent.__contains__, names):
-            found[f"{PREFIX}{attribute} {index} {name}"] = Entry(sent[name], anchors)
+def _sent_of(owner: Any) -> dict[str, Any]:
+    reduced = owner.__reduce_ex__(5)
+    state = {} if isinstance(reduced, str) or len(reduced) < 3 else _parts_of(reduced[2])[0]
+    return {name: each for name, each in vars(owner).items() if name in state and state[name] is each}
+
+
+def _inside(value: Any, is_mutable: Callable[[Any], bool], ends: Container[int] = ()) -> dict[int, Any]:
+    """By id, the mutable objects that it leads to, without looking into `ends`."""
+    remaining, seen, found = [value], set(), {}
+    for each in remaining:
+        if is_plain(each) or id(each) in seen:
+            continue
+        seen.add(id(each))
+        if type(each) in (tuple, frozenset, MethodType, BuiltinMethodType):
+            remaining += gc.get_referents(each)
+        elif id(each) in ends:
+            found[id(each)] = each
+        elif is_mutable(each):
+            found[id(each)] = each
+            remaining += _held_by(each)
     return found
 
 
-def assign(remembered: dict[str, list[Any]], name: str, box: tuple[Any, ...]) -> None:
-    """`box` has the anchors' names and the pickled value. An object that is not here yet brings its entries.
+def _held_by(value: Any) -> list[Any]:
+    """Without its cached values, so that reading one moves no anchor."""
+    try:
+        own, names = object.__getattribute__(value, "__dict__"), names_in(value)
+    except AttributeError:
+        return gc.get_referents(value)
+    others = [each for each in gc.get_referents(value) if each is not own]
+    return others + [each for name, each in own.items() if name not in names]
 
-    If the object here has lost an anchor, its property makes the value again.
+
+def entries(
+    attribute: str, value: Any, owners: list[Any], pickled: dict[int, Any], is_mutable: Callable[[Any], bool]
+) -> tuple[list[Any], dict[str, Entry]]:
+    """The objects for workers to remember, and the entries by the name under which each is updated.
+
+    `pickled` has the order of the objects in the attribute, without its entries.
+    """
+    sent = list(map(_sent_of, owners))
+    inside = _inside(value, lambda each: id(each) in pickled and is_mutable(each))
+    places: dict[int, Place] = {id(owner): (index, "") for index, owner in enumerate(owners)}
+    for index, (owner, attributes) in enumerate(zip(owners, sent, strict=True)):
+        for name in sorted(attributes.keys() - names_in(owner)):
+            if id(attributes[name]) in inside:
+                places.setdefault(id(attributes[name]), (index, name))
+    deeper = [inside[key] for key in sorted(inside.keys() - places.keys(), key=lambda key: pickled[key][0])]
+    places |= {id(each): (index, "") for index, each in enumerate(deeper, len(owners))}
+    found = {}
+    for index, (owner, attributes) in enumerate(zip(owners, sent, strict=True)):
+        for name in filter(attributes.__contains__, names_in(owner)):
+            # A value may also reach these in ways that the walk does not take, as through a closure.
+            own = {id(each): each for each in (owner, *attributes.values())}
+            shared = own | _inside(attributes[name], is_mutable, places)
+            anchors = {places[key]: each for key, each in shared.items() if key in places}
+            found[f"{PREFIX}{attribute} {index} {name}"] = Entry(attributes[name], anchors)
+    return owners + deeper, found
+
+
+def reference(value: Any, may_hold: bool) -> Callable[[], Any]:
+    """A list or a dict cannot be referred to weakly."""
+    if type(value).__weakrefoffset__:
+        return weakref.ref(value)
+    return (lambda: value) if may_hold else type(None)
+
+
+def assign(remembered: dict[str, list[Any]], name: str, box: tuple[Any, ...]) -> None:
+    """`box` has the anchors' places and the pickled value. An object that is not here yet brings its entries.
+
+    If an anchor is no longer here, the property makes the value again.
     """
     attribute, index, key = name.removeprefix(PREFIX).rsplit(" ", 2)
-    for reference in remembered.get(attribute, [])[int(index) :][:1]:
-        if key in names_in(owner := reference()):
-            anchors = vars(owner) | {"": owner}
-            if box and anchors.keys() >= set(box[0][0]):
-                vars(owner)[key] = load(box[0][1], None, tuple(anchors[each] for each in box[0][0]))
-            else:
-                vars(owner).pop(key, None)
+    references = remembered.get(attribute, [])
+
+    def find(index: int, name: str = "") -> Any:
+        found = references[index]() if index < len(references) else None
+        return _LOST if found is None else getattr(found, "__dict__", {}).get(name, _LOST) if name else found
+
+    if key in names_in(owner := find(int(index))):
+        anchors = tuple(find(*place) for place in box[0][0]) if box else (_LOST,)
+        if all(each is not _LOST for each in anchors):
+            vars(owner)[key] = load(box[0][1], None, anchors)
+        else:
+            vars(owner).pop(key, None)

@@ -74,7 +74,7 @@ class ClassRecord:
         self.namespaces: set[object] = set()
         """Keeps the uids of its methods' globals."""
         self.remembered: dict[str, list[Callable[[], Any]]] = {}
-        """By attribute, the objects that came in it and have cached properties."""
+        """By attribute, the objects that came in it and have cached properties, and what those may share."""
         self.is_controllers = False
         """Whether a command has brought it."""
         self.is_used = False
@@ -183,18 +183,13 @@ class ClassRecord:
             skeletons.set_attribute(cls, name, box[0])
         else:
             skeletons.delete_attribute(cls, name)
-        self.remembered[name] = list(map(_reference, remembered))
+        self.remembered[name] = [cached.reference(each, self.is_controllers) for each in remembered]
         self._applied[name] = version
 
     def use(self) -> None:
         """For a command that brings all of the class's variables itself."""
         for each in self.family():
             each.is_used, each.failure = True, ""
-
-
-def _reference(value: Any) -> Callable[[], Any]:
-    """An object that pickles itself may have arrived as any other."""
-    return weakref.ref(value) if type(value).__weakrefoffset__ else bool
 
 
 def _is_copy(cls: type) -> bool:

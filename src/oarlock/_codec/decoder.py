@@ -126,6 +126,8 @@ class Unavailable:
 
 def release_classes() -> None:
     """For a worker that is exiting, so that what the classes and their methods' globals hold is finalized."""
+    for record in list(classes.registry.by_uid.values()):
+        record.remembered.clear()
     for decoder in filter(None, [each() for each in transactions.decoders]):
         for table in (decoder._definitions, decoder._classes, decoder._classes.records):
             table.clear()
@@ -170,6 +172,8 @@ class Decoder:
         """A reply may have brought the class back to the controller, which has then sent it again."""
         self._classes.sends[uid] -= 1
         if not self._classes.sends[uid]:
+            if record := classes.registry.by_uid.get(uid):
+                record.remembered.clear()  # They may lead to the class.
             for table in (self._classes, self._classes.records, self._classes.sends):
                 table.pop(uid, None)
 

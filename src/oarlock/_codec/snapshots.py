@@ -169,7 +169,7 @@ class _Attribute(NamedTuple):
     classes: list[type]
     handles: list[Any]
     remembered: list[Any]
-    """The objects in it that have cached properties."""
+    """The objects in it that have cached properties, and then those that their values may share."""
     pickler: _InspectingPickler
 
     def turn(self, name: str) -> tuple[bool, ...]:
@@ -210,7 +210,7 @@ def _attributes_of(cls: type) -> dict[str, Any]:
 
 
 def _is_mutable(value: Any) -> bool:
-    return any(each is value for each in mutable_parts("", value))
+    return type(value) in (list, dict) or any(each is value for each in mutable_parts("", value))
 
 
 def _guarded(cls: type) -> tuple[Any, ...]:
@@ -309,7 +309,7 @@ class Snapshot:
         if is_entry:
             pickler.memo = seeded_memo(list(value.anchors.values()))[0]
         try:
-            digest = pickler.fingerprint(value.value if is_entry else value)
+            digest = pickler.fingerprint((list(value.anchors), value.value) if is_entry else value)
         except (TypeError, AttributeError, RecursionError, pickle.PicklingError) as error:
             raise TypeError(
                 f"class {self.cls.__qualname__} cannot be sent, because of its attribute {name!r}: {error}. "
@@ -323,14 +323,16 @@ class Snapshot:
     def _add_cached(
         self, name: str, attributes: dict[str, _Attribute], mutable: dict[str, list[Any]]
     ) -> None:
-        if not (entries := cached.entries(name, attributes[name].remembered, _is_mutable)):
+        if not (whole := attributes[name]).remembered:
             return
-        whole_parts = pickled(attributes[name].pickler).keys()
+        whole_parts = pickled(whole.pickler)
+        remembered, entries = cached.entries(name, whole.value, whole.remembered, whole_parts, _is_mutable)
+        attributes[name] = whole._replace(remembered=remembered)
         for entry, value in entries.items():
             mutable[entry] = mutable_parts(entry, value.value)
             own = self._inspect(entry, value, mutable[entry])
-            rest = whole_parts - set(map(id, value.anchors.values()))
-            shared = tuple(each for key, (_, each) in pickled(own.pickler).items() if key in rest)
+            rest = pickled(own.pickler).keys() - set(map(id, value.anchors.values()))
+            shared = tuple(whole_parts[key][1] for key in rest if key in whole_parts)
             if not mutable_parts("", shared):
                 attributes[entry] = own
                 continue
