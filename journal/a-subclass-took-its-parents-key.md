@@ -12,6 +12,10 @@ code can reach, and sends the keys under which they hold the class. The worker c
 The first version knew only flat dicts of classes, and a check of it, run by a model, showed the bug with inner dicts, lists, tuples, instances and `UserDict`.
 
 Not running the hook was rejected, since libraries keep more than dicts. Running it after the attributes would not help with keywords or a metaclass, and would wrap methods twice.
-A registry of another kind, with a key from a method or a keyword, is still filled as the hook sees fit.
+The third also knows sets, deques, tables keyed by the class or that hold its name, the attributes of classes, objects and modules, and tables in slots, cells and defaults.
+An entry in a set or a queue is only moved, never added or dropped: transformers keeps a set of the classes that it has registered with PyTorch, and one that was copied would skip that work.
+
+A record that the hook's names do not lead to, such as a file, is still filled as the hook sees fit. Refusing every hook that takes a keyword or calls a method was rejected: a hook that only checks or sets the
+class's own attributes looks the same, and its classes arrive correctly.
 
 **Test.** tests/codec/test_registries.py.

@@ -70,14 +70,15 @@ def test_overlapping_commands_each_have_their_own_attributes_of_a_function_that_
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hook runs without the class's keywords")
-def test_a_registry_that_is_no_dict_or_list_has_a_subclass_under_its_own_key(session, tmp_path, monkeypatch):
-    hook = "def __init_subclass__(cls, tag='plain'): setattr(Base, tag, cls)"
-    (tmp_path / "open_library.py").write_text(f"class Base:\n {hook}\nclass Plain(Base): pass")
+def test_a_registry_outside_python_has_a_subclass_under_its_own_key(session, tmp_path, monkeypatch):
+    hook = "def __init_subclass__(cls, tag='plain'): (HERE / tag).write_text(cls.__name__)"
+    head = "import pathlib\nHERE = pathlib.Path(__file__).parent\n"
+    (tmp_path / "open_library.py").write_text(f"{head}class Base:\n {hook}\nclass Plain(Base): pass")
     monkeypatch.syspath_prepend(tmp_path)
     library = importlib.import_module("open_library")
     try:
         session.send(run("class Packed(library.Base, tag='packed'): pass", library=library)["Packed"])
-        assert session.call(lambda: library.Base.plain is library.Plain).get()
+        assert session.call((tmp_path / "plain").read_text).get() == "Plain"
     finally:
         del sys.modules["open_library"]
 

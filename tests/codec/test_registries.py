@@ -10,12 +10,19 @@ import oarlock
 from tests.codec.scripts import run
 
 LIBRARY = """
-    import collections
+    import collections, types, weakref
     TABLE, PAIRS, NESTED, MAPPED = {{}}, [], {{}}, collections.UserDict()
     class Catalog:
         def __init__(self): self._entries = {{}}
         def add(self, key, cls): self._entries[key] = cls
     catalog = Catalog()
+    QUEUE, TAGS, SPACE = collections.deque(), weakref.WeakKeyDictionary(), types.SimpleNamespace()
+    class Slotted:
+        __slots__ = "table",
+    (slotted := Slotted()).table = {{}}
+    def closed(table): return lambda key=None, cls=None: table.update({{key: cls}}) if key else table
+    in_a_cell = closed({{}})
+    def in_a_default(key=None, cls=None, table={{}}): return table.update({{key: cls}}) if key else table
     def enter(key, cls): catalog.add(key, cls)
     class Meta(type):
         def __init__(cls, *parts, **keywords): {in_metaclass}
@@ -28,8 +35,15 @@ LIBRARY = """
     def listed():
         everywhere = TABLE | Codec.known | catalog._entries | dict(PAIRS)
         everywhere |= NESTED.get("in", {{}}) | MAPPED.data
+        everywhere |= dict(QUEUE) | {{tag: cls for cls, tag in TAGS.items()}} | vars(SPACE) | slotted.table
+        everywhere |= in_a_cell() | in_a_default()
+        for holder in (vars(Codec), globals()):
+            everywhere |= {{key: holder[key] for key in ("plain", "packed") if key in holder}}
         return {{key: name_in(entry) for key, entry in everywhere.items()}}
     def name_in(entry):
+        if isinstance(entry, set): return '+'.join(sorted(map(name_in, entry)))
+        if isinstance(entry, weakref.ref): return name_in(entry())
+        if isinstance(entry, str): return entry
         if isinstance(entry, (list, tuple)): return name_in(entry[-1])
         return (entry if isinstance(entry, type) else type(entry)).__name__
 """
@@ -44,6 +58,18 @@ HOOKS = {
     "in a tuple": ("pass", "TABLE[tag] = tag, cls"),
     "as an instance": ("pass", "TABLE[tag] = cls()"),
     "in a UserDict": ("pass", "MAPPED[tag] = cls"),
+    "in a set for each key": ("pass", "TABLE.setdefault(tag, set()).add(cls)"),
+    "in a deque": ("pass", "QUEUE.append((tag, cls))"),
+    "with the class as its key": ("pass", "TAGS[cls] = tag"),
+    "by its name": ("pass", "TABLE[tag] = cls.__name__"),
+    "weakly": ("pass", "TABLE[tag] = weakref.ref(cls)"),
+    "as an attribute of the base": ("pass", "setattr(Codec, tag, cls)"),
+    "as an attribute of an object": ("pass", "setattr(SPACE, tag, cls)"),
+    "as a global": ("pass", "globals()[tag] = cls"),
+    "behind getattr": ("pass", "getattr(cls, 'known')[tag] = cls"),
+    "in a slot": ("pass", "slotted.table[tag] = cls"),
+    "in a cell": ("pass", "in_a_cell(tag, cls)"),
+    "in a default": ("pass", "in_a_default(tag, cls)"),
     "a method, through a helper": ("pass", "enter(cls.tag(), cls)"),
     "a method, in a metaclass": ("hasattr(cls, 'tag') and TABLE.update({cls.tag(): cls})", "pass"),
 }
@@ -70,3 +96,25 @@ def test_a_subclass_is_registered_under_its_own_key_and_leaves_its_parents(key, 
         assert listed == library.listed() and (listed["plain"], listed["packed"]) == ("Plain", "Packed")
     finally:
         del sys.modules["listing_library"]
+
+
+def test_what_a_library_has_noted_of_its_own_work_stays_in_each_process(tmp_path, monkeypatch):
+    source = """
+        import collections
+        READY, WAITING, USES, default = set(), collections.deque(), {}, None
+        class Codec:
+            def __init_subclass__(cls, at_once=False): prepare(cls) if at_once else WAITING.append(cls)
+        def prepare(cls): READY.add(WAITING.pop()), USES.update({cls: 1})
+        def noted(): return len(READY), len(WAITING), len(USES), default
+    """
+    (tmp_path / "noting_library.py").write_text(textwrap.dedent(source))
+    monkeypatch.syspath_prepend(tmp_path)
+    try:
+        library = importlib.import_module("noting_library")
+        library.default = packed = run("class Packed(library.Codec): pass", library=library)["Packed"]
+        library.prepare(packed)
+        with oarlock.Session(1) as session:
+            session.send(packed)
+            assert session.call(library.noted).get() == (0, 1, 0, None)
+    finally:
+        del sys.modules["noting_library"]

@@ -5,8 +5,9 @@ from __future__ import annotations
 import gc
 import itertools
 import weakref
-from collections import UserDict
+from collections import UserDict, UserList, deque
 from collections.abc import Iterator
+from dataclasses import dataclass
 from types import FunctionType, ModuleType
 from typing import Any
 
@@ -14,9 +15,44 @@ from oarlock._codec.names import name_of
 from oarlock._native import is_plain
 
 Listing = tuple[tuple[Any, ...], Any]
-"""The keys that lead to an entry, the last being `_IN_LIST` for a list's item, and the entry's pattern."""
-_IN_LIST = _THE_CLASS = Ellipsis
+"""The keys that lead to an entry, and the entry's pattern."""
+_THE_CLASS = Ellipsis
 _DEPTH = 3
+_COLLECTIONS = list, set, deque, weakref.WeakSet, UserList
+_MAPPINGS = dict, weakref.WeakValueDictionary, weakref.WeakKeyDictionary, UserDict
+_TABLE_IDS = frozenset(map(id, _COLLECTIONS + _MAPPINGS))
+
+
+@dataclass(frozen=True)
+class _Item:
+    """In place of a key, for an item of a collection."""
+
+    kind: type
+
+
+@dataclass(frozen=True)
+class _Data:
+    """The pattern of a value that has the class's name, or has the class as its key."""
+
+    value: Any
+
+
+class Attributes:
+    """Those of a class, a module or an object, as a table."""
+
+    def __init__(self, holder: Any, own: Any) -> None:
+        """`own` is its live `__dict__`."""
+        self._holder, self._own = holder, own
+        self.is_modules = holder is None or issubclass(type(holder), ModuleType)
+
+    def items(self) -> list[tuple[str, Any]]:
+        return [(name, each) for name, each in self._own.copy().items() if not is_table(each)]
+
+    def __setitem__(self, name: str, value: Any) -> None:
+        self._own.update({name: value}) if type(self._own) is dict else setattr(self._holder, name, value)
+
+    def __delitem__(self, name: str) -> None:
+        self._own.pop(name) if type(self._own) is dict else delattr(self._holder, name)
 
 
 def is_data(value: Any) -> bool:
@@ -32,17 +68,22 @@ def is_data(value: Any) -> bool:
     return True
 
 
+def _kind_of(value: Any, kinds: tuple[type, ...]) -> type | None:
+    """It asks no abstract class, whose hooks could run anything."""
+    ancestors = set(map(id, type(value).__mro__))
+    return next((kind for kind in kinds if id(kind) in ancestors), None)
+
+
 def is_table(value: Any) -> bool:
-    kind = type(value)
-    return kind is list or issubclass(kind, dict | weakref.WeakValueDictionary) or UserDict in kind.__mro__
+    return not _TABLE_IDS.isdisjoint(map(id, type(value).__mro__))
 
 
 def _tables_in(table: Any, keys: tuple[Any, ...] = ()) -> Iterator[tuple[tuple[Any, ...], Any, Any]]:
     """Each after the keys that lead to it, and before a copy of it."""
-    if type(table) is list:
-        yield keys, table, table.copy()
+    table = table.data if _kind_of(table, (UserDict, UserList)) else table
+    if kind := _kind_of(table, _COLLECTIONS):
+        yield keys, table, list(kind.__iter__(table))  # type: ignore[attr-defined]
         return
-    table = table.data if UserDict in type(table).__mro__ else table
     yield keys, table, (copy := dict(dict.items(table) if isinstance(table, dict) else table.items()))
     for key, each in copy.items() if len(keys) < _DEPTH else ():
         if is_table(each) and is_data(key):
@@ -53,6 +94,8 @@ def _holds(value: Any, cls: type, depth: int = _DEPTH) -> bool:
     """As an instance, a tuple, a record or a partial does."""
     if value is cls or not depth or is_plain(value) or issubclass(type(value), type | ModuleType):
         return value is cls
+    if type(value) is weakref.ref:
+        return value() is cls
     parts = [value.__closure__] if type(value) is FunctionType else gc.get_referents(value)
     return any(_holds(each, cls, depth - 1) for each in parts)
 
@@ -66,14 +109,28 @@ def _pattern_of(value: Any, cls: type) -> Any:
 
 def _entries_for(cls: type, root: Any) -> Iterator[tuple[Listing, Any, Any]]:
     """Each with its table and its value."""
+    names = cls.__name__, cls.__qualname__, f"{cls.__module__}.{cls.__qualname__}"
+    depth = 1 if type(root) is Attributes else _DEPTH
     for keys, table, copy in _tables_in(root):
-        for key, value in ((_IN_LIST, each) for each in copy) if type(copy) is list else copy.items():
-            if not is_table(value) and _holds(value, cls) and (key is _IN_LIST or is_data(key)):
+        kind = _kind_of(table, _COLLECTIONS)
+        for key, value in ((_Item(kind), each) for each in copy) if kind else copy.items():
+            if key is cls:
+                if is_data(value):
+                    yield ((*keys, _THE_CLASS), _Data(value)), table, value
+            elif type(value) is str:
+                if value in names and not kind and type(root) is not Attributes and is_data(key):
+                    yield ((*keys, key), _Data(value)), table, value
+            elif _holds(value, cls, depth) and not is_table(value) and (kind or is_data(key)):
                 yield ((*keys, key), _pattern_of(value, cls)), table, value
 
 
 def listings_of(cls: type, root: Any) -> list[Listing]:
     return [listing for listing, _, _ in _entries_for(cls, root)]
+
+
+def _may_be_a_note(listing: Listing) -> bool:
+    """Libraries keep sets and queues of the classes that this process has dealt with, or has yet to."""
+    return type(last := listing[0][-1]) is _Item and last.kind is not list
 
 
 class Correction:
@@ -85,31 +142,40 @@ class Correction:
 
     def apply(self, cls: type) -> None:
         missing, misplaced = list(self._wanted), []
-        for listing, table, value in list(_entries_for(cls, self._root)):
+        entries = list(_entries_for(cls, self._root))
+        for listing, table, value in entries:
             if listing in missing:
                 missing.remove(listing)
-            else:
+            elif listing[0][-1] is not _THE_CLASS and (self._wanted or not _may_be_a_note(listing)):
                 self._take_out(listing[0], table, value)
                 misplaced.append(value)
+        is_modules = type(self._root) is Attributes and self._root.is_modules
         for keys, pattern in missing:
+            if not entries and (is_modules or type(pattern) is _Data or _may_be_a_note((keys, pattern))):
+                continue  # Nothing shows that the hook, and not the script, made that entry.
             if type(pattern) is tuple:
                 self._put(keys, tuple(cls if each is _THE_CLASS else each for each in pattern))
+            elif type(pattern) is _Data:
+                self._put(tuple(cls if each is _THE_CLASS else each for each in keys), pattern.value)
             elif pattern is _THE_CLASS or misplaced:
                 self._put(keys, cls if pattern is _THE_CLASS else misplaced[0])
 
     def _take_out(self, keys: tuple[Any, ...], table: Any, value: Any) -> None:
-        if keys[-1] is _IN_LIST:
-            table[:] = [each for each in table if each is not value]
-        elif keys[-1] in (before := self._before.get(keys[:-1], ())):
-            table[keys[-1]] = before[keys[-1]]
+        if type(keys[-1]) is not _Item:
+            if keys[-1] in (before := self._before.get(keys[:-1], ())):
+                table[keys[-1]] = before[keys[-1]]
+            else:
+                del table[keys[-1]]
+        elif hasattr(table, "discard"):
+            table.discard(value)
         else:
-            del table[keys[-1]]
+            del table[[each is value for each in table].index(True)]
 
     def _put(self, keys: tuple[Any, ...], value: Any) -> None:
         table = self._root
         for key, following in itertools.pairwise(keys):
-            table = table.setdefault(key, [] if following is _IN_LIST else {})
-        if keys[-1] is _IN_LIST:
-            table.append(value)
-        else:
+            table = table.setdefault(key, following.kind() if type(following) is _Item else {})
+        if type(keys[-1]) is not _Item:
             table[keys[-1]] = value
+        else:
+            (table.add if hasattr(table, "discard") else table.append)(value)
