@@ -25,4 +25,7 @@ tests/commands/test_native_finalizers.py.
 
 ## What was rejected, and what remains
 
-A few finalizers of some microseconds are still Python, such as those of a set of ranks and of a store connection.
+A few finalizers of some microseconds are still Python, such as that of a set of ranks.
+
+A store connection's was one of them, and closing a socket made it slow: a loop that made and dropped clients lost 31 interrupts of 1,000. It is now native, and
+the client's weak sets, whose callbacks ran next, have gone. The same loop then lost none.

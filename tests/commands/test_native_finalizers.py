@@ -1,5 +1,7 @@
 """Python prints and drops a Ctrl-C that lands in a finalizer, so slow or common ones are native."""
 
+import contextlib
+import gc
 import sys
 from pathlib import Path
 
@@ -51,3 +53,29 @@ def test_a_failed_future_is_dropped_without_python(local, errors):
     assert until(lambda: errors)[0].rank == 1
     with pytest.raises(oarlock.CommandError):
         local.sync()
+
+
+def test_a_store_client_is_dropped_without_python_and_closes_its_connection():
+    with oarlock.Session(1) as session:
+        box = [oarlock.Store(session.store.address, secret=session.store._secret)]
+        box[0].set("key", b"")
+        path = Path(f"/proc/self/fd/{box[0]._idle[0]._channel.stream.read_fd}")
+        connection = path.readlink()
+        assert python_run_by_dropping(box) == []
+        with contextlib.suppress(FileNotFoundError):
+            assert path.readlink() != connection
+
+
+def test_a_finalizer_may_use_a_store_client_that_is_collected_with_it():
+    class Holder:
+        def __del__(self):
+            self.store.add("count", 1)
+
+    with oarlock.Session(1) as session:
+        store = oarlock.Store(session.store.address, secret=session.store._secret)
+        store.add("count", 1)
+        holder = Holder()
+        holder.store, holder.cycle = store, holder
+        del store, holder
+        gc.collect()
+        assert session.store.get("count") == b"2"

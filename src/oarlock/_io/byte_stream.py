@@ -8,6 +8,7 @@ A write to a broken stream raises an error and never SIGPIPE, whatever the progr
 from __future__ import annotations
 
 import fcntl
+import functools
 import itertools
 import os
 import select
@@ -125,6 +126,12 @@ class ByteStream:
         self.read_fd = self.write_fd = -1
         while self.fds:
             os.close(self.fds.pop())
+
+    def native_close(self) -> Callable[[], object]:
+        """`close` for a finalizer, to be called once. It starts no Python frame, which could lose Ctrl-C."""
+        forgetting = map(setattr, [self, self], ["read_fd", "write_fd"], [-1, -1])
+        closing = map(os.close, map(list.pop, itertools.takewhile(bool, itertools.repeat(self.fds))))
+        return functools.partial(list, itertools.chain(forgetting, closing))
 
     def __reduce__(self) -> NoReturn:
         raise TypeError("a connection cannot be pickled or copied: its descriptors mean nothing elsewhere")

@@ -14,7 +14,7 @@ import os
 import time
 import weakref
 from collections.abc import Callable, Iterable, Mapping
-from typing import Any, NoReturn, Self
+from typing import Any, NoReturn, Self, TypeVar
 
 import msgspec
 
@@ -29,6 +29,7 @@ from oarlock._store.dial_window import DialWindow
 from oarlock._store.unanswered import Unanswered
 from oarlock.errors import Cause, ChannelError, Refused, SessionEnded, StoreLost
 
+_T = TypeVar("_T")
 _WATCH_GRACE_S = 3.0
 """Extra patience when there is a watch, so that the cause that everyone agrees on arrives first."""
 _LASTING_CONNECTIONS, _IDLE_S = 8, 5.0
@@ -90,7 +91,7 @@ class Store:
         self._idle: list[StoreConnection] = []
         self._dials = DialWindow()
         self._abandoned: set[int] = set()
-        _stores.add(self)
+        _note(_stores, self)
         if not generation:
             connection = self._new_connection()
             connection.exchange(_encode(p.NumKeys()), False)
@@ -203,7 +204,7 @@ class Store:
         status = self._status
         how = self._timeout_s, status.check, self._same_host, self._store_ran_at, self._unanswered
         connection = StoreConnection(self.address, self._secret, self.generation, *how)
-        _connections.add(connection)
+        _note(_connections, connection)
         return connection
 
     def _await_turn_to_dial(self) -> StoreConnection:
@@ -289,15 +290,21 @@ def _value(value: object) -> bytes:
     return bytes(value)
 
 
+def _note(live: set[weakref.ref[_T]], item: _T) -> None:
+    """A `WeakSet` runs Python as an item is freed, and would lose a Ctrl-C there."""
+    live.difference_update([each for each in live.copy() if each() is None])
+    live.add(weakref.ref(item))
+
+
 def _disown_connections() -> None:
-    for store in _stores:
+    for store in filter(None, (each() for each in _stores.copy())):
         store._idle.clear()
         store._dials = DialWindow()
         store._after_fork()
-    for connection in list(_connections):
+    for connection in filter(None, (each() for each in _connections.copy())):
         connection.disown()
 
 
-_stores: weakref.WeakSet[Store] = weakref.WeakSet()
-_connections: weakref.WeakSet[StoreConnection] = weakref.WeakSet()
+_stores: set[weakref.ref[Store]] = set()
+_connections: set[weakref.ref[StoreConnection]] = set()
 os.register_at_fork(after_in_child=_disown_connections)

@@ -18,6 +18,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from oarlock._compat.finalizers import native_method
 from oarlock._io.byte_stream import SLICE_S, Watch, wait_ready
 from oarlock._io.channel import Channel
 from oarlock._io.frames import HEADER_BYTES, MESSAGE, Frame, encode
@@ -41,6 +42,8 @@ class Unreachable(ChannelError):
 
 class StoreConnection:
     """A client id and its connection. One thread uses it at a time."""
+
+    _on_drop: Callable[[], object] = bool
 
     def __init__(
         self,
@@ -77,7 +80,9 @@ class StoreConnection:
         """Returns the reply. Raises `Unreachable`, `Refused`, `SessionEnded` or what the watch raises."""
         # A second Ctrl-C can interrupt the clean-up after the first. The store may drop an idle connection.
         is_old = now_s() - self.moved_at > p.IDLE_S / 2
-        if self._unfinished or (is_old and self._channel and self._channel.stream.rest(0)):
+        stream = self._channel and self._channel.stream
+        # A finalizer may use a connection whose own has closed it.
+        if self._unfinished or (stream and (not stream.fds or (is_old and stream.rest(0)))):
             self.close()
         self._unfinished, self._backoff_s = True, _SHORTEST_BACKOFF_S
         self._hold_s = p.MAX_HOLD_S * may_hold
@@ -130,6 +135,7 @@ class StoreConnection:
             if not self.in_doubt:
                 raise
             raise ChannelError(str(error)) from None
+        self._on_drop = self._channel.stream.native_close()
         self._delay = ReplyDelay() if is_nearby else None
         kind, _, client, _ = self._channel.next(self._check)
         if kind != p.WELCOME:
@@ -243,4 +249,4 @@ class StoreConnection:
         self.id = 0
         self.close()
 
-    __del__ = close
+    __del__ = native_method("_on_drop")
