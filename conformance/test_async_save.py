@@ -1,4 +1,9 @@
-"""In a session, `async_save` goes on beside later commands."""
+"""In a session, `async_save` goes on beside later commands, and through a close."""
+
+import contextlib
+import os
+import signal
+import time
 
 import pytest
 import torch
@@ -75,3 +80,40 @@ def test_a_save_that_fails_on_one_rank_fails_on_all(torch_session, tmp_path, how
     assert all(torch_session.call(lambda future: future.exception() is not None, saving).gather())
     assert not (tmp_path / ".metadata").exists()
     assert torch_session.call(step).gather() == [4] * 4
+
+
+def start_save_after_the_close(folder, last_rank_first):
+    class Writer(checkpoint.FileSystemWriter):
+        def reset(self, checkpoint_id=None):
+            with contextlib.suppress(oarlock.SessionClosed):
+                oarlock.store().wait(["never"], 120)
+            if oarlock.rank() == oarlock.size() - 1:
+                last_rank_first()
+
+    dist.init_process_group("oarlock")
+    state = {"w": torch.ones(1, dtype=torch.long)}
+    checkpoint.async_save(state, checkpoint_id=folder, storage_writer=Writer(folder))
+
+
+@pytest.mark.parametrize("hosts", [0, 2])
+def test_close_lets_an_async_save_finish(tmp_path, hosts):
+    """On two hosts, it outlasts every wait of the store's for a silent member."""
+    with contextlib.ExitStack() as stack:
+        addresses = stack.enter_context(oarlock.local_fleet(hosts, 1)).hosts if hosts else None
+        session = stack.enter_context(
+            oarlock.Session(2, hosts=addresses, preload=["torch"], stall_timeout_s=120)
+        )
+        session.call(start_save_after_the_close, tmp_path, lambda: time.sleep(4 * hosts)).gather()
+        session.close(60)
+    assert load(tmp_path, 1) == [1]
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
+def test_a_rank_that_is_lost_in_such_a_save_does_not_hang_the_close(tmp_path, number):
+    with oarlock.Session(2, preload=["torch"], stall_timeout_s=120) as session:
+        session.call(start_save_after_the_close, tmp_path, lambda: os.kill(os.getpid(), number)).gather()
+        began = time.monotonic()
+        with pytest.raises(oarlock.SessionClosed, match=r"rank 0 .* broke one off"):
+            session.close(120)
+    assert time.monotonic() - began < 60
+    assert not (tmp_path / ".metadata").exists()

@@ -1,6 +1,5 @@
 """Known faults of the backend. The known issues list these."""
 
-import contextlib
 import subprocess
 import sys
 import threading
@@ -63,27 +62,6 @@ def test_a_thread_may_use_its_own_group_across_commands():
             session.store.wait([f"went {rank}"], 60)
             session.call(lambda: threading.Event().wait(1)).gather()
         assert session.call(lambda pair: pair[0].join() or pair[1].item(), started).gather() == [2, 2]
-
-
-@pytest.mark.xfail(
-    strict=True, raises=oarlock.SessionClosed, reason="the store ends before threads are joined"
-)
-def test_close_lets_an_async_save_finish(tmp_path):
-    def start():
-        from torch.distributed import checkpoint
-
-        class Writer(checkpoint.FileSystemWriter):
-            def reset(self, checkpoint_id=None):
-                with contextlib.suppress(oarlock.SessionClosed):
-                    oarlock.store().wait(["never"], 120)
-
-        checkpoint.async_save({"w": torch.ones(1)}, storage_writer=Writer(tmp_path))
-
-    with oarlock.Session(2, preload=["torch"], stall_timeout_s=120) as session:
-        session.call(dist.init_process_group, "oarlock").gather()
-        session.call(start).gather()
-        session.close(60)
-    assert (tmp_path / ".metadata").exists()
 
 
 @pytest.mark.xfail(strict=True, reason="torch frees an operation only in a wait, which may block")

@@ -12,11 +12,17 @@ collective, so a rank that skips one save can never join the others' with its ne
 
 **Test.** conformance/test_async_save.py.
 
+## `close` broke it off
+
+The store ended before threads were joined, so a save that was under way was lost, and `close` raised. A save now has a client of its own, which ignores a close, and
+holds a connection on which it shows life. After a close the store goes on serving until every such holder is done. If one dies, or is silent for 5 s, the store ends, so
+that the other ranks do not wait for ever. The save's thread is waited for like any other. The last two tests in that file show it.
+
+Having `close` ask the store for saves before it ends the generation was not built. Every close would then depend on one more request.
+
 ## Still open
 
-A save that is under way at `close` is broken off, and `close` raises, since the store ends before threads are joined. With gloo it finishes.
-
-A program's own thread that outlives its command has the same fault. conformance/test_open_backend.py shows it. These were considered, and not built.
+A program's own thread that outlives its command still gets `CollectiveMismatch`. conformance/test_open_backend.py shows it. These were considered, and not built.
 
 | Option | Why not |
 |---|---|

@@ -5,6 +5,7 @@ from __future__ import annotations
 import socket
 from functools import partial
 
+from oarlock._health import lasting_store
 from oarlock._health.causes import controller_lost, of_host, relay_lost
 from oarlock._health.member_status import StatusKeeper
 from oarlock._health.monitor import Monitor
@@ -19,7 +20,7 @@ from oarlock._protocol.health import FROM_CONTROLLER, FROM_HOST, HEARTBEAT_ECHO,
 from oarlock._protocol.spec import Node, Spec
 from oarlock._protocol.timing import KILL_AFTER_S, PING_S, STORE_SILENCE_S, now_s
 from oarlock._store.server import StoreServer
-from oarlock.errors import CorruptFrame, OutOfResources, SessionClosed
+from oarlock.errors import Cause, CorruptFrame, OutOfResources, SessionClosed
 
 _TICKS_A_RENEWAL = 2
 
@@ -40,6 +41,8 @@ class Service:
         self._announced = False
         routes = dict.fromkeys(("relay", "verdict", "controller", "heartbeat"), self._admit_member)
         routes["status"] = lambda hello: (Answer(spec.generation), self._tell_status)
+        self._holds = lasting_store.Holds(self._loop)
+        routes[lasting_store.ROUTE] = lambda hello: (Answer(spec.generation), self._holds.attach)
         with spare_descriptors():
             self._store = StoreServer(self._loop, listener, secret, spec.generation, routes)
 
@@ -147,12 +150,17 @@ class Service:
             holders = sorted(self._holders, key=lambda holder: holder is None)
             for connection in (*self._verdict_links, *map(self._holders.__getitem__, holders)):
                 connection.post(ended)
-            self._store.end(cause)
-            # A relay that lost the store before it heard of a close would not know its workers' time to exit.
-            overdue = now_s() + STORE_SILENCE_S * (cause.kind == SessionClosed.__name__)
-            self._loop.after(KILL_AFTER_S, partial(self._stop_once_heard, overdue))
+            if cause.kind == SessionClosed.__name__:
+                self._holds.after_release(partial(self._end_store, cause, now_s() + STORE_SILENCE_S))
+            else:
+                self._end_store(cause, 0)
+
+    def _end_store(self, cause: Cause, overdue: float) -> None:
+        self._store.end(cause)
+        self._loop.after(KILL_AFTER_S, partial(self._stop_once_heard, overdue))
 
     def _stop_once_heard(self, overdue: float) -> None:
+        """A relay that lost the store before it heard of a close would not know its workers' time to exit."""
         unaware = [node for node, link in self._holders.items() if link.open and node not in self._ended]
         if any(unaware) and now_s() < overdue:
             self._loop.after(PING_S, partial(self._stop_once_heard, overdue))

@@ -26,7 +26,7 @@ from oarlock._os.memfd import memory_file
 from oarlock._os.reserves import out_of_descriptors, run_through_shortages, shortage, spare_descriptors
 from oarlock._protocol.agent import RankTimes
 from oarlock._protocol.health import Ended
-from oarlock._protocol.timing import PING_S, STORE_SILENCE_S
+from oarlock._protocol.timing import KILL_AFTER_S, PING_S, STORE_SILENCE_S
 from oarlock.errors import Cause, ChannelError, HostLost, LinkFailed, OutOfResources, SessionClosed
 
 _WHO = "its relay"
@@ -163,11 +163,12 @@ class Relay:
         self._pool.shut_down(self._table.exit_grace_s(cause), cause.exit_work_s, self._finish)
 
     def _finish(self) -> None:
-        """After a close it stays while its store does, which may have yet to reach another host."""
+        """After a close it stays while its store does, which other hosts may still need."""
         self._is_finished, cause = True, self._health.cause
         if not (self._store_pid and cause and cause.kind == SessionClosed.__name__):
             return self._loop.stop()
-        self._loop.after(STORE_SILENCE_S, self._loop.stop)
+        if cause.exit_grace_s <= KILL_AFTER_S:  # The agent bounds a longer close.
+            self._loop.after(STORE_SILENCE_S + cause.exit_work_s, self._loop.stop)
         with contextlib.suppress(ChannelError):
             self._agent.try_send(Hello("exiting"))
 

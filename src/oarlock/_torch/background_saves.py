@@ -1,7 +1,8 @@
 """Lets `async_save` go on beside a session's later commands.
 
 A collective belongs to a command, and the save's thread outlives its own. So its plans and results go through
-the store, under a name that the members agree on while they are still in that command.
+the store, under a name that the members agree on while they are still in that command. The store stays
+open for it through a close.
 """
 
 from __future__ import annotations
@@ -16,6 +17,8 @@ from typing import Any
 import torch.distributed as dist
 
 from oarlock._collectives.context import current
+from oarlock._health.lasting_store import LastingStore
+from oarlock._health.worker_store import WorkerStore
 from oarlock._protocol.timing import PING_S
 from oarlock._store.protocol import MAX_VALUE_BYTES
 from oarlock._torch.object_pickler import dumps
@@ -27,15 +30,20 @@ def open_route(group: Any) -> StoreRoute | None:
     """A collective of the group, or of the default one. None unless that is Oarlock's."""
     if not isinstance(group := group or dist.group.WORLD, ProcessGroup):
         return None
-    dist.broadcast_object_list(names := [uuid.uuid4().hex], group=group, group_src=0)
-    return StoreRoute(f"torch.distributed/save {names[0]}", group.rank(), group.size())
+    usual = current().store
+    assert isinstance(usual, WorkerStore)
+    with contextlib.ExitStack() as undo:
+        store = undo.enter_context(LastingStore(usual))
+        dist.broadcast_object_list(names := [uuid.uuid4().hex], group=group, group_src=0)
+        undo.pop_all()
+    return StoreRoute(store, f"torch.distributed/save {names[0]}", group.rank(), group.size())
 
 
 class StoreRoute:
     """The collectives of one save. Rank 0 is their root."""
 
-    def __init__(self, prefix: str, rank: int, size: int) -> None:
-        self._store, self._rank, self._size = current().store, rank, size
+    def __init__(self, store: LastingStore, prefix: str, rank: int, size: int) -> None:
+        self._store, self._rank, self._size = store, rank, size
         self._steps, self._failure_key = (
             (f"{prefix}/{each}" for each in itertools.count()),
             f"{prefix}/failed",
@@ -63,10 +71,10 @@ class StoreRoute:
     def barrier(self) -> None:
         self.all_gather_object(None)
 
-    def close(self, save: Future[Any]) -> None:
-        """Keeps the others from waiting for a save that has failed."""
-        if save.cancelled() or save.exception():
-            with contextlib.suppress(SessionEnded):
+    def close(self, save: Future[Any] | None) -> None:
+        """Keeps the others from waiting for a save that has failed, or with None could not begin."""
+        with self._store, contextlib.suppress(SessionEnded):
+            if not save or save.cancelled() or save.exception():
                 self._store.set(self._failure_key, str(self._rank).encode())
 
     def _put(self, key: str, value: Any) -> None:

@@ -12,7 +12,6 @@ import os
 import select
 import socket
 import threading
-from array import array
 from collections.abc import Iterable, Iterator
 from contextvars import ContextVar
 
@@ -22,7 +21,7 @@ from oarlock._io.byte_stream import SLICE_S, ByteStream, Inbound, Watch, read_fr
 from oarlock._io.channel import Channel
 from oarlock._io.frames import pack, unpack
 from oarlock._io.handshake import Hello
-from oarlock._native import repeat
+from oarlock._io.repeater import repeating
 from oarlock._os.locks import interruptible
 from oarlock._os.threads import start_thread
 from oarlock._protocol.agent import FROM_AGENT, RENEW_S, Held, Renew, Stop, Take
@@ -142,11 +141,7 @@ def renewing_without_the_gil(reservations: Iterable[Reservation]) -> Iterator[No
     with contextlib.ExitStack() as stack:
         with contextlib.suppress(OSError, MemoryError, ResourceExhausted, RuntimeError):
             links = [stack.enter_context(contextlib.closing(each.copy_link())) for each in reservations]
-            fds = memoryview(array("i", [link.write_fd for link in links]))
-            stack.callback(os.close, stop_fd := os.eventfd(0))
-            how = fds, pack(Renew()), stop_fd, int(RENEW_S * 1000)
-            stack.callback(start_thread("oarlock-heartbeat", repeat, *how).join)
-            stack.callback(os.eventfd_write, stop_fd, 1)
+            stack.enter_context(repeating(pack(Renew()), [link.write_fd for link in links], RENEW_S))
         yield
 
 
