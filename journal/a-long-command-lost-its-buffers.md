@@ -41,4 +41,16 @@ the limit, and a wrapper around `open` would miss the modules that have kept the
 Two more losses were of the same kind, in that something slow came before the flush. A full pipe held up the files behind it, so those on disk now go first. An exit handler that outlasted
 the second left all unflushed, so after a fault those on disk are also flushed before the handlers. A `close` with more time does not do that, since a daemon thread may be writing until a handler stops it.
 
-The three tests follow the two above. A native call that keeps the GIL for the whole second still lets nothing be flushed.
+The three tests follow the two above.
+
+## Still open: a native call that keeps the GIL
+
+The same kind of check found the files empty on a survivor that was in `sum(range(10**10))`. Python's buffers can be flushed only with the GIL. Two ways round that were tried as prototypes.
+
+| Attempt | Outcome |
+|---|---|
+| Just before the kill, a signal stops the thread that has the GIL for good, and releases the GIL for it. | In plain Python it saved the file in all 300 runs of `sum`. Inside `json`'s parser, 33 of 300 crashed, and in 10 more another thread went on with **wrong values**, probably because the allocator had been stopped halfway. |
+| Flush the files on disk after each command. | A flush waited 3.8 s for another thread's write of 2 GB, so a save in the background would stall every step. With 100 open files it took 390 µs, even with nothing to write. |
+
+Flushing only the files that the command's own thread has written was not built. It needs a hook in every `write`, turns each command that logs into a write to the disk, and still misses what the
+last command wrote. tests/host/test_open_scripts.py has the expected failure.
