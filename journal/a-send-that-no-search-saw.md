@@ -20,3 +20,7 @@
 ## What is left
 
 A link's first value has no order to be compared with. If a hidden first `send` fails, and another function makes the next, the commands are those of a program with an unrelated error.
+
+## A third way
+
+Another such check hid a `send` behind `getattr(oarlock, name)`. Code that names `getattr`, `vars` or their like now counts as able to send. The test is in tests/collectives/test_reach.py.

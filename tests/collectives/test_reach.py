@@ -75,6 +75,7 @@ def hold(_):
         (lambda jobs: jobs.put(fail()), queue.SimpleQueue()),
         (lambda loss: (fail(), loss.backward()), None),
         (import_late,),
+        (lambda name: (fail(), getattr(oarlock, name)(1, 1)), "send"),
         (hold, {"stages": [LastStage()]}),
         (hold, LastStage),
         (hold, weakref.proxy(hand_on)),

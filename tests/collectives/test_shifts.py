@@ -359,3 +359,27 @@ def test_tags_in_no_order_stay_new_after_many_values(gate):
         gate.open()
         got = answer.get()
     assert got == {1199}
+
+
+def move(items, bad):
+    """Rank 0 sends them. Rank 1 returns what it received for them."""
+    if bad in items:
+        raise ValueError("a bad item")
+    return [oarlock.recv(0) if oarlock.rank() else oarlock.send(item, 1) for item in items]
+
+
+@pytest.mark.parametrize("batching_rank", [0, 1])
+def test_an_error_that_is_only_logged_shifts_no_batch_that_the_other_end_splits(batching_rank):
+    errors, got = [], []
+    with contextlib.suppress(oarlock.OarlockError), oarlock.Session(2, on_error=errors.append) as session:
+        batches, items = session.on(batching_rank), session.on(1 - batching_rank)
+        if batching_rank == 0:
+            batches.send(move, [0, 1, 2], None)
+        items.send(move, [0], 1)
+        items.send(move, [1], 1)
+        until(lambda: errors)
+        answer = items.call(move, [2], 1)
+        if batching_rank == 1:
+            answer = batches.call(move, [0, 1], None)
+        got += answer.get()
+    assert not got and "own tag" in session.ending.cause

@@ -84,6 +84,8 @@ class Pairing:
         self._highest_tag = 0
         self._has_lagged = False
         """Whether one end has ever gone on to its next command before the other had begun on the last."""
+        self._has_batches = False
+        """Whether one command's values have ever gone to, or come from, several commands."""
         self._doubt: FailedCommand | None = None
         """A failure after which the program sent again to a `recv` that was still waiting."""
 
@@ -139,6 +141,8 @@ class Pairing:
         doubt, self._doubt = self._doubt, None
         if sent_in != sender.command and taken_in != taker.command:
             self._has_lagged |= sent_in <= taker.command or taken_in <= sender.command
+        elif sent_in != sender.command or taken_in != taker.command:
+            self._has_batches = True
         if (theirs or ours or doubt) and not self._is_settled_by(label, max(len(theirs), len(ours))):
             shift = self._judge(sent_in, taken_in, theirs, ours, doubt)
         sender.add(sent_in, label)
@@ -168,7 +172,7 @@ class Pairing:
         doubt: FailedCommand | None,
     ) -> str | None:
         sender, taker, rank = self._sender, self._taker, self._health.rank
-        is_level = bool(self._recent) and not self._has_lagged
+        is_level = bool(self._recent) and not self._has_lagged and not self._has_batches
         if is_level and sent_in == taken_in and sender.command == taker.command:
             return None
         if doubt and taker.command < taken_in < sent_in != sender.command:

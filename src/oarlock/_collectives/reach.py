@@ -27,7 +27,10 @@ from oarlock._compat.bytecode import nested_code, variables_of
 _SILENT_PACKAGES = sys.stdlib_module_names | {"ml_dtypes", "numpy", "oarlock", "torch"}
 _INERT_PACKAGES = frozenset({"builtins", "json", "math", "numpy", "oarlock", "re", "time"})
 """These keep nothing of the program's that a later call could get back."""
-_ESCAPES = frozenset({"__import__", "eval", "exec", "globals", "import_module", "modules"})
+_ESCAPES = frozenset(
+    {"__import__", "eval", "exec", "globals", "import_module", "modules"}
+    | {"__dict__", "__getattribute__", "attrgetter", "getattr", "methodcaller", "vars"}
+)
 """Names by which code reaches what it does not name."""
 _HAND_OVERS = frozenset({"put", "put_nowait", "autograd", "distributed", "ops"})
 """Names by which it gives work to another thread, or to native code that holds functions of the program."""
