@@ -8,7 +8,15 @@
   new function during another's `exclusive`. An independent check of the change, run by a model, found both. Variables now wait with their call, and code goes at once.
 - **Test.** `test_a_call_that_must_wait_has_captured_its_arguments` in tests/commands/test_aio.py.
 
+## Classes, new functions and larger calls
+
+A call still went to the thread uncaptured if it pickled to over 64 KiB, named a class that was new or changed, or named a new function while the queue was full. Another check of the clients, run by a model,
+added a class that the stream's tables had forgotten. Now all of a waiting call's definitions wait with it, and count as sent only once they have gone. So nothing overtakes, and no other call relies on them.
+The limit is 1 MiB. The tests are in tests/commands/test_aio_capture.py.
+
+It costs the event loop up to 1 MiB of pickling for a call, and the pickling of a class's data at its first use.
+
 ## What is left
 
-Pickling more than 64 KiB, or sending a class, still happens on the thread. To capture a value of any size at once and never to block the loop cannot both be had.
+Pickling more than 1 MiB still happens on the thread. To capture a value of any size at once and never to block the loop cannot both be had.
 A deep copy would block just as long, and would run `__setstate__` on the controller. A copy of only the lists and dicts would part an object that appears twice.

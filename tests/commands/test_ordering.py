@@ -156,7 +156,7 @@ def test_a_large_object_is_not_pickled_on_the_event_loop(local):
             threads.append(threading.current_thread())
             return int, ()
 
-    local.send(id, Last())  # A first use always goes to a thread.
+    local.send(id, Last())
     threads.clear()
     request = Log()
     request.entries = [*range(300_000), Last()]

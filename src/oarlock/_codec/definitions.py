@@ -112,18 +112,18 @@ class SentClass:
         """If the class may hold refs, only this keeps the entry, so that one collection frees both."""
 
 
-class CodeOnly(Serialized):
-    """A definition that changes nothing on the workers, so it may go at any time before its use."""
+class Payload(Serialized):
+    """That of a definition. Whoever postpones it must call `on_issued` once it has gone."""
+
+    on_issued: Callable[[], object] = bool
 
 
-class VariablesOnly(Serialized):
-    """One that no other relies on, so it may go at any time before its command."""
+Define = Callable[[Payload], bool | None]
+"""Issues a definition. Or it returns True, and issues it just ahead of the call that is being encoded."""
 
 
 class Definitions:
-    def __init__(
-        self, define: Callable[[Serialized], None], drop_class: Callable[[bytes], None], users: ClassUsers
-    ) -> None:
+    def __init__(self, define: Define, drop_class: Callable[[bytes], None], users: ClassUsers) -> None:
         self._define, self._drop_class, self._users = define, drop_class, users
         self.functions: dict[tuple[int, int, str], SentFunction] = {}
         self.bare: dict[int, tuple[_Pin, list[Any]]] = {}
@@ -166,8 +166,7 @@ class Definitions:
             self.send_class(cls)
         self._make_room(len(block))
         self._drop_with(sent.pin, partial(self._dropped.append, sent.number))
-        self.send(definitions={sent.number: block})
-        self.functions[key] = sent
+        self.send(definitions={sent.number: block}, on_issued=partial(self.functions.__setitem__, key, sent))
         return sent
 
     def sent_class(self, cls: type) -> SentClass | None:
@@ -192,21 +191,30 @@ class Definitions:
             exports = [each.record.export(serial) for each, serial in due.items()]
         if new := [each for each in family if id(each.cls) not in self._snapshots]:
             self._make_room(sum(each.size_bytes for each in new))
+        result = SentClass(family)
+        note_sent = partial(self._note_sent, result, due)
         if due:
             handles += [handle for each in due for handle in each.handles]
-            self.send(exports=exports, first_values=first_values, handles=handles, about=due)
+            self.send(
+                exports=exports, first_values=first_values, handles=handles, about=due, on_issued=note_sent
+            )
+        else:
+            note_sent()
+        self.bare.clear()  # One of them may now be a method.
+        self.class_changes += 1
+        return result
+
+    def _note_sent(self, sent: SentClass, due: dict[Snapshot, int]) -> None:
         for each, serial in due.items():
             self._serials.set(each.cls, each.serial)
             if serial < 0:
                 self._drop_with(each.cls, partial(self._drop_class, each.record.uid))
-        self._snapshots.update({id(each.cls): weakref.ref(each) for each in family})
-        self.bare.clear()  # One of them may now be a method.
-        self.classes[id(cls)] = weakref.ref(result := SentClass(family))
-        self._kept[id(cls)] = result
-        if result.cycle:
-            self._kept.pop(id(cls), None)
-        self.class_changes += 1
-        return result
+        self._snapshots.update({id(each.cls): weakref.ref(each) for each in sent.family})
+        self.bare.clear()
+        self.classes[key := id(sent.cls)] = weakref.ref(sent)
+        self._kept[key] = sent
+        if sent.cycle:
+            self._kept.pop(key, None)
 
     def note_users(self, named: list[SentClass], ranks: frozenset[int]) -> None:
         for sent in named:
@@ -253,6 +261,7 @@ class Definitions:
         variables: Sequence[tuple[dict[bytes, bool], bytes]] = (),
         handles: Sequence[Any] = (),
         about: Iterable[Snapshot] = (),
+        on_issued: Callable[[], object] = bool,
     ) -> None:
         """The workers resolve `handles` as they read it. It changes the classes in `about`."""
         users = {each.record.uid: list(self._users.get(each.record, ())) for each in about}
@@ -261,13 +270,14 @@ class Definitions:
             while True:
                 dropped.append(self._dropped.popleft())
         try:
-            kind = CodeOnly if definitions else VariablesOnly if variables else Serialized
-            payload = kind((definitions or {}, exports, first_values, variables, users, dropped))
-            payload.handles = list(handles)
-            self._define(payload)
+            payload = Payload((definitions or {}, exports, first_values, variables, users, dropped))
+            payload.handles, payload.on_issued = list(handles), on_issued
+            is_postponed = self._define(payload)
         except BaseException:
             self._dropped += dropped
             raise
+        if not is_postponed:
+            on_issued()
 
     def _drop_with(self, owner: object, release: Callable[[], None]) -> None:
         watchers = self._watchers

@@ -23,7 +23,7 @@ from oarlock._codec import classes, closures, compiled, constants, functions, me
 from oarlock._codec.arrays import bundled
 from oarlock._codec.blocks import Block, Body, Progress
 from oarlock._codec.decoder import BLOCK, FLAT, PICKLE, POSITIONAL, seeds
-from oarlock._codec.definitions import ClassUsers, Definitions, SentClass
+from oarlock._codec.definitions import ClassUsers, Define, Definitions, SentClass
 from oarlock._codec.flat import flatten, with_tail
 from oarlock._codec.names import BY_VALUE_MODULES, head_of, known_names, look_up, name_of
 from oarlock._codec.pickler import Call, Handle, Pickler, reduce_member
@@ -50,7 +50,7 @@ class _Seed:
 
 _HEAD_BYTES = 4096
 """Far more than any name takes."""
-_QUICK_BYTES = 64 << 10
+_QUICK_BYTES = 1 << 20
 _NEW = copyreg.__newobj__  # type: ignore[attr-defined]
 _SIMPLE = (int, float, str, bytes, type(None), Handle, np.ndarray)
 _DEFINITIONS, _CLASS_FOR, _RESOLVE = _Seed(), _Seed(), _Seed()
@@ -237,7 +237,7 @@ def _name_the_variable(sent: SentClass, error: Exception) -> None:
 
 
 class _QuickCallPickler(_CallPickler):
-    """Gives up after a little text, and leaves alone a class that it would have to send or hash at length."""
+    """Gives up after a little text, and leaves alone a class that it is known to have to hash at length."""
 
     def __init__(self, sent: Definitions) -> None:
         super().__init__(sent, self._check_size)
@@ -247,8 +247,7 @@ class _QuickCallPickler(_CallPickler):
             raise NotQuick
 
     def reduce_class(self, cls: type, method: str = "") -> Any:
-        sent = self._sent.sent_class(cls)
-        if not sent or sent.data_bytes >= _QUICK_BYTES or not is_unchanged(sent.guard, None):
+        if (sent := self._sent.sent_class(cls)) and sent.data_bytes >= _QUICK_BYTES:
             raise NotQuick
         return super().reduce_class(cls, method)
 
@@ -274,7 +273,7 @@ class Encoder:
 
     def __init__(
         self,
-        define: Callable[[Serialized], None],
+        define: Define,
         drop_class: Callable[[bytes], None],
         inline_bytes: int,
         size: int,

@@ -17,7 +17,15 @@ from functools import partial
 from typing import Any, TypeVar
 
 from oarlock._controller.commands.exclusive_and_busy import Block, Exclusive
-from oarlock._controller.commands.sequencer import LOOK_S, Look, Ticket, WouldBlock, may_block, ticket
+from oarlock._controller.commands.sequencer import (
+    LOOK_S,
+    Look,
+    Ticket,
+    TooLarge,
+    WouldBlock,
+    may_block,
+    ticket,
+)
 from oarlock._controller.generation import AIO_THREAD, Generation
 from oarlock._os.threads import start_thread
 from oarlock.errors import SessionEnded
@@ -85,8 +93,10 @@ class AsyncBridge:
         token = may_block.set(False)
         try:
             if is_quick and not backlog.calls:
-                with contextlib.suppress(WouldBlock):
+                try:
                     return call()
+                except WouldBlock as error:
+                    capture = None if isinstance(error, TooLarge) else capture
             if capture:
                 with contextlib.suppress(WouldBlock):
                     call = capture()

@@ -15,7 +15,7 @@ from contextvars import ContextVar
 from functools import partial
 from typing import Any, NamedTuple
 
-from oarlock._codec.definitions import ClassUsers, CodeOnly, VariablesOnly
+from oarlock._codec.definitions import ClassUsers, Payload
 from oarlock._codec.encoder import Encoded, Encoder, NotQuick
 from oarlock._codec.values import Serialized
 from oarlock._collectives.links import is_far
@@ -25,7 +25,7 @@ from oarlock._controller.commands.fetches import ErrorHandler, Fetches
 from oarlock._controller.commands.ranks import Ranks, RankSets
 from oarlock._controller.commands.refs import Ref
 from oarlock._controller.commands.results import Need, Request
-from oarlock._controller.commands.sequencer import Sequencer, WouldBlock, may_block
+from oarlock._controller.commands.sequencer import Sequencer, TooLarge, WouldBlock, may_block
 from oarlock._controller.exhaustion import named, naming_limits
 from oarlock._controller.generation import Generation, ignoring_the_end
 from oarlock._controller.log_levels import LevelTracker, up_to_date
@@ -43,11 +43,11 @@ class Captured(NamedTuple):
     """Stands for a function and its arguments, as they were when a coroutine made the call."""
 
     encoded: Encoded
-    variables: list[Serialized]
-    """Definitions that must go just ahead of it, and not ahead of earlier calls."""
+    definitions: list[Payload]
+    """They must go just ahead of it, and not ahead of earlier calls."""
 
 
-_capturing: ContextVar[list[Serialized] | None] = ContextVar("oarlock_capturing", default=None)
+_capturing: ContextVar[list[Payload] | None] = ContextVar("oarlock_capturing", default=None)
 
 
 class Streams:
@@ -151,14 +151,14 @@ class CommandQueue:
         except (MemoryError, OSError) as error:
             raise named(error)  # noqa: B904
         except NotQuick:
-            raise WouldBlock from None
+            raise TooLarge from None
         if kind == SEND:
             return None
         return self.ref(number, ranks, remote) if remote else Ref(self, number, ranks)
 
     def capture(self, ranks: Ranks, fn: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Captured:
         """For a later `command`. Copies all but large arrays, or raises `WouldBlock` if that takes long."""
-        token = _capturing.set(variables := list[Serialized]())
+        token = _capturing.set(definitions := list[Payload]())
         try:
             with naming_limits():
                 form, payload, refs, pins = self.encoder.encode(
@@ -172,11 +172,12 @@ class CommandQueue:
             raise WouldBlock from None
         finally:
             _capturing.reset(token)
-        return Captured((form, payload, refs, pins), variables)
+        return Captured((form, payload, refs, pins), definitions)
 
     def _release(self, captured: Captured) -> Encoded:
-        for payload in captured.variables:
+        for payload in captured.definitions:
             self._define(payload)
+            payload.on_issued()
         return captured.encoded
 
     def send_place(self) -> None:
@@ -198,20 +199,18 @@ class CommandQueue:
             )
         )
 
-    def _define(self, payload: Serialized) -> None:
+    def _define(self, payload: Payload) -> bool:
         """Workers resolve its refs at once, so it waits for them. A rank need not hold them all."""
         for ref in payload.handles:
             self._check_owner(ref)
-        if (variables := _capturing.get()) is not None:
-            if type(payload) is VariablesOnly:
-                return variables.append(payload)
-            if type(payload) is CodeOnly and payload.size_bytes <= INLINE_BYTES:
-                return self.sequencer.define_code(payload.whole())
-            raise WouldBlock
+        if (postponed := _capturing.get()) is not None:
+            postponed.append(payload)
+            return True
         for ref in payload.handles:
             if ref.queue is not self:
                 self._order_after(ref, self.sets.everyone)
         self._issue_serialized(commands.DEFINE, 0, payload, self.sets.everyone)
+        return False
 
     def _room(self, ranks: Ranks) -> int:
         """The most bytes that travel in a command itself."""

@@ -62,6 +62,10 @@ class WouldBlock(Exception):
     """A command was not issued, because its caller could not wait any longer."""
 
 
+class TooLarge(WouldBlock):
+    """It would take too long even to capture."""
+
+
 class Ticket:
     """That of a call which a thread makes for a coroutine. It is cancelled under `Exclusive.lock`."""
 
@@ -176,10 +180,6 @@ class Sequencer:
         if number != self.number or self.everyone.lowest(self._generation.results.done) >= number:
             self._last_sync = number = self.issue(commands.SYNC, 0, b"", self.everyone, expiry_s, look)
         return number
-
-    def define_code(self, payload: bytes) -> None:
-        """Like `issue`, but no `exclusive` block holds it back."""
-        self._post_slowly(commands.DEFINE, 0, payload, None, False, math.inf)
 
     def force_sync(self) -> int:
         """Like `sync`, but takes no lock, and needs no room. After the end it does nothing."""

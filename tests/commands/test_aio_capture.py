@@ -1,0 +1,84 @@
+"""An `aio` call that must wait has captured its arguments, whatever the workers lack of its code."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+import oarlock
+from oarlock._codec.definitions import MAX_ENTRIES
+from tests.codec.scripts import run
+from tests.commands.test_aio import echo_while_changing, held_back
+
+SCRIPT = """
+SCALE = 1
+class Model:
+    version = 1
+    def first(self, items): return items[0] * SCALE
+    def state(self, *_): return self.version, SCALE
+def first(items): return items[0]
+"""
+
+
+def test_a_call_of_a_few_hundred_kilobytes_has(local):
+    value = list(range(100_000))
+    assert asyncio.run(echo_while_changing(local, value, value.reverse))[0] == 0
+
+
+@pytest.mark.parametrize("state", ["new", "changed", "forgotten"])
+def test_a_call_that_names_a_class_has(local, state):
+    cls, items = run(SCRIPT)["Model"], [1, 2]
+    if state != "new":
+        local.call(cls).get()
+    if state == "changed":
+        cls.version = 2
+    for number in range(MAX_ENTRIES if state == "forgotten" else 0):
+        local.send(run(f"def f(): return {number}")["f"])
+    assert asyncio.run(echo_while_changing(local, items, items.reverse, cls().first)) == 1
+
+
+def test_a_new_functions_call_has_while_the_queue_is_full(gate):
+    async def main():
+        session.send(gate.wait)
+        filler = None
+        for size_bytes in (900_000, 30_000, 1000, 0):
+            while filler is None or filler.done():
+                filler = asyncio.create_task(session.aio.send(len, bytes(size_bytes)))
+                await asyncio.wait([filler], timeout=0.2)
+            if size_bytes:
+                filler.cancel()
+        call = asyncio.create_task(session.aio.call(run(SCRIPT)["first"], items := [1, 2]))
+        await asyncio.sleep(0)
+        items.reverse()
+        gate.open()
+        return await (await call).aio.get()
+
+    with oarlock.Session(1) as session:
+        assert asyncio.run(main()) == 1
+
+
+@pytest.mark.parametrize("is_new", [False, True])
+@pytest.mark.parametrize("cancelled", [None, 0, 1, 2])
+def test_waiting_calls_each_bring_their_own_version_of_a_class(local, is_new, cancelled):
+    script = run(SCRIPT)
+    cls = script["Model"]
+    if not is_new:
+        local.call(cls).get()
+
+    async def main():
+        calls = []
+        with held_back(local):
+            for version in (2, 3, 2):
+                cls.version = script["SCALE"] = version
+                calls.append(
+                    asyncio.create_task(local.aio.on(1).call(cls.state, cls(), cls.first, lambda: cls))
+                )
+                await asyncio.sleep(0)
+            if cancelled is not None:
+                (call := calls.pop(cancelled)).cancel()
+                with contextlib.suppress(asyncio.CancelledError):
+                    await call
+        return [await (await call).aio.get() for call in calls]
+
+    assert asyncio.run(main()) == [(each, each) for index, each in enumerate((2, 3, 2)) if index != cancelled]
+    assert local.call(cls.state, cls()).gather() == [(2, 2)] * len(local.members)
