@@ -7,7 +7,7 @@
 - **Fix.** Each value carries its command's number, and the sender's failures since its last value. The controller tells workers, in the order of
   commands, when the program has had an error. From these, `recv` ends the generation where the value may be another step's (_collectives/pairing.py).
 - **A first version** let 256 later failures at both ends push the one that mattered out of a stream's memory, which a model saw by reading. With a full
-  memory, failures at both ends no longer cancel.
+  memory, failures at both ends no longer cancel. Later, a check by a model pointed out that errors which the program gets could push one out too. The latest that went unread is now kept apart.
 - **A second version** delivered unless the order of commands looked wrong. An independent check of failure detection, run by a model, shifted values in
   six ways: a lagging pipeline's first step, a loop that issues `recv` first, a failure between two values, one tag for all, `dist.send`, and a `recv` left
   waiting. It also ended a pipeline over an error in a command that never sends.

@@ -35,3 +35,9 @@ its messages unguarded. Having it fail every command until the program has seen 
 value either loads on all of its ranks or on none, and nothing says that they belong together. Ending the session over any `on(0).call` with a missing module would be the only cure.
 
 **Tests.** tests/transfer/test_unloaded_values.py.
+
+**Why a swap for each rank stays open.** Replicas that each get a request, of which one cannot be loaded, and that then add up their counters, issue the same commands with the same function and the same shared ref, and fail at the same place.
+That session must live (`test_a_request_that_one_replica_cannot_load_ends_nothing`). Only the function's body tells the two apart, and the worker never ran it.
+
+**Why the cycle stays open.** Rank 0 cannot load a command, and rank 1 has yet to reach it, since it waits for rank 0's next `send`. If rank 0 went on, and rank 1 could load the command after all, rank 1 would first
+have returned a value made from the old state. Only loading out of order could tell in time.

@@ -132,6 +132,11 @@ def test_more_failures_than_a_stream_remembers_do_not_hide_a_shift(gate):
     assert (1 in got, type(ending)) == (False, oarlock.CollectiveMismatch)
 
 
+def test_nor_do_as_many_whose_errors_the_program_gets(gate):
+    got, ending = play("s0 r0 s1! " + "s5! raise " * 257 + "s2 r1", gate)
+    assert (1 in got, type(ending)) == (False, oarlock.CollectiveMismatch)
+
+
 def on_a_thread(send):
     (thread := threading.Thread(target=send)).start()
     thread.join()

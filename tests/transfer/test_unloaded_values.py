@@ -272,3 +272,13 @@ def test_a_command_that_raises_on_one_worker_after_loading_a_large_argument_ends
         with pytest.raises(oarlock.CommandError, match="lacks the module"):
             session.call(load_except_on, [1], np.ones(1 << 20)).get()
         works(session)
+
+
+def test_a_request_that_one_replica_cannot_load_ends_nothing():
+    """Its commands are those of a swap with a value for each rank."""
+    with open_session(3, "auto", on_error=lambda _: None) as session:
+        model = serving(session)
+        for rank in range(3):
+            session.on(rank).send(lambda model, request: None, model, Weights(100, 1, [1]))
+        assert session.call(Model.step, model).get() == 3
+        forget_errors(session)

@@ -158,7 +158,7 @@ class Pairing:
             return False
         if label in self._sender.first_labels or label in self._taker.first_labels:
             return False
-        if failures == KEPT_FAILURES and label[1] <= self._highest_tag:
+        if failures >= KEPT_FAILURES and label[1] <= self._highest_tag:
             return False  # They may have skipped a round of more tags than are remembered.
         last = recent[-1]
         return not any(each[0] == label or (each[0] == last[0] and each != last) for each in recent)
@@ -210,7 +210,7 @@ def _order(sent_in: int, taken_in: int) -> int:
 
 def _without_unrelated(failures: list[FailedCommand], before: int) -> list[FailedCommand]:
     """For ends that take turns in their usual order, where a shift would leave one of them an extra turn."""
-    if len(failures) == KEPT_FAILURES:
+    if len(failures) >= KEPT_FAILURES:
         return failures
     return [f for f in failures if not f.unseen_in or (f.command >= before and f.others)]
 
@@ -219,7 +219,7 @@ def _without_shared(
     theirs: list[FailedCommand], ours: list[FailedCommand], before: int
 ) -> tuple[list[FailedCommand], list[FailedCommand]]:
     """A command that failed at both ends, with no value under way, leaves them level."""
-    if KEPT_FAILURES in (len(theirs), len(ours)):
+    if max(len(theirs), len(ours)) >= KEPT_FAILURES:
         return theirs, ours  # An older one may have been forgotten, and these must stand in for it.
 
     shared = {f.command for f in theirs if f.command < before} & {f.command for f in ours}

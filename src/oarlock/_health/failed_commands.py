@@ -33,6 +33,13 @@ class FailedCommands(deque[FailedCommand]):
 
     def __init__(self) -> None:
         super().__init__(maxlen=KEPT_FAILURES)
+        self._forgotten: list[FailedCommand] = []
+        """The latest that had to make room before its error was raised. Nothing can speak for it any more."""
+
+    def add(self, failure: FailedCommand) -> None:
+        if len(self) == KEPT_FAILURES and not self[0].raised_at:
+            self._forgotten = [FailedCommand(self[0].command, self[0].root)]
+        self.append(failure)
 
     def note_told(self, root: int, was_raised: bool, command: int) -> None:
         for each in self:
@@ -49,4 +56,4 @@ class FailedCommands(deque[FailedCommand]):
     def since(self, command: int) -> list[FailedCommand]:
         if not self or self[-1].command < command:
             return []
-        return [each for each in list(self) if each.command >= command]
+        return [each for each in [*self._forgotten, *self] if each.command >= command]
