@@ -21,3 +21,12 @@ With holds of 1 s and a dropped store request, the caller had its error after 15
 
 The same cost explains why two tests in tests/health/test_busy_gil.py could overrun when short sleeps were injected at random lines: each sleep gives the GIL up too. Their scenario took
 15 to 20 s as it is, 44 to 90 s with 90 to 188 such sleeps, and 20 to 25 s when the sleeps kept the GIL, in three runs each.
+
+## One hold, and a lost command
+
+- **Found by** an independent check of a record of requests, run by a model.
+- **How it showed.** Large packets to a host were lost, and the controller then held its GIL once, for 6 s. The error came after 12.7 s.
+- **Cause.** Only links that send unasked could prove a silence. A missing acknowledgement of commands never did, so every hold was excused.
+- **Fix.** From a tick at which written bytes are unacknowledged, polls prove that silence too. A hold that begins before that tick, at most 0.25 s after the write, is still excused.
+- **Rejected.** Letting the existing clock for acknowledgements prove it. That also runs for bytes which the controller has yet to write, and for a command that is issued just after a hold, so a far host would be blamed.
+- **Tests.** `test_a_hold_of_the_controllers_gil_is_charged_to_a_link_that_has_lost_a_command` and the next, in tests/health/test_busy_gil.py.

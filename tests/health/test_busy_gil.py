@@ -174,3 +174,59 @@ def test_busy_on_one_stream_does_not_hide_a_hang_on_another(holder, gate):
         until(lambda: gate.reached)
         with pytest.raises(oarlock.WorkerStuck, match=r"rank 0 .* of stream 1"):
             other.call(step).get(timeout_s=2 * rig.PROMISE_S)
+
+
+COMMANDER = """
+    import sys, time, oarlock
+    from tests.support import work
+
+    with oarlock.Session(1, hosts=[sys.argv[1]]) as session:
+        session.call(len, b"").get()
+        print("ready")
+        input()
+        answer, began = session.call(len, b"marked" * 100).fetch(), time.monotonic()
+        time.sleep(1)
+        work.hold_the_gil(int(sys.argv[2]))
+        later = session.call(len, b"").fetch()
+        errors = answer.exception(60), later.exception(60)
+        print(*(type(each).__name__ for each in errors), time.monotonic() - began)
+"""
+
+
+def command_and_hold(filter_, hold_s):
+    with (
+        rig.fleet_of(1) as (host,),
+        Proxy(host) as proxy,
+        rig.python(COMMANDER, proxy.address, hold_s) as program,
+    ):
+        assert program.line() == "ready"
+        proxy.filter = filter_
+        program.process.stdin.write(b"\n")
+        *errors, took_s = program.line(90).split()
+        program.finish()
+    return errors, float(took_s)
+
+
+@pytest.mark.long
+def test_a_hold_of_the_controllers_gil_is_charged_to_a_link_that_has_lost_a_command():
+    def swallow(piece, way, number):
+        if b"marked" in piece:
+            silent.add(number)
+        return b"" if way == "in" and number in silent else piece
+
+    silent = set()
+    errors, took_s = command_and_hold(swallow, 5)
+    assert errors == ["LinkFailed"] * 2 and took_s < rig.PROMISE_S
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("delay_s", [0.6, 2], ids=["before the hold", "during the hold"])
+def test_it_is_not_charged_to_a_slow_link_that_delivers(delay_s):
+    def delay(piece, way, number):
+        if b"marked" in piece:
+            slow.add(number)
+        time.sleep(delay_s * (way == "in" and number in slow))
+        return piece
+
+    slow = set()
+    assert command_and_hold(delay, 8)[0] == ["NoneType"] * 2

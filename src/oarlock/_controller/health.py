@@ -65,7 +65,7 @@ class Expectation:
         self.is_polled = False
         """Whether a thread waits on the link and calls `look`. Time in which that is held is excused."""
         self.is_streamed = False
-        """Whether the far end sends unasked, to the loop. That polls between any two reports."""
+        """Whether the far end needs nothing more to send to the loop. That polls between any two reports."""
 
     def start(self) -> None:
         """Does nothing if it is running already."""

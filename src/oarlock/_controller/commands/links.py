@@ -73,7 +73,9 @@ class _Host:
         silent = lost_link(node, f"no bytes got through for {LINK_SILENCE_S:g} s")
         self.owes_bytes, self.owes_ack = health.expect(silent), health.expect(silent)
         """The first always runs, and the second while posted bytes are not acknowledged."""
-        self.owes_bytes.is_streamed = True
+        self.owes_ack_of_written = health.expect(silent)
+        """Runs from a moment at which unacknowledged bytes had left this process, so no hold delays them."""
+        self.owes_bytes.is_streamed = self.owes_ack_of_written.is_streamed = True
 
 
 class CommandLinks:
@@ -249,13 +251,17 @@ class CommandLinks:
                 if message.received_bytes > host.acknowledged_bytes:
                     host.acknowledged_bytes = message.received_bytes
                     host.owes_ack.renew()
+                    host.owes_ack_of_written.stop()
             elif isinstance(message, Ended):
                 self._owner.hear_ending(message.cause)
-        if host.channel.received_bytes > before:
+        if count := host.channel.received_bytes - before:
             host.owes_bytes.renew()
             # Acknowledgements that queue behind replies are old, and say nothing of the way down.
             if not frames or any(frame[0] != MESSAGE for frame in frames):
                 host.owes_ack.renew()
+                host.owes_ack_of_written.stop()
+            elif count > sum(HEADER_BYTES + len(frame[3]) for frame in frames):
+                host.owes_ack_of_written.stop()  # A reply may have begun.
 
     def tick(self) -> None:
         """Due at every ping, once all hosts have started. Lets the monitor notice a silent link."""
@@ -267,6 +273,8 @@ class CommandLinks:
                 host.owes_ack.start()
             else:
                 host.owes_ack.stop()
+            if host.acknowledged_bytes < host.posted_bytes - len(host.channel.unsent):
+                host.owes_ack_of_written.start()
 
     def _blame(self, host: _Host, problem: str) -> None:
         self._owner.fault(lost_link(host.node, problem))
