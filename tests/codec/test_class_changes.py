@@ -517,3 +517,20 @@ def test_a_constant_that_two_classes_hold_is_one_object(session):
         """,
         s=session,
     )
+
+
+def test_an_earlier_subinterpreter_can_still_assign_to_its_classes():
+    source = """if True:
+        import sys, oarlock
+        interpreters = __import__("_interpreters" if sys.version_info >= (3, 13) else "_xxsubinterpreters")
+        earlier = [interpreters.create() for _ in range(2)]
+        interpreters.run_string(earlier[0], "import enum")
+        class Model: pass
+        with oarlock.Session(1) as session:
+            session.send(Model)
+        for each in (*earlier, interpreters.create()):
+            failure = interpreters.run_string(each, "import enum; enum.Enum('Mode', 'ON').x = 1")
+            assert not failure, failure
+            interpreters.destroy(each)
+    """
+    subprocess.run([sys.executable, "-c", source], check=True, timeout=120)

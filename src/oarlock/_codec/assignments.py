@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import functools
 
-from oarlock._codec.identity import all_classes
 from oarlock._compat.finalizers import Finalizer
 from oarlock._native import note_assignments
 
@@ -14,9 +13,7 @@ _watched: dict[int, dict[str, int]] = {}
 @functools.cache
 def start_noting() -> None:
     """For a process that sends its changes to classes. It lasts."""
-    metaclasses = [each for each in all_classes() if issubclass(each, type)]
-    names = "__setattr__", "__delattr__"
-    note_assignments(_watched, [(each, vars(each).get(name)) for each in metaclasses for name in names])
+    note_assignments(_watched)
 
 
 def assignments_to(cls: type) -> dict[str, int]:
