@@ -34,3 +34,7 @@ A longer one is cut, and has an expected failure.
 
 0.5.0 cut both of the requests that are still open after 1 s, so neither is new. Only the callers' wait of 10 s is. No rule can serve both sides: a thread that keeps the session and
 sleeps for ever does exactly what a paused request does, until that wakes.
+
+A loan used to be over once its thread or task had ended, which cut requests that got their session from `asyncio.to_thread` or a task. Those now have the 10 s too:
+`test_a_request_may_pause_with_a_session_that_a_helper_got_for_it`. The cost is that wait for a server with a task for each request which also keeps a reference, or has taken the store.
+A dispatcher that asks again is still the twin of a plain loop.

@@ -9,6 +9,7 @@ from functools import partial
 import pytest
 
 import oarlock
+from oarlock._controller.supervision import retirement
 from tests.support import sessions as rig
 from tests.support.fleet import check_serves, cli, hosts_of, leased
 from tests.support.processes import until
@@ -113,6 +114,34 @@ def test_a_task_may_pause_during_a_drain_that_needs_a_restart():
 
     with rig.fleet_of(1, 1, 1) as hosts, supervised(lambda session: session, 2, hosts) as supervisor:
         asyncio.run(main())
+
+
+@pytest.mark.parametrize("helper", ["to_thread", "task"])
+def test_a_request_may_pause_with_a_session_that_a_helper_got_for_it(helper):
+    async def main():
+        asking = (
+            asyncio.to_thread(supervisor.current) if helper == "to_thread" else supervisor.current_async()
+        )
+        session = await asyncio.create_task(asking)
+        await asyncio.to_thread(start_a_restart, supervisor, hosts[0])
+        waiting = asyncio.create_task(supervisor.current_async())
+        await asyncio.sleep(PAUSE_S)
+        check_serves(session)
+        del session
+        assert hosts[0] not in hosts_of(await waiting)
+
+    with rig.fleet_of(1, 1, 1) as hosts, supervised(lambda session: session, 2, hosts) as supervisor:
+        asyncio.run(main())
+
+
+def test_a_loop_that_asks_again_is_not_taken_for_a_paused_request(monkeypatch):
+    monkeypatch.setattr(retirement, "_OUTAGE_PAUSE_S", 600)
+    with rig.fleet_of(1, 1, 1) as hosts, supervised(lambda session: session, 2, hosts) as supervisor:
+        for _ in range(3):
+            check_serves(session := supervisor.current())
+        start_a_restart(supervisor, hosts[0])
+        began = time.monotonic()
+        assert supervisor.current() is not session and time.monotonic() - began < 60
 
 
 def in_a_cycle(session):

@@ -11,6 +11,7 @@ import math
 import os
 import time
 import weakref
+from collections import deque
 from collections.abc import Callable
 
 from oarlock._controller import worker_exits
@@ -29,16 +30,25 @@ _OUTAGE_PAUSE_S = 10.0
 class Loan:
     """One call of `current`. It lasts until its thread or task asks again, or ends."""
 
+    on_drop: weakref.ref[Loan] | None = None
+
+    def give_back(self) -> None:
+        """Its thread or task asks again. One that just ends may have fetched the session for another."""
+        self.on_drop = None
+
 
 class Loans:
     """Those of one session. Any thread may take one, in one step."""
 
     def __init__(self) -> None:
         self._taken_at: dict[weakref.ref[Loan], float] = {}
+        self.dropped = deque[object](maxlen=1)
+        """Has an item once a loan has ended without being given back."""
 
     def take(self) -> Loan:
         loan = Loan()
         self._taken_at[weakref.ref(loan, self._taken_at.pop)] = time.monotonic()
+        loan.on_drop = weakref.ref(loan, self.dropped.append)
         return loan
 
     @property
@@ -78,13 +88,17 @@ class Retiree:
             if self._is_busy(issued):
                 issued, active_at = session._commands_issued(), now
             elif now - active_at >= _QUIET_S and not session._is_suspect():
-                is_lent = now - self._loans.latest_at <= timeout_s and now - unhurried_at <= hurry_s
-                may_be_paused = is_lent and now - active_at < self._longest_pause_s
+                may_be_paused = now - unhurried_at <= hurry_s and self._may_pause(now - active_at, timeout_s)
                 is_done = (self.is_hurried and not may_be_paused) or self._is_forgotten()
                 if is_done and not self._is_busy(issued):  # A last command may have come meanwhile.
                     return
                 self.is_lingering = True
             time.sleep(_POLL_S)
+
+    def _may_pause(self, pause_s: float, timeout_s: float) -> bool:
+        if time.monotonic() - self._loans.latest_at <= timeout_s:
+            return pause_s < self._longest_pause_s
+        return bool(self._loans.dropped) and self._is_traceable and pause_s < _OUTAGE_PAUSE_S
 
     def end(self, left_s: float) -> None:
         """Unless it is hurried, workers' threads get `left_s`. The program's exit waits for them."""

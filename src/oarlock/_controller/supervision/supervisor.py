@@ -107,8 +107,13 @@ class Supervisor(Generic[_T]):
         return self._lend(self._wait(replaces=True))
 
     def _lend(self, replica: Replica[_T]) -> _T:
-        self._loan.set(replica.loans.take())
+        self._replace_loan(replica.loans.take())
         return replica.value
+
+    def _replace_loan(self, loan: Loan | None) -> None:
+        if last := self._loan.get(None):
+            last.give_back()
+        self._loan.set(loan)
 
     def _serving(self) -> Replica[_T] | None:
         """The replica that serves, unless the scheduler may have something to do about it."""
@@ -141,7 +146,7 @@ class Supervisor(Generic[_T]):
             serving = self._roster.serving
             if replaces or not ((serving and not serving.session.ending) or self._roster.standbys):
                 raise RuntimeError("set_up and on_failure cannot wait for the session that they hold up")
-        self._loan.set(None)
+        self._replace_loan(None)
         waiter = Waiter[_T](wake, self._patience_s, replaces)
         try:
             self._scheduler.ask(waiter)
