@@ -4,7 +4,7 @@
 
 PyObject *CorruptFrame;
 int64_t forks;
-static int (*files[32])(PyObject *);
+static int (*files[64])(PyObject *);
 static size_t file_count;
 
 static void count_fork(void) { forks++; }

@@ -3,18 +3,16 @@
 from __future__ import annotations
 
 import marshal
-from functools import partial
 from typing import Any, NoReturn, Protocol
 
 from oarlock._codec.values import Handle
-from oarlock._compat.finalizers import native_method
 from oarlock._controller.commands.async_bridge import AsyncBridge
 from oarlock._controller.commands.fetches import Fetches
 from oarlock._controller.commands.futures import Fetch
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.results import Request
 from oarlock._controller.commands.sequencer import Sequencer
-from oarlock._native import marshal_value
+from oarlock._native import call_when_freed, marshal_value
 from oarlock._protocol.commands import PREFETCH_BYTES, resolve
 
 
@@ -37,7 +35,7 @@ class Ref(Handle):
 
     def __init__(self, queue: RefOwner, command: int, holders: Ranks) -> None:
         self.key = key = holders.first_key + command
-        self._release = partial(queue.sequencer.freed.append, key)
+        self._release = call_when_freed(queue.sequencer.freed.append, key)
         self._borrowed = queue.fetches.borrowed()
         self.queue, self.command, self.holders = queue, command, holders
         self.inputs: Request | None = None
@@ -46,9 +44,6 @@ class Ref(Handle):
         """The holders, and those other ranks."""
         self.is_unchecked_load = False
         """Whether it names a value from the controller, which no command for fewer ranks has used yet."""
-
-    # Native, because Ctrl-C can land in a Python function, and would be lost along with the release.
-    __del__ = native_method("_release")
 
     def __repr__(self) -> str:
         stream = f" on stream {self.holders.stream}" if self.holders.stream else ""
