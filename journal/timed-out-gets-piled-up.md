@@ -24,9 +24,8 @@ for an acknowledgement. The message tells the two cases apart.
 
 ## What was rejected, and what remains
 
-Resuming at any later time would hand over a value that a worker's thread had changed long since. While another stream keeps
-finishing commands, polls that are shorter than the transfer still never get the value, since each must see those commands;
-`fetch` serves that case.
+Resuming at any later time would hand over a value that a worker's thread had changed long since. Polls beside other streams are in
+[polls-that-never-ended.md](polls-that-never-ended.md).
 
 The first version of the fix resumed a fetch from before an `exclusive` block inside it, and left out `aio`, where a cancelled `get` now
 hands its unfinished fetch to the next.

@@ -223,6 +223,27 @@ def test_a_get_after_a_timeout_sees_the_commands_in_between(local, gate, tmp_pat
     assert log.get(timeout_s=60).entries == [1]
 
 
+def poll_beside(ref, workers):
+    def poll():
+        workers.call(int).gather()
+        with contextlib.suppress(TimeoutError):
+            return ref.get(timeout_s=0)
+
+    return until(poll, 40)
+
+
+def test_polls_get_the_value_beside_another_streams_commands_for_other_ranks(local):
+    assert poll_beside(local.on(0).call(SlowToSend), local.stream().on(1)) == 7
+
+
+@pytest.mark.long
+def test_polls_that_another_stream_keeps_overtaking_are_refused(local):
+    ref = local.on(0).call(SlowToSend)
+    with pytest.raises(RuntimeError, match=r"`fetch\(\)`"):
+        poll_beside(ref, local.stream())
+    assert ref.fetch().result(30) == ref.get() == 7
+
+
 def test_a_timeout_does_not_call_a_finished_command_unfinished(local, gate):
     ref = local.call(list)
     local.sync()

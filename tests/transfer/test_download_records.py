@@ -54,6 +54,11 @@ def in_a_tagged_list(folder, digest):
     return folder / NAME
 
 
+def in_a_list_from_before_a_move(folder, digest):
+    (folder / "SHA256SUMS").write_text(f"{digest}  /first/home/{NAME}\n")
+    return folder / NAME
+
+
 PLACES = [
     in_cache,
     in_shared_cache,
@@ -61,6 +66,7 @@ PLACES = [
     beside_its_checksum,
     in_a_list_of_checksums,
     in_a_tagged_list,
+    in_a_list_from_before_a_move,
 ]
 
 
@@ -96,6 +102,22 @@ def test_a_good_sparse_copy_loads_if_it_has_a_digest(session, tmp_path, place):
 
 def test_a_model_that_was_saved_over_a_download_loads(session, tmp_path):
     in_local_dir(tmp_path, "0" * 64, age_s=0.2).write_bytes(data := save(layers()))
+    assert save(session.load_checkpoint(tmp_path).get()) == data
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="a damaged download has the same date")
+def test_a_model_that_was_saved_in_the_clock_tick_of_its_download_loads(session, tmp_path):
+    tick_s = time.time()
+    (file := in_local_dir(tmp_path, "0" * 64, age_s=0)).write_bytes(data := save(layers()))
+    os.utime(file, (tick_s, tick_s))
+    assert save(session.load_checkpoint(tmp_path).get()) == data
+
+
+def test_the_line_of_a_subfolders_file_says_nothing_of_its_namesake(session, tmp_path):
+    (tmp_path / NAME).write_bytes(data := save(layers()))
+    (tmp_path / "old").mkdir()
+    (tmp_path / "old" / NAME).touch()
+    (tmp_path / "SHA256SUMS").write_text(f"{'0' * 64}  old/{NAME}\n")
     assert save(session.load_checkpoint(tmp_path).get()) == data
 
 

@@ -156,6 +156,9 @@ class Fetches:
                 raise
             if poll and not is_settled:
                 self._time_out(value, poll, timeout_s, is_usable=True)
+        if self._polls.overtaken:
+            with self._results.lock:
+                self._polls.overtaken.pop(value, None)
         if request.error:
             self._raise(request.error)
         return _values(request)
@@ -191,7 +194,7 @@ class Fetches:
         with self._results.lock:
             if not (poll := self._polls.take(value)):
                 return None
-            is_usable = timeout_s is not None and self._polls.is_usable(poll)
+            is_usable = timeout_s is not None and self._polls.is_usable(poll, value)
         self.count += 1
         try:
             is_settled = self._sleep(poll.request, expiry_s)
@@ -202,6 +205,9 @@ class Fetches:
             self._time_out(value, poll, timeout_s, is_usable)
         if not is_usable:
             self._abandon(poll.request)
+            if timeout_s is not None and not poll.request.error:
+                with self._results.lock:
+                    self._polls.count_dropped(poll, value)
         return poll.request if is_usable else None
 
     def _time_out(self, value: Value, poll: Poll, timeout_s: float | None, is_usable: bool) -> NoReturn:
@@ -255,7 +261,7 @@ class Fetches:
         self._generation.refuse_if_forked()
         with self._results.lock:
             poll = self._polls.take(value, is_awaited=True)
-            if not (poll and poll.request.on_settled and self._polls.is_usable(poll)):
+            if not (poll and poll.request.on_settled and self._polls.is_usable(poll, value)):
                 poll = self._polls.begin(request, holders.stream)
         if not poll.future:
             poll.number, poll.future = sequencer.number, self.fetch(request, sequencer, ranks, rank)
@@ -380,7 +386,7 @@ class Fetches:
     def _deliver_ripe_errors(self) -> None:
         """To those who wait for them, and then the rest to `on_error`."""
         results, failures, now_s = self._results, self._failures, time.monotonic()
-        if self._polls.waiting:
+        if self._polls.waiting or self._polls.overtaken:
             with results.lock:
                 self._polls.drop_old(now_s)
         if not (failures.by_key or failures.unreported or failures.abandoned):

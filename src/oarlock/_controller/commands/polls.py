@@ -2,6 +2,7 @@
 
 A fetch cannot be taken back, so the next `get` of that value waits for it, and adds none to the queue. It
 takes that fetch's value too if it is only the next poll of one long wait, with no command in between.
+A command of another stream may change the value too, so polls that those keep overtaking are refused.
 A coroutine cannot say that it is polling, so it takes over only a fetch that is still under way.
 """
 
@@ -9,6 +10,7 @@ from __future__ import annotations
 
 import time
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from typing import TypeAlias
 
 from oarlock._controller.commands.futures import Fetch
@@ -19,6 +21,7 @@ Value: TypeAlias = tuple[int, int | None]
 """A result's key, and a rank, or None for all."""
 _NEXT_POLL_S = 5.0
 """After a longer gap, a thread on the worker may have changed the value, and the caller would expect that."""
+_STARVED_S, _STARVED_FETCHES = 10.0, 4
 
 
 class Poll:
@@ -31,10 +34,20 @@ class Poll:
         self.usable_until_s = 0.0
 
 
+@dataclass
+class _Streak:
+    """The fetches of one long wait whose values arrived, and were dropped for other streams' commands."""
+
+    began_s: float
+    polled_s: float
+    count: int = 0
+
+
 class Polls:
     def __init__(self, results: Results, sequencers: Callable[[], Sequence[Sequencer]]) -> None:
         self._results, self._sequencers = results, sequencers
         self.waiting: dict[Poll, Value] = {}
+        self.overtaken: dict[Value, _Streak] = {}
 
     def begin(self, request: Request, stream: int) -> Poll:
         sequencers = self._sequencers()
@@ -44,6 +57,8 @@ class Polls:
     def keep(self, value: Value, poll: Poll, is_usable: bool) -> None:
         poll.usable_until_s = time.monotonic() + _NEXT_POLL_S if is_usable else 0
         self.waiting[poll] = value
+        if streak := self.overtaken.get(value):
+            streak.polled_s = time.monotonic()
 
     def take(self, value: Value, is_awaited: bool = False) -> Poll | None:
         matches = (poll for poll, each in self.waiting.items() if each == value)
@@ -51,22 +66,51 @@ class Polls:
             del self.waiting[poll]
         return poll
 
-    def is_usable(self, poll: Poll) -> bool:
-        """Whether a new fetch would be ordered after no command that this one is not."""
-        if time.monotonic() > poll.usable_until_s or len(sequencers := self._sequencers()) > len(poll.done):
+    def is_usable(self, poll: Poll, value: Value) -> bool:
+        """Whether a new fetch would follow no command of the value's ranks that this one does not."""
+        return self._is_next_poll(poll, value) and not self._is_overtaken(poll, value)
+
+    def _is_next_poll(self, poll: Poll, value: Value) -> bool:
+        sequencers = self._sequencers()
+        if time.monotonic() > poll.usable_until_s or sequencers[0].epoch is not poll.epoch:
             return False
-        if sequencers[0].epoch is not poll.epoch:
-            return False
-        for stream, sequencer in enumerate(sequencers):
-            latest, now = sequencer.sets.latest(), self._results.done[stream]
-            if stream == poll.stream:
-                if max(latest) > poll.number:
-                    return False
-            elif any(then < min(ends) for then, *ends in zip(poll.done[stream], latest, now, strict=True)):
-                return False
-        return True
+        latest = sequencers[poll.stream].sets.latest()
+        return all(latest[rank] <= poll.number for rank in _ranks(poll, value))
+
+    def _is_overtaken(self, poll: Poll, value: Value) -> bool:
+        if len(sequencers := self._sequencers()) > len(poll.done):
+            return True
+        for stream, (sequencer, then) in enumerate(zip(sequencers, poll.done, strict=True)):
+            if stream != poll.stream:
+                latest, now = sequencer.sets.latest(), self._results.done[stream]
+                if any(then[rank] < min(latest[rank], now[rank]) for rank in _ranks(poll, value)):
+                    return True
+        return False
+
+    def count_dropped(self, poll: Poll, value: Value) -> None:
+        """For a fetch that a poll cannot use. Raises `RuntimeError` if the polls get nowhere."""
+        if not self._is_overtaken(poll, value):
+            return
+        now_s = time.monotonic()
+        streak = self.overtaken.setdefault(value, _Streak(now_s, now_s))
+        streak.count += 1
+        if streak.count >= _STARVED_FETCHES and now_s - streak.began_s > _STARVED_S:
+            del self.overtaken[value]
+            raise RuntimeError(
+                f"polls for the result of command {poll.request.needs[0][0]} have got nowhere for "
+                f"{_STARVED_S:g} s: each is shorter than the transfer, and must start again because another "
+                "stream's commands may have changed the value. Call `fetch()` once and poll its future, "
+                "or give a longer timeout_s"
+            )
 
     def drop_old(self, now_s: float) -> None:
         for poll in list(self.waiting):
             if now_s > poll.usable_until_s and not poll.request.on_settled:
                 del self.waiting[poll]
+        for value, streak in list(self.overtaken.items()):
+            if now_s > streak.polled_s + _NEXT_POLL_S:
+                del self.overtaken[value]
+
+
+def _ranks(poll: Poll, value: Value) -> Sequence[int]:
+    return poll.request.needs[0][1].order if value[1] is None else [value[1]]

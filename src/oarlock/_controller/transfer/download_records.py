@@ -68,14 +68,25 @@ def _in_name(path: Path) -> Iterator[Digest]:
 
 
 def _in_checksum_files(path: Path) -> Iterator[Digest]:
-    """As `sha256sum` writes them, also with `--tag` or from an outer folder."""
+    """A list may have been made from an outer folder, and the file's own may have been moved since."""
     own, shared = Path(f"{path}.sha256"), path.with_name("SHA256SUMS")
-    for record in (own, shared):
-        for line in _lines(record):
-            if digest := _DIGEST.match(line := _TAGGED.sub(r"\2  \1", line)):
-                named = Path(line[digest.end() :].lstrip(" *")).parts
-                if record is own or path.parts[-len(named) :] == named:
-                    yield Digest(digest[0].lower(), record, True)
+    yield from (digest for digest, _ in _checksums(own))
+    namesakes = [(digest, named) for digest, named in _checksums(shared) if named.name == path.name]
+    exact = [digest for digest, named in namesakes if path.parts[-len(named.parts) :] == named.parts]
+    yield from exact or (digest for digest, named in namesakes if not _is_inside(path.parent, named))
+
+
+def _checksums(record: Path) -> Iterator[tuple[Digest, Path]]:
+    """As `sha256sum` writes them, also with `--tag`."""
+    for line in _lines(record):
+        if digest := _DIGEST.match(line := _TAGGED.sub(r"\2  \1", line)):
+            yield Digest(digest[0].lower(), record, True), Path(line[digest.end() :].lstrip(" *"))
+
+
+def _is_inside(folder: Path, named: Path) -> bool:
+    """Whether a line names a file in a subfolder."""
+    is_below = len(named.parts) > 1 and not named.is_absolute() and ".." not in named.parts
+    return is_below and os.path.exists(folder / named)
 
 
 def _in_hugging_face_metadata(path: Path) -> Iterator[Digest]:
