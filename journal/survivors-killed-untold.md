@@ -39,3 +39,9 @@ its workers see that for themselves. The controller waits by itself only for rel
 
 A restart of a healthy session now waits for the workers' exit too, for at most that second. One after a frozen worker takes 1 s longer, and one after a lost relay 1.5 s.
 The tests follow `end_by` in tests/commands/test_exits_after_faults.py.
+
+## A close that was cut short
+
+Reading that change showed one more such kill. Ctrl-C, `restart()` or a supervisor could cut a long close short, and the controller then waited for a second of which the workers knew nothing.
+One that was waiting for a thread, or was in an exit handler, lost its files. The agent now gives that second too, and the relay moves the time of the kill in shared memory, where the thread that flushes
+follows it. The test is `test_a_long_close_that_is_cut_short_still_lets_files_be_flushed`. Exit handlers that had not begun are still lost there, and `close` raises.

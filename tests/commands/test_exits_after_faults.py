@@ -1,9 +1,11 @@
 """Workers get their time to exit, and no fault or slow link meanwhile hangs a close or loses output."""
 
 import atexit
+import contextlib
 import math
 import os
 import signal
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -139,6 +141,28 @@ def test_a_restart_gives_workers_their_second_though_they_know_of_no_fault(has_l
             session._generation.end(session._spec.store_lost("has died or been disconnected"))
         session.restart().close()
         assert logs_in(tmp_path) == {"0": "served", "1": "served"}
+
+
+@pytest.mark.parametrize("slow", ["thread", "handler"])
+def test_a_long_close_that_is_cut_short_still_lets_files_be_flushed(slow, tmp_path):
+    def linger():
+        def wait():
+            with contextlib.suppress(oarlock.SessionClosed):
+                oarlock.store().wait(["never"], 600)
+            (tmp_path / "exiting").touch()
+            time.sleep(600)
+
+        threading.Thread(target=wait).start() if slow == "thread" else atexit.register(wait)
+
+    with ThreadPoolExecutor(1) as pool:
+        session = oarlock.Session(1)
+        _log = session.call(open_log, tmp_path)
+        session.send(linger)
+        closing = pool.submit(session.close, 600)
+        until((tmp_path / "exiting").exists)
+        session.restart().close()
+        assert isinstance(closing.exception(60), oarlock.SessionClosed)
+    assert (tmp_path / "0").read_text() == "served"
 
 
 def test_a_host_that_hears_of_a_close_late_has_its_time_to_exit(tmp_path):

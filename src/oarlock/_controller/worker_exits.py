@@ -37,9 +37,9 @@ def await_all(generation: Generation, cause: Cause, owner: Owner, is_default_clo
     is_open_ended = is_default_close and cause.kind == SessionClosed.__name__
     while True:
         due = max(until + output.exit_delay_s, time.monotonic() + KILL_AFTER_S if is_open_ended else 0)
-        left_s = min(due, owner.hurried_at + KILL_AFTER_S) + PING_S - time.monotonic()
+        left_s = min(due + PING_S, owner.hurried_at) - time.monotonic()
         if left_s <= PING_S or output.is_finished:
-            return output.wait_for_exit(max(left_s, 0))
+            return output.wait_for_exit(max(left_s, _LOOK_S))
         output.wait_for_exit(PING_S)
 
 

@@ -138,6 +138,7 @@ class Relay:
             self._health.hear_death(msgspec.msgpack.decode(message[0].body, type=Cause))
         elif message and message[0].route == "stop":
             self._health.end(msgspec.msgpack.decode(message[0].body, type=Cause))
+            self._pool.hurry()
         elif message and message[1]:
             self._pool.accept(message[0], ByteStream(message[1]))
         elif message and message[0].route != "stack":  # The kernel has closed the connection.

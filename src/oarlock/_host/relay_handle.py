@@ -52,7 +52,7 @@ class RelayHandle:
         self._ending: Cause | None = None
         self._stop_cause: Cause | None = None
         self._ended_at: float | None = None
-        self._has_hung_up = False
+        self._has_hung_up = self._gave_longer = False
         self.closing_since: float | None = None
         """When the controller gave the workers a time of its own choosing in which to exit."""
         loop.on_readable(socket.fd, self._hear)
@@ -100,6 +100,7 @@ class RelayHandle:
                 elif word == "ended":
                     self.explain(cause := msgspec.msgpack.decode(body, type=Cause))
                     self._ended_at = now_s()
+                    self._gave_longer = cause.exit_grace_s + cause.exit_work_s > KILL_AFTER_S
                     self.closing_since = now_s() if cause.exit_grace_s > KILL_AFTER_S else None
                 elif word == "failed":
                     self.explain(self._lost(f"could not start a relay: {body.decode()}"))
@@ -130,14 +131,18 @@ class RelayHandle:
                 self._socket.try_send(Hello(word, body=msgspec.msgpack.encode(cause)))
 
     def stop(self, cause: Cause) -> None:
-        """Ends the generation here, and kills it once its workers have exited or have had their second."""
+        """Ends the generation here, and kills it once its workers have exited or have had their second.
+
+        Those that counted on more time have it from now.
+        """
         self.explain(cause)
         self._stop_cause = cause
         self._pass_on_ending()
         self._loop.after(0, partial(self._kill_when_due, now_s()))  # Once the relay has been read.
 
     def _kill_when_due(self, asked_at: float) -> None:
-        if not self._has_workers or (self._ended_at and now_s() > self._ended_at + KILL_AFTER_S + PING_S):
+        since = self._ended_at and max(self._ended_at, asked_at if self._gave_longer else 0)
+        if not self._has_workers or (since and now_s() > since + KILL_AFTER_S + PING_S):
             return self.kill()
         if self.killed or self._has_hung_up or self._is_reaped:
             return

@@ -31,7 +31,7 @@ from oarlock._io.handshake import Hello
 from oarlock._io.loop import Loop
 from oarlock._native import signal_thread, stretch_slice
 from oarlock._os.process_control import adopt_orphans, line_buffer_c_stdout, signal_on_parent_exit
-from oarlock._protocol.timing import KILL_AFTER_S
+from oarlock._protocol.timing import KILL_AFTER_S, PING_S, now_ns
 from oarlock._worker.main import STACK_SIGNAL, WorkerStart, run_worker
 from oarlock.errors import ChannelError
 
@@ -61,6 +61,7 @@ class WorkerPool:
         self.stacks = StackReader(loop, table, self._signal_for_stack)
         self._scripts = ScriptSignals(loop, table, self._ranks)
         self._on_gone: Callable[[], object] | None = None
+        self._latest_exit_ns = 1 << 62
         adopt_orphans()
 
     @property
@@ -177,7 +178,7 @@ class WorkerPool:
         exit_at_ns = self._table.head[EXIT_AT_NS]
 
         def allow(delay_s: float) -> None:
-            self._table.head[EXIT_AT_NS] = exit_at_ns + int(delay_s * 1e9)
+            self._table.head[EXIT_AT_NS] = min(exit_at_ns + int(delay_s * 1e9), self._latest_exit_ns)
             self._output.report_delay(delay_s)
 
         def give_up() -> None:
@@ -186,6 +187,12 @@ class WorkerPool:
 
         time_exit(self._loop, self._ranks.keys(), grace_s, work_s, allow, give_up)
         self._loop.after(0, self._finish_if_empty)
+
+    def hurry(self) -> None:
+        """After `shut_down`. Leaves workers at most the usual second, and lets them know."""
+        self._latest_exit_ns = min(self._latest_exit_ns, now_ns() + int((KILL_AFTER_S + PING_S) * 1e9))
+        self._table.head[EXIT_AT_NS] = min(self._table.head[EXIT_AT_NS], self._latest_exit_ns)
+        self._loop.after(KILL_AFTER_S, lambda: self._kill(KILL_AFTER_S))
 
     def _finish_if_empty(self) -> None:
         if (on_gone := self._on_gone) and not self._ranks and not self._helpers:

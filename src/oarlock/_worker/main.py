@@ -72,7 +72,7 @@ def run_worker(start: WorkerStart) -> NoReturn:
     late_work.watch_pools_log(health)
     streams = deadline = None
     health.worker.on_end = lambda: shutdown.flush_before_the_kill(
-        start.table.exit_left_s(health.cause), lambda: deadline is not None
+        lambda: start.table.exit_left_s(health.cause), lambda: deadline is not None
     )
     with contextlib.suppress(SessionEnded):
         try:

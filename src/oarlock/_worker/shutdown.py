@@ -31,11 +31,11 @@ from oarlock._compat.finalizers import Finalizer
 from oarlock._native import await_threads_at_exit
 from oarlock._os.process_control import exit_as_c_does
 from oarlock._protocol import commands
-from oarlock._worker.open_files import BUFFERED_FILES, flush_files
+from oarlock._worker.open_files import BUFFERED_FILES, flush_disk_files, flush_files
 
 _AFTER_THREADS_S = 1.0
 """Kept for `atexit` functions and finalizers."""
-_FLUSH_S = 0.5
+_FLUSH_S, _LOOK_S = 0.5, 0.2
 _SWITCH_INTERVAL_S = 0.0002
 """How long a flush waits for a command's GIL, after each write."""
 _ALARM_AGAIN_S = 0.1
@@ -113,6 +113,9 @@ class _AfterCollection:
                     each[name] = None
 
 
+_has_flushed, _watching = threading.Event(), threading.Lock()
+
+
 class _AfterExitHandlers:
     """`atexit` drops its handlers' arguments once all have run, those from before the fork included."""
 
@@ -122,6 +125,8 @@ class _AfterExitHandlers:
     def __del__(self) -> None:
         # Flushed first, because the collector may close a file in a cycle before the buffer above it.
         flush_files()
+        _has_flushed.set()
+        _watching.acquire(timeout=_FLUSH_S)  # A file that a daemon thread has locked aborts a teardown.
         commands.held.clear()
         release_classes()
         gc.collect()
@@ -136,12 +141,13 @@ class _AfterExitHandlers:
             exit_as_c_does(self._status)
 
 
-def flush_before_the_kill(left_s: float, has_left_commands: Callable[[], bool]) -> None:
-    """On another thread, once the generation has ended. A long command keeps the worker from exiting."""
-    time.sleep(max(left_s - _FLUSH_S, 0))
-    if not has_left_commands():
-        sys.setswitchinterval(min(sys.getswitchinterval(), _SWITCH_INTERVAL_S))
-        flush_files()
+def flush_before_the_kill(left_s: Callable[[], float], has_left_commands: Callable[[], bool]) -> None:
+    """On another thread, once the generation has ended. The time of the kill can move either way."""
+    with _watching:
+        while not _has_flushed.wait(min(left_s() - _FLUSH_S, _LOOK_S)):
+            if left_s() <= _FLUSH_S:
+                sys.setswitchinterval(min(sys.getswitchinterval(), _SWITCH_INTERVAL_S))
+                return flush_disk_files() if has_left_commands() else flush_files()
 
 
 def threads_deadline(left_s: float) -> float:
