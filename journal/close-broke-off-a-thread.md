@@ -34,4 +34,6 @@ A handler that died of `SessionClosed` was only printed, so one that gathered a 
 before it chooses its status, and watches the two hooks through which `atexit` and `weakref.finalize` show errors. A handler that merely tidies the store, or ends with a barrier, fails the
 close too, since nothing tells it from one that saves. It must catch the error. An error in `__del__`, after the handlers, is still only printed.
 
+An independent check of that fix, run by a model, found that it missed a thread that a handler starts and joins, and `multiprocessing`'s finalizers. Both count now.
+
 The test is `test_a_close_raises_if_it_breaks_off_an_exit_handler`, in the same file.

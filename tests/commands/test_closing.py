@@ -2,6 +2,7 @@
 
 import atexit
 import contextlib
+import importlib
 import math
 import os
 import signal
@@ -10,7 +11,6 @@ import threading
 import time
 import weakref
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from traceback import extract_stack
 
 import numpy as np
@@ -103,8 +103,20 @@ def test_a_close_raises_if_it_breaks_off_a_pools_job(local, start, outcome):
         local.close(60)
 
 
+def _for_weakref(work):
+    return weakref.finalize(sys, work)
+
+
+def _for_multiprocessing(work):
+    return importlib.import_module("multiprocessing.util").Finalize(None, work, exitpriority=0)
+
+
+def _for_a_handlers_thread(work):
+    return atexit.register(lambda: ((thread := threading.Thread(target=work)).start(), thread.join()))
+
+
 @pytest.mark.parametrize(
-    "register", [atexit.register, partial(weakref.finalize, sys)], ids=["atexit", "weakref"]
+    "register", [atexit.register, _for_weakref, _for_multiprocessing, _for_a_handlers_thread]
 )
 @pytest.mark.parametrize("outcome", ["raised", "wrapped", "caught", "another error"])
 def test_a_close_raises_if_it_breaks_off_an_exit_handler(local, register, outcome):

@@ -6,6 +6,7 @@ import logging
 import sys
 import threading
 import traceback
+from collections.abc import Callable
 from types import TracebackType
 
 from oarlock._compat.program import run_exit_functions
@@ -13,45 +14,48 @@ from oarlock._health.stream_health import StreamHealth
 from oarlock.errors import SessionClosed, SessionEnded
 
 broken_off = threading.Event()
-"""Set if the close has made a thread or a job fail, although the exit waits for it."""
+"""Set if the close has made a thread, a job or a handler fail, although the exit waits for it."""
 
 
-def _comes_of_the_close(health: StreamHealth, error: BaseException) -> bool:
-    """Libraries wrap the ending in errors, and native ones keep only its text."""
-    if not (cause := health.cause) or cause.kind != SessionClosed.__name__:
-        return False
+def note_failure(health: StreamHealth, error: BaseException | None) -> None:
+    """Of such a thread or job. Libraries wrap the ending in errors, and native ones keep only its text."""
+    if error is None or not (cause := health.cause) or cause.kind != SessionClosed.__name__:
+        return
     ending, chain = str(SessionEnded(health.spec.generation, "")), [error]
     while (earlier := chain[-1].__context__) is not None and earlier not in chain:  # Even after `from None`.
         chain.append(earlier)
-    return any(ending in "".join(traceback.format_exception(each)) for each in chain)
-
-
-def note_failure(health: StreamHealth, error: BaseException) -> None:
-    """Of such a thread or job."""
-    if _comes_of_the_close(health, error):
+    if any(ending in "".join(traceback.format_exception(each)) for each in chain):
         broken_off.set()
 
 
-def run_exit_handlers(health: StreamHealth) -> bool:
-    """Returns whether the close made none fail. `weakref.finalize` shows its errors by `sys.excepthook`."""
-    is_whole, unraisable, uncaught = True, sys.unraisablehook, sys.excepthook
-
-    def note(error: BaseException | None) -> None:
-        nonlocal is_whole
-        is_whole = is_whole and not (error is not None and _comes_of_the_close(health, error))
+def run_exit_handlers(health: StreamHealth) -> None:
+    """Notes their failures too. Each of Python's three kinds of handler only prints them, in its own way."""
+    unraisable, uncaught = sys.unraisablehook, sys.excepthook
 
     def note_unraisable(report: sys.UnraisableHookArgs) -> None:
-        note(report.exc_value)
+        note_failure(health, report.exc_value)
         unraisable(report)
 
     def note_uncaught(kind: type[BaseException], error: BaseException, frames: TracebackType | None) -> None:
-        note(error)
+        note_failure(health, error)
         uncaught(kind, error, frames)
 
+    if finalizer_type := getattr(sys.modules.get("multiprocessing.util"), "Finalize", None):
+        finalizer_type.__call__ = _noting_failure(health, finalizer_type.__call__)
     sys.unraisablehook, sys.excepthook = note_unraisable, note_uncaught
     run_exit_functions()
     sys.unraisablehook, sys.excepthook = unraisable, uncaught
-    return is_whole
+
+
+def _noting_failure(health: StreamHealth, function: Callable[..., object]) -> Callable[..., object]:
+    def call(*args: object, **options: object) -> object:
+        try:
+            return function(*args, **options)
+        except Exception as error:
+            note_failure(health, error)
+            raise
+
+    return call
 
 
 def watch_pools_log(health: StreamHealth) -> None:

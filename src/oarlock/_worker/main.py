@@ -102,7 +102,8 @@ def run_worker(start: WorkerStart) -> NoReturn:
     is_clean = shutdown.join_threads(deadline) and streams_stopped and not late_work.broken_off.is_set()
     if not (cause := health.cause) or not (cause.exit_work_s or cause.exit_grace_s > KILL_AFTER_S):
         open_files.flush_disk_files()  # The exit handlers may not finish in so short a time.
-    status = 0 if late_work.run_exit_handlers(health) else os.EX_UNAVAILABLE
+    late_work.run_exit_handlers(health)
+    status = os.EX_UNAVAILABLE if late_work.broken_off.is_set() else 0
     shutdown.exit_normally(status if is_clean else os.EX_TEMPFAIL)
 
 
