@@ -317,6 +317,18 @@ def test_workers_may_use_a_preloads_temporary_folder_in_ways_that_mix_nothing(pr
         assert evaluate(session, "(folder / 'whole').read_text()") == ["1"] * 2
 
 
+def test_workers_may_take_turns_by_a_lock_in_a_preloads_temporary_folder(preloading):
+    in_turn = """
+    import fcntl
+    def in_turn():
+        with open(folder / "table.lock", "w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            return put(folder / "table")
+    """
+    with oarlock.Session(3, **preloading(_SCRATCH + in_turn)) as session:
+        assert evaluate(session, "in_turn()") == [1] * 3
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Python hears nothing of a native write")
 def test_native_code_overwrites_nothing_in_a_preloads_temporary_folder(preloading):
     write = "__import__('ctypes').CDLL(None).creat(bytes(folder / 'new'), 0o600) < 0 and 1 / 0"
@@ -341,12 +353,16 @@ def test_a_module_may_copy_the_environment_and_put_it_back(preloading):
         import os, subprocess, unittest.mock
         def helpers_rank(**more): return subprocess.check_output("echo $RANK", shell=True, **more).strip()
         seen = helpers_rank(), helpers_rank(env={**os.environ, "RANK": "7"})
+        kept, as_bytes = os.environ.copy(), dict(os.environb)
+        assert not helpers_rank(env=kept)
         assert os.environ.copy() == dict(os.environ.items()) and len(dict(os.environb)) == len(os.environ)
         with unittest.mock.patch.dict(os.environ, clear=True):
             assert not os.environ
+        assert not helpers_rank()
     """)
     with oarlock.Session(2, **options) as session:
         assert evaluate(session, "(*seen, helpers_rank())") == [(b"", b"7", b"0"), (b"", b"7", b"1")]
+        assert evaluate(session, "kept['RANK'], as_bytes[b'RANK']") == [("0", b"0"), ("1", b"1")]
 
 
 def test_a_modules_own_freeze_hides_no_generator(preloading):
@@ -407,7 +423,10 @@ def test_a_lock_on_a_file_that_a_module_opened_for_writing_excludes_other_worker
             with pytest.raises(oarlock.CommandError, match="BlockingIOError"):
                 run_on(session, 1 - rank, "take()")
             run_on(session, rank, "flock(log.fileno(), LOCK_UN)")
-    assert (tmp_path / "log").read_text() == "xxx"
+            evaluate(session, "log.write(b'-')")
+        for rank in (0, 1):
+            run_on(session, rank, "take(), log.close()")
+    assert (tmp_path / "log").read_text() == "x--x--x--xx"
 
 
 @pytest.mark.parametrize("redirect", ["sys.stdout = log", "os.dup2(log.fileno(), 1)"])
@@ -419,7 +438,9 @@ def test_workers_print_where_a_module_has_redirected_its_output(redirect, preloa
     """)
     with oarlock.Session(2, **options) as session:
         evaluate(session, "print('out'), print('err', file=sys.stderr)")
-    assert (tmp_path / "log").read_text() == "out\n" * 2 and "[rank 1] err" in capfd.readouterr().err
+        printed = []
+        until(lambda: printed.append(capfd.readouterr().err) or "[rank 1] err" in "".join(printed))
+    assert (tmp_path / "log").read_text() == "out\n" * 2
 
 
 def test_a_shared_memory_object_is_refused_only_if_the_module_gave_it_no_name(preloading):

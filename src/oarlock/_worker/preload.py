@@ -22,8 +22,9 @@ from typing import Any
 from oarlock._compat.temporary_files import noting_made_up_names
 from oarlock._worker import preload_generators, preload_scratch
 from oarlock._worker.open_files import flush_files, remember_files
-from oarlock._worker.preload_descriptors import Renewal, open_fds, plan_renewals, separate_locks
-from oarlock._worker.preload_ranks import refusing_rank_variables
+from oarlock._worker.preload_descriptors import Renewal, open_fds, plan_renewals
+from oarlock._worker.preload_locks import wrap_flock
+from oarlock._worker.preload_ranks import plan_copies, refusing_rank_variables
 from oarlock._worker.preload_threads import plan_threads, thread_ids
 from oarlock._worker.shutdown import survey
 from oarlock.errors import Refused
@@ -41,7 +42,7 @@ def preload(modules: Sequence[str]) -> list[int]:
     fds_before, shared_before, threads_before = open_fds(), _nameless_shared_memory(), thread_ids()
     gc.freeze()  # From here on, the collector lists only what the modules made.
     survey.begin()
-    separate_locks()
+    wrap_flock()
     with (
         preload_generators.noting_unseeded(),
         preload_scratch.noting_scratch(),
@@ -50,7 +51,7 @@ def preload(modules: Sequence[str]) -> list[int]:
         _unlinking_unnamed_memory(),
     ):
         _import(modules)
-    _renewals.extend(plan_threads(threads_before))
+    _renewals.extend(plan_threads(threads_before) + plan_copies())
     remember_files()
     flush_files()
     survey.needs_teardown()  # A worker cannot list what it inherits.
@@ -101,11 +102,18 @@ def _passing_on_output() -> Iterator[None]:
     _replaced_streams.extend(stream for _, stream, _, _ in before)
     yield
     for name, stream, fd, status in before:
-        if (new := getattr(sys, name)) is not stream and new is not getattr(sys, f"__{name}__"):
+        if (new := getattr(sys, name)) is not stream and not _is_only_rewrapped(new, fd):
             _renewals.append(partial(setattr, sys, name, new))
         with contextlib.suppress(OSError):
             if not os.path.samestat(status, os.fstat(fd)):
                 _renewals.append(partial(os.dup2, os.dup(fd), fd))
+
+
+def _is_only_rewrapped(stream: Any, fd: int) -> bool:
+    """As for another encoding. It would hold back lines, which a worker's own does not."""
+    with contextlib.suppress(OSError, ValueError, AttributeError):
+        return type(stream).__module__.startswith(("_io", "codecs", "encodings.")) and stream.fileno() == fd
+    return False
 
 
 def _directory() -> str:

@@ -14,10 +14,11 @@ import stat
 import struct
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
-from functools import partial, wraps
+from functools import partial
 from pathlib import Path
-from typing import Any, NoReturn, TypeAlias
+from typing import NoReturn, TypeAlias
 
+from oarlock._worker.preload_locks import plan_lock
 from oarlock._worker.preload_scratch import temporary_paths
 from oarlock.errors import Refused
 
@@ -26,9 +27,6 @@ _EPOLL = "anon_inode:[eventpoll]"
 _HOLD_NOTHING = "anon_inode:[pidfd]", "anon_inode:[signalfd]"
 _EPOLL_EVENT = struct.Struct("=IQ" if platform.machine() == "x86_64" else "IQ")
 _EPOLL_CTL_ADD = 1
-_writers: dict[int, os.stat_result] = {}
-"""In a worker, the files that were open only for writing, with one position for all workers."""
-_still_shared: set[int] = set()
 
 
 def open_fds() -> set[int]:
@@ -57,29 +55,9 @@ def plan_renewals(fds: Iterable[int]) -> list[Renewal]:
             renewals.append(partial(_reopen, fd))
         elif stat.S_ISREG(status.st_mode) and "FLOCK" not in Path(f"/proc/self/fdinfo/{fd}").read_text():
             is_appending = fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_APPEND
-            renewals.append(partial(_reopen, fd) if is_appending else partial(_note_writer, fd, status))
+            renewals.append(partial(_reopen, fd) if is_appending else plan_lock(fd))
     renewals += [partial(_renew_pipe, ends) for ends in pipes.values() if _leads_back(ends)]
     return [*renewals, *_plan_sockets(sockets), *polls]
-
-
-def separate_locks() -> None:
-    """For before the imports. All who share a file's position also hold its `flock` together."""
-    flock = fcntl.flock
-
-    @wraps(flock)
-    def flock_own(file: Any, operation: int, /) -> None:
-        fd: Any = file.fileno() if hasattr(file, "fileno") else file
-        is_writer = (
-            fd in _writers and os.path.samestat(_writers[fd], os.fstat(fd)) and _access(fd) == os.O_WRONLY
-        )
-        if is_writer and fd in _still_shared:
-            _still_shared.discard(fd)
-            _reopen(fd)
-        flock(fd, operation)
-        if is_writer and not operation & fcntl.LOCK_UN:
-            os.lseek(fd, 0, os.SEEK_END)  # Past what the others have written.
-
-    fcntl.flock = flock_own
 
 
 def _refuse(what: str) -> NoReturn:
@@ -189,11 +167,6 @@ def _hang_up(fd: int) -> None:
     near, far = socket.socketpair()
     far.close()
     _replace([fd], near.detach())
-
-
-def _note_writer(fd: int, status: os.stat_result) -> None:
-    _writers[fd] = status
-    _still_shared.add(fd)
 
 
 def _reopen(fd: int) -> None:

@@ -1,7 +1,8 @@
 """Keeps workers from overwriting each other's files in the temporary files and folders that a preload left.
 
 Any object may hold such a path, so no worker can be given another. Instead, the first worker to overwrite a
-file has it until it removes or renames it, and the others are refused. Reading and appending are free.
+file has it until it removes or renames it, and the others are refused. Reading and appending are free,
+and so is a worker that locks a file there, since it knows of the others.
 """
 
 from __future__ import annotations
@@ -12,6 +13,7 @@ import fcntl
 import functools
 import gc
 import os
+import re
 import struct
 import sys
 from collections.abc import Callable, Iterator
@@ -25,6 +27,9 @@ from oarlock._os.memfd import memory_file
 _F_OFD_SETLK = 37
 _LOCK = struct.Struct("hhqqi4x")
 temporary_paths: set[str] = set()
+_LOCK_FILE = re.compile(r"(?i)(?<![bc])lock|\.lck$|mutex")
+"""Workers open one before they can lock it."""
+_takes_turns = False
 _files: list[Any] = []
 _claims: list[int] = []
 """If anything was left, a file in which each worker locks one byte for each of its paths."""
@@ -64,7 +69,12 @@ def _write(path: str, method: Callable[..., Any], *args: Any) -> Any:
 
 
 def _hear(event: str, args: tuple[Any, ...]) -> None:
-    if event == "open":
+    global _takes_turns
+    if event in ("fcntl.flock", "fcntl.lockf"):
+        if not _takes_turns and _is_shared(os.path.realpath(f"/proc/self/fd/{args[0]}")):
+            _takes_turns = True
+            fcntl.fcntl(_claims[0], _F_OFD_SETLK, _LOCK.pack(fcntl.F_UNLCK, os.SEEK_SET, 0, 0, 0))
+    elif event == "open":
         # `os.open` has no mode. It is how libraries open a file that is only there to be locked.
         if args[1] and args[2] & os.O_TRUNC and not isinstance(args[0], int):
             _lock(args[0], fcntl.F_WRLCK)
@@ -73,10 +83,14 @@ def _hear(event: str, args: tuple[Any, ...]) -> None:
         _lock(os.path.join(f"/proc/self/fd/{folder}" * (folder >= 0), os.fsdecode(args[0])), fcntl.F_UNLCK)
 
 
+def _is_shared(path: str) -> bool:
+    return any(path == root or path.startswith(root + "/") for root in temporary_paths)
+
+
 def _lock(name: Any, kind: int) -> None:
     try:
         path = os.path.realpath(os.fsdecode(name))
-        if any(path == root or path.startswith(root + "/") for root in temporary_paths):
+        if _is_shared(path) and not _takes_turns and not _LOCK_FILE.search(os.path.basename(path)):
             place = xxh3_64_intdigest(os.fsencode(path)) >> 2
             fcntl.fcntl(_claims[0], _F_OFD_SETLK, _LOCK.pack(kind, os.SEEK_SET, place, 1, 0))
     except BlockingIOError:
