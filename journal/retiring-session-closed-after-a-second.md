@@ -38,3 +38,6 @@ sleeps for ever does exactly what a paused request does, until that wakes.
 A loan used to be over once its thread or task had ended, which cut requests that got their session from `asyncio.to_thread` or a task. Those now have the 10 s too:
 `test_a_request_may_pause_with_a_session_that_a_helper_got_for_it`. The cost is that wait for a server with a task for each request which also keeps a reference, or has taken the store.
 A dispatcher that asks again is still the twin of a plain loop.
+
+The error of a failed attempt to move referred, through its frames, to what `set_up` had returned for the old session, which then stayed for all of `retire_timeout_s`.
+An attempt now has only the runtime's own object: `test_the_error_of_a_failed_move_does_not_keep_the_old_session`.

@@ -41,6 +41,22 @@ def test_a_drain_does_not_wait_for_a_session_that_the_program_has_let_go_of():
             request(*supervisor.replace())
 
 
+def test_the_error_of_a_failed_move_does_not_keep_the_old_session():
+    failures = []
+    with (
+        rig.fleet_of(1, 1) as hosts,
+        oarlock.Supervisor(
+            with_weights, 1, hosts=hosts, retire_timeout_s=600, on_failure=failures.append
+        ) as sup,
+    ):
+        cli("drain", hosts[1])
+        request(*sup.current())
+        cli("drain", hosts[0])
+        until(lambda: failures, 30)
+        cli("drain", hosts[1], "--undo")
+        assert cli("drain", hosts[0], "--wait", "--timeout", "40").returncode == 0
+
+
 def seven(workers):
     return workers.call(abs, 7).get()
 

@@ -61,8 +61,8 @@ class Attempt(Job, Generic[_T]):
     is_outage: bool
     can_wait: bool
     """Slots will soon be free, or it is only to better a standby. So it settles for no less than it wants."""
-    draining: Replica[_T] | None
-    """The replica to find room for, should a second session not fit."""
+    draining: Session | None
+    """To find room for, should a second session not fit. An error may keep this, so it is not the replica."""
     import_limit_s: float = math.inf
     """The scheduler's, for the imports of `preload`."""
     imported_s: float = 0
@@ -187,9 +187,9 @@ class Builder(Generic[_T]):
             old._end("the supervisor no longer needs the session", keep_slots=True)
         return old.restart()
 
-    def _reserve_room(self, replica: Replica[_T] | None) -> bool:
+    def _reserve_room(self, session: Session | None) -> bool:
         """Where a second session does not fit, one leaves a draining host by a restart."""
-        if not (replica and isinstance(placement := replica.session._placement, FleetPlacement)):
+        if not (session and isinstance(placement := session._placement, FleetPlacement)):
             return False
         room = placement.reserve_room_to_move()
         for reservation in room if self.is_closed else ():

@@ -298,7 +298,7 @@ class Scheduler(Generic[_T]):
                 is_outage=not serving,
                 can_wait=bool(roster.retiring) or not roster.missing,
                 # A set-up that is only slow has the room for a second session, and needs no restart.
-                draining=serving if serving and serving.is_draining and not self._set_ups else None,
+                draining=serving.session if serving and serving.is_draining and not self._set_ups else None,
             )
             self._start(attempt, partial(self._builder.attempt, attempt))
 
@@ -354,7 +354,7 @@ class Scheduler(Generic[_T]):
             roster.spent.insert(0, job.session)
         if job.error:
             self._fail(job, job.error)
-        elif job.has_room_to_move and roster.serving is job.draining:
+        elif job.has_room_to_move and roster.serving and roster.serving.session is job.draining:
             roster.switch_to(None)
             self._moving = roster.retiring[-1]
             self._hurry_retiring()
