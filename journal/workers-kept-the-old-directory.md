@@ -28,6 +28,11 @@ Threads that stayed behind read the old folder's files for new commands. A job i
 submits it: `test_a_pools_job_runs_in_the_directory_of_the_command_that_submits_it`.
 
 Any other lasting thread stayed, since it shared its directory with streams that must stay, and nothing of ours ran in it. Giving each stream a directory as it opens was rejected: a
-command's own `os.chdir` or `os.umask` would silently miss the other streams. Now a signal has the thread move itself (`native/directories.c`), and none is sent until streams have parted. A thread
-goes to the latest directory when its stream is between commands, and comes back if that stream then runs an earlier one: `test_a_lasting_thread_follows_a_change_of_directory_beside_several_streams`
-and the two after it. Threads that native code or `_thread` started, or that block all signals, are not moved.
+command's own `os.chdir` or `os.umask` would silently miss the other streams. Now a signal has the thread move itself (`native/directories.c`), and none is sent until streams have parted.
+
+The first version moved a thread whenever its own stream was between commands. A check of it, run by a model, saw it move in the middle of a backlog, and under another stream's earlier command, and then miss
+its own command's `os.chdir`. Now another stream moves it on only if no stream is at work in an older directory, and `os.chdir` is passed on. The tests are
+`test_a_lasting_thread_follows_a_change_of_directory_beside_several_streams` and those after it.
+
+A thread that serves commands in two directories at once is open, and has no right answer: it takes its requests from the program's own queue, which does not say whose they are.
+Threads that native code or `_thread` started, or that block all signals, are not moved.

@@ -100,21 +100,26 @@ def test_a_subclass_is_registered_under_its_own_key_and_leaves_its_parents(key, 
 
 def test_what_a_library_has_noted_of_its_own_work_stays_in_each_process(tmp_path, monkeypatch):
     source = """
-        import collections
-        READY, WAITING, USES, default = set(), collections.deque(), {}, None
+        import collections, os
+        READY, WAITING, USES, OWNERS, default = set(), collections.deque(), {}, {}, None
         class Codec:
-            def __init_subclass__(cls, at_once=False): prepare(cls) if at_once else WAITING.append(cls)
+            chosen = None
+            def __init_subclass__(cls, at_once=False):
+                Codec.latest, OWNERS[cls] = cls, os.getpid()
+                prepare(cls) if at_once else WAITING.append(cls)
         def prepare(cls): READY.add(WAITING.pop()), USES.update({cls: 1})
-        def noted(): return len(READY), len(WAITING), len(USES), default
+        def noted(): return len(READY), len(WAITING), len(USES), default or Codec.chosen
     """
     (tmp_path / "noting_library.py").write_text(textwrap.dedent(source))
     monkeypatch.syspath_prepend(tmp_path)
     try:
         library = importlib.import_module("noting_library")
-        library.default = packed = run("class Packed(library.Codec): pass", library=library)["Packed"]
+        packed = run("class Packed(library.Codec): pass", library=library)["Packed"]
+        library.default = library.Codec.chosen = packed
         library.prepare(packed)
         with oarlock.Session(1) as session:
             session.send(packed)
             assert session.call(library.noted).get() == (0, 1, 0, None)
+            assert session.call(lambda: library.OWNERS[packed]).get() == session.members[0].pid
     finally:
         del sys.modules["noting_library"]

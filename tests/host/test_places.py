@@ -110,20 +110,44 @@ def test_a_lasting_thread_follows_a_change_of_directory_beside_several_streams(f
             assert {streams[asking].call(ask_reader, each).get() for each in readers} == {str(folder)}
 
 
-def test_a_thread_is_with_its_streams_earlier_commands_while_another_stream_is_ahead(
-    gate, folders, monkeypatch
-):
+def test_a_thread_stays_while_any_stream_has_earlier_commands(gate, folders, monkeypatch):
     permitted("unshare")
     with oarlock.Session(1) as session:
         other, reader, first = session.stream(), session.call(start_reader), os.getcwd()
-        held = other.call(gate.wait)
-        waiting = session.call(lambda reader, _: ask_reader(reader), reader, held)
-        running = other.call(ask_reader, other.call(start_reader))
+        session.sync()
+        running = other.call(ask_reader, reader, gate.wait)
         until(lambda: gate.reached)
         monkeypatch.chdir(folders[0])
-        assert session.stream().call(ask_reader, reader).get() == str(folders[0])
+        later = session.stream()
+        assert later.call(os.getcwd).get() == str(folders[0])
         gate.open()
-        assert (waiting.get(), running.get()) == (first, first)
+        assert running.get() == first
+        until(lambda: later.call(ask_reader, reader).get() == str(folders[0]))
+
+
+def test_a_thread_that_has_been_moved_follows_its_commands_own_change(folders, monkeypatch):
+    permitted("unshare")
+    with oarlock.Session(1) as session:
+        session.stream().sync()
+        reader = session.call(start_reader)
+        monkeypatch.chdir(folders[0])
+        assert session.call(ask_reader, reader, lambda: os.chdir(folders[1])).get() == str(folders[1])
+        session.send(os.chdir, folders[0])
+        assert session.call(ask_reader, reader).get() == str(folders[0])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a thread has one directory")
+def test_a_thread_serves_overlapping_commands_in_two_directories(gate, folders, monkeypatch):
+    with oarlock.Session(1) as session:
+        reader, first = session.call(start_reader), os.getcwd()
+        other = session.stream()
+        other.call(id, reader).get()
+        earlier = session.call(ask_reader, reader, gate.wait)
+        until(lambda: gate.reached)
+        monkeypatch.chdir(folders[0])
+        later = other.call(ask_reader, reader).get()
+        gate.open()
+        assert (earlier.get(), later) == (first, str(folders[0]))
 
 
 def test_a_running_commands_thread_stays_in_its_directory(gate, folders, monkeypatch):

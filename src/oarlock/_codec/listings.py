@@ -6,7 +6,7 @@ import gc
 import itertools
 import weakref
 from collections import UserDict, UserList, deque
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from dataclasses import dataclass
 from types import FunctionType, ModuleType
 from typing import Any
@@ -40,13 +40,14 @@ class _Data:
 class Attributes:
     """Those of a class, a module or an object, as a table."""
 
-    def __init__(self, holder: Any, own: Any) -> None:
-        """`own` is its live `__dict__`."""
-        self._holder, self._own = holder, own
-        self.is_modules = holder is None or issubclass(type(holder), ModuleType)
+    def __init__(self, holder: Any, own: Any, fixed: Container[str]) -> None:
+        """`own` is its live `__dict__`. The `fixed` names are in the library's code, so are no keys."""
+        self._holder, self._own, self._fixed = holder, own, fixed
 
     def items(self) -> list[tuple[str, Any]]:
-        return [(name, each) for name, each in self._own.copy().items() if not is_table(each)]
+        return [
+            item for item in self._own.copy().items() if item[0] not in self._fixed and not is_table(item[1])
+        ]
 
     def __setitem__(self, name: str, value: Any) -> None:
         self._own.update({name: value}) if type(self._own) is dict else setattr(self._holder, name, value)
@@ -115,7 +116,7 @@ def _entries_for(cls: type, root: Any) -> Iterator[tuple[Listing, Any, Any]]:
         kind = _kind_of(table, _COLLECTIONS)
         for key, value in ((_Item(kind), each) for each in copy) if kind else copy.items():
             if key is cls:
-                if is_data(value):
+                if type(value) is str:  # A key, more likely than a number that each process has its own of.
                     yield ((*keys, _THE_CLASS), _Data(value)), table, value
             elif type(value) is str:
                 if value in names and not kind and type(root) is not Attributes and is_data(key):
@@ -149,9 +150,11 @@ class Correction:
             elif listing[0][-1] is not _THE_CLASS and (self._wanted or not _may_be_a_note(listing)):
                 self._take_out(listing[0], table, value)
                 misplaced.append(value)
-        is_modules = type(self._root) is Attributes and self._root.is_modules
+        if type(self._root) is Attributes and len(missing) > len(misplaced):
+            # The script has set some of them, so none may replace what this process has.
+            missing = [each for each in missing if misplaced and each[0][0] not in self._before[()]]
         for keys, pattern in missing:
-            if not entries and (is_modules or type(pattern) is _Data or _may_be_a_note((keys, pattern))):
+            if not entries and (type(pattern) is _Data or _may_be_a_note((keys, pattern))):
                 continue  # Nothing shows that the hook, and not the script, made that entry.
             if type(pattern) is tuple:
                 self._put(keys, tuple(cls if each is _THE_CLASS else each for each in pattern))

@@ -58,15 +58,15 @@ def _entries_of(value: Any) -> Mapping[Any, Any]:
     return {**_entries_of(type(value)), **own, **{name: each for (_, name), each in slots.items()}}
 
 
-def _attributes_of(holder: Any) -> Attributes | None:
+def _attributes_of(holder: Any, fixed: set[str]) -> Attributes | None:
     if type(holder) is FunctionType:
-        return None if library_of(holder) else Attributes(None, holder.__globals__)
+        return None if library_of(holder) else Attributes(None, holder.__globals__, fixed)
     if issubclass(type(holder), type):
-        return Attributes(holder, vars(holder)) if _is_a_librarys(holder, holder.__module__) else None
+        return Attributes(holder, vars(holder), fixed) if _is_a_librarys(holder, holder.__module__) else None
     with contextlib.suppress(AttributeError):
         own = object.__getattribute__(holder, "__dict__")
         if not issubclass(type(holder), ModuleType) or _is_a_librarys(holder, own.get("__name__")):
-            return Attributes(holder, own)
+            return Attributes(holder, own, fixed)
     return None
 
 
@@ -93,9 +93,11 @@ def _registries(metaclass: type, bases: tuple[type, ...]) -> dict[_Path, Any]:
                 elif id(each) not in seen and not is_plain(each):
                     seen.add(id(each))
                     holders.append(((*path, name), each))
+    functions = [holder for _, holder in holders if type(holder) is FunctionType]
+    fixed = {name for each in functions for code in nested_code(each.__code__) for name in code.co_names}
     namespaces: dict[int, tuple[_Path, Attributes]] = {}
     for path, holder in holders:
-        if attributes := _attributes_of(holder):
+        if attributes := _attributes_of(holder, fixed):
             key = id(holder.__globals__ if type(holder) is FunctionType else holder)
             namespaces.setdefault(key, ((*path, None), attributes))
     return found | dict(namespaces.values())

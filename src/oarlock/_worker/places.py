@@ -1,26 +1,34 @@
 """Follows the controller's working directory and `sys.path`. A command's own changes stay if they can.
 
-Streams that disagree have a directory each. A thread that a command started is in its stream's while that
-runs a command, and otherwise in the latest.
+Streams that disagree have a directory each. A thread that a command started goes with its stream. It goes
+with another's command if that is an earlier one, or no stream is at work in another directory.
 """
 
 from __future__ import annotations
 
 import contextlib
 import ctypes
+import functools
 import importlib
 import os
+import posix
 import sys
 import threading
+import time
 from dataclasses import dataclass
+from typing import Any
 
 from oarlock._codec import transactions
 from oarlock._codec.module_files import choose_files
+from oarlock._collectives import context
+from oarlock._health.status_table import IDLE
 from oarlock._native import move_thread
 from oarlock._protocol.environment import Environment, Place
 
 _lock = threading.Lock()
+_chdir = os.chdir
 _CLONE_FS = 0x200
+_POLLS, _POLL_S = 500, 0.001
 _Directory = tuple[bytes, tuple[int, ...]]
 _version = 0
 _directory: _Directory = b"", ()
@@ -70,7 +78,7 @@ def begin(environment: Environment) -> None:
 def _enter(directory: bytes) -> None:
     for each in (directory, _home):
         with contextlib.suppress(OSError, ValueError):
-            return os.chdir(each)
+            return _chdir(each)
 
 
 def _follow_directory(stream: int, directory: _Directory, is_only_stream: bool) -> None:
@@ -79,6 +87,8 @@ def _follow_directory(stream: int, directory: _Directory, is_only_stream: bool) 
     if directory == _by_stream.get(stream, _directory):
         return
     if stream in _by_stream or (not is_only_stream and _take_own_directory()):
+        if not _by_stream:
+            _pass_changes_on()
         _by_stream[stream], transactions.on_start = directory, _on_start
     else:
         _directory = directory
@@ -120,15 +130,46 @@ def _is_same(one: bytes, other: bytes) -> bool:
     return False
 
 
+def _at_work_elsewhere(stream: int) -> set[int]:
+    """The streams that are in another directory than this one, and have commands."""
+    own, health = _by_stream.get(stream, _directory), context.this_worker().health
+    elsewhere = [each for each in list(transactions.running) if _by_stream.get(each, _directory) != own]
+    return {each for each in elsewhere if not health.for_stream(each).words[IDLE]}
+
+
 def _move_followers(stream: int) -> None:
     """On that stream's own thread, with the lock held."""
-    for each in _followers.copy().values():
-        if each.stream == stream:
-            if each.directory != (own := _by_stream.get(stream, _directory)):
+    own = _by_stream.get(stream, _directory)
+    if away := [each for each in _followers.copy().values() if each.directory != own]:
+        working = _at_work_elsewhere(stream)
+        for each in away:
+            if each.stream == stream or not working or (own != _latest and each.stream not in working):
                 with contextlib.suppress(OSError):
                     each.move(own, os.getcwdb())
-        elif each.directory != _latest and transactions.running.get(each.stream) is None:
-            each.move(_latest, _latest[0] if os.path.isdir(_latest[0]) else _home)
+
+
+def _let_others_finish(stream: int) -> None:
+    """A stream that has just answered the controller takes a moment to show that it has nothing left."""
+    for _ in range(_POLLS if _followers and _by_stream else 0):
+        if all(transactions.running[each] is not None for each in _at_work_elsewhere(stream)):
+            return
+        time.sleep(_POLL_S)
+
+
+def _pass_changes_on() -> None:
+    """A thread that has been moved shares no directory any more, so a command's own change would miss it."""
+
+    @functools.wraps(_chdir)
+    def chdir(path: Any) -> None:
+        _chdir(path)
+        if transactions.threads.get(stream := transactions.calling_stream()) == threading.get_ident():
+            for each in _followers.copy().values():
+                if each.has_moved and each.stream == stream:
+                    with contextlib.suppress(OSError):
+                        each.move(each.directory, os.getcwdb())
+
+    os.chdir = posix.chdir = chdir
+    os.supports_fd.add(chdir)
 
 
 def _on_start(stream: int) -> None:
@@ -142,15 +183,17 @@ def follow(place: Place, is_only_stream: bool) -> None:
     global _version, _latest
     stream, directory = transactions.calling_stream(), (place.directory, place.identity)
     with _lock:
+        has_moved = directory != _by_stream.get(stream, _directory)
         _follow_directory(stream, directory, is_only_stream)
         _latest = directory if place.version > _version else _latest
-        _move_followers(stream)
-        if place.version <= _version:  # Another stream has brought it, or a later one.
-            return
-        _version = place.version
-        choose_files(place.files)
-        sys.path[:] = _in_order(sys.path, place)
-        importlib.invalidate_caches()
+        if place.version > _version:  # Otherwise another stream has brought it, or a later one.
+            _version = place.version
+            choose_files(place.files)
+            sys.path[:] = _in_order(sys.path, place)
+            importlib.invalidate_caches()
+    if has_moved:
+        _let_others_finish(stream)
+        _on_start(stream)
 
 
 def _in_order(path: list[str], place: Place) -> list[str]:
