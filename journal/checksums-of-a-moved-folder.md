@@ -6,6 +6,9 @@
 
 **Cause.** A line counted only if its folders matched the file's present path. No match was taken for no digest.
 
-**Fix.** Failing such a line, any with the file's name binds, unless it names a file that exists in a subfolder.
+**Fix.** Failing such a line, any with the file's name binds, unless some line shows that the list was made in this folder.
+
+**A fix that went too far.** At first only a subfolder's file of that very name excused a line, and a check of the fix had a good file refused for the line of a
+subfolder that was never downloaded. A list that names nothing but such files is still refused, with the remedy: it reads exactly like a moved folder's.
 
 **Test.** The `in_a_list_from_before_a_move` cases of tests/transfer/test_download_records.py.

@@ -14,4 +14,7 @@ values the poll raises `RuntimeError`, and names `fetch()`.
 **Rejected.** Counting only commands that take the ref: a global can hold the same object, and the answer would be stale. Overrunning the
 timeout to finish a fetch. Raising a `TimeoutError`, which the loop would swallow.
 
-**Tests.** `test_polls_get_the_value_beside_another_streams_commands_for_other_ranks` and `test_polls_that_another_stream_keeps_overtaking_are_refused`.
+**A fix that went too far.** The first version raised as it dropped a value, so a check of the fix got the error from a `get(timeout_s=60)` that had not yet tried.
+It now only replaces a `TimeoutError`.
+
+**Tests.** `test_a_patient_get_after_overtaken_polls_has_its_own_chance`, `test_polls_get_the_value_beside_another_streams_commands_for_other_ranks` and `test_polls_that_another_stream_keeps_overtaking_are_refused`.

@@ -244,6 +244,19 @@ def test_polls_that_another_stream_keeps_overtaking_are_refused(local):
     assert ref.fetch().result(30) == ref.get() == 7
 
 
+@pytest.mark.long
+def test_a_patient_get_after_overtaken_polls_has_its_own_chance(local, monkeypatch):
+    ref, other, polls = local.on(0).call(SlowToSend), local.stream(), local._queue.fetches._polls
+    monkeypatch.setattr("oarlock._controller.commands.polls._STARVED_S", 600)
+    while not any(streak.count >= 4 for streak in list(polls.overtaken.values())):
+        other.call(int).gather()
+        with pytest.raises(TimeoutError):
+            ref.get(timeout_s=0)
+    other.call(int).gather()
+    monkeypatch.setattr("oarlock._controller.commands.polls._STARVED_S", 0)
+    assert ref.get(timeout_s=60) == 7
+
+
 def test_a_timeout_does_not_call_a_finished_command_unfinished(local, gate):
     ref = local.call(list)
     local.sync()

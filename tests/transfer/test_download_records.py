@@ -121,6 +121,13 @@ def test_the_line_of_a_subfolders_file_says_nothing_of_its_namesake(session, tmp
     assert save(session.load_checkpoint(tmp_path).get()) == data
 
 
+def test_a_list_that_is_in_its_place_may_name_a_subfolder_that_was_left_out(session, tmp_path):
+    (tmp_path / NAME).write_bytes(data := save(layers()))
+    (tmp_path / "config.json").write_text("{}")
+    (tmp_path / "SHA256SUMS").write_text(f"{'0' * 64}  config.json\n{'0' * 64}  original/{NAME}\n")
+    assert save(session.load_checkpoint(tmp_path).get()) == data
+
+
 def test_a_checksum_of_ones_own_overrules_the_downloads(session, tmp_path):
     in_cache(tmp_path, "0" * 64).write_bytes(data := save(layers()))
     with pytest.raises(ValueError, match=rf"{NAME}\.sha256$"):

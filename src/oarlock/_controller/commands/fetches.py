@@ -219,6 +219,7 @@ class Fetches:
                 self._polls.keep(value, poll, is_usable)
                 request.on_settled = request.on_settled and partial(self._abandon, request)
                 self._abandon(request)
+                self._polls.refuse_if_starved(poll, value)
         command, holders = request.needs[0]
         if holders.lowest(self._results.done) < command:
             raise TimeoutError(f"command {command} did not finish within {timeout_s:g} s")

@@ -88,13 +88,15 @@ class Polls:
         return False
 
     def count_dropped(self, poll: Poll, value: Value) -> None:
-        """For a fetch that a poll cannot use. Raises `RuntimeError` if the polls get nowhere."""
-        if not self._is_overtaken(poll, value):
-            return
-        now_s = time.monotonic()
-        streak = self.overtaken.setdefault(value, _Streak(now_s, now_s))
-        streak.count += 1
-        if streak.count >= _STARVED_FETCHES and now_s - streak.began_s > _STARVED_S:
+        """For a fetch that a poll cannot use."""
+        if self._is_overtaken(poll, value):
+            now_s = time.monotonic()
+            self.overtaken.setdefault(value, _Streak(now_s, now_s)).count += 1
+
+    def refuse_if_starved(self, poll: Poll, value: Value) -> None:
+        """For a poll that has timed out."""
+        streak = self.overtaken.get(value)
+        if streak and streak.count >= _STARVED_FETCHES and time.monotonic() - streak.began_s > _STARVED_S:
             del self.overtaken[value]
             raise RuntimeError(
                 f"polls for the result of command {poll.request.needs[0][0]} have got nowhere for "

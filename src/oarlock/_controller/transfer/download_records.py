@@ -71,9 +71,13 @@ def _in_checksum_files(path: Path) -> Iterator[Digest]:
     """A list may have been made from an outer folder, and the file's own may have been moved since."""
     own, shared = Path(f"{path}.sha256"), path.with_name("SHA256SUMS")
     yield from (digest for digest, _ in _checksums(own))
-    namesakes = [(digest, named) for digest, named in _checksums(shared) if named.name == path.name]
+    listed = list(_checksums(shared))
+    namesakes = [(digest, named) for digest, named in listed if named.name == path.name]
     exact = [digest for digest, named in namesakes if path.parts[-len(named.parts) :] == named.parts]
-    yield from exact or (digest for digest, named in namesakes if not _is_inside(path.parent, named))
+    if exact or any(_is_inside(path.parent, named) for _, named in listed):
+        yield from exact
+    else:
+        yield from (digest for digest, _ in namesakes)
 
 
 def _checksums(record: Path) -> Iterator[tuple[Digest, Path]]:
@@ -84,9 +88,8 @@ def _checksums(record: Path) -> Iterator[tuple[Digest, Path]]:
 
 
 def _is_inside(folder: Path, named: Path) -> bool:
-    """Whether a line names a file in a subfolder."""
-    is_below = len(named.parts) > 1 and not named.is_absolute() and ".." not in named.parts
-    return is_below and os.path.exists(folder / named)
+    """Whether a line names a file in or below that folder, and so shows that the list was made there."""
+    return not named.is_absolute() and ".." not in named.parts and os.path.isfile(folder / named)
 
 
 def _in_hugging_face_metadata(path: Path) -> Iterator[Digest]:
