@@ -60,7 +60,7 @@ def test_past_the_spool_a_reader_that_never_reads_holds_up_neither_the_workers_n
 
 @pytest.mark.parametrize("layout", ["auto", "hosts"])
 def test_a_reader_that_keeps_reading_however_slowly_loses_nothing(layout, tmp_path):
-    with rig.settings_for(2, layout) as settings, flooding(settings, _LINES, tmp_path, 1 << 20) as program:
+    with rig.settings_for(2, layout) as settings, flooding(settings, _LINES, tmp_path) as program:
         head = os.read(program.process.stdout.fileno(), 10)
         for _ in range(30):
             time.sleep(STALL_S / 10)
@@ -69,47 +69,72 @@ def test_a_reader_that_keeps_reading_however_slowly_loses_nothing(layout, tmp_pa
         assert numbers_in(head.decode() + program.output()) == list(range(_LINES))
 
 
-def read_slowly(program, is_over):
-    """Gives what it has read, at 100 KB/s."""
+def read_slowly(program, is_over, bytes_per_s=100_000):
+    """Gives what it has read."""
     taken = bytearray()
     while not is_over() and (data := os.read(program.process.stdout.fileno(), 4000)):
         taken += data
-        time.sleep(0.04)
+        time.sleep(len(data) / bytes_per_s)
     return taken.decode()
 
 
-def log_beside_a_slow_reader(folder, spool_bytes):
+def log_beside_a_slow_reader(folder, layout, lines_a_step, seconds):
+    """The last two ranks log, far behind the reader, while the first waits for them at each step."""
     source = """
-        import pathlib, sys, oarlock, oarlock._os.spool
-        oarlock._os.spool.LIMIT_BYTES = int(sys.argv[3])
+        import json, pathlib, sys, time, oarlock
+        lines, seconds, folder = int(sys.argv[2]), int(sys.argv[3]), pathlib.Path(sys.argv[4])
 
-        def step(first):
-            for number in range(first, first + 1000 * oarlock.rank()):
-                print(f"{number:0999}")
+        def log(count):
+            for _ in range(count * (oarlock.rank() > 0)):
+                print("x" * 199)
+
+        def step():
+            log(lines)
             oarlock.barrier()
 
+        steps = 0
         try:
-            with oarlock.Session(2) as session:
-                for first in range(0, int(sys.argv[1]), 1000):
-                    session.call(step, first).gather()
+            with oarlock.Session(3, **json.loads(sys.argv[1])) as session:
+                session.call(log, 40_000).gather()
+                until = time.monotonic() + seconds
+                while time.monotonic() < until:
+                    session.call(step).gather()
+                    steps += 1
+                (folder / "over").touch()  # So that the reader speeds up.
         finally:
-            pathlib.Path(sys.argv[2]).touch()
+            (folder / "over").touch()
+        print(2 * (40_000 + steps * lines), file=sys.stderr)
     """
-    with rig.python(source, lines := 32_000, over := folder / "over", spool_bytes) as program:
-        head = read_slowly(program, over.exists)
+    with (
+        rig.settings_for(3, layout) as settings,
+        rig.python(source, json.dumps(settings), lines_a_step, seconds, folder) as program,
+    ):
+        head = read_slowly(program, (folder / "over").exists)
         status, out, err = program.finish()
     assert status == 0, err
-    assert numbers_in(head + out) == list(range(lines))
-
-
-def test_a_slow_reader_gets_no_worker_called_stuck(tmp_path):
-    log_beside_a_slow_reader(tmp_path, LIMIT_BYTES)
+    assert (head + out).count("x" * 199 + "\n") == int(err)
 
 
 @pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the worker waits in print")
-def test_a_slow_reader_gets_no_worker_called_stuck_past_the_spool(tmp_path):
-    log_beside_a_slow_reader(tmp_path, 0)
+@pytest.mark.parametrize("layout", ["auto", "hosts"])
+def test_a_slow_reader_gets_no_worker_called_stuck(tmp_path, layout):
+    log_beside_a_slow_reader(tmp_path, layout, 50, 15)
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot be told from a loop that prints")
+def test_a_command_may_print_more_than_a_slow_reader_takes_within_the_stall_limit(tmp_path):
+    log_beside_a_slow_reader(tmp_path, "auto", 10_000, 60)
+
+
+@pytest.mark.long
+def test_a_reader_that_keeps_reading_has_nothing_put_on_disk(tmp_path):
+    """The flood is twice what this reader, and all the buffers in memory, take before it speeds up."""
+    with flooding({}, lines := 160_000, tmp_path) as program:
+        end = time.monotonic() + 20
+        head = read_slowly(program, lambda: time.monotonic() > end, 2_000_000)
+        assert not (tmp_path / "printed").exists()
+        assert numbers_in(head + program.output()) == list(range(lines))
 
 
 @pytest.mark.parametrize("lines", [5000, _LINES])

@@ -2,7 +2,7 @@
 
 Each of the two has one queue for all sessions, and a thread while there is something to write. That thread
 writes to the descriptor itself where it can. Python aborts if it exits while a thread holds a file's lock.
-A full queue goes on in a spool.
+While the reader takes nothing, a full queue goes on in a spool.
 """
 
 from __future__ import annotations
@@ -30,7 +30,7 @@ from oarlock._protocol.output import MAX_WAITING_BYTES, STALL_S
 from oarlock.errors import ResourceExhausted
 
 _POLL_S = 0.002
-_UNSPOOL_BYTES = 1 << 16
+_UNSPOOL_BYTES = 1 << 20
 OnLoss = Callable[[bytes], object]
 """Gets lines that could not be written."""
 _ATOMIC_CHARS = select.PIPE_BUF // 4 - 1
@@ -63,6 +63,8 @@ class Console:
     def __init__(self, name: str) -> None:
         """`name` is the file's in `sys`. It is looked up for each write, since programs replace it."""
         self._name = name
+        self.written_bytes = 0
+        """In all, roughly."""
         self._reset()
         os.register_at_fork(after_in_child=self._reset)
 
@@ -86,7 +88,11 @@ class Console:
 
     @property
     def waiting_bytes(self) -> int:
-        return self._queued_bytes + len(self._spool)
+        """In memory. A spool that has room counts for nothing, or workers would wait until it was empty."""
+        overflow_bytes = self._spool.overflow_bytes
+        if not self._spool:
+            return self._queued_bytes
+        return overflow_bytes and MAX_WAITING_BYTES + overflow_bytes
 
     @property
     def is_stalled(self) -> bool:
@@ -97,13 +103,14 @@ class Console:
                 self._note_progress()
         return self._is_writing and time.monotonic() - self._moved_at >= STALL_S
 
-    def _note_progress(self) -> None:
+    def _note_progress(self, written_bytes: int = 0) -> None:
+        self.written_bytes += written_bytes
         self._moved_at, self.has_dropped = time.monotonic(), False
 
-    def post(self, lines: bytes, on_loss: OnLoss = len) -> None:
+    def post(self, lines: bytes, on_loss: OnLoss = len, *, cannot_wait: bool = False) -> None:
         """Queues whole lines of UTF-8. The caller keeps to `is_full`."""
         with self._lock:
-            if self._spool or self._queued_bytes >= MAX_WAITING_BYTES:
+            if self._spool or (self._queued_bytes >= MAX_WAITING_BYTES and (cannot_wait or self.is_stalled)):
                 self._spool.add(lines)
                 self._on_spooled_loss = on_loss
             else:
@@ -120,7 +127,7 @@ class Console:
     def _run(self) -> None:
         while True:
             with self._lock:
-                while self._spool and self._queued_bytes < MAX_WAITING_BYTES:
+                while self._spool and not self._queue:
                     self._unspool()
                 if not self._queue or self._is_abandoned:
                     self._is_writing = False
@@ -172,7 +179,7 @@ class Console:
                 self._await_room()
             file.write(text[start:stop])
             self._flush(file)
-            self._note_progress()
+            self._note_progress(stop - start)
             start = stop
 
     def _await_room(self) -> None:
@@ -203,8 +210,8 @@ class Console:
                 room = max(room, fcntl.fcntl(fd, F_GETPIPE_SZ) // 2 - _unread_bytes(fd))
             stop = data.rfind(b"\n", start, start + room) + 1 or start + room
             try:
-                start += os.write(fd, data[start:stop])
-                self._note_progress()
+                start += (count := os.write(fd, data[start:stop]))
+                self._note_progress(count)
             except BlockingIOError:
                 time.sleep(_POLL_S)
 

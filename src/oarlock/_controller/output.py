@@ -1,8 +1,8 @@
 """Receives workers' output from their relays, and labels each line with its rank.
 
-Workers do not wait for the reader while the console's spool has room, since a worker that waits in `print`
-looks stuck. Past that, they are slowed to the reader's pace, or if it has taken nothing for `STALL_S` their
-output is dropped. That is counted, like whatever cannot be written.
+A reader that keeps reading loses nothing: once `MAX_WAITING_BYTES` wait for it, this stops taking more, and
+workers that print are slowed. Once it has also taken nothing for `STALL_S`, they go on, and their output
+waits on disk. What exceeds that spool, or cannot be written, is counted.
 """
 
 from __future__ import annotations
@@ -14,7 +14,7 @@ import time
 from collections.abc import Callable, Mapping
 from functools import partial
 
-from oarlock._controller.console import CONSOLES
+from oarlock._controller.console import CONSOLES, Console
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.channel import Channel
 from oarlock._io.frames import Frame, encode
@@ -26,6 +26,7 @@ from oarlock._protocol.output import (
     DROPPED,
     EXITED,
     FINISHED,
+    MAX_WAITING_BYTES,
     READING,
     SPOOLED,
     STALL_S,
@@ -65,7 +66,8 @@ class Output:
         self._links = [self._connect(rank, stream) for rank, stream in streams.items()]
         self._running, self._heard = set(self._links), threading.Event()
         self._holding_back, self._reassured_at = False, 0.0
-        self._unspooled_at = -math.inf
+        self._written_bytes = {console: console.written_bytes for console in CONSOLES.values()}
+        self._is_ending, self._unspooled_at = False, -math.inf
         self._dropped_bytes = self._reported_bytes = 0
         self._unwritten_bytes = dict.fromkeys(CONSOLES, 0)
         try:
@@ -106,9 +108,9 @@ class Output:
             return self._break_off(rank, f"carried no bytes for {LINK_SILENCE_S:g} s")
         self._loop.after(PING_S, lambda: self._watch(link, rank, seen_bytes, silence_s + PING_S))
 
-    def _reassure(self, link: Connection) -> None:
+    def _reassure(self, link: Connection, taken_bytes: int = 0) -> None:
         if not link.channel.unsent:
-            link.post(encode(READING, 0, 0, b""))
+            link.post(encode(READING, 0, taken_bytes, b""))
 
     def _run(self) -> None:
         self._loop.run()
@@ -146,7 +148,7 @@ class Output:
                     self._unspooled_at = time.monotonic()
                 self._print(rank, number, lines)
         self._heard.set()
-        if not self._holding_back and self._must_hold_back():
+        if not self._holding_back and self._behind():
             self._pace()
 
     def _print(self, rank: int, fd: int, lines: list[bytes]) -> None:
@@ -161,7 +163,11 @@ class Output:
             return
         if not any(each.has_dropped for each in CONSOLES.values()):
             self._report_dropped()
-        console.post(label + (b"\n" + label).join(lines) + b"\n", partial(self._count_unwritten, fd))
+        console.post(
+            label + (b"\n" + label).join(lines) + b"\n",
+            partial(self._count_unwritten, fd),
+            cannot_wait=self._hurries,
+        )
 
     def _count_unwritten(self, fd: int, lines: bytes) -> None:
         self._unwritten_bytes[fd] += len(_LABEL.sub(b"", lines))
@@ -176,17 +182,31 @@ class Output:
         """Whether a host is sending a backlog from its disk, which would be lost with its relay."""
         return time.monotonic() - self._unspooled_at < STALL_S
 
-    def _must_hold_back(self) -> bool:
-        return any(each.is_full and not each.is_stalled for each in CONSOLES.values())
+    @property
+    def _hurries(self) -> bool:
+        """Then whatever the reader is not ready for goes to this machine's disk."""
+        return self._is_ending or self._is_unspooling
+
+    def _behind(self) -> list[Console]:
+        """The consoles for which output must be held back."""
+        hurries = self._hurries
+        return [
+            each
+            for each in CONSOLES.values()
+            if (each.is_full if hurries else each.waiting_bytes >= MAX_WAITING_BYTES) and not each.is_stalled
+        ]
 
     def _pace(self) -> None:
-        self._holding_back, now = self._must_hold_back(), time.monotonic()
+        self._holding_back, now = bool(behind := self._behind()), time.monotonic()
         for link in self._links:
             link.set_reading(not self._holding_back)
         if now - self._reassured_at > _REASSURE_S:
             self._reassured_at = now
+            before = self._written_bytes
+            self._written_bytes = {console: console.written_bytes for console in before}
+            taken_bytes = min((self._written_bytes[each] - before[each] for each in behind), default=0)
             for link in self._links:
-                self._reassure(link)
+                self._reassure(link, taken_bytes)
         if self._holding_back:
             self._loop.after(_CHECK_S, self._pace)
 
@@ -198,6 +218,7 @@ class Output:
     def wait_for_stop(self, timeout_s: float, after_fault: bool) -> None:
         """Waits for what was printed before the generation ended. After a fault, not for silent hosts."""
         until = time.monotonic() + timeout_s
+        self._is_ending = True
         while any(link.open for link in self._running.copy()) and (
             time.monotonic() < until or self._is_unspooling
         ):
@@ -213,6 +234,7 @@ class Output:
     def wait_for_exit(self, timeout_s: float) -> None:
         """Waits until every host's workers have exited, and then while a reader takes their output."""
         until = time.monotonic() + timeout_s
+        self._is_ending = True
         self._thread.join(timeout_s)
         while timeout_s and self._is_unspooling and self._thread.is_alive():
             self._thread.join(_QUIET_S)

@@ -10,13 +10,15 @@ from __future__ import annotations
 
 import fcntl
 import math
+import select
 import time
+from collections import deque
 from collections.abc import Callable
 from functools import partial
 
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.channel import Channel
-from oarlock._io.frames import encode
+from oarlock._io.frames import Frame, encode
 from oarlock._io.loop import Connection, Loop
 from oarlock._os.linux import F_GETPIPE_SZ
 from oarlock._os.spool import Spool
@@ -41,7 +43,7 @@ _CHECK_S = 0.1
 class OutputSender:
     def __init__(self, loop: Loop) -> None:
         self._loop = loop
-        self._sources: dict[ByteStream, Callable[[], int]] = {}
+        self._sources: dict[ByteStream, Callable[..., int]] = {}
         self._link: Connection | None = None
         self._spool = Spool()
         """Frames that follow those on the link."""
@@ -69,7 +71,7 @@ class OutputSender:
     def attach(self, stream: ByteStream) -> None:
         if self._link:
             return stream.close()
-        self._link = Connection(self._loop, Channel(stream), lambda _: self._hear(), lambda _: self._lose())
+        self._link = Connection(self._loop, Channel(stream), self._hear, lambda _: self._lose())
         self._link.on_drained = self._catch_up
         self._set_paused(False)
 
@@ -77,10 +79,27 @@ class OutputSender:
     def _backlog_bytes(self) -> int:
         return len(self._link.channel.unsent) if self._link else 0
 
-    def _hear(self) -> None:
+    def _hear(self, frames: list[Frame]) -> None:
         self._reassured_at = time.monotonic()
-        if self._backlog_bytes:
+        if self._backlog_bytes or self._paused:
             self._heard_at = time.monotonic()
+        if self._paused:
+            self._let_through(min(frames[-1][2], _BACKLOG_BYTES))
+
+    def _let_through(self, taken_bytes: int) -> None:
+        """Takes about as much from the workers as the reader has taken, a page from each in turn.
+
+        Otherwise one `print` would wait for the whole backlog, and look stuck. Other hosts share that reader,
+        so the amount shrinks as the backlog grows.
+        """
+        room_bytes = MAX_WAITING_BYTES - self._backlog_bytes - len(self._spool)
+        left_bytes, turns = taken_bytes * room_bytes // MAX_WAITING_BYTES, deque(self._sources)
+        while left_bytes > 0 and turns and not self._spool.overflow_bytes:
+            source = turns.popleft()
+            if count := self._sources[source](min(left_bytes, select.PIPE_BUF)):
+                left_bytes -= count
+                self._sources[source] = self._sources.pop(source)
+                turns.append(source)
 
     @property
     def _must_spool(self) -> bool:
@@ -122,9 +141,13 @@ class OutputSender:
         elif self._paused:
             self._loop.after(_CHECK_S, self._resume_if_stalled)
 
-    def _read(self, rank: int, fd: int, source: ByteStream) -> int:
+    def _read(self, rank: int, fd: int, source: ByteStream, most_bytes: int = 0) -> int:
         """Returns how many bytes there were."""
-        data = source.read()
+        if most_bytes:
+            count = source.read_into([into := memoryview(bytearray(most_bytes))])
+            data = None if count is None else bytes(into[:count])
+        else:
+            data = source.read()
         if data == b"":
             self._loop.on_readable(source.read_fd, None)
             del self._sources[source]

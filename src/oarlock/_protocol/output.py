@@ -11,7 +11,10 @@ FINISHED = 35
 STOPPED = 36
 """The host's workers have lost their lease, and start no more commands. The detail is its first rank."""
 READING = 37
-"""From a controller that is holding output back only because its own reader is slow, or awaits the last."""
+"""From a controller that is holding output back only because its own reader is slow, or awaits the last.
+
+The number is how many bytes that reader has taken since the previous one.
+"""
 EXITED = 40
 """A worker has gone. The detail is its rank, and the payload its return code, as text."""
 DELAYED = 42
@@ -20,6 +23,5 @@ ALIVE = 43
 """Sent every `PING_S` on an idle link, until the workers have gone or been killed."""
 
 MAX_WAITING_BYTES = 16 << 20
-"""So much waits in memory, and more on disk."""
 STALL_S = 2.0
-"""Nobody waits for a reader that has taken nothing for this long."""
+"""Output goes to disk once `MAX_WAITING_BYTES` wait for a reader that has taken nothing for this long."""
