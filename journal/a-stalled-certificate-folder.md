@@ -11,4 +11,6 @@
 **Costs and limits.** Each look starts a short thread, also in agents and tunnels. None starts under a limit on address space, where a thread can die before it has run, so a stall blocks there as before.
 So it does in a process that has never read the folder.
 
+An independent check, run by a model, found that an authority too large to pass on was not remembered either. Now it is, so only a new tunnel waits, and its dialler gets an error.
+
 **Test.** `test_sessions_run_and_start_while_reads_of_a_certificate_stall` in tests/io/test_tls_renewal.py.

@@ -74,10 +74,10 @@ def good_pair(path: str = "") -> bytes:
     """The last good pair and its authority, which a process that starts in mid-renewal cannot know."""
     if not (path := path or folder()):
         return b""
-    from oarlock._io.tls_tunnel import good_files, refresh
+    from oarlock._io.tls_tunnel import refresh, to_pass_on
 
     refresh(path)
-    return good_files.get(path, b"")
+    return to_pass_on(path)
 
 
 def adopt_pair(pair: bytes) -> None:

@@ -30,7 +30,7 @@ from typing import cast
 
 _FILES = "ca.crt", "tls.crt", "tls.key"
 _PIECE_BYTES, _SMALL_PIECE_BYTES, _RECORD_BYTES = 1 << 18, 1 << 12, 1 << 15
-_KEPT_BYTES, _MFD_CLOEXEC = 1 << 15, 1
+_PASSED_BYTES, _MFD_CLOEXEC = 1 << 15, 1
 _TICK_S, _IDLE_S, _LAST_WORDS_S = 0.25, 1.0, 1.5
 _STALLED_S, _READ_AGAIN_S = 0.5, 30.0
 _LINGER_S = 5.0
@@ -84,8 +84,13 @@ def refresh(folder: str) -> None:
 
 
 def _remember(folder: str, authority: bytes, pair: bytes) -> None:
-    if len(pair) <= _KEPT_BYTES:
-        good_files[folder] = pair + b"\0" + (authority if len(pair + authority) <= _KEPT_BYTES else b"")
+    good_files[folder] = pair + b"\0" + authority
+
+
+def to_pass_on(folder: str) -> bytes:
+    """As much of `good_files` as fits in a message: all, only the pair, or nothing."""
+    files = good_files.get(folder, b"")
+    return next(each for each in (files, files.partition(b"\0")[0], b"") if len(each) <= _PASSED_BYTES)
 
 
 def _fall_back(folder: str, listening: bool, present_authority: bytes) -> ssl.SSLContext | None:
@@ -422,7 +427,7 @@ class _Tunnel:
         if len(self._tasks) + _SPARE_DESCRIPTORS > hard or not _can_map(_SPARE_BYTES):
             self._control.shutdown(socket.SHUT_RD)
         try:
-            request, fds, _, _ = socket.recv_fds(self._control, 2 * _KEPT_BYTES, 2)
+            request, fds, _, _ = socket.recv_fds(self._control, 2 * _PASSED_BYTES, 2)
         except BlockingIOError:
             return False
         if len(fds) == 2:
