@@ -52,7 +52,9 @@ def numbers_in(out):
 def test_past_the_spool_a_reader_that_never_reads_holds_up_neither_the_workers_nor_the_exit(layout, tmp_path):
     with rig.settings_for(2, layout) as settings, flooding(settings, _LINES, tmp_path, 4 << 20) as program:
         assert program.process.wait(120) == 0
-        counted = re.findall(r"dropped (\d+) bytes", program.finish()[2])
+        counted = re.findall(r"dropped (\d+) bytes", err := program.finish()[2])
+    (abandoned,) = re.findall(r"exiting with about (\d+) bytes", err)
+    assert abs(int(abandoned) - MAX_WAITING_BYTES - (4 << 20)) < rig.MB
     dropped_bytes = int((tmp_path / "dropped").read_text())
     assert sum(map(int, counted)) == dropped_bytes
     assert abs(_LINES * _LINE_BYTES - dropped_bytes - MAX_WAITING_BYTES - (4 << 20)) < rig.MB

@@ -226,6 +226,9 @@ class Console:
             self.wait_written(math.inf)
         finally:
             self._is_abandoned = self._is_writing
+        if self._is_abandoned and self is not CONSOLES[2]:
+            text = b"oarlock: exiting with about %d bytes of workers' output unwritten, as nothing reads it\n"
+            CONSOLES[2].post(text % (self._queued_bytes + len(self._spool)))
         with contextlib.suppress(Exception):
             getattr(sys, f"__{self._name}__").flush()  # Waits for the thread, if that is in a flush.
 
