@@ -8,7 +8,8 @@
 
 **Fix.** Such a method has a `__signature__`, with the defaults that a command last brought. That costs some microseconds for each such default in each command, with several streams.
 
-Code with the real parameters was rejected: it could not tell an argument from a default that has been left out. So `__code__` still shows the forwarding code, as does `getfullargspec` for a decorator's
-wrapper, whose `__wrapped__` a signature would hide.
+The forwarding code has the real parameters too, unless a default has become a variable. It then could not tell an argument from a default that has been left out, which is open. Marks in place of the
+defaults were tried, in a tuple and a dict that showed the real ones to Python code. Calls gave the right answers, but `torch.compile` failed on any module that held such a method: it traces what is shown, and its
+guards read the marks. The keyword through which the code finds its copy also still shows in `__code__`.
 
-**Test.** `test_a_second_stream_hides_none_of_a_methods_parameters`, in tests/codec/test_namespaces.py.
+**Tests.** `test_a_second_stream_hides_none_of_a_methods_parameters` and the one after it, in tests/codec/test_namespaces.py.

@@ -356,3 +356,23 @@ def test_a_second_stream_hides_none_of_a_methods_parameters(opened):
         for stream in (other, session, other):
             sizes.append(2)
             assert stream.call(describe, Model()).get() == describe(Model())
+
+
+def test_a_second_stream_leaves_the_parameters_in_the_code_of_a_method_with_a_closure():
+    sizes = [1]
+
+    class Model:
+        def step(self, x, /, y=2, *more, z=3, **others):
+            return x, y, more, z, others, len(sizes)
+
+    def describe():
+        code, step = Model.step.__code__, Model().step
+        named = code.co_varnames[: code.co_argcount + 1]
+        return named, code.co_posonlyargcount, Model.step.__defaults__, step(0), step(0, 1, 2, x=4, z=5)
+
+    with oarlock.Session(1) as session:
+        (other := session.stream()).call(int).get()
+        for number, stream in enumerate((other, session, other)):
+            assert stream.call(describe).get() == describe()
+            sizes.append(0)
+            Model.step.__defaults__ = (number,)

@@ -64,14 +64,20 @@ class _Forwarder(ModuleType):
         self._shown_defaults: dict[str, Any] = {}
         self.find_variables()
         _templates.add(self.template)
-        function.__kwdefaults__ = {**(function.__kwdefaults__ or {}), _KEY: self}
-        function.__code__ = forwarding_code(function.__code__, _KEY)
         vars(function).setdefault("__wrapped__", self.template)
         self.show_signature(function)
+
+    def give_code(self, function: FunctionType) -> None:
+        """With the template's parameters, unless that would take the choice of a default from the copy."""
+        template = self.template
+        function.__defaults__ = template.__defaults__
+        function.__kwdefaults__ = {**(template.__kwdefaults__ or {}), _KEY: self}
+        function.__code__ = forwarding_code(template.__code__, _KEY, not self.defaults)
 
     def show_signature(self, function: FunctionType, **defaults: Any) -> None:
         """For `inspect`, not all of which follows `__wrapped__`. A decorator's own is left as it is."""
         template, own = self.template, vars(function)
+        self.give_code(function)
         if own.get("__wrapped__") is template and "__signature__" not in vars(template):
             self._shown_defaults |= defaults
             shown = _copy(template, template.__closure__)
@@ -148,8 +154,10 @@ def current(function: FunctionType) -> FunctionType:
 
 
 def forward_if_needed(function: FunctionType) -> None:
-    """For a new function, which may have been built with a variable's home. Call it with the lock held."""
-    if by_home and any(id(cell) in by_home for cell in cells_of(function)):
+    """For a function that may have a variable's home, or new code. Call it with the lock held."""
+    if forwarder := _forwarder_of(function):
+        forwarder.give_code(function)
+    elif by_home and any(id(cell) in by_home for cell in cells_of(function)):
         _forward(function)
 
 
@@ -199,7 +207,9 @@ def variable_at(method: FunctionType, slot: Slot) -> Variable:
     if found := _existing(method, slot):
         return found
     if isinstance(slot, str):
-        variable = _forward(method).defaults[slot] = Variable(getattr(template_of(method), slot))
+        forwarder = _forward(method)
+        variable = forwarder.defaults[slot] = Variable(getattr(forwarder.template, slot))
+        forwarder.give_code(method)
     else:
         variable = _variable_for_cell(method, slot)
     for stream, own in transactions.others():
@@ -300,6 +310,7 @@ def bind_if_missing(method: FunctionType, slot: Slot, value: Any) -> None:
         variable.fill_if_empty(value)
     elif read(template := template_of(method), slot) is (None if isinstance(slot, str) else Empty):
         write(template, slot, value)
+        _show_defaults(method, slot, value)
 
 
 def fill_method(method: FunctionType, fixed: functions.Captured) -> None:
