@@ -27,12 +27,10 @@ replaced. They are compared by inode and time of birth: `test_workers_enter_a_fo
 Threads that stayed behind read the old folder's files for new commands. A job in one of Python's pools now takes the directory of the thread that
 submits it: `test_a_pools_job_runs_in_the_directory_of_the_command_that_submits_it`.
 
-Any other lasting thread stayed, since it shared its directory with streams that must stay, and nothing of ours ran in it. Giving each stream a directory as it opens was rejected: a
-command's own `os.chdir` or `os.umask` would silently miss the other streams. Now a signal has the thread move itself (`native/directories.c`), and none is sent until streams have parted.
+Any other lasting thread still stays, which is open (tests/host/test_open_hosts.py). It shares its directory with streams that must stay, and nothing of ours runs in it. Giving each stream a directory as it opens
+was rejected: a command's own `os.chdir` or `os.umask` would silently miss the other streams.
 
-The first version moved a thread whenever its own stream was between commands. A check of it, run by a model, saw it move in the middle of a backlog, and under another stream's earlier command, and then miss
-its own command's `os.chdir`. Now another stream moves it on only if no stream is at work in an older directory, and `os.chdir` is passed on. The tests are
-`test_a_lasting_thread_follows_a_change_of_directory_beside_several_streams` and those after it.
+**An attempt that was undone.** A real-time signal had such a thread unshare and move itself. A check of it, run by a model, saw a thread move in the middle of its stream's backlog, move under another stream's earlier
+command, and miss its own command's `os.chdir`. A second version mended those three, by moving it only when no stream had work in an older directory. But the signal still ended native calls of `sleep` and `poll` early.
 
-A thread that serves commands in two directories at once is open, and has no right answer: it takes its requests from the program's own queue, which does not say whose they are.
-Threads that native code or `_thread` started, or that block all signals, are not moved.
+No version can be right for all programs. A thread that serves commands from before and after the change takes its requests from the program's own queue, which does not say whose they are.

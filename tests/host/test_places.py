@@ -2,11 +2,9 @@
 
 import importlib.util
 import os
-import queue
 import subprocess
 import sys
 import sysconfig
-import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -15,7 +13,6 @@ import pytest
 import oarlock
 from tests.host.test_environments import permitted
 from tests.support import sessions as rig
-from tests.support.processes import until
 
 
 @pytest.fixture
@@ -81,87 +78,6 @@ def test_a_pools_job_runs_in_the_directory_of_the_command_that_submits_it(gate, 
         assert session.call(ask, pool).get() == str(tmp_path)
         gate.open()
         assert (earlier.get(), session.call(os.getcwd).get()) == (first, str(tmp_path))
-
-
-def start_reader():
-    def answer():
-        while True:
-            questions.get().put(os.getcwd())
-
-    questions = queue.SimpleQueue()
-    threading.Thread(target=answer, daemon=True).start()
-    return questions
-
-
-def ask_reader(questions, first=int):
-    first()
-    questions.put(answers := queue.SimpleQueue())
-    return answers.get()
-
-
-def test_a_lasting_thread_follows_a_change_of_directory_beside_several_streams(folders, monkeypatch):
-    permitted("unshare")
-    with oarlock.Session(1) as session:
-        streams, readers = (session, session.stream()), []
-        for asking, folder in zip((0, 1, 1, 0, 0), (*folders, Path.cwd(), *folders), strict=True):
-            readers += [each.call(start_reader) for each in streams]
-            [each.sync() for each in streams]
-            monkeypatch.chdir(folder)
-            assert {streams[asking].call(ask_reader, each).get() for each in readers} == {str(folder)}
-
-
-def test_a_thread_stays_while_any_stream_has_earlier_commands(gate, folders, monkeypatch):
-    permitted("unshare")
-    with oarlock.Session(1) as session:
-        other, reader, first = session.stream(), session.call(start_reader), os.getcwd()
-        session.sync()
-        running = other.call(ask_reader, reader, gate.wait)
-        until(lambda: gate.reached)
-        monkeypatch.chdir(folders[0])
-        later = session.stream()
-        assert later.call(os.getcwd).get() == str(folders[0])
-        gate.open()
-        assert running.get() == first
-        until(lambda: later.call(ask_reader, reader).get() == str(folders[0]))
-
-
-def test_a_thread_that_has_been_moved_follows_its_commands_own_change(folders, monkeypatch):
-    permitted("unshare")
-    with oarlock.Session(1) as session:
-        session.stream().sync()
-        reader = session.call(start_reader)
-        monkeypatch.chdir(folders[0])
-        assert session.call(ask_reader, reader, lambda: os.chdir(folders[1])).get() == str(folders[1])
-        session.send(os.chdir, folders[0])
-        assert session.call(ask_reader, reader).get() == str(folders[0])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a thread has one directory")
-def test_a_thread_serves_overlapping_commands_in_two_directories(gate, folders, monkeypatch):
-    with oarlock.Session(1) as session:
-        reader, first = session.call(start_reader), os.getcwd()
-        other = session.stream()
-        other.call(id, reader).get()
-        earlier = session.call(ask_reader, reader, gate.wait)
-        until(lambda: gate.reached)
-        monkeypatch.chdir(folders[0])
-        later = other.call(ask_reader, reader).get()
-        gate.open()
-        assert (earlier.get(), later) == (first, str(folders[0]))
-
-
-def test_a_running_commands_thread_stays_in_its_directory(gate, folders, monkeypatch):
-    permitted("unshare")
-    with oarlock.Session(1) as session:
-        running, first = session.call(ask_reader, session.call(start_reader), gate.wait), os.getcwd()
-        until(lambda: gate.reached)
-        monkeypatch.chdir(folders[0])
-        assert session.stream().call(os.getcwd).get() == str(folders[0])
-        gate.open()
-        assert running.get() == first
-        reader = session.call(start_reader)
-        session.send(os.chdir, folders[1])
-        assert session.call(ask_reader, reader).get() == str(folders[1])
 
 
 def test_workers_enter_a_folder_that_has_taken_the_old_ones_name(folders, monkeypatch):

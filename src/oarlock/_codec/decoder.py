@@ -267,8 +267,6 @@ class Decoder:
         own: Bindings = {}
         running[self._stream] = own
         try:
-            if transactions.on_start:
-                transactions.on_start(self._stream)
             result = command(own, *arguments)
         except BaseException:
             transactions.end(self._stream, own)

@@ -33,8 +33,6 @@ DRAFT = "draft"
 _READING = "reading"
 calling_stream: Callable[[], int] = int
 """The stream that the calling thread works for. A worker replaces it."""
-on_start: Callable[[int], object] | None = None
-"""Gets the stream, once `running` has a command that is about to be unpickled."""
 decoders: list[weakref.ref[Any]] = []
 """One for each stream of this worker."""
 lock = threading.RLock()

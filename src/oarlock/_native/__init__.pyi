@@ -5,7 +5,6 @@ from oarlock._native.assignments import *
 from oarlock._native.calls import *
 from oarlock._native.chunks import *
 from oarlock._native.counters import *
-from oarlock._native.directories import *
 from oarlock._native.ending_threads import *
 from oarlock._native.exit_status import *
 from oarlock._native.file_runs import *

@@ -16,7 +16,6 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from oarlock._collectives import context, pairing
-from oarlock._compat.threads import CheckedThread
 from oarlock._worker import late_work, places
 
 _POOL_METHODS = "apply_async", "imap", "imap_unordered", "map", "map_async", "starmap", "starmap_async"
@@ -33,23 +32,14 @@ def pass_streams_on() -> None:
         # That module is slow to import. Its pools start their threads as they are made.
         if pool_type := getattr(sys.modules.get("multiprocessing.pool"), "ThreadPool", None):
             _wrap_pool(pool_type)
-        job = _Job(thread.run, is_needed=not thread.daemon)
+        run = _Job(thread.run, is_needed=not thread.daemon)
 
         def bind_and_run() -> None:
             vars(thread).pop("run", None)  # Or the thread would refer to itself.
-            try:
-                job.run()
-            finally:
-                places.drop_follower(thread)
+            run()
 
         vars(thread)["run"] = bind_and_run
-        if thread.ident is None and not isinstance(thread, CheckedThread):
-            places.add_follower(thread)
-        try:
-            original_start(thread)
-        finally:
-            if thread.ident is None:
-                places.drop_follower(thread)
+        original_start(thread)
 
     @functools.wraps(original_submit)
     def submit(pool: ThreadPoolExecutor, function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
@@ -69,12 +59,9 @@ class _Job:
         self._command, self._directory = pairing.calling_command(self._health), places.directory_for_job()
 
     def __call__(self, /, *args: Any, **kwargs: Any) -> Any:
-        places.enter_for_job(self._directory)
-        return self.run(*args, **kwargs)
-
-    def run(self, /, *args: Any, **kwargs: Any) -> Any:
         context.work_for(self._health)
         pairing.started.command = self._command
+        places.enter_for_job(self._directory)
         try:
             return self._function(*args, **kwargs)
         except BaseException as error:
