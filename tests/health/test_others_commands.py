@@ -56,3 +56,17 @@ def test_a_ranks_own_work_among_them_is_progress(work):
         if work != "thread":
             session.on(0).send(oarlock.send, "value", 1)
         assert answer.result() == "value"
+
+
+def test_a_send_may_wait_behind_another_ranks_full_queue():
+    def nap(index, _):
+        time.sleep(0.5 * (index < 18))
+
+    with oarlock.Session(3, stall_timeout_s=4) as session:
+        for index in range(34):
+            if index == 18:
+                answer = session.on(1).call(oarlock.recv, 0).fetch()
+            session.on(2).send(nap, index, bytes(900_000))
+        session.on(0).send(oarlock.send, "value", 1)
+        assert answer.result() == "value"
+        session.sync()

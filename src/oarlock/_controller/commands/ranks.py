@@ -51,6 +51,8 @@ class RankSets:
         self._latest_of_dropped = [0] * size
         self.fetched = [0] * size
         """For each rank, the number of the latest fetch of one of its values."""
+        self.held_up = 0
+        """The latest command that had to wait for room. Any rank's next one may have been behind it."""
         self.everyone = self.of(range(size))
 
     def of(self, ranks: Iterable[int]) -> Ranks:
@@ -77,4 +79,4 @@ class RankSets:
         return latest
 
     def given(self) -> list[int]:
-        return list(map(max, self.latest(), self.fetched))
+        return [max(*each, self.held_up) for each in zip(self.latest(), self.fetched, strict=True)]

@@ -280,6 +280,7 @@ class Sequencer:
                 self._checkpoints.append((numbering.number, numbering.spent))
             if not self.await_command(self._checkpoints[0][0], self.everyone, expiry_s, look):
                 return None
+            self.sets.held_up = numbering.number + 1
             self._repay()
         next_checkpoint = max(self._checkpointed + _CHECKPOINT_BYTES, numbering.spent + cost)
         return min(next_checkpoint, self._repaid + WINDOW_BYTES - _RESERVE_BYTES)
