@@ -152,6 +152,8 @@ def compare(operation, cases):
             continue
         for rows, async_op in [(0, False), (7, True), (7001, False)] if name == "all" else [(5, False)]:
             ours, gloos = (operation(Call(group, dtype, op, rows, async_op)) for group in pair)
+            if rows:  # Autograd finds overwritten tensors by these.
+                assert [x._version > 0 for x in ours] == [x._version > 0 for x in gloos], "versions differ"
             # gloo rounds after each addition, in an order of its own. Oarlock rounds once.
             rounds = op in ("SUM", "AVG", "PRODUCT") and (dtype.is_floating_point or dtype.is_complex)
             tolerance = 8 * torch.finfo(dtype).eps if rounds else 0

@@ -8,6 +8,8 @@ import pytest
 import torch
 import torch.distributed as dist
 from torch._subclasses import FakeTensorMode
+from torch.distributed import _functional_collectives as functional
+from torch.fx.experimental.proxy_tensor import make_fx
 
 import oarlock
 
@@ -142,3 +144,55 @@ def test_the_profiler_sees_each_operation(torch_session):
         return total.item(), [each.name for each in profile.events() if each.name.startswith("oarlock")]
 
     assert torch_session.call(run).gather() == [(4, ["oarlock:allreduce", "oarlock:broadcast"])] * 4
+
+
+def test_a_coalescing_block_waits_for_its_messages(torch_session):
+    def run():
+        peer, got = dist.get_rank() ^ 1, torch.zeros(1)
+        threading.Event().wait(0.3 * (dist.get_rank() % 2))
+        with dist._coalescing_manager(dist.group.WORLD, torch.device("cpu"), async_ops=True) as block:
+            dist.irecv(got, peer)
+            dist.isend(torch.tensor([dist.get_rank() + 1.0]), peer)
+            dist.all_reduce(total := torch.ones(1))
+        block.wait()
+        return got.item(), total.item()
+
+    assert torch_session.call(run).gather() == [(2, 4), (1, 4), (4, 4), (3, 4)]
+
+
+def record(how, function):
+    class Model(torch.nn.Module):
+        def forward(self, x):
+            return function(x)
+
+    model, inputs = Model(), (torch.ones(1),)
+    if how == "export":
+        return torch.export.export(model, inputs).module()
+    if how == "jit":
+        return torch.jit.trace(model, inputs)
+    return make_fx(model, pre_dispatch=how == "before dispatch")(*inputs)
+
+
+@pytest.mark.parametrize("how", ["export", "jit", "make_fx", "before dispatch"])
+def test_a_recorded_graph_never_lacks_a_collective(torch_session, how):
+    def run():
+        refused = [lambda x: dist.broadcast(x, 1), lambda x: dist.send(x, dist.get_rank() ^ 1)]
+        for call in refused + [dist.all_reduce] * (how != "export"):  # Export makes that one functional.
+            with pytest.raises(RuntimeError, match="_functional_collectives"):
+                record(how, lambda x: (call(y := x + 1), y)[1])  # noqa: B023
+        if how != "jit":
+            graph = record(how, lambda x: functional.all_reduce(x, "sum", dist.group.WORLD) + 1)
+            assert graph(torch.tensor([5.0])).item() == 21
+        dist.all_reduce(total := torch.ones(1))
+        return total.item()
+
+    assert torch_session.call(run).gather() == [4] * 4
+
+
+def test_a_thread_may_sum_while_another_records_a_graph(torch_session):
+    def run():
+        (thread := threading.Thread(target=dist.all_reduce, args=[total := torch.ones(1)])).daemon = True
+        record("before dispatch", lambda x: thread.start() or thread.join() or x + 1)
+        return total.item()
+
+    assert torch_session.call(run).gather() == [4] * 4

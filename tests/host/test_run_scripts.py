@@ -284,3 +284,62 @@ def test_a_restart_waits_for_a_host_that_comes_back(tmp_path):
         with agent("--slots", "1", listen=address):
             status, _, errors = program.finish(60)
     assert (status, notes(tmp_path, "attempt")) == (0, ["attempt00", "attempt10"]), errors
+
+
+def test_a_job_keeps_its_id_across_restarts_and_no_other_job_has_it(tmp_path):
+    source = """
+        if not rank:
+            note(f"{os.environ['TORCHELASTIC_RUN_ID']}.job")
+            assert os.environ["TORCHELASTIC_RESTART_COUNT"] == "1"
+            assert os.environ["TORCHELASTIC_USE_AGENT_STORE"] == "False"
+    """
+    for jobs in (1, 2):
+        status, _, errors = finish(tmp_path, source, *RUN, "-n", "2", "--max-restarts", "1")
+        assert (status, len(notes(tmp_path, "*.job"))) == (0, jobs), errors
+
+
+@pytest.mark.parametrize("ending", ["", "os._exit(0)"])
+@pytest.mark.parametrize("lock", ["flock", "lockf"])
+def test_a_finished_script_holds_no_lock(tmp_path, lock, ending):
+    source = f"""
+        import fcntl
+        fcntl.{lock}(fd := os.open("turns", os.O_CREAT | os.O_WRONLY | os.O_APPEND), fcntl.LOCK_EX)
+        os.write(os.dup(fd), b"x")
+        {ending}
+    """
+    status, _, errors = finish(tmp_path, source, *RUN, "-n", "3")
+    assert (status, errors, (tmp_path / "turns").read_text()) == (0, "", "xxx")
+
+
+def test_a_finished_scripts_child_keeps_the_lock_that_they_shared(tmp_path):
+    source = """
+        import fcntl, subprocess
+        def lock(name, flags=0):
+            fcntl.flock(fd := os.open(name, os.O_CREAT | os.O_RDWR), fcntl.LOCK_EX | flags)
+            return fd
+        if rank:
+            subprocess.Popen(["sleep", "100"], pass_fds=[lock("shared")])
+            lock("own")
+            note("locked")
+        else:
+            await_notes("locked1")
+            lock("own")
+            lock("shared", fcntl.LOCK_NB)
+    """
+    status, _, errors = finish(tmp_path, source, *RUN, "-n", "2")
+    assert status == 1 and "[rank 0] BlockingIOError" in errors, errors
+
+
+@pytest.mark.xfail(strict=True, reason="a finished script's descriptors cannot be told from the links")
+def test_a_finished_script_holds_no_connection(tmp_path):
+    source = """
+        import oarlock, socket
+        if rank:
+            socket.create_connection(oarlock.recv(0)).detach()
+        else:
+            server = socket.create_server(("127.0.0.1", 0))
+            oarlock.send(server.getsockname(), 1)
+            (connection := server.accept()[0]).settimeout(3)
+            assert not connection.recv(1)
+    """
+    assert finish(tmp_path, source, *RUN, "-n", "2")[0] == 0

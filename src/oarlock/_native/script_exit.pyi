@@ -12,7 +12,7 @@ def stay_after_exit(
     at_once: bool,
     /,
 ) -> None:
-    """Has `exit` show `last_stage` and the command as done, ignore signals, and wait until `ended` is set.
+    """Has `exit` ignore signals, release file locks, show `last_stage` and `done`, and await `ended`.
 
     `at_once` does that now, keeping the GIL, and then calls `_exit(0)`.
     """

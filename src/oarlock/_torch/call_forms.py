@@ -11,7 +11,7 @@ from typing import Any
 
 import torch
 
-from oarlock._compat.torch_distributed import profiler_test
+from oarlock._compat.torch_distributed import profiler_test, recording_test
 from oarlock._compat.torch_tensors import lacks_elements
 from oarlock._torch.arrays import NotInMemory
 from oarlock._torch.work import Finished
@@ -30,18 +30,23 @@ _OWN_NAMES = {
 }
 """For the keywords of torch's overloads, where a method has no parameter of the same name."""
 _TIMEOUTS = timedelta, float, NoneType
-is_profiling = profiler_test()
+is_profiling, is_recording = profiler_test(), recording_test()
 
 
 def operation(method: Callable[..., Any]) -> Callable[..., Any]:
     """Takes torch's keywords, ignores a `timeout`, and does nothing if all tensors are meta or fake.
 
-    Torch's profiler would not see the call, which bypasses its dispatcher.
+    The call bypasses torch's dispatcher, so neither its profiler nor a graph that it records would see it.
     """
     own = inspect.signature(method).parameters
 
     @functools.wraps(method)
     def call(*args: Any, timeout: timedelta | None = None, **named: Any) -> Any:
+        if is_recording() and method.__name__ != "barrier":
+            raise RuntimeError(
+                f"a traced or exported graph cannot hold the oarlock backend's {method.__name__}: "
+                "use torch.distributed._functional_collectives, or call it outside the graph"
+            )
         if named:
             named = {name if name in own else _OWN_NAMES.get(name, name): named[name] for name in named}
         if isinstance(args[-1], _TIMEOUTS):

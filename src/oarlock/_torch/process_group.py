@@ -12,6 +12,7 @@ from __future__ import annotations
 import itertools
 import os
 import resource
+import threading
 from collections import Counter
 from datetime import timedelta
 from typing import Any
@@ -31,15 +32,16 @@ from oarlock._compat.torch_tensors import gradient_wrapper_test
 from oarlock._os.process_control import move_heap_to_huge_pages
 from oarlock._torch import operations
 from oarlock._torch.arrays import readable, target
-from oarlock._torch.call_forms import is_profiling, operation
+from oarlock._torch.call_forms import is_profiling, is_recording, operation
 from oarlock._torch.group_streams import GroupStreams
 from oarlock._torch.operations import Collective, Members
 from oarlock._torch.reduce_ops import SUMS
-from oarlock._torch.work import CollectiveWork, Finished, TransferWork
+from oarlock._torch.work import BlockWork, CollectiveWork, Finished, TransferWork
 from oarlock._torch.work_registry import show_to_graphs
 from oarlock.store.torch import TorchStore
 
 _AllreduceOptions, _SUM, _Tensor = dist.AllreduceOptions, dist.ReduceOp.SUM, torch.Tensor
+_AVG = dist.ReduceOp.AVG
 _rendezvous_counts = Counter[str]()
 _faults_at_last_move = 0
 
@@ -74,6 +76,8 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         self._name, self._description, self._scope = name, "", label or "the default group"
         self._groups: dict[Context, Group] = {}
         self._last_started: dict[Context, Request] = {}
+        self._blocks: dict[int, list[TransferWork]] = {}
+        """The messages of each thread's open coalescing block."""
         self._streams = streams
         self._context = streams and streams.take(label, members, is_default)
 
@@ -141,6 +145,11 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         run()
         return Finished(results)
 
+    def _overwrite(self, options: Any, results: list[Any], *collectives: Collective) -> Any:
+        """Also tells autograd, which may have saved a result. Only for the operations in which gloo does."""
+        torch.autograd.graph.increment_version(results)
+        return self._launch(options, results, *collectives)
+
     # Reductions
 
     def _plain_sum(self, tensor: Any) -> tuple[Communicator, Plan, int] | None:
@@ -174,22 +183,24 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
                 found[0].run_at(found[1], found[2])
 
             return self._launch(opts, [tensor], run)
-        return self._launch(opts, [tensor], operations.all_reduce(tensor, _reduce_op(opts or op)))
+        launch = self._overwrite if (reduce_op := _reduce_op(opts or op)) == _AVG else self._launch
+        return launch(opts, [tensor], operations.all_reduce(tensor, reduce_op))
 
     @operation
     def allreduce_coalesced(self, tensors: list[Any], opts: Any = None) -> Any:
-        return self._launch(opts, tensors, *[operations.all_reduce(x, _reduce_op(opts)) for x in tensors])
+        return self._overwrite(opts, tensors, *[operations.all_reduce(x, _reduce_op(opts)) for x in tensors])
 
     @operation
     def reduce(self, tensors: Any, opts: Any = 0, op: Any = _SUM) -> Any:
         tensor, reduce_op = _only(tensors), getattr(opts, "reduceOp", op)
-        return self._launch(opts, [tensor], operations.reduce(tensor, reduce_op, self._root(opts)))
+        launch = self._overwrite if reduce_op == _AVG else self._launch
+        return launch(opts, [tensor], operations.reduce(tensor, reduce_op, self._root(opts)))
 
     @operation
     def reduce_scatter(self, outputs: Any, inputs: list[Any], opts: Any = None) -> Any:
         output, tensors = _only(outputs), _parts(inputs)
         collective = operations.reduce_scatter(self._members, output, tensors, _reduce_op(opts))
-        return self._launch(opts, [output], collective)
+        return self._overwrite(opts, [output], collective)
 
     @operation
     def reduce_scatter_single_coalesced(self, outputs: list[Any], inputs: list[Any], opts: Any = None) -> Any:
@@ -197,7 +208,7 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
             operations.reduce_scatter_single(self._members, output, input, _reduce_op(opts))
             for output, input in zip(outputs, inputs, strict=True)
         ]
-        return self._launch(opts, outputs, *collectives)
+        return self._overwrite(opts, outputs, *collectives)
 
     @operation
     def reduce_scatter_single(self, output: Any, input: Any, opts: Any = None) -> Any:
@@ -213,35 +224,35 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
     @operation
     def allgather(self, outputs: list[Any], inputs: Any, opts: Any = None) -> Any:
         tensors = _parts(outputs)
-        return self._launch(opts, tensors, operations.all_gather(self._members, tensors, _only(inputs)))
+        return self._overwrite(opts, tensors, operations.all_gather(self._members, tensors, _only(inputs)))
 
     @operation
     def allgather_coalesced(self, outputs: list[list[Any]], inputs: list[Any], opts: Any = None) -> Any:
         """`outputs[rank][i]` gets that rank's `inputs[i]`."""
         pairs = zip(zip(*outputs, strict=True), inputs, strict=True)
         collectives = [operations.all_gather(self._members, *pair) for pair in pairs]
-        return self._launch(opts, list(itertools.chain(*outputs)), *collectives)
+        return self._overwrite(opts, list(itertools.chain(*outputs)), *collectives)
 
     @operation
     def all_gather_single_coalesced(self, outputs: list[Any], inputs: list[Any], opts: Any = None) -> Any:
         pairs = zip(outputs, inputs, strict=True)
-        return self._launch(
+        return self._overwrite(
             opts, outputs, *[operations.all_gather_single(self._members, *pair) for pair in pairs]
         )
 
     @operation
     def all_gather_single(self, output: Any, input: Any, opts: Any = None) -> Any:
-        return self._launch(opts, [output], operations.all_gather_single(self._members, output, input))
+        return self._overwrite(opts, [output], operations.all_gather_single(self._members, output, input))
 
     @operation
     def gather(self, outputs: list[Any], inputs: Any, opts: Any = 0) -> Any:
         tensors, root = _parts(outputs), self._root(opts)
-        return self._launch(opts, tensors, operations.gather(self._members, tensors, _only(inputs), root))
+        return self._overwrite(opts, tensors, operations.gather(self._members, tensors, _only(inputs), root))
 
     @operation
     def gather_single(self, output: Any, input: Any, opts: Any = 0) -> Any:
-        collective = operations.gather_single(self._members, output, input, self._root(opts))
-        return self._launch(opts, [output], collective)
+        launch = self._overwrite if (root := self._root(opts)) == self._members.me else self._launch
+        return launch(opts, [output], operations.gather_single(self._members, output, input, root))
 
     @operation
     def scatter(self, outputs: Any, inputs: list[Any], opts: Any = 0) -> Any:
@@ -250,7 +261,7 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
 
     @operation
     def alltoall(self, outputs: list[Any], inputs: list[Any], opts: Any = None) -> Any:
-        return self._launch(opts, outputs, operations.all_to_all(self._members, outputs, inputs))
+        return self._overwrite(opts, outputs, operations.all_to_all(self._members, outputs, inputs))
 
     @operation
     def all_to_all_single(
@@ -275,9 +286,16 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
 
     def _start_coalescing(self, device: Any) -> None:
         """Nothing is held back, since operations start in order anyway."""
+        self._blocks[threading.get_ident()] = []
 
     def _end_coalescing(self, device: Any) -> Any:
-        return self._launch(None, [])
+        messages, collectives = self._blocks.pop(threading.get_ident(), []), self._launch(None, [])
+        return BlockWork([*messages, collectives]) if messages else collectives
+
+    def _message(self, work: TransferWork) -> TransferWork:
+        if self._blocks:
+            self._blocks.get(threading.get_ident(), []).append(work)
+        return work
 
     # Messages
 
@@ -287,7 +305,7 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         transfer = p2p.isend(readable(_only(tensors)), peer, self._scope, tag)
         if self._streams:
             self._streams.sends[id(transfer)] = transfer
-        return TransferWork(p2p, transfer, self._members.ranks, None)
+        return self._message(TransferWork(p2p, transfer, self._members.ranks, None))
 
     @operation
     def recv(self, tensors: list[Any], source: int, tag: int = 0) -> Any:
@@ -302,7 +320,9 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
     def _receive(self, tensor: Any, peers: list[int], tag: int) -> Any:
         p2p, array = current().p2p, target(tensor)
         transfer = p2p.irecv(array.ravel(), peers, self._scope, tag)
-        return show_to_graphs(TransferWork(p2p, transfer, self._members.ranks, array), [tensor])
+        return show_to_graphs(
+            self._message(TransferWork(p2p, transfer, self._members.ranks, array)), [tensor]
+        )
 
     # Torch's older names for the same methods.
     _allgather_base = all_gather_single
@@ -332,6 +352,7 @@ def _all_reduce(tensor: Any, op: Any = _SUM, group: Any = None, async_op: bool =
         and type(chosen := dist.group.WORLD if group is None else group) is ProcessGroup
         and not _coalescing
         and not is_profiling()
+        and not is_recording()
         and not _has_torch_function(tensor)
         and (found := chosen._plain_sum(tensor))
     ):

@@ -151,7 +151,24 @@ class TransferWork(dist.Work):  # type: ignore[misc]
     source_rank = _source_rank
 
 
-hide_from_compiler(Finished, CollectiveWork, TransferWork)
+class BlockWork(dist.Work):  # type: ignore[misc]
+    """All the operations of a coalescing block."""
+
+    def __init__(self, works: list[Any]) -> None:
+        super().__init__()
+        self._works = works
+
+    def wait(self, timeout: timedelta | None = None) -> bool:
+        return all(work.wait(timeout) for work in self._works)
+
+    def is_completed(self) -> bool:
+        return all(work.is_completed() for work in self._works)
+
+    def is_success(self) -> bool:
+        return all(work.is_success() for work in self._works)
+
+
+hide_from_compiler(Finished, CollectiveWork, TransferWork, BlockWork)
 
 
 def _wait(wait: Callable[..., bool], request: Request, timeout: timedelta | None) -> None:

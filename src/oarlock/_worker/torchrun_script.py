@@ -48,6 +48,8 @@ class Script:
     follow_timeouts: bool
     """Whether a process group's `timeout` may lengthen the stall limit."""
     max_restarts: int
+    run_id: str
+    """The same in every attempt, since scripts name their checkpoints after it."""
 
 
 def run_script(script: Script, restart_count: int) -> NoReturn:
@@ -98,9 +100,11 @@ def _torchrun_variables(script: Script, restart_count: int) -> dict[str, str]:
         "ROLE_NAME": "default",
         "ROLE_RANK": rank,
         "ROLE_WORLD_SIZE": spec.size,
-        "TORCHELASTIC_RUN_ID": spec.generation,
+        "TORCHELASTIC_RUN_ID": script.run_id,
         "TORCHELASTIC_RESTART_COUNT": restart_count,
         "TORCHELASTIC_MAX_RESTARTS": script.max_restarts,
+        "TORCHELASTIC_USE_AGENT_STORE": False,
+        "TORCH_NCCL_ASYNC_ERROR_HANDLING": os.environ.get("TORCH_NCCL_ASYNC_ERROR_HANDLING", 1),
     }
     return {name: str(value) for name, value in variables.items()}
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import math
 import os
+import uuid
 from typing import Annotated
 
 import typer
@@ -51,7 +52,9 @@ def run(
     """Runs a script that was written for torchrun, and exits with its status."""
     if not module and not os.path.exists(script):
         raise FileNotFoundError(f"there is no script {script!r}")
-    job = Script(script, arguments or [], module, gloo, stall_timeout_s is None, max_restarts)
+    job = Script(
+        script, arguments or [], module, gloo, stall_timeout_s is None, max_restarts, str(uuid.uuid4())
+    )
     stop, sessions = StopRequest(), []
     for restart_count in range(max_restarts + 1):
         errors: list[BaseException] = []

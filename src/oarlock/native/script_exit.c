@@ -1,8 +1,11 @@
 /* Keeps a finished script's process, with its links and heartbeats but no Python, until the end. */
 #include "waiting.h"
+#include <dirent.h>
+#include <fcntl.h>
 #include <poll.h>
 #include <signal.h>
 #include <stdatomic.h>
+#include <sys/file.h>
 
 /* The buffers are never released, since they are needed after the interpreter has gone. */
 static struct {
@@ -13,9 +16,47 @@ static struct {
 
 static _Atomic int64_t *word(Py_buffer *buffer) { return buffer->buf; }
 
+static int holds_a_lock(int fd) {
+    char path[48], text[1024];
+    snprintf(path, sizeof path, "/proc/self/fdinfo/%d", fd);
+    int info = open(path, O_RDONLY | O_CLOEXEC);
+    if (info < 0) return 0;
+    ssize_t size = read(info, text, sizeof text - 1);
+    close(info);
+    text[MAX(size, 0)] = 0;
+    return strstr(text, "\nlock:") != NULL;
+}
+
+/* Unlocking would take the lock from a child that shares it. Closing would lose what a library's
+   destructor has yet to write. So the file is opened again, in the same place. */
+static void release_locks_of(int fd) {
+    char path[48];
+    snprintf(path, sizeof path, "/proc/self/fd/%d", fd);
+    int copy = open(path, (fcntl(fd, F_GETFL) & (O_ACCMODE | O_APPEND)) | O_NONBLOCK | O_CLOEXEC);
+    if (copy < 0) {
+        flock(fd, LOCK_UN);
+        close(dup(fd)); /* Any close drops the process's record locks. */
+        return;
+    }
+    lseek(copy, lseek(fd, 0, SEEK_CUR), SEEK_SET);
+    dup2(copy, fd);
+    close(copy);
+}
+
+/* As the process's exit would, since other ranks may be waiting for them. */
+static void release_locks(void) {
+    DIR *folder = opendir("/proc/self/fd");
+    if (!folder) return;
+    for (struct dirent *entry; (entry = readdir(folder));)
+        if (entry->d_name[0] != '.' && holds_a_lock(atoi(entry->d_name)))
+            release_locks_of(atoi(entry->d_name));
+    closedir(folder);
+}
+
 static void stay(void) {
     if (script.pid != getpid()) return;
     for (int number = 1; number < NSIG; number++) signal(number, SIG_IGN);
+    release_locks();
     *word(&script.stage) = script.last_stage;
     *word(&script.moved_ns) = now_ns();
     publish(script.done.buf, script.command);
