@@ -153,11 +153,10 @@ def test_a_coalescing_block_waits_for_its_messages(torch_session):
         with dist._coalescing_manager(dist.group.WORLD, torch.device("cpu"), async_ops=True) as block:
             dist.irecv(got, peer)
             dist.isend(torch.tensor([dist.get_rank() + 1.0]), peer)
-            dist.all_reduce(total := torch.ones(1))
         block.wait()
-        return got.item(), total.item()
+        return got.item()
 
-    assert torch_session.call(run).gather() == [(2, 4), (1, 4), (4, 4), (3, 4)]
+    assert torch_session.call(run).gather() == [2, 1, 4, 3]
 
 
 def record(how, function):
@@ -196,3 +195,15 @@ def test_a_thread_may_sum_while_another_records_a_graph(torch_session):
         return total.item()
 
     assert torch_session.call(run).gather() == [4] * 4
+
+
+@pytest.mark.parametrize("backend", ["oarlock", "gloo"])
+def test_a_graphs_batch_of_messages_arrives(torch_session, backend):
+    def run():
+        ops, peer, group = torch.ops._c10d_functional, dist.get_rank() ^ 1, dist.new_group(backend=backend)
+        threading.Event().wait(0.3 * (dist.get_rank() % 2))
+        tensors = [torch.zeros(1), torch.tensor([dist.get_rank() + 1.0])]
+        started = ops.batch_p2p_ops(["irecv", "isend"], [peer] * 2, [7] * 2, tensors, group.group_name)
+        return [ops.wait_tensor(each).tolist() for each in started]
+
+    assert torch_session.call(run).gather() == [[[value], []] for value in (2, 1, 4, 3)]

@@ -13,6 +13,7 @@ Most have one cause. A group written in Python replaces torch's own methods, and
 | Meta and fake tensors | The operation does nothing if all of its tensors are such. Gloo does nothing if any is. |
 | Tensors inside `torch.func.grad` | They are unwrapped. |
 | DDP's native FP16 hook | It cannot read a future that Python made, so DDP gets torch's Python hook. |
+| A compiled `batch_isend_irecv` | Torch's kernel asks the group for a native backend. For Oarlock's groups, a kernel in Python starts each message. |
 | `all_to_all_single` with sizes on only some ranks | Sizes are always exchanged, which costs equal parts one more small collective. |
 | A script's class in an object collective of a session | What pickle refuses goes in Oarlock's format. |
 

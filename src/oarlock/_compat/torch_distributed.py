@@ -58,6 +58,25 @@ def replace_native_fp16_hook(group_type: type) -> None:
     cls._register_builtin_comm_hook = register_hook
 
 
+def unbatch_messages(group_type: type) -> None:
+    """Such groups start a graph's batch of messages one by one. Torch's kernel needs a native backend."""
+    import torch
+
+    ops = torch.ops._c10d_functional
+    if not hasattr(ops, "batch_p2p_ops"):
+        return
+
+    def start(kinds: list[str], peers: list[int], tags: list[int], tensors: list[Any], name: str) -> Any:
+        if not isinstance(torch._C._distributed_c10d._resolve_process_group(name), group_type):
+            native = torch._C.DispatchKey.CompositeExplicitAutograd
+            return ops.batch_p2p_ops.default._op_dk(native, kinds, peers, tags, tensors, name)
+        starts = [{"isend": ops.isend, "irecv": ops.irecv}[kind] for kind in kinds]
+        messages = list(zip(starts, tensors, peers, tags, strict=True))
+        return [each(*message, name) for each, *message in messages]
+
+    torch.library.impl("_c10d_functional::batch_p2p_ops", "cpu", start)
+
+
 def profiler_test() -> Callable[[], bool]:
     """A native function that says whether the calling thread is being profiled."""
     test: Callable[[], bool] = sys.modules["torch"].autograd._profiler_enabled

@@ -27,7 +27,7 @@ from oarlock._collectives.group import Group
 from oarlock._collectives.nonblocking import Request
 from oarlock._collectives.plan import Plan
 from oarlock._compat.torch_compiler import hide_from_compiler
-from oarlock._compat.torch_distributed import replace_all_reduce, replace_native_fp16_hook
+from oarlock._compat.torch_distributed import replace_all_reduce, replace_native_fp16_hook, unbatch_messages
 from oarlock._compat.torch_tensors import gradient_wrapper_test
 from oarlock._os.process_control import move_heap_to_huge_pages
 from oarlock._torch import operations
@@ -364,6 +364,7 @@ _is_transformed = gradient_wrapper_test()
 _has_torch_function = torch.overrides.has_torch_function_unary
 hide_from_compiler(ProcessGroup, _all_reduce)
 replace_native_fp16_hook(ProcessGroup)
+unbatch_messages(ProcessGroup)
 _torch_all_reduce, _coalescing = replace_all_reduce(_all_reduce)
 
 
