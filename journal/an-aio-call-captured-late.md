@@ -14,7 +14,7 @@ A call still went to the thread uncaptured if it pickled to over 64 KiB, named a
 added a class that the stream's tables had forgotten. Now all of a waiting call's definitions wait with it, and count as sent only once they have gone. So nothing overtakes, and no other call relies on them.
 The limit is 1 MiB. The tests are in tests/commands/test_aio_capture.py.
 
-It costs the event loop up to 1 MiB of pickling for a call, and the pickling of a class's data at its first use.
+It costs the event loop up to 1 MiB of pickling for a call, and the pickling of a class's data at its first use. At first every waiting call paid that again, as a check of the change, run by a model, found. A class's size is now remembered.
 
 ## What is left
 

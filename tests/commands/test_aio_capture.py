@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import threading
+from typing import ClassVar
 
 import pytest
 
@@ -18,6 +20,14 @@ class Model:
     def state(self, *_): return self.version, SCALE
 def first(items): return items[0]
 """
+
+
+class Watched:
+    threads: ClassVar[list] = []
+
+    def __reduce__(self):
+        self.threads.append(threading.current_thread())
+        return int, ()
 
 
 def test_a_call_of_a_few_hundred_kilobytes_has(local):
@@ -82,3 +92,18 @@ def test_waiting_calls_each_bring_their_own_version_of_a_class(local, is_new, ca
 
     assert asyncio.run(main()) == [(each, each) for index, each in enumerate((2, 3, 2)) if index != cancelled]
     assert local.call(cls.state, cls()).gather() == [(2, 2)] * len(local.members)
+
+
+def test_waiting_calls_do_not_each_pickle_a_large_new_class_on_the_loop(local):
+    cls = run(SCRIPT)["Model"]
+    cls.table = [*range(300_000), Watched()]
+
+    async def main():
+        with held_back(local):
+            calls = [asyncio.create_task(local.aio.call(cls().first, [index])) for index in range(10)]
+            await asyncio.sleep(0)
+        return [await (await call).aio.get() for call in calls]
+
+    Watched.threads.clear()
+    assert asyncio.run(main()) == list(range(10))
+    assert Watched.threads.count(threading.current_thread()) < 5

@@ -135,6 +135,8 @@ class Definitions:
         self.class_changes = 0
         self._serials: WeakIdentityMap[int] = WeakIdentityMap()
         """The latest update that has been sent of each class."""
+        self.class_bytes: WeakIdentityMap[int] = WeakIdentityMap()
+        """How much each class took to pickle, with those that it needs, when it was last looked at."""
         self._watchers: set[weakref.ref[Any]] = set()
         self._dropped: deque[int] = deque()
         self._numbers = itertools.count()
@@ -191,6 +193,7 @@ class Definitions:
             exports = [each.record.export(serial) for each, serial in due.items()]
         if new := [each for each in family if id(each.cls) not in self._snapshots]:
             self._make_room(sum(each.size_bytes for each in new))
+        self.class_bytes.set(cls, sum(each.size_bytes for each in family))
         result = SentClass(family)
         note_sent = partial(self._note_sent, result, due)
         if due:

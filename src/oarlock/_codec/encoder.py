@@ -247,7 +247,9 @@ class _QuickCallPickler(_CallPickler):
             raise NotQuick
 
     def reduce_class(self, cls: type, method: str = "") -> Any:
-        if (sent := self._sent.sent_class(cls)) and sent.data_bytes >= _QUICK_BYTES:
+        sent = self._sent.sent_class(cls)
+        is_current = sent and is_unchanged(sent.guard, None)
+        if (sent.data_bytes if sent and is_current else self._sent.class_bytes.get(cls) or 0) >= _QUICK_BYTES:
             raise NotQuick
         return super().reduce_class(cls, method)
 
