@@ -6,7 +6,8 @@
   `finally` removes, and state inside the interpreter or a library are all out of its sight.
 - **Fix.** Finding nothing is a proof only if all that the search met is inert: code, tuples, numbers, arrays and a few modules. Any other such failure is recorded, and the link
   must speak for it: the ends take turns in their usual order, and the function that failed is not the one that now moves the value. Neither depends on how a `send` is reached.
-- **Cost.** In an untagged pipeline in which one stage runs ahead, an unread error of an unrelated command that has state ends the generation. So does one of the function that moves the values.
+- **A first version** also trusted the order where one command receives the values of two. A check of the change, run by a model, shifted those. The commands must pair one to one.
+- **Cost.** In an untagged pipeline in which one stage runs ahead or moves batches, an unread error of an unrelated command that has state ends the generation. So does one of the function that moves the values.
 - **Tests.** tests/collectives/test_hidden_sends.py.
 
 ## What was rejected

@@ -80,6 +80,25 @@ def test_nor_does_one_that_fails_at_its_first_call(gate, turns, rank):
     assert wrong_answers(gate, turns, [taken_out, in_a_context, taken_out, taken_out], (rank, 1)) == {}
 
 
+def both_parts():
+    return oarlock.recv(0), oarlock.recv(0)
+
+
+def test_nor_does_one_of_two_whose_values_one_command_receives(gate):
+    got = []
+    with contextlib.suppress(oarlock.OarlockError), oarlock.Session(2, on_error=lambda _: None) as session:
+        session.send(gate.wait)
+        for step in range(2):
+            session.on(0).send(expect, step)
+            session.on(0).send(taken_out, step, step == 1)
+            session.on(0).send(in_a_context, step, False)
+            answer = session.on(1).call(both_parts)
+        session.on(0).send(in_a_context, 2, False)
+        gate.open()
+        got += answer.get()
+    assert not got and "own tag" in session.ending.cause
+
+
 def count_and_fail(name):
     counts[name] = counts.get(name, 0) + 1
     raise ValueError(name)

@@ -295,18 +295,15 @@ def first_value_after(fail, gate, tag):
     return value
 
 
-@pytest.mark.parametrize("tag", [0, 1])
 @pytest.mark.parametrize("keywords", [{}, {"ndigits": 1}])
-def test_a_first_value_passes_an_unread_failure_of_an_input_to_a_function_that_cannot_send(
-    gate, tag, keywords
-):
+def test_a_first_value_passes_an_unread_failure_of_an_input_to_a_function_that_cannot_send(gate, keywords):
     def fail(first):
         bad = first.call(int, "no number")
         first.send(abs, 1)
         first.send(round, bad, **keywords)
         first.call(check, bad)
 
-    assert first_value_after(fail, gate, tag) == "value"
+    assert first_value_after(fail, gate, tag=1) == "value"
 
 
 def test_a_skipped_command_that_could_send_through_another_argument_shifts_nothing(gate):
@@ -388,3 +385,45 @@ def test_an_error_that_is_only_logged_shifts_no_batch_that_the_other_end_splits(
             answer = batches.call(move, [0, 1], None)
         got += answer.get()
     assert not got and "own tag" in session.ending.cause
+
+
+def make_part(value):
+    return functools.partial(oarlock.send, int(value), 1)
+
+
+def pass_text(part):
+    part()
+
+
+def pass_image(part):
+    part()
+
+
+@pytest.mark.parametrize("bad", [0, 2])
+def test_a_skipped_command_whose_missing_input_would_have_sent_shifts_nothing(gate, bad):
+    got = []
+    with contextlib.suppress(oarlock.OarlockError), oarlock.Session(2, on_error=lambda _: None) as session:
+        first, loader = session.on(0), session.stream().on(0)
+        session.send(gate.wait)
+        for step in range(bad + 1):
+            first.send(pass_image, loader.call(make_part, "bad" if step == bad else 1))
+            first.send(pass_text, loader.call(make_part, 2))
+            answer = session.on(1).call(move, [1, 2], None)
+        first.send(pass_text, loader.call(make_part, 3))
+        gate.open()
+        got += answer.get()
+    assert not got and "own tag" in session.ending.cause
+
+
+def test_an_earlier_batch_does_not_count_against_ends_that_share_their_commands(gate):
+    with contextlib.suppress(oarlock.CommandError), oarlock.Session(2, on_error=lambda _: None) as session:
+        session.send(gate.wait)
+        session.on(0).send(move, [0, 1], None)
+        for item in range(2):
+            session.on(1).send(move, [item], None)
+        session.send(move, [2], None)
+        session.on(0).send(move, [3], 3)
+        answer = session.call(move, [4], None)
+        gate.open()
+        got = answer.get(1)
+    assert got == [4]

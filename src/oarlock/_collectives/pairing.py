@@ -144,6 +144,9 @@ class Pairing:
         elif sent_in != sender.command or taken_in != taker.command:
             self._has_batches = True
         if (theirs or ours or doubt) and not self._is_settled_by(label, max(len(theirs), len(ours))):
+            if self._takes_usual_turn(sent_in, taken_in):
+                before, is_first_tag = min(sent_in, taken_in), label[1] != 0 and not self._recent
+                theirs, ours = (_without_unrelated(each, before, is_first_tag) for each in (theirs, ours))
             shift = self._judge(sent_in, taken_in, theirs, ours, doubt)
         sender.add(sent_in, label)
         taker.add(taken_in, label)
@@ -163,6 +166,13 @@ class Pairing:
         last = recent[-1]
         return not any(each[0] == label or (each[0] == last[0] and each != last) for each in recent)
 
+    def _takes_usual_turn(self, sent_in: int, taken_in: int) -> bool:
+        if self._has_lagged or self._has_batches:
+            return False
+        return not self._recent or _order(sent_in, taken_in) == _order(
+            self._sender.command, self._taker.command
+        )
+
     def _judge(
         self,
         sent_in: int,
@@ -172,14 +182,13 @@ class Pairing:
         doubt: FailedCommand | None,
     ) -> str | None:
         sender, taker, rank = self._sender, self._taker, self._health.rank
-        is_level = bool(self._recent) and not self._has_lagged and not self._has_batches
+        is_level = bool(self._recent) and not self._has_lagged
         if is_level and sent_in == taken_in and sender.command == taker.command:
             return None
+        is_level &= not self._has_batches
         if doubt and taker.command < taken_in < sent_in != sender.command:
             return self._explain(doubt, self._peer, sent_in, taken_in)
         if not self._has_lagged:
-            if not self._recent or _order(sent_in, taken_in) == _order(sender.command, taker.command):
-                theirs, ours = (_without_unrelated(each, min(sent_in, taken_in)) for each in (theirs, ours))
             theirs, ours = _without_shared(theirs, ours, min(sent_in, taken_in))
         for each in theirs:
             if sender.is_complete(each.command) and not taker.is_complete(taken_in):
@@ -208,11 +217,15 @@ def _order(sent_in: int, taken_in: int) -> int:
     return (sent_in > taken_in) - (sent_in < taken_in)
 
 
-def _without_unrelated(failures: list[FailedCommand], before: int) -> list[FailedCommand]:
+def _without_unrelated(failures: list[FailedCommand], before: int, is_first_tag: bool) -> list[FailedCommand]:
     """For ends that take turns in their usual order, where a shift would leave one of them an extra turn."""
     if len(failures) >= KEPT_FAILURES:
         return failures
-    return [f for f in failures if not f.unseen_in or (f.command >= before and f.others)]
+    return [
+        f
+        for f in failures
+        if not f.unseen_in or (f.lacked_input and not is_first_tag) or (f.command >= before and f.others)
+    ]
 
 
 def _without_shared(

@@ -20,6 +20,8 @@ class FailedCommand(Struct, array_like=True):
     """The key of the command that raised, which is another if this one used its result."""
     unseen_in: int = 0
     """If a search found no way for it to send or receive, the `mark_of` its function. Otherwise zero."""
+    lacked_input: bool = False
+    """If so, the search could not look at that, and it may have been the very thing that sends."""
     told_at: int = 0
     """The command before which the program had its error, if only in `on_error`, or zero."""
     raised_at: int = 0

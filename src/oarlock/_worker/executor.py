@@ -316,7 +316,8 @@ class Executor:
         if not is_value:
             reach, code = self._reach(number, error)
             if reach is not Reach.NONE:
-                health.failed.add(FailedCommand(number, raised.root, mark_of(code) * (reach is Reach.UNSEEN)))
+                unseen_in = mark_of(code) * (reach is Reach.UNSEEN)
+                health.failed.add(FailedCommand(number, raised.root, unseen_in, number != self._called_in))
         self._tell_monitor(number, raised, bool(exhaustion(error)))
         self._replier.failure(commands.FAILURE, self._first_key + number, raised)
         if health.pending:
