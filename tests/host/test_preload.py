@@ -455,3 +455,17 @@ def test_a_shared_memory_object_is_refused_only_if_the_module_gave_it_no_name(pr
             assert evaluate(session, "bytes(kept.buf)") == [b"abc"] * 2
     finally:
         path.unlink()
+
+
+def test_a_module_may_replace_its_pipe_at_every_fork(preloading):
+    options = preloading("""
+        import os
+        def renew():
+            for end in ends: os.close(end)
+            ends[:] = os.pipe()
+        spare, ends = [open(__file__) for _ in range(40)], list(os.pipe())
+        for each in spare: each.close()
+        os.register_at_fork(after_in_child=renew)
+    """)
+    with oarlock.Session(2, **options) as session:
+        assert evaluate(session, "os.write(ends[1], b'x'), os.read(ends[0], 9)") == [(1, b"x")] * 2

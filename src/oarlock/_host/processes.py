@@ -49,6 +49,18 @@ def _close_all_but(keep: Iterable[int]) -> None:
     os.closerange(start, max(map(int, os.listdir("/proc/self/fd"))) + 1)
 
 
+def _fork_keeping_numbers() -> int:
+    """A preloaded library may replace its descriptors in the child. They then get their old numbers."""
+    with contextlib.ExitStack() as plugs:
+        with contextlib.suppress(OSError):  # No number is free.
+            while always_inherited:
+                if (plug := os.dup(0)) > max(always_inherited):
+                    os.close(plug)
+                    break
+                plugs.callback(os.close, plug)
+        return os.fork()
+
+
 def fork(name: str, keep: Iterable[int], main: Callable[[], object], *, guardian: int = 0) -> int:
     """Runs `main` in a child that holds no descriptor but `keep` and the standard three.
 
@@ -56,7 +68,7 @@ def fork(name: str, keep: Iterable[int], main: Callable[[], object], *, guardian
     adopts orphans, and `main` starts only when the caller has exited.
     """
     parent = os.getpid()
-    if pid := os.fork():
+    if pid := _fork_keeping_numbers():
         return pid
     status = 1
     try:
