@@ -438,8 +438,8 @@ def test_workers_print_where_a_module_has_redirected_its_output(redirect, preloa
     """)
     with oarlock.Session(2, **options) as session:
         evaluate(session, "print('out'), print('err', file=sys.stderr)")
-        printed = []
-        until(lambda: printed.append(capfd.readouterr().err) or "[rank 1] err" in "".join(printed))
+        # `readouterr` drops what arrives while it empties the file.
+        until(lambda: b"[rank 1] err" in Path("/proc/self/fd/2").read_bytes())
     assert (tmp_path / "log").read_text() == "out\n" * 2
 
 
