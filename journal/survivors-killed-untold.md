@@ -37,8 +37,14 @@ The controller no longer chooses whom to wait for. It asks each agent to stop th
 what is left when the relay has finished, a second after the end on that host, or 1.5 s after the relay's death. A relay that does not answer is killed first, alone, since
 its workers see that for themselves. The controller waits by itself only for relays whose agent has gone.
 
-A restart of a healthy session now waits for the workers' exit too, for at most that second. One after a frozen worker takes 1 s longer, and one after a lost relay 1.5 s.
+A restart after a frozen worker takes 1 s longer, and one after a lost relay 1.5 s.
 The tests follow `end_by` in tests/commands/test_exits_after_faults.py.
+
+## An attempt that was undone
+
+At first a healthy session's restart gave that second too, which saved its open files. But an exit handler that prepared for 0.3 s, and then rewrote a checkpoint for longer, now
+tore a file that the immediate kill had left whole. An independent check, run by a model, gave the lead. Such a restart kills at once again, and
+`test_a_restart_of_a_healthy_session_waits_for_no_exit_handler` shows it. As in earlier versions, only the speed of the kill keeps handlers from starting.
 
 ## A close that was cut short
 

@@ -131,16 +131,26 @@ def test_a_restart_lets_a_stuck_worker_flush_its_files(tmp_path):
         assert logs_in(tmp_path) == {"0": "served", "1": "served"}
 
 
-@pytest.mark.parametrize("has_lost_the_store", [False, True])
-def test_a_restart_gives_workers_their_second_though_they_know_of_no_fault(has_lost_the_store, tmp_path):
+def test_a_restart_gives_workers_their_second_though_they_know_of_no_fault(tmp_path):
+    """As when only the controller's end of its connection to the store is reset."""
     with rig.open_session(2, (1, 1)) as session:
         _log = session.call(open_log, tmp_path)
         session.sync()
-        if has_lost_the_store:  # As when only the controller's end of the connection is reset.
-            session._generation.health.end = lambda _: None
-            session._generation.end(session._spec.store_lost("has died or been disconnected"))
+        session._generation.health.end = lambda _: None
+        session._generation.end(session._spec.store_lost("has died or been disconnected"))
         session.restart().close()
         assert logs_in(tmp_path) == {"0": "served", "1": "served"}
+
+
+def test_a_restart_of_a_healthy_session_waits_for_no_exit_handler(tmp_path):
+    """One that had only a second could tear its checkpoint. The pauses keep it from racing with the kill."""
+    (checkpoint := tmp_path / "checkpoint").write_text("good")
+    with oarlock.Session(1) as session:
+        session.call(lambda: bool(atexit.register(checkpoint.write_text, ""))).get()
+        for kind in ("relay", "worker"):
+            part_of(session, kind).pause()
+        session.restart().close()
+    assert checkpoint.read_text() == "good"
 
 
 @pytest.mark.parametrize("slow", ["thread", "handler"])

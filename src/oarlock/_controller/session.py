@@ -340,11 +340,11 @@ class Session(SessionCommands):
         self._verdicts.append(None)
 
     def restart(self) -> Session:
-        """Ends this generation at once and returns the next: the same layout, with new processes.
+        """Kills this generation and returns the next: the same layout, with new processes.
 
-        Old workers have a second to exit, and once this returns none starts a command. Lost hosts are
-        replaced, and the others keep their ranks. Raises what `Session` does; it then holds no slots, and
-        can be called again.
+        Only after a fault do old workers have a second to exit. Once this returns, none starts a command.
+        Lost hosts are replaced, and the others keep their ranks. Raises what `Session` does; it then holds
+        no slots, and can be called again.
         """
         self._generation.refuse_if_forked()
         if not self._may_wait():
@@ -380,7 +380,7 @@ class Session(SessionCommands):
         keep_slots: bool = False,
         is_judged: bool = False,
     ) -> None:
-        """Runs once, on the owner's thread. Workers get `grace_s` to exit, or a second if that is more.
+        """Runs once, on the owner's thread. Workers get `grace_s` to exit, and after a fault a second.
 
         With `is_judged` a verdict follows, which the program's exit must take if nobody else does.
         """
@@ -394,7 +394,7 @@ class Session(SessionCommands):
             steps.callback(generation.clean_up)
             if not keep_slots:
                 steps.callback(self._placement.release)
-            steps.callback(self._kill_workers)
+            steps.callback(self._kill_workers, bool(grace_s))
             steps.callback(self._streams.pusher.close)
             steps.callback(generation.disconnect)
             if grace_s + work_s > KILL_AFTER_S:
@@ -407,11 +407,15 @@ class Session(SessionCommands):
             else:
                 generation.output.wait_for_stop(KILL_AFTER_S, cause.kind != SessionClosed.__name__)
 
-    def _kill_workers(self) -> None:
-        self._placement.stop(lets_exit=True)
+    def _kill_workers(self, has_grace: bool) -> None:
+        """A healthy session that was given no time gets none: a second could tear what its handlers save."""
+        cause = self._generation.cause
+        lets_exit = has_grace or bool(cause and cause.kind != SessionClosed.__name__)
+        self._placement.stop(lets_exit=lets_exit)
         hosts = zip(self._spec.nodes, self._placement.reservations, strict=False)
         self._killed_ranks = {node.first for node, reservation in hosts if reservation.open}
-        worker_exits.await_orphans(self._generation, self._killed_ranks)
+        if lets_exit:
+            worker_exits.await_orphans(self._generation, self._killed_ranks)
 
     def _end(self, why: str, *, keep_slots: bool, grace_s: float | None = None) -> None:
         """Lets workers exit cleanly, by default in their usual time. Waits for no command."""

@@ -1,6 +1,6 @@
 """The agent's hold on one generation's processes on this host: the relay, and all that descends from it.
 
-Only a start that has failed is killed before the workers have had their error and their second to exit.
+After a fault or a close, nothing is killed before the workers have had their error and their second to exit.
 """
 
 from __future__ import annotations
