@@ -207,3 +207,20 @@ def test_a_graphs_batch_of_messages_arrives(torch_session, backend):
         return [ops.wait_tensor(each).tolist() for each in started]
 
     assert torch_session.call(run).gather() == [[[value], []] for value in (2, 1, 4, 3)]
+
+
+@pytest.mark.parametrize("how", ["export", "jit", "make_fx", "before dispatch"])
+def test_a_recorded_graph_holds_oarlocks_own_sum_or_refuses_it(torch_session, how):
+    def run():
+        class Sum(torch.autograd.Function):
+            forward = staticmethod(lambda context, x: oarlock.allreduce(x))
+
+        with pytest.raises(RuntimeError, match="custom_op"):
+            record(how, oarlock.allreduce)
+        custom = torch.library.custom_op("tests::sum", mutates_args=(), schema="(Tensor x) -> Tensor")
+        (total := custom(lambda x: oarlock.allreduce(x))).register_fake(torch.empty_like)
+        return {
+            record(how, each)(torch.tensor([5.0])).item() for each in [total, Sum.apply][: 1 + (how == "jit")]
+        }
+
+    assert torch_session.call(run).gather() == [{20}] * 4

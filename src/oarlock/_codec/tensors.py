@@ -15,7 +15,13 @@ import numpy as np
 
 from oarlock._codec.attributes import pickles_itself, restore, state_of
 from oarlock._codec.movable import Movable
-from oarlock._compat.torch_tensors import as_plain_tensor, as_tensor_subclass, completed, warn_of_hooks
+from oarlock._compat.torch_tensors import (
+    as_plain_tensor,
+    as_tensor_subclass,
+    completed,
+    recording_test,
+    warn_of_hooks,
+)
 
 _BITS = {1: "|u1", 2: "=u2", 4: "=u4", 8: "=u8", 16: "=c16"}
 """By size, a dtype that NumPy copies quickly and exactly."""
@@ -77,6 +83,11 @@ def to_array(tensor: Any) -> np.ndarray:
     It must not be used after the storage is resized. Raises `TypeError` unless the tensor is dense and on
     the CPU, with a dtype that NumPy or ml_dtypes has.
     """
+    if recording_test()():
+        raise RuntimeError(
+            "a traced or exported graph cannot hold Oarlock's collectives and messages: "
+            "call them outside the graph, or in a torch.library.custom_op"
+        )
     if not _is_dense(tensor := completed(tensor)):
         raise TypeError(
             f"only a dense CPU tensor is an array, not one that is {tensor.layout} on {tensor.device}"

@@ -83,24 +83,6 @@ def profiler_test() -> Callable[[], bool]:
     return test
 
 
-def recording_test() -> Callable[[], bool]:
-    """Says whether the calling thread is recording a graph, for `jit.trace`, `make_fx`, export or compile."""
-    native = sys.modules["torch"]._C
-    is_tracing, count_modes = native._is_tracing, native._len_torch_dispatch_stack
-    has_key, early = native._dispatch_tls_is_dispatch_key_included, native.DispatchKey.PreDispatch
-    get_mode, proxy = native._get_dispatch_mode, native._TorchDispatchModeKey.PROXY
-
-    def is_recording() -> bool:
-        # The modes that come before dispatch are kept for the whole process. Only their key is the thread's.
-        return bool(
-            is_tracing()
-            or (count_modes() and get_mode(proxy))
-            or (has_key(early) and sys.modules["torch._ops"]._get_dispatch_mode_pre_dispatch(proxy))
-        )
-
-    return is_recording
-
-
 def set_object_pickler(pickler: Callable[[Any], Any]) -> None:
     """Torch's object collectives then call `pickler(file).dump(value)`."""
     vars(sys.modules[C10D_MODULE])["_pickler"] = pickler

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import sys
 from collections.abc import Callable
 from typing import Any
@@ -67,6 +68,29 @@ def gradient_wrapper_test() -> Callable[[Any], bool]:
     """Inside `torch.func.grad` every tensor is a wrapper, which hides its memory. The test is native."""
     is_wrapper: Callable[[Any], bool] = sys.modules["torch"]._C._functorch.is_gradtrackingtensor
     return is_wrapper
+
+
+@functools.cache
+def recording_test() -> Callable[[], bool]:
+    """Says whether the calling thread is recording a graph, for `jit.trace`, `make_fx`, export or compile."""
+    native = sys.modules["torch"]._C
+    is_tracing, count_modes = native._is_tracing, native._len_torch_dispatch_stack
+    has_key, early = native._dispatch_tls_is_dispatch_key_included, native.DispatchKey.PreDispatch
+    get_mode, proxy = native._get_dispatch_mode, native._TorchDispatchModeKey.PROXY
+
+    def is_in_function() -> bool:
+        """A trace calls an `autograd.Function` again at each run. Its `forward` has forward gradients off."""
+        return not native._is_fwd_grad_enabled() and not sys.modules["torch"].is_inference_mode_enabled()
+
+    def is_recording() -> bool:
+        # The modes that come before dispatch are kept for the whole process. Only their key is the thread's.
+        return bool(
+            (is_tracing() and not is_in_function())
+            or (count_modes() and get_mode(proxy))
+            or (has_key(early) and sys.modules["torch._ops"]._get_dispatch_mode_pre_dispatch(proxy))
+        )
+
+    return is_recording
 
 
 def outside_gradient_transforms(tensor: Any) -> Any:

@@ -11,8 +11,8 @@ from typing import Any
 
 import torch
 
-from oarlock._compat.torch_distributed import profiler_test, recording_test
-from oarlock._compat.torch_tensors import lacks_elements
+from oarlock._compat.torch_distributed import profiler_test
+from oarlock._compat.torch_tensors import lacks_elements, recording_test
 from oarlock._torch.arrays import NotInMemory
 from oarlock._torch.work import Finished
 
