@@ -343,3 +343,20 @@ def test_a_finished_script_holds_no_connection(tmp_path):
             assert not connection.recv(1)
     """
     assert finish(tmp_path, source, *RUN, "-n", "2")[0] == 0
+
+
+@pytest.mark.xfail(strict=True, reason="a mapping keeps the open file, and so its lock")
+def test_a_finished_script_keeps_no_lock_of_a_mapped_file(tmp_path):
+    (tmp_path / "data").write_text("x")
+    source = """
+        import fcntl, mmap
+        fd = os.open("data", os.O_RDWR)
+        if rank:
+            await_notes("locked0")
+            signal.alarm(3)
+        fcntl.flock(fd, fcntl.LOCK_EX)
+        mapping = mmap.mmap(fd, 1)
+        note("locked")
+        os._exit(0)
+    """
+    assert finish(tmp_path, source, *RUN, "-n", "2")[0] == 0
