@@ -3,7 +3,7 @@
 - **Found by** an independent check of clients' records, run by a model. It had 11 of 77 generations ended over a correctly tagged value.
 - **Cause.** A command whose input failed counted as one that could have sent. And a link's first tag settles nothing, since it may be the tag of all values.
 - **Fix, in part.** The function and the other refs of such a command are searched, as for one that raised. Its missing input is unknown, so finding nothing is [no proof](a-send-that-no-search-saw.md).
-- **A first version** let such a command pass before any value. A check of the change, run by a model, shifted a pipeline in which the missing input was the object that sends. Now only a first value with a tag other than 0 passes.
+- **A first version** let such a command pass before any value. A check of the change, run by a model, shifted a pipeline in which the missing input was the object that sends. Now only a first value with a tag other than 0 passes. It also shifted steps of `next(job)`, since a builtin leaves no frame to know it by. All but a few builtins now count as able to send.
 - **Test.** `test_a_first_value_passes_an_unread_failure_of_an_input_to_a_function_that_cannot_send` in tests/collectives/test_shifts.py.
 
 ## What is left

@@ -427,3 +427,20 @@ def test_an_earlier_batch_does_not_count_against_ends_that_share_their_commands(
         gate.open()
         got = answer.get(1)
     assert got == [4]
+
+
+def make_job(value):
+    return (oarlock.send(each, 1, tag=7) for each in [int(value)])
+
+
+def test_a_skipped_builtin_that_would_have_run_its_input_shifts_nothing(gate):
+    got = []
+    with contextlib.suppress(oarlock.OarlockError), oarlock.Session(2, on_error=lambda _: None) as session:
+        first, loader = session.on(0), session.stream().on(0)
+        session.send(gate.wait)
+        first.send(next, loader.call(make_job, "bad"))
+        answer = session.on(1).call(oarlock.recv, 0, tag=7)
+        first.send(next, loader.call(make_job, 1))
+        gate.open()
+        got.append(answer.get())
+    assert not got and "own tag" in session.ending.cause

@@ -36,6 +36,7 @@ _HAND_OVERS = frozenset({"put", "put_nowait", "autograd", "distributed", "ops"})
 """Names by which it gives work to another thread, or to native code that holds functions of the program."""
 _ATOMS = frozenset({type(None), bool, int, float, str, bytes, CodeType, logging.Logger, logging.RootLogger})
 _RUNTIME_STATE = "oarlock._collectives", "oarlock._health", "oarlock._store"
+_PLAIN_BUILTINS = abs, float, int, len, print, repr, round, str
 _MOST_OBJECTS = 2000
 
 
@@ -70,6 +71,8 @@ def reach_of_error(error: BaseException) -> Finding:
 
 def reach_of_call(function: Any, arguments: Iterable[Any]) -> Finding:
     """For a command that was skipped. Nothing is known of the argument that it lacked."""
+    if type(function) is not FunctionType and not any(function is each for each in _PLAIN_BUILTINS):
+        return Reach.SEEN, None  # It has no frame by which to know it again, and may run that argument.
     reach = Reach.SEEN if _search([function, *arguments]) is Reach.SEEN else Reach.UNSEEN
     return reach, function.__code__ if type(function) is FunctionType else None
 
