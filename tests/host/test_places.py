@@ -5,6 +5,7 @@ import os
 import subprocess
 import sys
 import sysconfig
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -13,6 +14,7 @@ import pytest
 import oarlock
 from tests.host.test_environments import permitted
 from tests.support import sessions as rig
+from tests.support.processes import until
 
 
 @pytest.fixture
@@ -78,6 +80,23 @@ def test_a_pools_job_runs_in_the_directory_of_the_command_that_submits_it(gate, 
         assert session.call(ask, pool).get() == str(tmp_path)
         gate.open()
         assert (earlier.get(), session.call(os.getcwd).get()) == (first, str(tmp_path))
+
+
+def test_a_running_commands_thread_stays_in_its_directory(gate, folders, monkeypatch):
+    def ask_a_thread():
+        seen = []
+        (thread := threading.Thread(target=lambda: (gate.wait(), seen.append(os.getcwd())))).start()
+        thread.join()
+        return seen
+
+    permitted("unshare")
+    with oarlock.Session(1) as session:
+        running, first = session.call(ask_a_thread), os.getcwd()
+        until(lambda: gate.reached)
+        monkeypatch.chdir(folders[0])
+        assert session.stream().call(os.getcwd).get() == str(folders[0])
+        gate.open()
+        assert running.get() == [first]
 
 
 def test_workers_enter_a_folder_that_has_taken_the_old_ones_name(folders, monkeypatch):

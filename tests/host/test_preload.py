@@ -440,7 +440,14 @@ def test_workers_print_where_a_module_has_redirected_its_output(redirect, preloa
         evaluate(session, "print('out'), print('err', file=sys.stderr)")
         # `readouterr` drops what arrives while it empties the file.
         until(lambda: b"[rank 1] err" in Path("/proc/self/fd/2").read_bytes())
-    assert (tmp_path / "log").read_text() == "out\n" * 2
+        evaluate(session, "print('last', file=sys.stderr)")
+    assert (tmp_path / "log").read_text() == "out\n" * 2 and "[rank 1] last" in capfd.readouterr().err
+
+
+def test_workers_can_print_after_a_module_has_opened_its_standard_output_again(preloading, capfd):
+    with oarlock.Session(1, **preloading("import sys; sys.stdout = open(1, 'w', 1)")) as session:
+        evaluate(session, "print('out', flush=True)")
+    assert "[rank 0] out" in capfd.readouterr().out
 
 
 def test_a_shared_memory_object_is_refused_only_if_the_module_gave_it_no_name(preloading):

@@ -32,7 +32,7 @@ from oarlock.errors import Refused
 _finalizers: list[weakref.finalize[Any, Any]] = []
 _renewals: list[Renewal] = []
 _replaced_streams: list[Any] = []
-"""One that was dropped would close its buffer, which its replacement may use."""
+"""One that was dropped would close its buffer or its descriptor, which its replacement may use."""
 signal_handlers: dict[int, Any] = {}
 """Those that the modules installed."""
 
@@ -102,7 +102,8 @@ def _passing_on_output() -> Iterator[None]:
     _replaced_streams.extend(stream for _, stream, _, _ in before)
     yield
     for name, stream, fd, status in before:
-        if (new := getattr(sys, name)) is not stream and not _is_only_rewrapped(new, fd):
+        _replaced_streams.append(new := getattr(sys, name))
+        if new is not stream and not _is_only_rewrapped(new, fd):
             _renewals.append(partial(setattr, sys, name, new))
         with contextlib.suppress(OSError):
             if not os.path.samestat(status, os.fstat(fd)):
