@@ -79,7 +79,21 @@ def test_a_session_stays_until_the_last_way_to_use_it_has_gone(holding):
         time.sleep(PAUSE_S)
         assert use() == 7
         del use
-        until(lambda: holding == "store" or leased(hosts) == [1], 30)
+        if holding == "store":  # Nothing shows that the program has let go of it.
+            time.sleep(PAUSE_S)
+            assert leased(hosts) == [2]
+        else:
+            until(lambda: leased(hosts) == [1], 30)
+
+
+def test_a_session_whose_store_was_taken_goes_when_its_time_is_up():
+    with (
+        rig.fleet_of(2) as hosts,
+        oarlock.Supervisor(with_weights, 1, hosts=hosts, retire_timeout_s=2) as sup,
+    ):
+        sup.current()[0].store.add("count", 1)
+        sup.replace()
+        until(lambda: leased(hosts) == [1], 30)
 
 
 def test_a_session_that_is_used_by_other_means_stays():
@@ -220,6 +234,8 @@ def test_an_idle_thread_that_keeps_the_session_delays_a_restart_only_briefly():
         ThreadPoolExecutor(1) as others,
         oarlock.Supervisor(lambda session: session, 2, hosts=hosts, retire_timeout_s=600) as supervisor,
     ):
-        check_serves(_kept := supervisor.current())
+        check_serves(kept := supervisor.current())
         start_a_restart(supervisor, hosts[0])
-        others.submit(supervisor.current).result(30)
+        waiting = others.submit(supervisor.current)
+        until(lambda: kept.ending, 13)
+        waiting.result(17)
