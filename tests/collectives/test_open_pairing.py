@@ -13,7 +13,7 @@ from tests.collectives.test_hidden_sends import (
     taken_out,
     wrong_answers,
 )
-from tests.collectives.test_shifts import first_value_after, is_refused, play, send_parts
+from tests.collectives.test_shifts import first_value_after, is_refused, move, play, send_parts
 
 
 @pytest.mark.xfail(strict=True, reason="nothing shows which stream a job in a program's own pool is for")
@@ -56,15 +56,17 @@ def test_a_first_send_that_is_hidden_and_fails_does_not_shift_another_functions(
 
 
 @pytest.mark.xfail(strict=True, raises=oarlock.CollectiveMismatch, reason="it may be the tag of all values")
-@pytest.mark.parametrize("how", ["stage", "pickled"])
+@pytest.mark.parametrize("how", ["stage", "pickled", "tag 0"])
 def test_a_links_first_tag_settles_a_failure_whose_error_is_unread(gate, how):
     def fail(first):
         if how == "stage":
             first.send(send_parts, [0], 0, None)
+        elif how == "tag 0":
+            first.send(abs, first.call(int, "no number"))
         else:
             first.send(sum, [first.call(int, "no number")])
 
-    assert first_value_after(fail, gate, tag=1) == "value"
+    assert first_value_after(fail, gate, tag=int(how != "tag 0")) == "value"
 
 
 @pytest.mark.xfail(
@@ -79,3 +81,18 @@ def test_an_error_of_a_command_with_state_ends_no_pipeline_that_runs_ahead(gate)
         answers = [session.on(1).call(oarlock.recv, 0) for _ in range(2)]
         gate.open()
         assert answers[1].get() == 1
+
+
+@pytest.mark.xfail(strict=True, raises=oarlock.CollectiveMismatch, reason="it may have had a value to send")
+def test_an_earlier_batch_does_not_count_against_ends_that_share_their_commands(gate):
+    with contextlib.suppress(oarlock.CommandError), oarlock.Session(2, on_error=lambda _: None) as session:
+        session.send(gate.wait)
+        session.on(0).send(move, [0, 1], None)
+        for item in range(2):
+            session.on(1).send(move, [item], None)
+        session.send(move, [2], None)
+        session.on(0).send(move, [3], 3)
+        answer = session.call(move, [4], None)
+        gate.open()
+        got = answer.get(1)
+    assert got == [4]

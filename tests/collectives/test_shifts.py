@@ -415,18 +415,21 @@ def test_a_skipped_command_whose_missing_input_would_have_sent_shifts_nothing(ga
     assert not got and "own tag" in session.ending.cause
 
 
-def test_an_earlier_batch_does_not_count_against_ends_that_share_their_commands(gate):
-    with contextlib.suppress(oarlock.CommandError), oarlock.Session(2, on_error=lambda _: None) as session:
+def test_a_shared_command_does_not_hide_the_loss_of_a_value_from_an_earlier_one(gate):
+    def step(number):
+        return move([0, 0] if oarlock.rank() else [number], None)
+
+    got = []
+    with contextlib.suppress(oarlock.OarlockError), oarlock.Session(2, on_error=lambda _: None) as session:
         session.send(gate.wait)
-        session.on(0).send(move, [0, 1], None)
-        for item in range(2):
-            session.on(1).send(move, [item], None)
-        session.send(move, [2], None)
-        session.on(0).send(move, [3], 3)
-        answer = session.call(move, [4], None)
+        session.on(0).send(move, [0], 1)
+        session.send(step, 0)
+        session.on(0).send(move, [1], 1)
+        answer = session.call(step, 1)
+        session.on(0).send(move, [2], 1)
         gate.open()
-        got = answer.get(1)
-    assert got == [4]
+        got += answer.get(1)
+    assert not got and "own tag" in session.ending.cause
 
 
 def make_job(value):

@@ -58,15 +58,16 @@ def test_a_ranks_own_work_among_them_is_progress(work):
         assert answer.result() == "value"
 
 
-def test_a_send_may_wait_behind_another_ranks_full_queue():
+@pytest.mark.parametrize(("size_bytes", "ahead"), [(900_000, 18), (32 << 20, 0)], ids=["queue", "staging"])
+def test_a_send_may_wait_behind_another_ranks_full_queue(size_bytes, ahead):
     def nap(index, _):
         time.sleep(0.5 * (index < 18))
 
     with oarlock.Session(3, stall_timeout_s=4) as session:
-        for index in range(34):
-            if index == 18:
+        for index in range(ahead + 16):
+            if index == ahead:
                 answer = session.on(1).call(oarlock.recv, 0).fetch()
-            session.on(2).send(nap, index, bytes(900_000))
+            session.on(2).send(nap, index, bytes(size_bytes))
         session.on(0).send(oarlock.send, "value", 1)
         assert answer.result() == "value"
         session.sync()

@@ -182,10 +182,9 @@ class Pairing:
         doubt: FailedCommand | None,
     ) -> str | None:
         sender, taker, rank = self._sender, self._taker, self._health.rank
-        is_level = bool(self._recent) and not self._has_lagged
+        is_level = bool(self._recent) and not self._has_lagged and not self._has_batches
         if is_level and sent_in == taken_in and sender.command == taker.command:
             return None
-        is_level &= not self._has_batches
         if doubt and taker.command < taken_in < sent_in != sender.command:
             return self._explain(doubt, self._peer, sent_in, taken_in)
         if not self._has_lagged:

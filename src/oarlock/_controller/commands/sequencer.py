@@ -280,7 +280,6 @@ class Sequencer:
                 self._checkpoints.append((numbering.number, numbering.spent))
             if not self.await_command(self._checkpoints[0][0], self.everyone, expiry_s, look):
                 return None
-            self.sets.held_up = numbering.number + 1
             self._repay()
         next_checkpoint = max(self._checkpointed + _CHECKPOINT_BYTES, numbering.spent + cost)
         return min(next_checkpoint, self._repaid + WINDOW_BYTES - _RESERVE_BYTES)
@@ -313,6 +312,7 @@ class Sequencer:
                 with generation.results.lock:
                     generation.results.requests.pop(request.id, None)
         generation.check()
+        self.sets.held_up = self.number + 1
         return True
 
     def _backed_up(self, number: int, ranks: Ranks) -> list[int]:
