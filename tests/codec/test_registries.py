@@ -103,9 +103,10 @@ def test_what_a_library_has_noted_of_its_own_work_stays_in_each_process(tmp_path
         import collections, os
         READY, WAITING, USES, OWNERS, default = set(), collections.deque(), {}, {}, None
         class Codec:
-            chosen = None
+            chosen, stages = None, {"new": set(), "ready": set()}
             def __init_subclass__(cls, at_once=False):
                 Codec.latest, OWNERS[cls] = cls, os.getpid()
+                Codec.stages["new"].add(cls)
                 prepare(cls) if at_once else WAITING.append(cls)
         def prepare(cls): READY.add(WAITING.pop()), USES.update({cls: 1})
         def noted(): return len(READY), len(WAITING), len(USES), default or Codec.chosen
@@ -117,9 +118,11 @@ def test_what_a_library_has_noted_of_its_own_work_stays_in_each_process(tmp_path
         packed = run("class Packed(library.Codec): pass", library=library)["Packed"]
         library.default = library.Codec.chosen = packed
         library.prepare(packed)
+        library.Codec.stages["ready"].add(library.Codec.stages["new"].pop())
         with oarlock.Session(1) as session:
             session.send(packed)
             assert session.call(library.noted).get() == (0, 1, 0, None)
             assert session.call(lambda: library.OWNERS[packed]).get() == session.members[0].pid
+            assert session.call(lambda: library.Codec.stages).get() == {"new": {packed}, "ready": set()}
     finally:
         del sys.modules["noting_library"]

@@ -476,3 +476,10 @@ def test_a_module_may_replace_its_pipe_at_every_fork(preloading):
     """)
     with oarlock.Session(2, **options) as session:
         assert evaluate(session, "os.write(ends[1], b'x'), os.read(ends[0], 9)") == [(1, b"x")] * 2
+
+
+def test_closing_a_descriptor_that_a_module_opened_gives_up_its_lock(preloading):
+    options = preloading("import fcntl, os; fd = os.open(HERE / 'lock', os.O_WRONLY | os.O_CREAT)")
+    with oarlock.Session(2, **options) as session:
+        for rank in range(2):
+            run_on(session, rank, "fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB), os.close(fd)")

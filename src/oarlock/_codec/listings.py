@@ -137,8 +137,9 @@ def _may_be_a_note(listing: Listing) -> bool:
 class Correction:
     """Make it before the class, since it remembers the entries that the class may displace."""
 
-    def __init__(self, root: Any, wanted: list[Listing]) -> None:
-        self._root, self._wanted = root, wanted
+    def __init__(self, root: Any, wanted: list[Listing], written: Container[Any]) -> None:
+        """A set under a name that is `written` in the library's code is a stage of its work, not a key's."""
+        self._root, self._wanted, self._written = root, wanted, written
         self._before = {keys: copy for keys, _, copy in _tables_in(root)}
 
     def apply(self, cls: type) -> None:
@@ -147,6 +148,8 @@ class Correction:
         for listing, table, value in entries:
             if listing in missing:
                 missing.remove(listing)
+            elif _may_be_a_note(listing) and any(key in self._written for key in listing[0][-2:-1]):
+                continue
             elif listing[0][-1] is not _THE_CLASS and (self._wanted or not _may_be_a_note(listing)):
                 self._take_out(listing[0], table, value)
                 misplaced.append(value)
@@ -154,7 +157,9 @@ class Correction:
             # The script has set some of them, so none may replace what this process has.
             missing = [each for each in missing if misplaced and each[0][0] not in self._before[()]]
         for keys, pattern in missing:
-            if not entries and (type(pattern) is _Data or _may_be_a_note((keys, pattern))):
+            if (not entries and type(pattern) is _Data) or (
+                not misplaced and _may_be_a_note((keys, pattern))
+            ):
                 continue  # Nothing shows that the hook, and not the script, made that entry.
             if type(pattern) is tuple:
                 self._put(keys, tuple(cls if each is _THE_CLASS else each for each in pattern))

@@ -70,13 +70,17 @@ def _attributes_of(holder: Any, fixed: set[str]) -> Attributes | None:
     return None
 
 
-def _registries(metaclass: type, bases: tuple[type, ...]) -> dict[_Path, Any]:
-    """The tables that the hooks can reach through the names in their code, and in the code that they call."""
+def _registries(metaclass: type, bases: tuple[type, ...], names: set[str]) -> dict[_Path, Any]:
+    """The tables that the hooks can reach through the names in their code, and in the code that they call.
+
+    It adds those to `names`.
+    """
     hooks, found = hooks_for(metaclass, bases), dict[_Path, Any]()
     holders: list[tuple[_Path, Any]] = [((name_of(cls), name), vars(cls)[name]) for cls, name in hooks]
     ancestors = [each for cls in (metaclass, *bases) for each in cls.__mro__] if hooks else []
     holders += [((name,), cls) for cls in ancestors if (name := name_of(cls))]
-    names, seen = {"__func__", "__self__"}, {id(holder) for _, holder in holders}
+    names |= {"__func__", "__self__"}
+    seen = {id(holder) for _, holder in holders}
     read: set[_Path] = set()
     for _ in range(_MAX_STEPS):
         for path, holder in holders[:]:
@@ -111,13 +115,15 @@ def _names_in(function: FunctionType) -> set[str]:
 
 
 def keys_of(cls: type) -> Keys:
-    return {path: listings_of(cls, table) for path, table in _registries(type(cls), cls.__bases__).items()}
+    return {
+        path: listings_of(cls, table) for path, table in _registries(type(cls), cls.__bases__, set()).items()
+    }
 
 
 def make_registered(make: Callable[[], type], metaclass: type, bases: tuple[type, ...], keys: Keys) -> type:
     """Makes the class, and then corrects what the hooks have entered."""
-    tables = _registries(metaclass, bases).items()
-    corrections = [Correction(table, keys[path]) for path, table in tables if path in keys]
+    tables = _registries(metaclass, bases, names := set[str]()).items()
+    corrections = [Correction(table, keys[path], names) for path, table in tables if path in keys]
     cls = make()
     for each in corrections:
         each.apply(cls)

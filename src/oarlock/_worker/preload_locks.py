@@ -12,6 +12,7 @@ import functools
 import gc
 import io
 import os
+import posix
 import signal
 from collections.abc import Callable
 from typing import Any
@@ -33,10 +34,24 @@ def wrap_flock() -> None:
         if fd in _shared and fcntl.fcntl(fd, _F_GETSIG) != _MARK:
             _forget(fd)
         if fd in _shared and fd not in _stand_ins:
+            _wrap_close()
             _stand_ins[fd] = os.open(f"/proc/self/fd/{fd}", os.O_WRONLY)
         flock(_stand_ins.get(fd, fd), operation)
 
     fcntl.flock = flock_own
+
+
+@functools.cache
+def _wrap_close() -> None:
+    close = os.close
+
+    @functools.wraps(close)
+    def close_and_unlock(fd: int) -> None:
+        if fd in _stand_ins:
+            _forget(fd)
+        close(fd)
+
+    os.close = posix.close = close_and_unlock
 
 
 def plan_lock(fd: int) -> Callable[[], object]:
