@@ -46,3 +46,15 @@ Messages pay for being paired and dated.
 | … round trip, µs | 14, 12, 15 | 31, 20, 23 |
 | `bench recover --size 128MiB`, s | 0.20, 0.18, 0.19 | 0.24, 0.24, 0.25 |
 | `bench failover`: longest gap, ms | 58, 57, 57 | 60, 78, 69 |
+
+77c5e31 and 89e644b then did the same. No step failed.
+
+| Measure | 0.5.0 | 89e644b |
+|---|---|---|
+| `bench serve`: p99, ms | 24.3, 25.1, 23.9 | 25.0, 24.1, 24.4 |
+| … cores | 6.6, 6.6, 6.3 | 11.6, 6.7, 6.7 |
+| `bench commands`: thousands of sends a second | 720, 703, 866 | 160, 251, 256 |
+| … of calls | 246, 284, 301 | 124, 121, 127 |
+| … round trip, µs | 14, 15, 9 | 21, 18, 17 |
+| … p99 of a step that is written in the script, ms | 3.7, 3.5, 3.8 | 6.8, 5.5, 7.2 |
+| `bench recover --size 128MiB`, s | 0.21, 0.19, 0.18 | 0.24, 0.25, 0.22 |

@@ -254,6 +254,19 @@ def test_classes_that_hold_large_values_do_not_pile_up(session, make):
     assert max(grown) < 200 << 20
 
 
+@pytest.mark.xfail(strict=True, raises=oarlock.CommandError, reason="a worker's `__main__` is not the script")
+def test_plain_pickle_takes_a_scripts_class_on_workers():
+    source = """
+        import pickle
+        @dataclass
+        class Score:
+            rank: int
+        assert s.call(lambda: pickle.loads(pickle.dumps(Score(3)))).get() == Score(3)
+    """
+    with oarlock.Session(1) as session:
+        run(source, s=session)
+
+
 def test_a_reply_leaves_out_large_globals_of_a_class_that_the_controller_has():
     source = """
         from oarlock._codec.values import Serialized

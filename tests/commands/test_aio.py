@@ -234,3 +234,8 @@ def test_a_call_that_is_cancelled_between_its_push_and_its_number_is_never_issue
         return await (await local.aio.call(Log.read, log)).aio.get()
 
     assert not asyncio.run(main())
+
+
+def test_a_call_of_some_hundred_kilobytes_that_must_wait_has_captured_its_arguments(local):
+    value = list(range(100_000))
+    assert asyncio.run(echo_while_changing(local, value, value.reverse))[0] == 0

@@ -333,3 +333,17 @@ def test_a_long_chain_of_refs_keeps_little_and_carries_a_late_failure(local, gat
     with pytest.raises(CommandError, match="planned failure on 3"):
         ref.get()
     until(lambda: not local._generation.results.requests)
+
+
+@pytest.mark.alone
+def test_an_error_arrives_within_a_second_while_other_ranks_are_in_its_command(local, tmp_path):
+    """The best of five counts, so that a busy machine fails nothing."""
+    took_s = []
+    for turn in range(5):
+        gate, began = work.Gate(tmp_path / str(turn)), time.monotonic()
+        with pytest.raises(CommandError):
+            local.call(lambda gate: (work.fail_on([1]), gate.wait()), gate).get(timeout_s=30)
+        took_s.append(time.monotonic() - began)
+        gate.open()
+        local.call(int).gather()
+    assert min(took_s) < 1

@@ -58,6 +58,9 @@ def test_a_worker_that_holds_its_gil_through_a_fault_keeps_what_it_wrote(tmp_pat
 
 
 @pytest.mark.xfail(strict=True, reason="a process that really exits, or is replaced, counts as a lost worker")
-def test_a_script_may_end_by_running_another_program(tmp_path):
-    source = "time.sleep(5) if oarlock.rank() else os.execv(sys.executable, [sys.executable, '-c', ''])"
+@pytest.mark.parametrize(
+    "ending", ["os.execv(sys.executable, [sys.executable, '-c', ''])", "ctypes.CDLL(None).exit(0)"]
+)
+def test_a_script_may_end_by_running_another_program(tmp_path, ending):
+    source = f"import ctypes; time.sleep(5) if oarlock.rank() else {ending}"
     assert run(tmp_path, source, 60) == 0

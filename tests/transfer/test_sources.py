@@ -157,7 +157,7 @@ def open_reader(neighbour):
 
 
 def test_a_source_takes_only_so_many_readers_and_the_next_waits_its_turn(sent, neighbour, monkeypatch):
-    monkeypatch.setattr(push, "_BUSY_PATIENCE_S", 60)
+    monkeypatch.setattr(push, "_BUSY_PATIENCE_S", 30 * push._BUSY_PATIENCE_S)
     with (
         oarlock.Session(2, hosts=[neighbour.host, *neighbour.others]) as session,
         contextlib.ExitStack() as readers,
