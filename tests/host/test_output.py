@@ -86,26 +86,26 @@ def log_beside_a_slow_reader(folder, layout, lines_a_step, seconds):
         import json, pathlib, sys, time, oarlock
         lines, seconds, folder = int(sys.argv[2]), int(sys.argv[3]), pathlib.Path(sys.argv[4])
 
-        def log(count):
-            for _ in range(count * (oarlock.rank() > 0)):
-                print("x" * 199)
+        def log(first, count):
+            for number in range(first, first + count * (oarlock.rank() > 0)):
+                print(f"{number:0199}")
 
-        def step():
-            log(lines)
+        def step(first):
+            log(first, lines)
             oarlock.barrier()
 
         steps = 0
         try:
             with oarlock.Session(3, **json.loads(sys.argv[1])) as session:
-                session.call(log, 40_000).gather()
+                session.call(log, 0, 40_000).gather()
                 until = time.monotonic() + seconds
                 while time.monotonic() < until:
-                    session.call(step).gather()
+                    session.call(step, 40_000 + steps * lines).gather()
                     steps += 1
                 (folder / "over").touch()  # So that the reader speeds up.
         finally:
             (folder / "over").touch()
-        print(2 * (40_000 + steps * lines), file=sys.stderr)
+        print(40_000 + steps * lines, file=sys.stderr)
     """
     with (
         rig.settings_for(3, layout) as settings,
@@ -114,7 +114,9 @@ def log_beside_a_slow_reader(folder, layout, lines_a_step, seconds):
         head = read_slowly(program, (folder / "over").exists)
         status, out, err = program.finish()
     assert status == 0, err
-    assert (head + out).count("x" * 199 + "\n") == int(err)
+    for rank in (1, 2):
+        numbers = re.findall(rf"(?m)^\[rank {rank}\] (\d{{199}})$", head + out)
+        assert list(map(int, numbers)) == list(range(int(err)))
 
 
 @pytest.mark.long
@@ -125,8 +127,9 @@ def test_a_slow_reader_gets_no_worker_called_stuck(tmp_path, layout):
 
 @pytest.mark.long
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot be told from a loop that prints")
-def test_a_command_may_print_more_than_a_slow_reader_takes_within_the_stall_limit(tmp_path):
-    log_beside_a_slow_reader(tmp_path, "auto", 10_000, 60)
+@pytest.mark.parametrize("lines", [2500, 10_000], ids=["1 MB", "4 MB"])
+def test_a_command_may_print_more_than_a_slow_reader_takes_within_the_stall_limit(tmp_path, lines):
+    log_beside_a_slow_reader(tmp_path, "auto", lines, 60)
 
 
 @pytest.mark.long
