@@ -41,15 +41,17 @@ def test_a_readers_commands_hide_no_silent_link_of_its_thread():
             session.on(2).call(time.sleep, 0.05).get()
 
 
-def expect_a_link_error_in_time(exchange, size_bytes, holder, is_silent_first=False):
+def expect_a_link_error_in_time(
+    exchange, size_bytes, holder, is_silent_first=False, hold_s=HOLD_S, limit_s=rig.PROMISE_S
+):
     with proxied_session() as (session, proxy), pytest.raises(oarlock.LinkFailed):
         (other := session.stream()).call(oarlock.barrier).get()
         session.on([0, 2]).call(exchange, 1).gather()
         struck = proxy.strike("silence", "in", size_bytes // 4)
         ref = session.on([0, 2]).call(exchange, size_bytes)
         until(lambda: struck or not is_silent_first)
-        other.on(holder).send(lambda: (time.sleep(0.5), hog(60)))
-        while not struck or time.monotonic() < struck[0] + rig.PROMISE_S:
+        other.on(holder).send(lambda: (time.sleep(0.5), hog(60, hold_s)))
+        while not struck or time.monotonic() < struck[0] + limit_s:
             session.ending and ref.gather()
             time.sleep(0.05)
 
@@ -57,8 +59,16 @@ def expect_a_link_error_in_time(exchange, size_bytes, holder, is_silent_first=Fa
 @pytest.mark.parametrize("holder", [0, 2], ids=["the writer", "the reader"])
 @pytest.mark.parametrize("size_bytes", [20_000, 32 * rig.MB])
 @pytest.mark.parametrize("exchange", [message, a_sum])
-def test_a_gil_that_is_taken_again_and_again_hides_no_silent_link(exchange, size_bytes, holder):
-    expect_a_link_error_in_time(exchange, size_bytes, holder, is_silent_first=holder == 2)
+@pytest.mark.parametrize("hold_s", [1.2, HOLD_S])
+def test_a_gil_that_is_taken_again_and_again_hides_no_silent_link(exchange, size_bytes, holder, hold_s):
+    expect_a_link_error_in_time(exchange, size_bytes, holder, is_silent_first=holder == 2, hold_s=hold_s)
+
+
+@pytest.mark.parametrize("size_bytes", [20_000, 32 * rig.MB])
+@pytest.mark.parametrize("exchange", [message, a_sum])
+def test_a_readers_holds_that_race_with_a_silence_do_not_hide_it(exchange, size_bytes):
+    """The error comes long before the holds end. test_open_detection.py has the 10 s."""
+    expect_a_link_error_in_time(exchange, size_bytes, holder=2, limit_s=3 * rig.PROMISE_S)
 
 
 @pytest.mark.parametrize("holder", [0, 2], ids=["the writer", "the reader"])

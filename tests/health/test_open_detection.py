@@ -53,7 +53,11 @@ def test_a_session_outlasts_a_crowd_on_its_core():
 
 
 @pytest.mark.long
-@pytest.mark.xfail(strict=False, reason="each hold delays the reading of what came before the silence")
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.fail.Exception,
+    reason="each hold delays the reading of what came before the silence",
+)
 @pytest.mark.parametrize("size_bytes", [20_000, 32 * rig.MB])
 @pytest.mark.parametrize("exchange", [message, a_sum])
 def test_a_readers_holds_that_race_with_a_silence_do_not_delay_its_error(exchange, size_bytes):

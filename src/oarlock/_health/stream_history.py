@@ -195,8 +195,9 @@ class StreamHistory:
         """Whether it has sent all that `rank` needs, so that only the link between them is left."""
         report = self.report
         if not wait.entered:
-            # A message counts from when it was begun, and the rest of it needs the GIL.
-            return bool(report.sent) and not self.is_held and 0 < wait.message <= report.sent[rank]
+            # A message counts from when it was begun, and any rest of it needs the GIL.
+            is_held_up = self.is_held and (not report.unwritten_ns or report.unwritten_ns[rank])
+            return bool(report.sent) and not is_held_up and 0 < wait.message <= report.sent[rank]
         left = report.entered.total(rank) - (not report.has_left)
         return report.done >= wait.command or left >= wait.entered.total(self.rank)
 
