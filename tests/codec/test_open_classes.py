@@ -94,3 +94,22 @@ def test_a_second_stream_leaves_the_parameters_in_a_methods_code(session):
         """,
         s=session,
     )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such lists look like a registry's, by key")
+def test_a_library_that_lists_its_new_subclasses_sets_each_up_on_workers(tmp_path, monkeypatch):
+    (tmp_path / "staging.py").write_text(
+        "stages = {'new': [], 'ready': []}\n"
+        "class Base:\n"
+        "    def __init_subclass__(cls):\n"
+        "        stages['new'].append(cls)\n"
+    )
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setitem(sys.modules, "staging", library := importlib.import_module("staging"))
+
+    class Own(library.Base):
+        pass
+
+    library.stages["ready"].append(library.stages["new"].pop())
+    with oarlock.Session(1) as session:
+        assert session.call(lambda: Own in library.stages["new"]).get()

@@ -71,3 +71,15 @@ def test_a_send_may_wait_behind_another_ranks_full_queue(size_bytes, ahead):
         session.on(0).send(oarlock.send, "value", 1)
         assert answer.result() == "value"
         session.sync()
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="while pushes outrun a rank, a send may wait")
+def test_commands_that_keep_the_queue_full_hide_no_recv_that_will_never_be_answered():
+    with contextlib.suppress(oarlock.SessionEnded), oarlock.Session(3, stall_timeout_s=4) as session:
+        session.on(1).send(oarlock.recv, 0)
+        expiry_s = time.monotonic() + PROMISE_S
+        while not session.ending and time.monotonic() < expiry_s:
+            session.on(2).send(lambda _: time.sleep(0.1), bytes(32 << 20))
+        session.on(0).send(oarlock.send, "too late", 1)
+    assert isinstance(session.ending, oarlock.WorkerStuck)
