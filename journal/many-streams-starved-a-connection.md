@@ -8,3 +8,7 @@
 - **Rejected.** Excusing a connection while others between the same hosts move. A connection that a firewall drops looks the same, and must be reported within 10 s.
 - **Open.** Streams would have to share one connection between two hosts.
 - **Test.** `test_many_streams_share_a_narrow_link` in tests/health/test_open_detection.py, an expected failure.
+
+A later check of a record of requests, run by a model, met it with 64 workers on two streams (seed 91310), and the `HostLost` named a host whose link was not the slow one.
+It also saw collectives stand for 20 to 27 s with no error after damaged packets on a slow link (seed 91303). BBR was pacing at 56 to 270 kbit/s in a repeat, and three rounds with Reno did not stall.
+That cause is not proven, and the machine was overloaded.
