@@ -1,6 +1,7 @@
 """Only a peer with the secret gets past either end of a handshake, and nothing else harms it."""
 
 import contextlib
+import hmac
 import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -97,7 +98,10 @@ def test_a_wrong_secret_is_refused_naming_both_ends(connector):
 def test_junk_from_a_stranger_is_never_admitted(connector, data):
     connector.admitted.clear()
     with connector.connect() as sock:
-        assert not any(finish(sock, data + pack(Hello("route")))[GREETING_BYTES:])
+        heard = finish(sock, said := data + pack(Hello("route")))
+    greetings, proof = heard[:GREETING_BYTES] + said[:GREETING_BYTES], said[GREETING_BYTES:][:PROOF_BYTES]
+    # Nothing that needs the secret.
+    assert heard[GREETING_BYTES:] in (b"", hmac.digest(proof, b"refusal" + greetings, "sha256"))
     assert not connector.admitted
     assert connector.dial() == Answer("g", listener=ANY)
 

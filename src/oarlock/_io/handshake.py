@@ -6,7 +6,8 @@
 
 Each proof is an HMAC of its sender's role and both greetings. With TLS, the listener first sends another
 magic in the clear, so that ends that disagree can say so. The rest goes through their tunnels, and the
-proofs also cover the TLS session, so that they cannot be relayed into another.
+proofs also cover the TLS session, so that they cannot be relayed into another. In place of its proof, a
+listener that refuses sends a digest of what the ends have said, which tells a wrong secret from damage.
 
 Ends with different versions of Oarlock or Python refuse each other, except on `ANY_VERSION_ROUTES`. So the
 steps above, a frame's layout, `Hello` and `Answer` must stay as they are, but for new fields with defaults.
@@ -129,6 +130,11 @@ def _proof(secret: bytes, role: bytes, listener: bytes, dialler: bytes) -> bytes
     return hmac.digest(secret, role + listener + dialler, "sha256")
 
 
+def _refusal(diallers_proof: bytes, listener: bytes, dialler: bytes) -> bytes:
+    """Made only of what has crossed the network, so it says nothing about the secret."""
+    return _proof(diallers_proof, b"refusal", listener, dialler)
+
+
 def _read_exactly(stream: ByteStream, size_bytes: int, magic: bytes = b"") -> Generator[None, None, bytes]:
     """Yields whenever it needs more input. Gives up as soon as that does not begin with `magic`."""
     view, at = memoryview(bytearray(size_bytes)), 0
@@ -161,8 +167,8 @@ def _bound_secret(stream: ByteStream, secret: bytes) -> Generator[None, None, by
     """The key for this connection's proofs. With TLS, it waits for the tunnel's verdict."""
     if not isinstance(stream, tls.Tunnelled):
         return secret
-    if (yield from _read_exactly(stream, 1)) != b"+":
-        raise Refused((stream.read() or b"").decode(errors="replace"))
+    if (verdict := (yield from _read_exactly(stream, 1))) != b"+":
+        raise (Refused if verdict == b"-" else CorruptFrame)((stream.read() or b"").decode(errors="replace"))
     return hmac.digest(secret, (yield from _read_exactly(stream, _PROOF_BYTES)), "sha256")
 
 
@@ -183,10 +189,12 @@ def _introduce(
 ) -> Generator[None, None, Answer]:
     secret = yield from _bound_secret(stream, secret)
     theirs, ours = (yield from _read_exactly(stream, _GREETING_BYTES, _MAGIC)), _greeting()
-    _write_small(stream, ours + _proof(secret, b"dialler", theirs, ours))
+    _write_small(stream, ours + (our_proof := _proof(secret, b"dialler", theirs, ours)))
     proof = yield from _read_exactly(stream, _PROOF_BYTES)
-    if not hmac.compare_digest(proof, _proof(secret, b"listener", theirs, ours)):
+    if proof in (_refusal(our_proof, theirs, ours), bytes(_PROOF_BYTES)):  # Before 0.6.0, it was zeros.
         raise Refused("the two ends have different secrets: give both the same OARLOCK_TOKEN or token file")
+    if not hmac.compare_digest(proof, _proof(secret, b"listener", theirs, ours)):
+        raise CorruptFrame("the handshake was damaged on its way")
     Channel(stream).send(encode_hello(hello), watch)
     try:
         return (yield from _read_answer(stream))
@@ -307,7 +315,7 @@ def examine(stream: ByteStream, secret: bytes, admit: Callable[[Hello], Admissio
     theirs = yield from _read_exactly(stream, _GREETING_BYTES, _MAGIC)
     proof = yield from _read_exactly(stream, _PROOF_BYTES)
     if not hmac.compare_digest(proof, _proof(secret, b"dialler", ours, theirs)):
-        _write_small(stream, bytes(_PROOF_BYTES))
+        _write_small(stream, _refusal(proof, ours, theirs))
         return None
     _write_small(stream, _proof(secret, b"listener", ours, theirs))
     hello = unpack((yield from _read_message(stream)), HELLO)

@@ -1,7 +1,8 @@
 """The process in which TLS ends. It is forked, or else run by path with the standard library alone.
 
 Its owner sends it, on standard input, a TCP connection and one end of a socket pair. On that pair it first
-writes "+" and 32 bytes that identify the TLS session, or "-" and why it failed, and then the plain bytes.
+writes "+" and 32 bytes that identify the TLS session, and then the plain bytes. Or else it writes "-" and
+what is wrong with a certificate, or "?" and any other failure.
 
 - One thread gives each ready connection a piece a turn, so a bulk transfer starves no heartbeat.
 - Each direction holds one piece at most, and reads no more until that has been taken.
@@ -44,6 +45,8 @@ _SPARE_DESCRIPTORS, _SPARE_BYTES = 32, 16 << 20
 _RESERVED_RECORDS = 16
 _HANDSHAKES = 4
 """In a turn, the oldest first. Each takes far longer than a piece, and heartbeats wait for them."""
+_CERTIFICATE_ALERTS = "certificate", "unknown ca", "decrypt error"
+"""The last is for a bad signature. Damaged bytes give other alerts."""
 _ENDED = select.POLLHUP | select.POLLERR
 _Events = tuple[int, int]
 good_files: dict[str, bytes] = {}
@@ -307,15 +310,15 @@ class _Connection:
                 outward.advance()
 
 
-def _explain(error: OSError | ValueError) -> str:
+def _verdict(error: OSError | ValueError) -> str:
     if isinstance(error, ssl.SSLCertVerificationError):
-        return f"this end does not accept its TLS certificate: {error.verify_message}"
+        return f"-this end does not accept its TLS certificate: {error.verify_message}"
     if isinstance(error, ssl.SSLError):
         reason = str(error.reason).lower().replace("_", " ")
-        if "alert" in reason:
-            return f"it does not accept this end's TLS certificate: {reason.partition('alert ')[2]}"
-        return f"TLS failed: {reason}"
-    return str(error)
+        if "alert" in reason and any(words in reason for words in _CERTIFICATE_ALERTS):
+            return f"-it does not accept this end's TLS certificate: {reason.partition('alert ')[2]}"
+        return f"?TLS failed, as when a handshake is damaged on its way: {reason}"
+    return f"-{error}"
 
 
 def _serve(
@@ -332,7 +335,7 @@ def _serve(
             connection = _Connection(network, plain, load_context(os.fsdecode(folder), request[0] == 1))
             yield from connection.shake_hands()
         except (ssl.SSLError, ValueError) as error:
-            plain.send(b"-" + _explain(error).encode(errors="replace"))
+            plain.send(_verdict(error).encode(errors="replace"))
         else:
             on_open()
             yield from connection.carry()
