@@ -96,20 +96,20 @@ def test_a_second_stream_leaves_the_parameters_in_a_methods_code(session):
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such lists look like a registry's, by key")
-def test_a_library_that_lists_its_new_subclasses_sets_each_up_on_workers(tmp_path, monkeypatch):
-    (tmp_path / "staging.py").write_text(
-        "stages = {'new': [], 'ready': []}\n"
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a list looks like a stage of work")
+def test_a_class_that_opts_out_of_a_list_which_can_be_emptied_is_not_in_it(tmp_path, monkeypatch):
+    (tmp_path / "opting.py").write_text(
+        "plugins = []\n"
+        "def reset(): plugins.clear()\n"
         "class Base:\n"
-        "    def __init_subclass__(cls):\n"
-        "        stages['new'].append(cls)\n"
+        "    def __init_subclass__(cls, listed=True):\n"
+        "        if listed: plugins.append(cls)\n"
     )
     monkeypatch.syspath_prepend(tmp_path)
-    monkeypatch.setitem(sys.modules, "staging", library := importlib.import_module("staging"))
+    monkeypatch.setitem(sys.modules, "opting", library := importlib.import_module("opting"))
 
-    class Own(library.Base):
+    class Own(library.Base, listed=False):
         pass
 
-    library.stages["ready"].append(library.stages["new"].pop())
     with oarlock.Session(1) as session:
-        assert session.call(lambda: Own in library.stages["new"]).get()
+        assert session.call(lambda: Own not in library.plugins).get()

@@ -126,3 +126,104 @@ def test_what_a_library_has_noted_of_its_own_work_stays_in_each_process(tmp_path
             assert session.call(lambda: library.Codec.stages).get() == {"new": {packed}, "ready": set()}
     finally:
         del sys.modules["noting_library"]
+
+
+@pytest.fixture
+def library_of(tmp_path, monkeypatch):
+    def load(source):
+        (tmp_path / "staging_library.py").write_text(textwrap.dedent(source))
+        return importlib.import_module("staging_library")
+
+    monkeypatch.syspath_prepend(tmp_path)
+    yield load
+    del sys.modules["staging_library"]
+
+
+STAGES = {
+    "lists of one dict": ("STAGES['new'].append(cls)", "due, STAGES['new'] = STAGES['new'], []"),
+    "under a named key": ("STAGES.setdefault(NEW, []).append(cls)", "due = STAGES.pop(NEW, [])"),
+    "a list": ("QUEUE.append(cls)", "due = QUEUE[:]; del QUEUE[:]"),
+    "a slice": ("QUEUE.append(cls)", "due, QUEUE[:] = QUEUE[:], []"),
+    "a list that is replaced": ("QUEUE.append(cls)", "global QUEUE; due, QUEUE = QUEUE, []"),
+    "the base's list": ("cls.waiting.append(cls)", "due, Base.waiting = Base.waiting, []"),
+    "a dict": ("BY_NAME[cls.__name__] = cls", "due = [*BY_NAME.values()]; BY_NAME.clear()"),
+}
+STAGING = """
+    import os
+    STAGES, QUEUE, BY_NAME, NEW, TAGS = {{"new": [], "ready": []}}, [], {{}}, "new", {{}}
+    READY, prepared, is_serving = [], [], False
+    class Base:
+        waiting = []
+        def __init_subclass__(cls, tag="plain"):
+            TAGS[tag] = cls
+            if is_serving: prepare(cls)
+            else: {enter}
+    def prepare(cls): READY.append(cls), STAGES["ready"].append(cls), prepared.append(os.getpid())
+    def serve():
+        global is_serving
+        {take}
+        is_serving = True
+        for each in due: prepare(each)
+        return len(READY), len(STAGES["ready"]), prepared == [os.getpid()], list(TAGS)
+"""
+
+
+@pytest.mark.parametrize("stage", STAGES)
+def test_a_library_sets_up_on_workers_a_class_that_it_has_set_up_on_the_controller(stage, library_of):
+    library = library_of(STAGING.format(enter=STAGES[stage][0], take=STAGES[stage][1]))
+    own = run("class Own(library.Base, tag='own'): pass", library=library)["Own"]
+    assert library.serve() == (1, 1, True, ["own"])
+    with oarlock.Session(1) as session:
+        session.send(own)
+        assert session.call(library.serve).get() == (1, 1, True, ["own"])
+
+
+def test_a_class_that_a_worker_has_set_up_at_once_is_not_set_up_again(library_of):
+    library = library_of(STAGING.format(enter=STAGES["a list"][0], take=STAGES["a list"][1]))
+    own = run("class Own(library.Base, tag='own'): pass", library=library)["Own"]
+    with oarlock.Session(1) as session:
+        session.send(library.serve)
+        session.send(own)
+        assert session.call(library.serve).get() == (1, 1, True, ["own"])
+
+
+@pytest.mark.parametrize(
+    "hook",
+    [
+        "if not keywords.get('hidden'): ALL.append(cls)",
+        "if 'step' in vars(cls): ALL.append(cls)",
+        "(GROUPS['stepping'] if hasattr(cls, 'step') else GROUPS['default']).append(cls)",
+        "GROUPS[keywords.pop('group', 'default')].append(cls)",
+        "GROUPS[keywords.get('group') or 'default'].append(cls)",
+    ],
+)
+def test_a_list_that_a_keyword_or_a_method_chooses_is_no_stage(hook, library_of):
+    library = library_of(f"""
+        ALL, GROUPS = [], {{"default": [], "stepping": []}}
+        class Base:
+            def __init_subclass__(cls, **keywords):
+                {hook}
+    """)
+    source = "class Own(library.Base, hidden=True, group='stepping'):\n def step(self): pass"
+    own = run(source, library=library)["Own"]
+    with oarlock.Session(1) as session:
+        session.send(own)
+        assert session.call(lambda: (library.ALL, library.GROUPS)).get() == (library.ALL, library.GROUPS)
+
+
+def test_a_library_that_lists_its_new_subclasses_sets_each_up_on_workers(tmp_path, monkeypatch):
+    (tmp_path / "staging.py").write_text(
+        "stages = {'new': [], 'ready': []}\n"
+        "class Base:\n"
+        "    def __init_subclass__(cls):\n"
+        "        stages['new'].append(cls)\n"
+    )
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setitem(sys.modules, "staging", library := importlib.import_module("staging"))
+
+    class Own(library.Base):
+        pass
+
+    library.stages["ready"].append(library.stages["new"].pop())
+    with oarlock.Session(1) as session:
+        assert session.call(lambda: Own in library.stages["new"]).get()

@@ -16,6 +16,8 @@ from oarlock._native import is_plain
 
 Listing = tuple[tuple[Any, ...], Any]
 """The keys that lead to an entry, and the entry's pattern."""
+Place = tuple[Any, ...]
+"""The keys that lead to a table."""
 _THE_CLASS = Ellipsis
 _DEPTH = 3
 _COLLECTIONS = list, set, deque, weakref.WeakSet, UserList
@@ -142,17 +144,39 @@ class Correction:
         self._root, self._wanted, self._written = root, wanted, written
         self._before = {keys: copy for keys, _, copy in _tables_in(root)}
 
-    def apply(self, cls: type) -> None:
+    def one_sided(self, cls: type) -> tuple[set[Place], set[Place]]:
+        """The tables that have it only here, where it has displaced nothing, and only on the sender."""
+        if type(self._root) is Attributes:
+            return set(), set()
+        here, there = (
+            {keys[:-1] for keys, _ in each} for each in (listings_of(cls, self._root), self._wanted)
+        )
+        displacing = {keys[:-1] for keys, _ in listings_of(cls, self._root) if self._displaces(keys)}
+        return here - there - displacing, there - here
+
+    def _displaces(self, keys: tuple[Any, ...]) -> bool:
+        return type(keys[-1]) is not _Item and keys[-1] in self._before.get(keys[:-1], ())
+
+    def apply(self, cls: type, stages: set[Place] | None) -> None:
+        """`stages` is None unless the class is at another stage of the library's work than on the sender.
+
+        It then stays in those tables, and enters another only in place of one that it leaves.
+        """
         missing, misplaced = list(self._wanted), []
         entries = list(_entries_for(cls, self._root))
         for listing, table, value in entries:
             if listing in missing:
                 missing.remove(listing)
-            elif _may_be_a_note(listing) and any(key in self._written for key in listing[0][-2:-1]):
+            elif listing[0][:-1] in (stages or ()) or (
+                _may_be_a_note(listing) and any(key in self._written for key in listing[0][-2:-1])
+            ):
                 continue
             elif listing[0][-1] is not _THE_CLASS and (self._wanted or not _may_be_a_note(listing)):
                 self._take_out(listing[0], table, value)
                 misplaced.append(value)
+        if stages is not None and not misplaced:
+            used = {keys[:-1] for (keys, _), _, _ in entries}
+            missing = [each for each in missing if each[0][:-1] in used]
         if type(self._root) is Attributes and len(missing) > len(misplaced):
             # The script has set some of them, so none may replace what this process has.
             missing = [each for each in missing if misplaced and each[0][0] not in self._before[()]]
@@ -170,8 +194,8 @@ class Correction:
 
     def _take_out(self, keys: tuple[Any, ...], table: Any, value: Any) -> None:
         if type(keys[-1]) is not _Item:
-            if keys[-1] in (before := self._before.get(keys[:-1], ())):
-                table[keys[-1]] = before[keys[-1]]
+            if self._displaces(keys):
+                table[keys[-1]] = self._before[keys[:-1]][keys[-1]]
             else:
                 del table[keys[-1]]
         elif hasattr(table, "discard"):

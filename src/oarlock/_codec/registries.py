@@ -15,8 +15,9 @@ from typing import Any
 
 from oarlock._codec.attributes import state_of
 from oarlock._codec.functions import contents_of, library_of
-from oarlock._codec.listings import Attributes, Correction, Listing, is_table, listings_of
+from oarlock._codec.listings import Attributes, Correction, Listing, Place, is_table, listings_of
 from oarlock._codec.names import name_of
+from oarlock._codec.stages import Hooks
 from oarlock._compat.bytecode import nested_code
 from oarlock._native import is_plain
 
@@ -70,10 +71,12 @@ def _attributes_of(holder: Any, fixed: set[str]) -> Attributes | None:
     return None
 
 
-def _registries(metaclass: type, bases: tuple[type, ...], names: set[str]) -> dict[_Path, Any]:
+def _registries(
+    metaclass: type, bases: tuple[type, ...], names: set[str], functions: list[FunctionType]
+) -> dict[_Path, Any]:
     """The tables that the hooks can reach through the names in their code, and in the code that they call.
 
-    It adds those to `names`.
+    It adds those to `names`, and that code to `functions`.
     """
     hooks, found = hooks_for(metaclass, bases), dict[_Path, Any]()
     holders: list[tuple[_Path, Any]] = [((name_of(cls), name), vars(cls)[name]) for cls, name in hooks]
@@ -97,7 +100,7 @@ def _registries(metaclass: type, bases: tuple[type, ...], names: set[str]) -> di
                 elif id(each) not in seen and not is_plain(each):
                     seen.add(id(each))
                     holders.append(((*path, name), each))
-    functions = [holder for _, holder in holders if type(holder) is FunctionType]
+    functions += [holder for _, holder in holders if type(holder) is FunctionType]
     fixed = {name for each in functions for code in nested_code(each.__code__) for name in code.co_names}
     namespaces: dict[int, tuple[_Path, Attributes]] = {}
     for path, holder in holders:
@@ -115,16 +118,27 @@ def _names_in(function: FunctionType) -> set[str]:
 
 
 def keys_of(cls: type) -> Keys:
-    return {
-        path: listings_of(cls, table) for path, table in _registries(type(cls), cls.__bases__, set()).items()
-    }
+    tables = _registries(type(cls), cls.__bases__, set(), [])
+    return {path: listings_of(cls, table) for path, table in tables.items()}
 
 
 def make_registered(make: Callable[[], type], metaclass: type, bases: tuple[type, ...], keys: Keys) -> type:
     """Makes the class, and then corrects what the hooks have entered."""
-    tables = _registries(metaclass, bases, names := set[str]()).items()
-    corrections = [Correction(table, keys[path], names) for path, table in tables if path in keys]
+    names, functions = set[str](), list[FunctionType]()
+    tables = _registries(metaclass, bases, names, functions).items()
+    corrections = {path: Correction(table, keys[path], names) for path, table in tables if path in keys}
     cls = make()
-    for each in corrections:
-        each.apply(cls)
+    stages = _stages(cls, corrections, Hooks(functions))
+    for path, each in corrections.items():
+        each.apply(cls, stages.get(path))
     return cls
+
+
+def _stages(cls: type, corrections: dict[_Path, Correction], hooks: Hooks) -> dict[_Path, set[Place]]:
+    """For each registry, the tables to leave the class in. Empty unless it may be at another stage here."""
+    here, names = {}, set()
+    for path, each in corrections.items():
+        here[path], there = (set(filter(hooks.spell_out, places)) for places in each.one_sided(cls))
+        if here[path] or there:
+            names.add(path[-1])
+    return here if any(here.values()) and hooks.may_have_moved_on(names) else {}
