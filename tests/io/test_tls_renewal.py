@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 import oarlock
-from tests.support.sessions import fleet_of, python, works
+from tests.support.sessions import PROMISE_S, fleet_of, python, works
 
 _MANUAL = (Path(__file__).parents[2] / "docs/security.md").read_text()
 *AUTHORITY, NEW_KEY, SIGN = re.search(r"```sh\n(.*?)```", _MANUAL, re.S)[1].splitlines()
@@ -145,4 +145,71 @@ def test_a_stall_beside_an_authority_too_large_to_pass_on_hangs_no_controller(pl
     with (folders["controller"] / "tls/ca.crt").open("a") as authority:
         authority.write("# A comment.\n" * 5000)
     with python(source, folders["controller"], *hosts) as program:
+        program.output(60)
+
+
+_STALL = """
+import os, resource, sys, oarlock
+from tests.io.test_tls_renewal import pushes
+folder, *hosts = sys.argv[1:]
+
+def stall():
+    os.mkfifo(f"{folder}/stalled")
+    os.rename(f"{folder}/stalled", f"{folder}/tls/tls.crt")
+
+def leave_room(size_bytes):
+    with open("/proc/self/statm") as sizes:
+        used_bytes = int(sizes.read().split()[0]) * resource.getpagesize()
+    resource.setrlimit(resource.RLIMIT_AS, (used_bytes + size_bytes, -1))
+"""
+
+
+@pytest.mark.parametrize("options", [{"preload": ["json"]}, {"env": {"NEW": "1"}}], ids=["preload", "env"])
+def test_a_new_template_starts_while_reads_of_a_certificate_stall(places, options):
+    source = f"""
+stall()
+with oarlock.Session(2, hosts=hosts, **{options}) as session:
+    pushes(session)
+"""
+    folders, hosts = places
+    with python(_STALL + source, folders["agents"], *hosts) as program:
+        program.output(60)
+
+
+def test_a_limit_on_address_space_does_not_make_a_stall_block(places):
+    source = """
+with oarlock.Session(2, hosts=hosts) as session:
+    leave_room(16 << 30)
+    stall()
+    pushes(session)
+"""
+    folders, hosts = places
+    with python(_STALL + source, folders["controller"], *hosts) as program:
+        program.output(60)
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="there is no room for a thread")
+def test_a_stall_does_not_block_a_process_that_is_near_its_limit_on_address_space(places):
+    source = """
+oarlock.Session(2, hosts=hosts).close()
+leave_room(256 << 20)
+stall()
+print("stalled")
+oarlock.Session(2, hosts=hosts).close()
+"""
+    folders, hosts = places
+    with python(_STALL + source, folders["controller"], *hosts) as program:
+        assert program.line() == "stalled"
+        program.output(PROMISE_S)
+
+
+def test_a_local_session_starts_while_reads_of_a_certificate_stall(places):
+    source = """
+oarlock.Session(2).close()
+stall()
+with oarlock.Session(2) as session:
+    pushes(session)
+"""
+    folders, hosts = places
+    with python(_STALL + source, folders["controller"], *hosts) as program:
         program.output(60)

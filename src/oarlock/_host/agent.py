@@ -45,7 +45,7 @@ from oarlock._os.reserves import (
 )
 from oarlock._protocol.agent import LAPSE_S, HostStatus
 from oarlock._protocol.timing import PING_S
-from oarlock.errors import ChannelError
+from oarlock.errors import ChannelError, Refused, ResourceExhausted
 
 
 class Agent:
@@ -252,6 +252,10 @@ def _serve(listener_fd: int, slots: int, owner: FdSocket | None, http_fd: int) -
     if metrics:
         agent.serve_http(metrics)
     tls.fork_tunnels(fork)
+    if owner and tls.folder() and (first := owner.receive()):
+        tls.adopt_pair(first[0].body)
+    with contextlib.suppress(Refused, ResourceExhausted):  # Each dialler is told of files that are at fault.
+        tls.check_files()
 
     def say_ready() -> None:
         if owner:

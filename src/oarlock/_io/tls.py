@@ -14,6 +14,7 @@ import array
 import contextlib
 import fcntl
 import functools
+import importlib
 import itertools
 import os
 import signal
@@ -91,11 +92,11 @@ def adopt_pair(pair: bytes) -> None:
 def fork_tunnels(fork: Fork) -> None:
     """For a process with one thread and no user code. Its children, and their tunnels, inherit the setting.
 
-    They inherit the loaded certificates too. Files that are at fault are reported to each dialler.
+    It reads no certificate, since a process that has no good pair yet would block if their disk stalled.
     """
     _Tunnel.fork = fork
-    with contextlib.suppress(Refused, ResourceExhausted):
-        check_files()
+    if folder():
+        importlib.import_module("oarlock._io.tls_tunnel")
 
 
 def stop_forking(*, will_dial: bool) -> None:

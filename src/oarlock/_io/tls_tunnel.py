@@ -34,6 +34,7 @@ _PIECE_BYTES, _SMALL_PIECE_BYTES, _RECORD_BYTES = 1 << 18, 1 << 12, 1 << 15
 _PASSED_BYTES, _MFD_CLOEXEC = 1 << 15, 1
 _TICK_S, _IDLE_S, _LAST_WORDS_S = 0.25, 1.0, 1.5
 _STALLED_S, _READ_AGAIN_S = 0.5, 30.0
+_THREAD_ROOM_BYTES = 512 << 20
 _LINGER_S = 5.0
 """How long the far end may take nothing of what was written before a close."""
 _EAGER_S = 0.0002
@@ -141,7 +142,7 @@ def _read_in_time(folder: str) -> tuple[bytes, ...] | None:
     """None while reads stall, since callers carry heartbeats. With no room for a thread, it blocks."""
     reading = _readings.get(key := (os.getpid(), folder))
     if not reading or time.monotonic() - reading.began_at > _READ_AGAIN_S:
-        if _is_address_space_limited():
+        if not _has_room_for_a_thread():
             return _read_all(folder)
         try:
             reading = _readings[key] = _Reading(folder)
@@ -369,6 +370,18 @@ def _can_map(size_bytes: int) -> bool:
 
 def _is_address_space_limited() -> bool:
     return resource.getrlimit(resource.RLIMIT_AS)[0] != resource.RLIM_INFINITY
+
+
+def _has_room_for_a_thread() -> bool:
+    """Its stack and its own heap take address space, and near the limit it can die before it has run."""
+    if not _is_address_space_limited():
+        return True
+    try:
+        with open("/proc/self/statm", "rb", buffering=0) as sizes:
+            used_bytes = int(sizes.read(64).split()[0]) * mmap.PAGESIZE
+    except (OSError, MemoryError):
+        return False
+    return used_bytes + _THREAD_ROOM_BYTES < resource.getrlimit(resource.RLIMIT_AS)[0]
 
 
 def _piece_bytes() -> int:

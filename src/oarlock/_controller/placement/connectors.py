@@ -131,6 +131,8 @@ class LocalAgent:
         close_in_children(self.control)
         with contextlib.closing(theirs), contextlib.ExitStack() as on_error:
             on_error.callback(self.control.close)
+            if tls.folder():
+                self.control.try_send(Hello("tls", body=tls.good_pair()))
             with listen_on_loopback() as listener:
                 self.address = join_address(*listener.getsockname()[:2])
                 command, environment = agent_command(listener, slots, sharers, owner_fd=theirs.fd)
