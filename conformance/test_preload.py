@@ -3,6 +3,9 @@
 import sys
 import threading
 
+import tqdm
+import transformers
+
 import oarlock
 
 MODEL = """
@@ -57,3 +60,20 @@ def test_a_worker_exits_though_its_own_threads_have_the_stacks_of_a_preloads_poo
     monkeypatch.syspath_prepend(tmp_path)
     with oarlock.Session(1, preload=["pooled"]) as session:
         assert session.call(occupy).get() == 8
+
+
+def test_a_preload_may_load_a_model_with_a_progress_bar(tmp_path, monkeypatch):
+    def step():
+        list(tqdm.tqdm(range(3)))
+        return sys.modules["pretrained"].model.wte.weight.sum().item(), tqdm.tqdm.monitor.is_alive()
+
+    model = transformers.GPT2Model(transformers.GPT2Config(n_layer=1, n_head=2, n_embd=8, vocab_size=16))
+    model.save_pretrained(tmp_path / "model")
+    (tmp_path / "pretrained.py").write_text(f"""if True:
+        import tqdm, transformers
+        list(tqdm.tqdm(range(3)))
+        model = transformers.GPT2Model.from_pretrained({str(tmp_path / "model")!r})
+    """)
+    monkeypatch.syspath_prepend(tmp_path)
+    with oarlock.Session(2, preload=["pretrained"]) as session:
+        assert session.call(step).gather() == [(model.wte.weight.sum().item(), True)] * 2

@@ -429,6 +429,19 @@ def test_a_lock_on_a_file_that_a_module_opened_for_writing_excludes_other_worker
     assert (tmp_path / "log").read_text() == "x--x--x--xx"
 
 
+@pytest.mark.parametrize(
+    "name", ["count.lock", pytest.param("log", marks=pytest.mark.xfail(strict=True, reason="it is shared"))]
+)
+def test_a_native_lock_on_a_file_that_a_module_opened_excludes_other_workers(name, preloading):
+    options = preloading(f"""
+        import ctypes, fcntl
+        file = open(HERE / "{name}", "w")
+        def take(): return ctypes.CDLL(None).flock(file.fileno(), fcntl.LOCK_EX | fcntl.LOCK_NB)
+    """)
+    with oarlock.Session(2, **options) as session:
+        assert sorted(evaluate(session, "take()")) == [-1, 0]
+
+
 @pytest.mark.parametrize("redirect", ["sys.stdout = log", "os.dup2(log.fileno(), 1)"])
 def test_workers_print_where_a_module_has_redirected_its_output(redirect, preloading, tmp_path, capfd):
     options = preloading(f"""

@@ -54,8 +54,8 @@ def plan_renewals(fds: Iterable[int]) -> list[Renewal]:
                 _refuse("a temporary file")
             renewals.append(partial(_reopen, fd))
         elif stat.S_ISREG(status.st_mode) and "FLOCK" not in Path(f"/proc/self/fdinfo/{fd}").read_text():
-            is_appending = fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_APPEND
-            renewals.append(partial(_reopen, fd) if is_appending else plan_lock(fd))
+            needs_no_position = fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_APPEND or name.endswith(".lock")
+            renewals.append(partial(_reopen, fd) if needs_no_position else plan_lock(fd))
     renewals += [partial(_renew_pipe, ends) for ends in pipes.values() if _leads_back(ends)]
     return [*renewals, *_plan_sockets(sockets), *polls]
 

@@ -16,6 +16,7 @@ import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 from oarlock._compat.torch_tensors import forget_thread_pool
 from oarlock.errors import Refused
@@ -32,6 +33,7 @@ def thread_ids() -> set[str]:
 
 def plan_threads(before: set[str]) -> list[Callable[[], object]]:
     """What each worker must do for lack of the threads. Raises `Refused` where nothing would do."""
+    _stop_tqdm_monitors()
     others = [thread for thread in threading.enumerate() if thread is not threading.current_thread()]
     for thread in others:
         thread.join(_THREAD_EXIT_S / len(others))
@@ -46,6 +48,14 @@ def plan_threads(before: set[str]) -> list[Callable[[], object]]:
         )
     is_torchs = any("/libtorch_cpu" in each for paths in native for each in paths)
     return [forget_thread_pool] if is_torchs and "torch" in sys.modules else []
+
+
+def _stop_tqdm_monitors() -> None:
+    """One outlives every progress bar. A worker's first bar starts another, if this one has been stopped."""
+    monitor: Any = getattr(sys.modules.get("tqdm"), "TMonitor", ())
+    for thread in threading.enumerate():
+        if isinstance(thread, monitor):
+            thread.exit()
 
 
 def _stop_openmp_threads() -> None:
