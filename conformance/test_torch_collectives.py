@@ -92,3 +92,66 @@ def test_no_copy_of_a_tensor_is_made(session, name):
         return peak_bytes / x.nbytes
 
     assert max(session.call(numpy_peak_share).gather()) < 0.25
+
+
+def backward_is_refused(saved, overwrite):
+    loss = (torch.ones(saved.shape, requires_grad=True) * saved).sum()
+    overwrite(saved)
+    try:
+        loss.backward()
+    except RuntimeError as error:
+        return "modified by an inplace operation" in str(error)
+    return False
+
+
+@pytest.mark.parametrize("form", ["dense", "strided", "from an array", "in a group"])
+@pytest.mark.parametrize("name", EXPECTED)
+def test_autograd_notices_a_saved_tensor_that_is_filled(session, name, form):
+    shape = EXPECTED[name](torch.ones(WORKERS, WORKERS, 2), 0).shape
+
+    def check():
+        collective = getattr(oarlock.group(range(WORKERS)) if form == "in a group" else oarlock, name)
+        x = np.ones((WORKERS, 2), "f4") if form == "from an array" else torch.ones(WORKERS, 2)
+        out = torch.zeros(*shape, 2)[..., 0] if form == "strided" else torch.zeros(shape)
+        return backward_is_refused(out, lambda out: collective(x, out=out))
+
+    assert session.call(check).gather() == [name != "gather" or not rank for rank in range(WORKERS)]
+
+
+@pytest.mark.parametrize(
+    ("name", "overwritten"),
+    [("allreduce", [0, 1, 2]), ("alltoall", [0, 1, 2]), ("reduce", [0]), ("broadcast", [1, 2])],
+)
+def test_autograd_notices_a_collective_in_place_only_where_it_writes(session, name, overwritten):
+    def check():
+        return backward_is_refused(torch.ones(WORKERS), lambda x: getattr(oarlock, name)(x, out=x))
+
+    assert session.call(check).gather() == [rank in overwritten for rank in range(WORKERS)]
+
+
+@pytest.mark.parametrize("sent", [torch.ones(2), torch.ones(2, requires_grad=True)], ids=["plain", "pickled"])
+def test_autograd_notices_a_saved_tensor_that_is_received_into(session, sent):
+    def receive():
+        return backward_is_refused(torch.zeros(2), lambda out: oarlock.recv(0, out=out))
+
+    session.on(0).send(oarlock.send, sent, 1)
+    assert session.on(1).call(receive).get()
+
+
+def test_a_sum_in_place_that_overwrites_nothing_saved_keeps_its_gradient(session):
+    def check():
+        class Sum(torch.autograd.Function):
+            forward = staticmethod(lambda _, x: oarlock.allreduce(x, out=x))
+            backward = staticmethod(lambda _, gradient: gradient)
+
+        gradients = []
+        for add in (lambda x: oarlock.allreduce(x, out=x), Sum.apply, lambda x: Sum.apply(Sum.apply(x))):
+            weight = torch.ones(1, 1, requires_grad=True)
+            add(torch.nn.functional.linear(torch.ones(1, 1, 1), weight, torch.zeros(1))).square().backward()
+            gradients.append(weight.grad.item())
+        with torch.inference_mode():
+            frozen = torch.ones(1)
+            oarlock.allreduce(frozen, out=frozen)
+        return gradients, oarlock.allreduce(frozen, out=frozen).item()
+
+    assert session.call(check).gather() == [([6, 6, 18], 9)] * WORKERS

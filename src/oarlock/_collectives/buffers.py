@@ -12,6 +12,7 @@ import numpy as np
 from xxhash import xxh3_64_hexdigest
 
 from oarlock._codec.tensors import is_tensor, to_array
+from oarlock._compat.torch_tensors import note_write
 
 _BLOCK_BYTES = 4 << 20
 _MAX_DTYPE_CHARS, _MAX_DIMENSIONS = 200, 64
@@ -87,6 +88,14 @@ def writable(out: Any) -> np.ndarray:
     return array
 
 
+def to_overwrite(out: Any) -> np.ndarray:
+    """`writable(out)`. Autograd may have saved a tensor, and does not see a write through NumPy."""
+    array = writable(out)
+    if array is not out and is_tensor(out):
+        note_write(out)
+    return array
+
+
 def destination(
     out: Any, dtype: np.dtype, shape: tuple[int, ...], source: np.ndarray, in_place: bool
 ) -> np.ndarray:
@@ -97,7 +106,7 @@ def destination(
     """
     array: np.ndarray = out
     if type(array) is not np.ndarray or not (flags := array.flags).writeable:
-        flags = (array := writable(out)).flags
+        flags = (array := to_overwrite(out)).flags
     if array.dtype != dtype or array.shape != shape:
         if array.shape == shape and not array.dtype.isnative and array.dtype.newbyteorder("=") == dtype:
             return np.empty(shape, dtype)

@@ -26,7 +26,7 @@ import numpy as np
 
 from oarlock._codec.tensors import is_tensor, to_array
 from oarlock._codec.values import Serialized, load
-from oarlock._collectives.buffers import deliver, describe, is_plain, writable
+from oarlock._collectives.buffers import deliver, describe, is_plain, to_overwrite
 from oarlock._collectives.links import Links
 from oarlock._collectives.messages import Header, Kind, Reader, Writer
 from oarlock._collectives.nonblocking import Driver, Request
@@ -117,7 +117,7 @@ class PointToPoint:
         health.leave_exchange("send", entered_ns, peer.writer.note_caller())
 
     def receive(self, rank: int, tag: int, out: Any) -> Any:
-        into, tag = None if out is None else writable(out), _checked(tag)
+        into, tag = None if out is None else to_overwrite(out), _checked(tag)
         kind, value = self._receive(peer := self._peer(rank, "recv from"), rank, tag, into)
         if kind == "pickle":  # Only now, when the link is in step again, may rebuilding the value raise.
             value = load(value.data, on_progress=peer.reader.moved)

@@ -21,6 +21,7 @@ from oarlock._collectives.buffers import (
     describe,
     destination,
     new_tensor,
+    to_overwrite,
     writable,
 )
 from oarlock._collectives.communicator import Communicator
@@ -94,7 +95,7 @@ class UniformCollectives:
                 return result
         self._finish_pending()
         if type(x) is not _ndarray:
-            array = writable(x) if out is x else as_array(x)
+            array = to_overwrite(x) if out is x else as_array(x)
             if out is None and is_tensor(x):
                 out = new_tensor(array.shape, result_type(op, array.dtype))
             result = self.allreduce(array, op, out=array if out is x else out, _name=_name)
@@ -198,7 +199,8 @@ class UniformCollectives:
         wants_tensor = False
         if type(x) is not _ndarray:
             if out is x is not None:
-                result = self._perform(pattern, option, array := writable(x), array)
+                array = to_overwrite(x) if self._writes_in_place(pattern, option) else writable(x)
+                result = self._perform(pattern, option, array, array)
                 return None if result is None else out
             wants_tensor = out is None and is_tensor(x)
             x = self._stand_in(pattern, option, out) if x is None and pattern.from_root else as_array(x)
@@ -222,6 +224,12 @@ class UniformCollectives:
         result = np.empty(shape, dtype) if out is None else destination(out, dtype, shape, source, in_place)
         self._comm.run(plan, source, result)
         return result if out is None or out is result else deliver(result, out, self._health.moved)
+
+    def _writes_in_place(self, pattern: Pattern, root: Any) -> bool:
+        """A broadcast leaves its root's `x` as it is, and a gather everybody else's."""
+        if not (pattern.from_root or pattern.to_root):
+            return True
+        return (self._root(root) == self.ranks[self.rank]) == pattern.to_root
 
     def _root(self, root: int | None) -> int:
         return self.ranks[0] if root is None else self._member(root, "root")

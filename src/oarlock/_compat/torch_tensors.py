@@ -25,6 +25,12 @@ def completed(tensor: Any) -> Any:
     return tensor.elem
 
 
+def note_write(tensor: Any) -> None:
+    """Raises its version, as torch's operations in place do. Such a wrapper has one of its own."""
+    inner = completed(tensor)
+    sys.modules["torch"].autograd.graph.increment_version((tensor,) if inner is tensor else (tensor, inner))
+
+
 def complete_before_pickling(lazy_results: Any) -> None:
     """Torch would pickle such a wrapper without waiting, as in its own object collectives."""
     reduce = (cls := lazy_results.AsyncCollectiveTensor).__reduce_ex__
