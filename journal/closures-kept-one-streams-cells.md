@@ -19,4 +19,8 @@ A generator's frame cannot forward. One that is resumed on another stream, while
 the old one for its generators, was tried, and changed nothing: a suspended generator's hold on the cell counts as the running command's. Telling them apart would not do either, since the running command
 may resume the same generator and must read the old value. The frame has one cell, and Python runs nothing of ours when it resumes.
 
+A second attempt gave each generator cells of its own, inside another generator that fills them from the resuming command before each step. The expected failure passed, but it was not kept. A lambda that the generator had
+made kept the old value for ever, where it is right today. A generator made before the second stream opened still read the old value, so every program would have to pay. A step took 1,660 ns in place of 80, and `inspect` showed the
+wrapper's locals. A refusal needs the same wrapper, since nothing else knows that a generator is being resumed.
+
 **Tests.** tests/codec/test_overlap.py, from `test_a_running_command_keeps_its_variables_in_methods_closures_and_threads` on.
