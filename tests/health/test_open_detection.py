@@ -1,6 +1,7 @@
 """Faults that are still reported late, or where there is none."""
 
 import contextlib
+import threading
 import time
 
 import numpy as np
@@ -24,6 +25,50 @@ def test_repeated_holds_of_the_gil_do_not_delay_a_silent_links_error():
             world.halt("gil", began + 1.25 * turn, 1)
         world.run(began + PROMISE_S)
         assert all(worker.cause for worker in world.workers), seed
+
+
+@pytest.mark.xfail(strict=True, raises=oarlock.WorkerStuck, reason="nobody knows that a send will follow")
+@pytest.mark.parametrize("delay", ["a push", "a full queue"])
+def test_traffic_for_a_third_rank_may_come_between_a_recv_and_its_send(delay):
+    with proxied_session(stall_timeout_s=2) as (session, proxy):
+        value = session.on(1).call(oarlock.recv, 0).fetch()
+        if delay == "a push":
+            proxy.crawl(rig.PROMISE_S, bytes_per_s=200_000)
+            session.on(2).put(np.ones(4 * rig.MB, np.uint8))
+        else:
+            for _ in range(100):
+                session.on(2).send(len, bytes(200_000))
+        session.on(0).send(oarlock.send, "value", 1)
+        assert value.result() == "value"
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a send could follow the fetches")
+def test_the_senders_own_fetches_hide_no_recv_that_will_never_be_answered():
+    with contextlib.suppress(oarlock.SessionEnded), oarlock.Session(2) as session:
+        own = session.on(0).call(int)
+        session.on(1).send(oarlock.recv, 0)
+        expiry_s = time.monotonic() + rig.PROMISE_S
+        while time.monotonic() < expiry_s:
+            own.get()
+            time.sleep(0.05)
+        session.on(0).send(oarlock.send, "too late", 1)
+    assert isinstance(session.ending, oarlock.WorkerStuck)
+
+
+def relay_a_threads_value():
+    if oarlock.rank() == 1:
+        return oarlock.send(oarlock.recv(0), 0)
+    (thread := threading.Timer(rig.PROMISE_S, oarlock.send, ["value", 1])).daemon = True
+    thread.start()
+    with oarlock.busy(60):
+        return oarlock.recv(1)
+
+
+@pytest.mark.xfail(strict=True, raises=oarlock.WorkerStuck, reason="the commands wait for each other")
+def test_a_command_may_wait_for_its_own_thread_through_another_rank():
+    with oarlock.Session(2, stall_timeout_s=2) as session:
+        assert session.call(relay_a_threads_value).get() == "value"
 
 
 CROWDED = """

@@ -44,6 +44,8 @@ class StreamHistory:
         """When anything last moved that the running command does not wait for, and when a collective did."""
         self.pushed_at = -math.inf
         """When a value last moved for a coming command, while it had none to run."""
+        self.backlog_moved_at = -math.inf
+        """When earlier commands last moved, of another member or another stream, while its own waited."""
         self.holds_gil = self.starves_a_push = False
         self.is_behind_busy = False
         """Whether its thread waits for the GIL, while another stream of its worker is in `busy`."""

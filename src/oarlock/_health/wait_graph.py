@@ -44,6 +44,13 @@ def _await(awaited: _Awaited, vertex: StreamHistory, since: float, why: _Why) ->
     return is_earliest
 
 
+def _may_need_controller(report: StreamReport) -> bool:
+    """One that cannot run reads no reply, and may have sent a command to some hosts only."""
+    return report.idle or any(
+        wait.for_controller or wait.peers or wait.streams for wait in report.waits if not wait.aside
+    )
+
+
 def _steps_to_follow(
     vertices: list[StreamHistory], steps: list[Step]
 ) -> tuple[list[Step], dict[StreamHistory, float]]:
@@ -95,10 +102,8 @@ class WaitGraph:
                 self._members(stream)
             for stream, members in self.streams.items():
                 each = self._behind_link(used.get(stream, UNUSED), members[worker.rank], report.fed_ns)
-                # A controller that cannot run may have sent a command to some hosts only.
-                excused = (
-                    controller_is_stalled and not worker.holds_gil if each.idle else self._shares_busy(each)
-                )
+                excused = controller_is_stalled and not worker.holds_gil and _may_need_controller(each)
+                excused = excused or (not each.idle and self._shares_busy(each))
                 members[worker.rank].observe(worker, each, excused)
 
     def observe_given(self, given: list[list[int]]) -> None:
@@ -237,8 +242,11 @@ class WaitGraph:
         spec = self._spec
         for stream, members in self.streams.items():
             issued = max(*self.issued[stream : stream + 1], 0, *(member.report.done for member in members))
+            slowest = min(members, key=lambda member: member.report.done)
             for vertex in members:
-                needed_since, limit_s = vertex.worked_at, spec.command_timeout_s
+                if vertex.waits_for_others:
+                    self._follow_backlogs(vertex, slowest)
+                needed_since, limit_s = max(vertex.worked_at, vertex.backlog_moved_at), spec.command_timeout_s
                 if vertex.report.idle:
                     if vertex.report.done >= issued:
                         continue
@@ -247,6 +255,13 @@ class WaitGraph:
                     limit_s += _WAITERS_ALLOWANCE_S * (vertex.waits_for_others or vertex.waits_aside)
                     explain = partial(causes.timed_out, spec, vertex)
                     yield Obligation(vertex.owes_progress_since(needed_since), limit_s, explain, stream)
+
+    def _follow_backlogs(self, vertex: StreamHistory, slowest: StreamHistory) -> None:
+        """Only commands that were issued before its own count. Later ones could put it off for ever."""
+        streams = (stream for wait, _ in vertex.waits if not wait.aside for stream in wait.streams)
+        ahead = [self.streams[stream][vertex.rank] for stream in streams]
+        for each in [*ahead, slowest] if slowest.report.done < vertex.report.done else ahead:
+            vertex.backlog_moved_at = max(vertex.backlog_moved_at, each.worked_at, each.backlog_moved_at)
 
     def _links(self, vertices: list[StreamHistory]) -> Iterator[Obligation]:
         """Dials, and bytes that were written but not read, whatever else their ends wait for or still get."""

@@ -80,6 +80,8 @@ class Wait(Struct, frozen=True, array_like=True):
     """Its thread is one that the running command does not wait for."""
     serves: list[int] = []
     """If so, in a send or a receive: the directions of that thread's round (_health/rounds.py)."""
+    for_controller: bool = False
+    """It waits for the controller to read its reply."""
 
     @property
     def is_demanding(self) -> bool:

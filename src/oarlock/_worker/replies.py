@@ -85,9 +85,10 @@ class Replier:
 
     def _write_rest(self, rest: memoryview) -> None:
         health = self._health
+        wait = Wait(health.command, "a reply", for_controller=True)
         while rest:
             self.notify()
-            self._stream.wait_writable(lambda: health.stall(Wait(health.command, "a reply")))
+            self._stream.wait_writable(lambda: health.stall(wait))
             health.moved()
             written = self._stream.write((rest,))
             self._replied_bytes[self._index] += written
