@@ -2,16 +2,27 @@
 
 from __future__ import annotations
 
+import ctypes
 import operator
 import sys
 import weakref
 from types import FrameType
 from typing import Any
 
+_untrack = ctypes.PYFUNCTYPE(None, ctypes.py_object)(("PyObject_GC_UnTrack", ctypes.pythonapi))
+
 
 def is_only_in(table: dict[Any, Any], key: Any) -> bool:
     """Whether nothing but the table refers to that entry's value."""
     return sys.getrefcount(table[key]) <= 2
+
+
+def hide_from_collector(value: object) -> None:
+    """For an object that can be in no cycle. Its `__del__` and weak references then wait until it has gone.
+
+    The collector would see to both as soon as only a dead cycle held it, though a finalizer may rescue that.
+    """
+    _untrack(value)
 
 
 def can_catch(frame: FrameType | None) -> bool:

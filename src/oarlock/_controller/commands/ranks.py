@@ -6,6 +6,7 @@ import operator
 import weakref
 from collections.abc import Iterable
 
+from oarlock._compat.finalizers import hide_from_collector
 from oarlock._protocol.commands import key_of
 
 _MAX_CACHED = 1024
@@ -26,6 +27,7 @@ class Ranks:
         """Empty when the set is all workers."""
         self.last = 0
         """The number of the latest command that the user gave to this set."""
+        hide_from_collector(self)
 
     def __del__(self) -> None:
         self.raise_to_last(self._latest)
