@@ -223,6 +223,64 @@ def test_a_get_after_a_timeout_sees_the_commands_in_between(local, gate, tmp_pat
     assert log.get(timeout_s=60).entries == [1]
 
 
+def changed_after_a_poll(session, folder, tell):
+    """A log whose fetch has timed out, and has then arrived before a thread adds to it and calls `tell`."""
+    log, gate, later = session.on(0).call(Log), work.Gate(folder / "gate"), work.Gate(folder / "later")
+
+    def start(log):
+        threading.Thread(target=lambda: (later.wait(), log.add(1), tell())).start()
+        gate.wait()
+
+    session.on(0).send(start, log)
+    time_out(log.get, 1)
+    gate.open()
+    session.sync()
+    later.open()
+    return log
+
+
+def poll_for(ref):
+    def poll():
+        with contextlib.suppress(TimeoutError):
+            return ref.get(timeout_s=0)
+
+    return until(poll)
+
+
+@pytest.mark.parametrize(
+    "has_heard",
+    [
+        lambda store: store.check(["changed"]),
+        lambda store: store.delete("changed"),
+        lambda store: not store.wait(["changed"], 60),
+    ],
+)
+def test_a_poll_sees_a_change_that_the_store_has_told_of(local, tmp_path, has_heard):
+    local.store.set("changed", b"")
+    assert has_heard(local.store)
+    local.call(lambda: oarlock.store().delete("changed")).gather()
+    log = changed_after_a_poll(local, tmp_path, lambda: oarlock.store().set("changed", b""))
+    until(lambda: has_heard(local.store))
+    assert poll_for(log).entries == [1]
+
+
+def test_a_get_with_time_for_its_own_fetch_sees_any_change_before_it(local, tmp_path):
+    log = changed_after_a_poll(local, tmp_path, (tmp_path / "changed").touch)
+    until((tmp_path / "changed").exists)
+    assert log.get(timeout_s=600).entries == [1]
+
+
+@pytest.mark.parametrize("use", [lambda store: store.check(["stop"]), lambda store: store.set("alive", b"")])
+def test_polls_get_the_value_beside_calls_of_the_store_that_bring_no_news(local, use):
+    def poll():
+        use(local.store)
+        with contextlib.suppress(TimeoutError):
+            return ref.get(timeout_s=0)
+
+    ref = local.call(SlowToSend)
+    assert until(poll) == 7
+
+
 def poll_beside(ref, workers):
     def poll():
         workers.call(int).gather()

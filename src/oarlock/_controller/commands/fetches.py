@@ -40,7 +40,7 @@ class Fetches:
         sequencers: Callable[[], Sequence[Sequencer]],
     ) -> None:
         self._generation, self._results, self._links = generation, generation.results, generation.links
-        self._failures, self._polls = generation.results.failures, Polls(generation.results, sequencers)
+        self._failures, self._polls = generation.results.failures, Polls(generation, sequencers)
         self._on_error = on_error or (lambda error: _log.error("%s", error))
         self._sequencers = sequencers
         self._syncs: dict[Request, None] = {}
@@ -203,6 +203,7 @@ class Fetches:
             raise
         if not is_settled:
             self._time_out(value, poll, timeout_s, is_usable)
+        is_usable = is_usable and not poll.could_be_repeated_by(expiry_s)
         if not is_usable:
             self._abandon(poll.request)
             if timeout_s is not None and not poll.request.error:
