@@ -32,7 +32,7 @@ Counting every error that comes after the end would fail a close over a job's or
 
 A handler that died of `SessionClosed` was only printed, so one that gathered a result and saved it was lost behind a `close` that returned. A worker now runs its handlers
 before it chooses its status, and watches the two hooks through which `atexit` and `weakref.finalize` show errors. A handler that merely tidies the store, or ends with a barrier, fails the
-close too, since nothing tells it from one that saves. It must catch the error. An error in `__del__`, after the handlers, is still only printed.
+close too, since nothing tells it from one that saves. It must catch the error.
 
 An independent check of that fix, run by a model, found that it missed a thread that a handler starts and joins, and `multiprocessing`'s finalizers. Both count now.
 

@@ -9,6 +9,7 @@ import signal
 import sys
 import threading
 import time
+import types
 import weakref
 from concurrent.futures import ThreadPoolExecutor
 from traceback import extract_stack
@@ -135,6 +136,73 @@ def test_a_close_raises_if_it_breaks_off_an_exit_handler(local, register, outcom
     raises = pytest.raises(oarlock.SessionClosed, match=r"rank 2 .* exit handler: .* in a command")
     with raises if outcome in ("raised", "wrapped") else contextlib.nullcontext():
         local.close(60)
+
+
+def _in_a_cycle(owner):
+    owner.itself = owner
+    return owner
+
+
+def _in_a_module(owner):
+    sys.modules["saver"] = module = types.ModuleType("saver")
+    module.owner = owner
+
+
+def _in_an_older_module(owner):
+    work.owner = owner
+
+
+def _under_another_unraisable_hook(owner):
+    sys.unraisablehook = lambda _: None
+    return owner
+
+
+@pytest.mark.parametrize(
+    "keep",
+    [lambda owner: owner, _in_a_cycle, _in_a_module, _in_an_older_module, _under_another_unraisable_hook],
+)
+@pytest.mark.parametrize("outcome", ["raised", "wrapped", "caught, and another error"])
+def test_a_close_raises_if_it_breaks_off_a_finalizer(keep, outcome):
+    class Saver:
+        def __init__(self):
+            self.store, self.ending = oarlock.store(), oarlock.SessionClosed
+
+        def __del__(self):
+            try:
+                self.store.set("saved", b"")
+            except self.ending:
+                if outcome == "raised":
+                    raise
+                if outcome == "wrapped":
+                    raise OSError("not saved") from None
+            raise OSError("not tidied")
+
+    with oarlock.Session(1) as session:
+        _kept = session.call(lambda: keep(Saver()))
+        raises = pytest.raises(oarlock.SessionClosed, match=r"rank 0 .* finalizer .* in a command")
+        with raises if outcome in ("raised", "wrapped") else contextlib.nullcontext():
+            session.close(60)
+
+
+def test_a_daemons_clean_up_does_not_fail_a_close(local):
+    def batches():
+        try:
+            yield
+        finally:
+            oarlock.store().delete("reading")
+
+    def read(has_ended):
+        with contextlib.suppress(oarlock.SessionClosed):
+            for _ in batches():
+                oarlock.store().wait(["never"], timeout_s=600)
+        has_ended.set()
+
+    def start():
+        atexit.register((has_ended := threading.Event()).wait)
+        threading.Thread(target=read, args=[has_ended], daemon=True).start()
+
+    local.on(0).call(start).get()
+    local.close(60)
 
 
 def test_a_jobs_own_error_does_not_fail_a_close(local):

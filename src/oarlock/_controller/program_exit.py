@@ -43,7 +43,7 @@ class AtExit:
         try:
             self._close()
         except BaseException as error:
-            fail_at_exit()
+            fail_at_exit(1)
             error.add_note("Oarlock closed the session as the program exited, and has failed the program.")
             traceback.print_exception(error)
             if self._finalizer:

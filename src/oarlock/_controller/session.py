@@ -290,7 +290,7 @@ class Session(SessionCommands):
             loss.__context__ = None if loss is error else error
         if loss:
             if not can_catch(sys._getframe().f_back):
-                fail_at_exit()
+                fail_at_exit(1)
             raise loss
 
     def _ask_owner(self, shutdown: Callable[[], object]) -> bool:

@@ -21,7 +21,9 @@ _TOO_SLOW = f"was killed before it had exited, or its host fell silent: {REMEDY}
 _UNCLEAN: dict[int | None, str] = {
     None: _TOO_SLOW,
     os.EX_TEMPFAIL: f"exited without waiting for all its threads, or the end broke one off: {REMEDY}",
-    os.EX_UNAVAILABLE: "needed the session in an exit handler: do that in a command, or catch its error",
+    os.EX_UNAVAILABLE: (
+        "needed the session in a finalizer or an exit handler: do that in a command, or catch its error"
+    ),
     -signal.SIGKILL: f"was killed before it had exited. Unless it was frozen, {REMEDY}",
 }
 _LOOK_S = 0.002

@@ -1,2 +1,2 @@
-def fail_at_exit() -> None:
-    """Has the process exit with status 1 where it would have exited with 0, once Python has finalized."""
+def fail_at_exit(status: int, /) -> None:
+    """Has the process exit with `status` where it would have exited with 0, once Python has finalized."""

@@ -1,8 +1,9 @@
-"""Notices the work of threads, pools and exit handlers that the session's close has broken off."""
+"""Notices the work of threads, pools, exit handlers and finalizers that a close has broken off."""
 
 from __future__ import annotations
 
 import logging
+import os
 import sys
 import threading
 import traceback
@@ -11,6 +12,7 @@ from types import TracebackType
 
 from oarlock._compat.program import run_exit_functions
 from oarlock._health.stream_health import StreamHealth
+from oarlock._native import fail_at_exit
 from oarlock.errors import SessionClosed, SessionEnded
 
 broken_off = threading.Event()
@@ -18,23 +20,47 @@ broken_off = threading.Event()
 
 
 def note_failure(health: StreamHealth, error: BaseException | None) -> None:
-    """Of such a thread or job. Libraries wrap the ending in errors, and native ones keep only its text."""
+    """Of such a thread or job."""
+    if _is_broken_off(health, error):
+        broken_off.set()
+
+
+def _is_broken_off(health: StreamHealth, error: BaseException | None) -> bool:
+    """Libraries wrap the ending in errors, and native ones keep only its text."""
     if error is None or not (cause := health.cause) or cause.kind != SessionClosed.__name__:
-        return
+        return False
     ending, chain = str(SessionEnded(health.spec.generation, "")), [error]
     while (earlier := chain[-1].__context__) is not None and earlier not in chain:  # Even after `from None`.
         chain.append(earlier)
-    if any(ending in "".join(traceback.format_exception(each)) for each in chain):
-        broken_off.set()
+    if any(isinstance(each, SessionEnded) and ending in str(each) for each in chain):
+        return True  # Formatting an error imports modules, which the teardown forbids.
+    return any(ending in "".join(traceback.format_exception(each)) for each in chain)
+
+
+def watch_finalizers(health: StreamHealth) -> None:
+    """Python only prints their errors. They run to the very last, after the worker has chosen its status."""
+    unraisable = sys.unraisablehook
+
+    def note_unraisable(report: sys.UnraisableHookArgs) -> None:
+        try:
+            if _is_broken_off(health, report.exc_value) and not _is_programs_daemon():
+                fail_at_exit(os.EX_UNAVAILABLE)
+        except Exception:  # The teardown may have emptied any module, this one included.
+            pass
+        unraisable(report)
+
+    sys.unraisablehook = note_unraisable
+
+
+def _is_programs_daemon() -> bool:
+    """Its clean-up is no more needed than its work. The collector may also use the runtime's threads."""
+    thread = threading.current_thread()
+    return thread.daemon and not thread.name.startswith("oarlock-")
 
 
 def run_exit_handlers(health: StreamHealth) -> None:
     """Notes their failures too. Each of Python's three kinds of handler only prints them, in its own way."""
-    unraisable, uncaught = sys.unraisablehook, sys.excepthook
-
-    def note_unraisable(report: sys.UnraisableHookArgs) -> None:
-        note_failure(health, report.exc_value)
-        unraisable(report)
+    uncaught = sys.excepthook
 
     def note_uncaught(kind: type[BaseException], error: BaseException, frames: TracebackType | None) -> None:
         note_failure(health, error)
@@ -42,9 +68,10 @@ def run_exit_handlers(health: StreamHealth) -> None:
 
     if finalizer_type := getattr(sys.modules.get("multiprocessing.util"), "Finalize", None):
         finalizer_type.__call__ = _noting_failure(health, finalizer_type.__call__)
-    sys.unraisablehook, sys.excepthook = note_unraisable, note_uncaught
+    watch_finalizers(health)  # Again, since a command may have replaced the hook.
+    sys.excepthook = note_uncaught
     run_exit_functions()
-    sys.unraisablehook, sys.excepthook = unraisable, uncaught
+    sys.excepthook = uncaught
 
 
 def _noting_failure(health: StreamHealth, function: Callable[..., object]) -> Callable[..., object]:

@@ -70,6 +70,7 @@ def run_worker(start: WorkerStart) -> NoReturn:
     except SessionEnded:
         shutdown.exit_normally(0)
     late_work.watch_pools_log(health)
+    late_work.watch_finalizers(health)
     streams = deadline = None
     health.worker.on_end = lambda: shutdown.flush_before_the_kill(
         lambda: start.table.exit_left_s(health.cause), lambda: deadline is not None
