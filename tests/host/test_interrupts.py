@@ -118,3 +118,40 @@ def test_ctrl_c_that_the_kernel_gives_to_another_thread_still_ends_a_wait(wait):
     """
     with rig.python(source) as program:
         assert program.output(60) == ""
+
+
+@pytest.mark.parametrize("call", ["scatter", "push", "trace"])
+def test_one_ctrl_c_ends_a_wait_for_a_full_queue_and_its_clean_up_follows(tmp_path, call):
+    source = """
+        import contextlib, gc, os, signal, sys, numpy, oarlock
+        from oarlock._collectives.context import current
+        from oarlock._controller.commands.sequencer import WouldBlock, may_block
+        from oarlock._worker.receiver import Receiver
+        from tests.support.work import Gate
+
+        def left_over():
+            receivers = [each for each in gc.get_objects() if type(each) is Receiver]
+            return [len(each._staged) for each in receivers], current().health.spans
+
+        call, gate = sys.argv[1], Gate(sys.argv[2])
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        with oarlock.Session(1) as session:
+            try:
+                with session.trace(os.devnull) if call == "trace" else contextlib.nullcontext():
+                    session.send(gate.wait)
+                    for size_bytes in (900_000, 30_000, 1000, 0):
+                        token = may_block.set(False)
+                        with contextlib.suppress(WouldBlock):
+                            while True:
+                                session.send(len, bytes(size_bytes))
+                        may_block.reset(token)
+                    signal.setitimer(signal.ITIMER_REAL, 1)
+                    if call == "push":
+                        session.put(numpy.ones(1 << 20))
+                    session.scatter([0]) if call == "scatter" else session.send(int)
+            except KeyboardInterrupt:
+                gate.open()
+            print(session.call(left_over).get())
+    """
+    with rig.python(source, call, tmp_path / "gate") as program:
+        assert program.finish(40)[:2] == (0, "([0], None)\n")

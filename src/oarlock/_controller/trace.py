@@ -50,8 +50,7 @@ def record(
                 write()
             raise
         except BaseException:  # Such as Ctrl-C, which must not wait for workers.
-            with contextlib.suppress(SessionEnded):
-                session.send(tracing.stop)
+            session._queue.sequencer.end_trace()
             raise
         write()
 

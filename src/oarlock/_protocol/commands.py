@@ -17,7 +17,7 @@ from oarlock._protocol.spec import Spec
 
 # Commands. The frame's number is the command's. SUBSET and BUSY wrap another command.
 # CONFIGURE carries `LevelChanges`, or a `Place` with the session's count of streams as its detail.
-SEND, CALL, DEFINE, SCATTER, FETCH, FREE, DISCARD, SYNC, AFTER, SUBSET, BUSY, CONFIGURE = range(1, 13)
+SEND, CALL, DEFINE, SCATTER, FETCH, FREE, END_TRACE, SYNC, AFTER, SUBSET, BUSY, CONFIGURE = range(1, 13)
 CHECK_LOAD = 13
 """Names a value that some of its workers are about to use. Those that could not load it must all be alike."""
 BATCH = 15

@@ -83,7 +83,7 @@ class Executor:
             commands.SCATTER: self._scatter,
             commands.FETCH: self._fetch,
             commands.FREE: self._free,
-            commands.DISCARD: lambda _detail, _number, payload: receiver.discard(marshal.loads(payload)),
+            commands.END_TRACE: lambda _detail, _number, _payload: _end_trace(health),
             commands.SYNC: lambda _detail, number, _payload: self._acknowledge(number),
             commands.AFTER: self._after,
             commands.SUBSET: self._subset,
@@ -231,6 +231,9 @@ class Executor:
             if type(key) is bytes:
                 self._decoder.drop_class(key)
                 continue
+            if type(key) is str:
+                self._receiver.discard(int(key))
+                continue
             if type(key) is tuple:
                 key, streams = key
                 if not _is_last_to_free(key, streams):
@@ -364,6 +367,10 @@ def _run_to_its_end(loop: Any, command: Any) -> Any:
     if stray:
         raise stray
     return task.result()
+
+
+def _end_trace(health: StreamHealth) -> None:
+    health.record_spans(False)
 
 
 def _configure(streams: int, change: Any) -> None:

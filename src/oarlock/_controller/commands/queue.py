@@ -27,7 +27,7 @@ from oarlock._controller.commands.refs import Ref
 from oarlock._controller.commands.results import Need, Request
 from oarlock._controller.commands.sequencer import Sequencer, TooLarge, WouldBlock, may_block
 from oarlock._controller.exhaustion import named, naming_limits
-from oarlock._controller.generation import Generation, ignoring_the_end
+from oarlock._controller.generation import Generation
 from oarlock._controller.log_levels import LevelTracker, up_to_date
 from oarlock._controller.places import PlaceTracker, StreamPlace
 from oarlock._controller.transfer.push import Pusher
@@ -244,8 +244,7 @@ class CommandQueue:
         except BaseException as error:
             if isinstance(error, SessionEnded):
                 self._generation.note_raised()
-            with ignoring_the_end():
-                self.sequencer.issue(commands.DISCARD, 0, marshal.dumps(transfer), self.sets.everyone)
+            self.sequencer.discard(transfer)
             raise
         finally:
             self.streams.open_transfers.discard(transfer)

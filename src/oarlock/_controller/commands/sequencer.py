@@ -50,8 +50,8 @@ _USERS_KINDS = frozenset({SEND, CALL, SCATTER, FETCH, commands.DEFINE, commands.
 """The others are the runtime's own. Neither an `exclusive` block nor a cancellation holds them back."""
 _INTERRUPTED = "a signal handler or a finalizer cannot wait for a queue that it interrupted"
 
-Freed = int | tuple[int, int] | bytes
-"""A result's key, or a class's uid."""
+Freed = int | tuple[int, int] | bytes | str
+"""A result's key, a class's uid, or the id of an abandoned transfer as text."""
 Look = Callable[[], None]
 """Is called every `LOOK_S` while a command waits to be issued, and raises if there is no more point in it."""
 LOOK_S = 0.05
@@ -184,6 +184,18 @@ class Sequencer:
     def force_sync(self) -> int:
         """Like `sync`, but takes no lock, and needs no room. After the end it does nothing."""
         return max(self.numbering.post(self.write, commands.SYNC, 0, b"", None, _UNLIMITED), 0)
+
+    def end_trace(self) -> None:
+        """Never waits. The reserve has room for it, since each follows a command that had to find its own."""
+        self._generation.refuse_if_forked()
+        number = self.numbering.post(self.write, commands.END_TRACE, 0, b"", None, _UNLIMITED)
+        if number > 0 and not self._links.batching:
+            self._links.start_batching()
+
+    def discard(self, transfer: int) -> None:
+        """Has the workers drop what it has staged, before the next command at the latest. Never waits."""
+        self.freed.append(str(transfer))
+        self._generation.soon(self._free_when_idle)
 
     def _wrap(self, kind: int, payload: bytes | list[Any], ranks: Ranks) -> tuple[int, bytes | list[Any]]:
         prefix = b""
