@@ -1,8 +1,10 @@
 """A failed command whose way to its `send` or `recv` no search can see shifts no value either."""
 
+import asyncio
 import contextlib
 import contextvars
 import functools
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -78,6 +80,57 @@ def test_a_stage_whose_link_is_hidden_shifts_nothing(gate, stage, bad):
 @pytest.mark.parametrize("rank", [0, 1])
 def test_nor_does_one_that_fails_at_its_first_call(gate, turns, rank):
     assert wrong_answers(gate, turns, [taken_out, in_a_context, taken_out, taken_out], (rank, 1)) == {}
+
+
+def hidden_and_in_a_pool(step, is_bad):
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(links.pop(step), checked(step, is_bad)).result()
+
+
+def test_nor_does_one_that_leaves_its_value_to_a_thread(gate):
+    assert wrong_answers(gate, SENDS_FIRST, [hidden_and_in_a_pool] * 3, (0, 0)) == {}
+
+
+class Request:
+    def __init__(self, text):
+        self.step = int(text)
+
+    def answer(self):
+        oarlock.send(self.step, 1, tag=7)
+        return 0
+
+    def __len__(self):
+        return self.answer()
+
+    async def answer_later(self):
+        self.answer()
+
+
+def in_a_pool(request):
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(request.answer)
+
+
+async def in_a_thread(request):
+    await asyncio.to_thread(request.answer)
+
+
+async def in_a_task(request):
+    await asyncio.gather(request.answer_later())
+
+
+@pytest.mark.parametrize("stage", [in_a_pool, in_a_thread, in_a_task, len])
+def test_nor_does_a_skipped_one_that_is_not_on_the_stack_of_the_next_send(gate, stage):
+    got = []
+    with contextlib.suppress(oarlock.OarlockError), oarlock.Session(2, on_error=lambda _: None) as session:
+        session.send(gate.wait)
+        first, loader = session.on(0), session.stream().on(0)
+        first.send(stage, loader.call(Request, "bad"))
+        answer = session.on(1).call(oarlock.recv, 0, tag=7)
+        first.send(stage, loader.call(Request, "1"))
+        gate.open()
+        got.append(answer.get())
+    assert not got and "own tag" in session.ending.cause
 
 
 def both_parts():

@@ -9,16 +9,15 @@ had the error.
 
 from __future__ import annotations
 
-import sys
 import threading
-import traceback
 from collections import deque
 from typing import NamedTuple, TypeAlias
 
 import msgspec
 from msgspec.structs import replace
 
-from oarlock._health.failed_commands import KEPT_FAILURES, FailedCommand, mark_of
+from oarlock._collectives.reach import running_marks
+from oarlock._health.failed_commands import KEPT_FAILURES, FailedCommand
 from oarlock._health.stream_health import StreamHealth
 
 Label: TypeAlias = tuple[str, int]
@@ -111,18 +110,19 @@ class Pairing:
     def _failures_between(self, earlier: int, command: int) -> list[FailedCommand]:
         """As of `command`. Each one's `others` is cut down to the peer, if that has been given work since.
 
-        A function that is moving a value now could have moved one then, whatever a search made of it.
+        A function that is moving a value now could have moved one then, whatever a search made of it. Any
+        function may be, if the caller's stack does not lead back to the command's.
         """
         health = self._health
         if earlier == command or not (failures := health.failed.since(earlier)):
             return []
         peer, targets = {self._peer}, health.targets
         works_now = command == health.command and (targets is None or self._peer in targets)
-        running = {mark_of(frame.f_code) for frame, _ in traceback.walk_stack(sys._getframe())}
+        running = running_marks() if health.is_command_thread() else None
         return [
             replace(
                 each,
-                unseen_in=each.unseen_in * (each.unseen_in not in running),
+                unseen_in=each.unseen_in * (running is not None and each.unseen_in not in running),
                 told_at=each.told_at * (each.told_at < command),
                 raised_at=each.raised_at * (each.raised_at < command),
                 others=peer if works_now else each.others & peer,

@@ -23,6 +23,7 @@ from typing import Any, TypeAlias
 import numpy as np
 
 from oarlock._compat.bytecode import nested_code, variables_of
+from oarlock._health.failed_commands import mark_of
 
 _SILENT_PACKAGES = sys.stdlib_module_names | {"ml_dtypes", "numpy", "oarlock", "torch"}
 _INERT_PACKAGES = frozenset({"builtins", "json", "math", "numpy", "oarlock", "re", "time"})
@@ -37,6 +38,7 @@ _HAND_OVERS = frozenset({"put", "put_nowait", "autograd", "distributed", "ops"})
 _ATOMS = frozenset({type(None), bool, int, float, str, bytes, CodeType, logging.Logger, logging.RootLogger})
 _RUNTIME_STATE = "oarlock._collectives", "oarlock._health", "oarlock._store"
 _PLAIN_BUILTINS = abs, float, int, len, print, repr, round, str
+_CALLED_BY_BUILTINS = {f"__{each.__name__}__" for each in _PLAIN_BUILTINS} | {"__index__", "__trunc__"}
 _MOST_OBJECTS = 2000
 
 
@@ -75,6 +77,14 @@ def reach_of_call(function: Any, arguments: Iterable[Any]) -> Finding:
         return Reach.SEEN, None  # It has no frame by which to know it again, and may run that argument.
     reach = Reach.SEEN if _search([function, *arguments]) is Reach.SEEN else Reach.UNSEEN
     return reach, function.__code__ if type(function) is FunctionType else None
+
+
+def running_marks() -> set[int] | None:
+    """Of the functions on this stack. None if some may be missing: a task's parents, or a builtin."""
+    frames = [frame for frame, _ in traceback.walk_stack(sys._getframe())]
+    if any(_package_of(f.f_globals) == "asyncio" or f.f_code.co_name in _CALLED_BY_BUILTINS for f in frames):
+        return None
+    return {mark_of(frame.f_code) for frame in frames}
 
 
 def _search(waiting: list[Any]) -> Reach:
