@@ -188,11 +188,42 @@ def test_a_class_that_a_worker_has_set_up_at_once_is_not_set_up_again(library_of
 
 
 @pytest.mark.parametrize(
+    ("enter", "take"),
+    [
+        ("TABLE.setdefault(cls.__module__, []).append(cls)", "due = TABLE.pop('__main__', [])"),
+        ("QUEUE.append((cls.order, cls))", "due = drain(QUEUE)"),
+        ("TABLE[cls] = 'new'", "due = [c for c in TABLE if TABLE[c] == 'new']; TABLE[due[0]] = 'ready'"),
+        ("TABLE[cls.order] = cls, False", "due = [] if TABLE[1][1] else [1]; TABLE[1] = TABLE[1][0], True"),
+    ],
+)
+def test_a_hook_that_reads_no_keyword_or_method_keeps_its_own_record_of_work(enter, take, library_of):
+    library = library_of(f"""
+        TABLE, QUEUE = {{}}, []
+        class Base:
+            def __init_subclass__(cls, **keywords):
+                super().__init_subclass__(**keywords)
+                if cls.order: {enter}
+        def drain(items): return [items.pop() for _ in items[:]]
+        def serve():
+            {take}
+            return len(due)
+    """)
+    own = run("class Own(library.Base):\n order = 1\n def step(self): pass", library=library)["Own"]
+    assert library.serve() == 1
+    with oarlock.Session(1) as session:
+        session.send(own)
+        assert session.call(library.serve).get() == 1
+
+
+@pytest.mark.parametrize(
     "hook",
     [
         "if not keywords.get('hidden'): ALL.append(cls)",
         "if 'step' in vars(cls): ALL.append(cls)",
-        "(GROUPS['stepping'] if hasattr(cls, 'step') else GROUPS['default']).append(cls)",
+        "(GROUPS['stepping'] if getattr(cls, 'step') else GROUPS['default']).append(cls)",
+        "GROUPS['default' if cls.step is None else 'stepping'].append(cls)",
+        "GROUPS['stepping' if any(map(callable, vars(cls).values())) else 'default'].append(cls)",
+        "GROUPS[cls().group].append(cls)",
         "GROUPS[keywords.pop('group', 'default')].append(cls)",
         "GROUPS[keywords.get('group') or 'default'].append(cls)",
     ],
@@ -201,10 +232,12 @@ def test_a_list_that_a_keyword_or_a_method_chooses_is_no_stage(hook, library_of)
     library = library_of(f"""
         ALL, GROUPS = [], {{"default": [], "stepping": []}}
         class Base:
+            step, group = None, "default"
             def __init_subclass__(cls, **keywords):
                 {hook}
     """)
     source = "class Own(library.Base, hidden=True, group='stepping'):\n def step(self): pass"
+    source += "\n def __init__(self): self.group = 'stepping'"
     own = run(source, library=library)["Own"]
     with oarlock.Session(1) as session:
         session.send(own)

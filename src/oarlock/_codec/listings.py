@@ -9,7 +9,7 @@ from collections import UserDict, UserList, deque
 from collections.abc import Container, Iterator
 from dataclasses import dataclass
 from types import FunctionType, ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
 from oarlock._codec.names import name_of
 from oarlock._native import is_plain
@@ -136,6 +136,15 @@ def _may_be_a_note(listing: Listing) -> bool:
     return type(last := listing[0][-1]) is _Item and last.kind is not list
 
 
+class Differences(NamedTuple):
+    """The tables of a registry in which this process and the sender differ over a class, but not by a key."""
+
+    only_here: set[Place]
+    only_there: set[Place]
+    revalued: set[Place]
+    """They have it under the same key, or in the same list, with other data."""
+
+
 class Correction:
     """Make it before the class, since it remembers the entries that the class may displace."""
 
@@ -144,15 +153,16 @@ class Correction:
         self._root, self._wanted, self._written = root, wanted, written
         self._before = {keys: copy for keys, _, copy in _tables_in(root)}
 
-    def one_sided(self, cls: type) -> tuple[set[Place], set[Place]]:
-        """The tables that have it only here, where it has displaced nothing, and only on the sender."""
+    def differences(self, cls: type) -> Differences:
         if type(self._root) is Attributes:
-            return set(), set()
-        here, there = (
-            {keys[:-1] for keys, _ in each} for each in (listings_of(cls, self._root), self._wanted)
-        )
-        displacing = {keys[:-1] for keys, _ in listings_of(cls, self._root) if self._displaces(keys)}
-        return here - there - displacing, there - here
+            return Differences(set(), set(), set())
+        own = listings_of(cls, self._root)
+        here, there = ({keys[:-1] for keys, _ in each} for each in (own, self._wanted))
+        displacing = {keys[:-1] for keys, _ in own if self._displaces(keys)}
+        own_keys = [keys for keys, _ in own]
+        others = [keys for keys, pattern in self._wanted if (keys, pattern) not in own]
+        revalued = {keys[:-1] for keys in others if keys in own_keys}
+        return Differences(here - there - displacing, there - here, revalued)
 
     def _displaces(self, keys: tuple[Any, ...]) -> bool:
         return type(keys[-1]) is not _Item and keys[-1] in self._before.get(keys[:-1], ())
@@ -160,7 +170,7 @@ class Correction:
     def apply(self, cls: type, stages: set[Place] | None) -> None:
         """`stages` is None unless the class is at another stage of the library's work than on the sender.
 
-        It then stays in those tables, and enters another only in place of one that it leaves.
+        It then stays as it is in those tables, and enters another only in place of one that it leaves.
         """
         missing, misplaced = list(self._wanted), []
         entries = list(_entries_for(cls, self._root))
@@ -174,9 +184,10 @@ class Correction:
             elif listing[0][-1] is not _THE_CLASS and (self._wanted or not _may_be_a_note(listing)):
                 self._take_out(listing[0], table, value)
                 misplaced.append(value)
-        if stages is not None and not misplaced:
+        if stages is not None:
             used = {keys[:-1] for (keys, _), _, _ in entries}
-            missing = [each for each in missing if each[0][:-1] in used]
+            missing = [each for each in missing if each[0][:-1] not in stages]
+            missing = [each for each in missing if misplaced or each[0][:-1] in used]
         if type(self._root) is Attributes and len(missing) > len(misplaced):
             # The script has set some of them, so none may replace what this process has.
             missing = [each for each in missing if misplaced and each[0][0] not in self._before[()]]

@@ -15,7 +15,7 @@ from typing import Any
 
 from oarlock._codec.attributes import state_of
 from oarlock._codec.functions import contents_of, library_of
-from oarlock._codec.listings import Attributes, Correction, Listing, Place, is_table, listings_of
+from oarlock._codec.listings import Attributes, Correction, Listing, is_table, listings_of
 from oarlock._codec.names import name_of
 from oarlock._codec.stages import Hooks
 from oarlock._compat.bytecode import nested_code
@@ -122,23 +122,17 @@ def keys_of(cls: type) -> Keys:
     return {path: listings_of(cls, table) for path, table in tables.items()}
 
 
-def make_registered(make: Callable[[], type], metaclass: type, bases: tuple[type, ...], keys: Keys) -> type:
-    """Makes the class, and then corrects what the hooks have entered."""
+def make_registered(
+    make: Callable[[], type], metaclass: type, bases: tuple[type, ...], keys: Keys, omitted: tuple[str, ...]
+) -> type:
+    """Makes the class without its `omitted` attributes, and then corrects what the hooks have entered."""
     names, functions = set[str](), list[FunctionType]()
     tables = _registries(metaclass, bases, names, functions).items()
     corrections = {path: Correction(table, keys[path], names) for path, table in tables if path in keys}
     cls = make()
-    stages = _stages(cls, corrections, Hooks(functions))
+    entries = [vars(each)[name] for each, name in hooks_for(metaclass, bases)]
+    differences = {path: each.differences(cls) for path, each in corrections.items()}
+    stages = Hooks(entries, functions, names, omitted).stages(differences)
     for path, each in corrections.items():
         each.apply(cls, stages.get(path))
     return cls
-
-
-def _stages(cls: type, corrections: dict[_Path, Correction], hooks: Hooks) -> dict[_Path, set[Place]]:
-    """For each registry, the tables to leave the class in. Empty unless it may be at another stage here."""
-    here, names = {}, set()
-    for path, each in corrections.items():
-        here[path], there = (set(filter(hooks.spell_out, places)) for places in each.one_sided(cls))
-        if here[path] or there:
-            names.add(path[-1])
-    return here if any(here.values()) and hooks.may_have_moved_on(names) else {}

@@ -7,39 +7,70 @@ two processes may rightly differ there.
 from __future__ import annotations
 
 import contextlib
-import functools
 import sys
 from collections.abc import Collection, Iterator
+from dataclasses import dataclass
 from types import FunctionType, ModuleType
 from typing import Any
 
-from oarlock._compat.bytecode import fixed_keys, has_branches, may_take_out
+from oarlock._codec.functions import contents_of
+from oarlock._codec.listings import Differences, Place
+from oarlock._compat.bytecode import calls_a_local, fixed_keys, has_branches, may_take_out, reads_keywords
+
+_Path = tuple[Any, ...]
+_REFLECTION = frozenset(
+    {"vars", "dir", "getattr", "hasattr", "issubclass", "__dict__", "__annotations__", "__abstractmethods__"}
+    | {"inspect", "isabstract", "getmembers", "signature", "get_annotations", "get_type_hints", "fields"}
+)
+"""Code with one of these may read attributes that it does not name."""
 
 
+@dataclass
 class Hooks:
-    """The functions that a library may run as a class is made."""
+    """What a library runs as a class is made."""
 
-    def __init__(self, functions: list[FunctionType]) -> None:
-        self._functions = functions
+    entries: list[Any]
+    """Those that Python calls."""
+    functions: list[FunctionType]
+    """All that they can reach."""
+    names: set[str]
+    """Those in that code."""
+    omitted: tuple[str, ...]
+    """The attributes that the class lacks meanwhile."""
 
-    @functools.cached_property
-    def _keys(self) -> set[str]:
-        return {key for each in self._functions for key in fixed_keys(each)}
+    def stages(self, differences: dict[_Path, Differences]) -> dict[_Path, set[Place]]:
+        """For each registry, the tables to leave as they are. Empty unless the class is at another stage."""
+        if not any(each.only_here or each.revalued for each in differences.values()):
+            return {}
+        if self._miss_nothing():
+            return {path: each.only_here | each.revalued for path, each in differences.items()}
+        keys = {key for each in self.functions for key in fixed_keys(each)}
+        here, names = {}, set()
+        for path, each in differences.items():
+            here[path] = set(filter(keys.issuperset, each.only_here))
+            if here[path] or any(map(keys.issuperset, each.only_there)):
+                names.add(path[-1])
+        return here if any(here.values()) and self._may_have_moved_on(names) else {}
 
-    def spell_out(self, keys: tuple[Any, ...]) -> bool:
-        """Whether their code has these as subscripts, so that no class has chosen them."""
-        return all(type(key) is str and key in self._keys for key in keys)
+    def _miss_nothing(self) -> bool:
+        """Whether they see all that they saw on the sender, so that any difference there came later."""
+        if any(calls_a_local(each.__code__) for each in self.functions):
+            return False
+        called = [each.__func__ if type(each) is classmethod else None for each in self.entries]
+        return self.names.isdisjoint([*self.omitted, *_REFLECTION]) and all(
+            type(each) is FunctionType and not reads_keywords(each.__code__) for each in called
+        )
 
-    def may_have_moved_on(self, names: Collection[str]) -> bool:
+    def _may_have_moved_on(self, names: Collection[str]) -> bool:
         """Whether a class that the table of these names lacks may have been in it.
 
         It has been if the hooks have no choice.
         """
-        if not any(has_branches(each.__code__) for each in self._functions):
+        if not any(has_branches(each.__code__) for each in self.functions):
             return True
-        packages = {str(each.__globals__.get("__name__")).partition(".")[0] for each in self._functions}
+        packages = {str(each.__globals__.get("__name__")).partition(".")[0] for each in self.functions}
         modules = [each for name, each in sys.modules.copy().items() if name.partition(".")[0] in packages]
-        functions = {*self._functions, *_functions_in(modules)}
+        functions = {*self.functions, *_functions_in(modules)}
         return any(may_take_out(each.__code__, name) for each in functions for name in names)
 
 
@@ -52,6 +83,7 @@ def _functions_in(modules: list[Any]) -> Iterator[FunctionType]:
             seen.add(id(each))
             if type(each) is FunctionType:
                 yield each
+                remaining += map(contents_of, each.__closure__ or ())
             if type(each) is property:
                 remaining.append(each.fget)
             elif type(each) in (classmethod, staticmethod):

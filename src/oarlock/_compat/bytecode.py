@@ -6,6 +6,7 @@ import dis
 import functools
 import inspect
 import itertools
+import sys
 import types
 from collections.abc import Iterator
 from typing import Any
@@ -13,7 +14,7 @@ from typing import Any
 _GLOBAL_READS = frozenset({"LOAD_GLOBAL", "LOAD_NAME", "LOAD_FROM_DICT_OR_GLOBALS"})
 _GLOBAL_WRITES = frozenset({"STORE_GLOBAL", "DELETE_GLOBAL"})
 _CELL_WRITES = frozenset({"STORE_DEREF", "DELETE_DEREF"})
-_REMOVERS = frozenset({"pop", "popleft", "popitem", "clear", "remove", "discard"})
+_REMOVERS = frozenset({"pop", "heappop", "popleft", "popitem", "clear", "remove", "discard"})
 _RESUMABLE = sum(flag for flag, name in dis.COMPILER_FLAG_NAMES.items() if name.endswith(("ATOR", "ROUTINE")))
 
 
@@ -70,6 +71,25 @@ def _steps(code: types.CodeType) -> Iterator[tuple[dis.Instruction, dis.Instruct
 
 def has_branches(code: types.CodeType) -> bool:
     return any("_IF_" in step.opname or step.opname == "FOR_ITER" for _, step in _steps(code))
+
+
+def reads_keywords(code: types.CodeType) -> bool:
+    """Whether a method does more with its arguments after the first than pass them on by `**`."""
+    if code.co_argcount != 1 or code.co_kwonlyargcount or code.co_flags & inspect.CO_VARARGS:
+        return True
+    name = code.co_varnames[1] if code.co_flags & inspect.CO_VARKEYWORDS else None
+    return name in code.co_cellvars or any(
+        "FAST" in before.opname
+        and name in (before.argval if type(before.argval) is tuple else [before.argval])
+        and step.opname != "DICT_MERGE"
+        for before, step in _steps(code)
+    )
+
+
+def calls_a_local(code: types.CodeType) -> bool:
+    """As in `cls()`."""
+    pairs = (each if sys.version_info >= (3, 13) else each[::-1] for each in _steps(code))
+    return any("LOAD_FAST" in callee.opname and null.opname == "PUSH_NULL" for callee, null in pairs)
 
 
 def fixed_keys(function: types.FunctionType) -> Iterator[str]:
