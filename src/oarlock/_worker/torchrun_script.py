@@ -33,6 +33,7 @@ from oarlock._torch import registration
 from oarlock._torch.group_streams import GroupStreams
 from oarlock._worker.open_files import flush_files
 from oarlock._worker.preload import signal_handlers
+from oarlock._worker.script_input import take_input
 from oarlock._worker.script_watch import watch_script
 from oarlock._worker.shutdown import exit_normally
 from oarlock.errors import SessionEnded
@@ -50,6 +51,7 @@ class Script:
     max_restarts: int
     run_id: str
     """The same in every attempt, since scripts name their checkpoints after it."""
+    offered_input: str | None
 
 
 def run_script(script: Script, restart_count: int) -> NoReturn:
@@ -57,6 +59,8 @@ def run_script(script: Script, restart_count: int) -> NoReturn:
     _native.prepare_to_stay()
     os.environ.update(_torchrun_variables(script, restart_count))
     health.run_alone()
+    if script.offered_input is not None:
+        take_input(script.offered_input)
     start_thread("oarlock-script", watch_script, health)
     streams = registration.separate_groups(script.follow_timeouts)
     registration.ignore_master_address()

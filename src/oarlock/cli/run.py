@@ -12,6 +12,7 @@ import typer
 from oarlock._controller.console import CONSOLES
 from oarlock._controller.placement.host_list import hosts_in_setting
 from oarlock._controller.session import MAX_WORKERS, Session
+from oarlock._worker.script_input import offer_input
 from oarlock._worker.torchrun_script import Script
 from oarlock.cli.script_attempt import Attempt, StopRequest, report, say
 from oarlock.errors import Refused, SessionEnded
@@ -52,9 +53,8 @@ def run(
     """Runs a script that was written for torchrun, and exits with its status."""
     if not module and not os.path.exists(script):
         raise FileNotFoundError(f"there is no script {script!r}")
-    job = Script(
-        script, arguments or [], module, gloo, stall_timeout_s is None, max_restarts, str(uuid.uuid4())
-    )
+    run_id, offer = str(uuid.uuid4()), offer_input(is_local=hosts is None)
+    job = Script(script, arguments or [], module, gloo, stall_timeout_s is None, max_restarts, run_id, offer)
     stop, sessions = StopRequest(), []
     for restart_count in range(max_restarts + 1):
         errors: list[BaseException] = []
