@@ -1,5 +1,6 @@
 """Every worker reads every command, but only its own are its progress."""
 
+import concurrent.futures
 import contextlib
 import threading
 import time
@@ -83,3 +84,21 @@ def test_commands_that_keep_the_queue_full_hide_no_recv_that_will_never_be_answe
             session.on(2).send(lambda _: time.sleep(0.1), bytes(32 << 20))
         session.on(0).send(oarlock.send, "too late", 1)
     assert isinstance(session.ending, oarlock.WorkerStuck)
+
+
+def nap_in_busy(seconds, _):
+    with oarlock.busy(60):
+        time.sleep(seconds)
+
+
+@pytest.mark.parametrize("is_answered", [True, False])
+def test_a_send_may_wait_for_room_behind_a_busy_rank_and_no_longer(is_answered):
+    with contextlib.suppress(oarlock.WorkerStuck), oarlock.Session(3, stall_timeout_s=4) as session:
+        answer = session.on(1).call(oarlock.recv, 0).fetch()
+        for seconds in (7, 0, 0):
+            session.on(2).send(nap_in_busy, seconds, bytes(40 << 20))
+        assert session.ending is None
+        if is_answered:
+            session.on(0).send(oarlock.send, "value", 1)
+        concurrent.futures.wait([answer], PROMISE_S)
+    assert answer.result(0) == "value" if is_answered else answer.exception(0).rank == 0

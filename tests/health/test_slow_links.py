@@ -10,6 +10,7 @@ import oarlock
 from oarlock._controller.generation import Generation
 from oarlock._controller.placement.connectors import Connector
 from tests.support import sessions as rig
+from tests.support import work
 from tests.support.health_model import Command, Work, World
 from tests.support.proxy import proxied_session
 
@@ -145,3 +146,20 @@ def test_no_other_push_hides_a_hang(push_is_for):
         proxy.crawl(rig.PROMISE_S, bytes_per_s=200_000)
         with pytest.raises(oarlock.WorkerStuck, match="rank 2"):
             stream.on(3 if push_is_for == "another rank" else 2).put(np.ones(4 * rig.MB, np.uint8))
+
+
+def test_a_push_hides_no_rank_that_cannot_start_a_command_that_it_has():
+    def shards():
+        for _ in range(8):
+            yield np.ones(8 * rig.MB, np.uint8)
+            time.sleep(2)
+
+    with oarlock.Session(8, stall_timeout_s=4) as session:
+        (other := session.stream()).call(int).gather()
+        rig.works(session)
+        other.on(7).send(work.hold_the_gil, 600)
+        time.sleep(0.5)
+        session.send(oarlock.allreduce, 1)
+        with rig.raises_within(rig.PROMISE_S + 2, oarlock.WorkerStuck) as caught:
+            session.scatter(shards()).get()
+        assert caught.value.rank == 7

@@ -130,6 +130,10 @@ class StreamHistory:
         if command != self._given:
             self._given, self._own_moved_at = command, self.moved_at
 
+    def has_nothing_to_run(self, issued: int) -> bool:
+        """An idle stream may instead have a command that it cannot start."""
+        return self.report.idle and self.report.done >= min(self._given, issued)
+
     @property
     def is_held(self) -> bool:
         return self.held_since < math.inf

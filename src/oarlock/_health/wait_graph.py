@@ -103,7 +103,9 @@ class WaitGraph:
             for stream, members in self.streams.items():
                 each = self._behind_link(used.get(stream, UNUSED), members[worker.rank], report.fed_ns)
                 excused = controller_is_stalled and not worker.holds_gil and _may_need_controller(each)
-                excused = excused or (not each.idle and self._shares_busy(each))
+                excused = excused or (
+                    self._is_queue_behind_busy(members[worker.rank]) if each.idle else self._shares_busy(each)
+                )
                 members[worker.rank].observe(worker, each, excused)
 
     def observe_given(self, given: list[list[int]]) -> None:
@@ -114,8 +116,21 @@ class WaitGraph:
     def observe_push(self, stream: int, ranks: frozenset[int], moved_at: float) -> None:
         """Its command comes only when all of `ranks` have the value, so it is the progress of each."""
         for vertex in self.streams.get(stream, ()):
-            if vertex.rank in ranks and vertex.report.idle:
+            if vertex.rank in ranks and vertex.has_nothing_to_run(self._issued(stream)):
                 vertex.pushed_at = moved_at
+
+    def _issued(self, stream: int) -> int:
+        return self.issued[stream] if stream < len(self.issued) else 0
+
+    def _is_queue_behind_busy(self, vertex: StreamHistory) -> bool:
+        """Whether its next command cannot be issued, because a member in `busy` has no room for more."""
+        members = self.streams[vertex.stream]
+        full = (ranks for stream, ranks, _ in self.full_queues if stream == vertex.stream)
+        return (
+            vertex.stream in self._busy_streams
+            and vertex.has_nothing_to_run(self._issued(vertex.stream))
+            and any(members[rank].report.busy for ranks in full for rank in ranks)
+        )
 
     def _behind_link(self, report: StreamReport, vertex: StreamHistory, fed_ns: list[int]) -> StreamReport:
         """While its next command is queued behind other streams', their bytes are its progress."""
@@ -241,7 +256,7 @@ class WaitGraph:
         """Every command owes progress within the command timeout, from when it could have started."""
         spec = self._spec
         for stream, members in self.streams.items():
-            issued = max(*self.issued[stream : stream + 1], 0, *(member.report.done for member in members))
+            issued = max(self._issued(stream), *(member.report.done for member in members))
             slowest = min(members, key=lambda member: member.report.done)
             for vertex in members:
                 if vertex.waits_for_others:
