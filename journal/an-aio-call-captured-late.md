@@ -20,3 +20,5 @@ It costs the event loop up to 1 MiB of pickling for a call, and the pickling of 
 
 Pickling more than 1 MiB still happens on the thread. To capture a value of any size at once and never to block the loop cannot both be had.
 A deep copy would block just as long, and would run `__setstate__` on the controller. A copy of only the lists and dicts would part an object that appears twice.
+
+A prototype had no limit on what the loop pickles. The expected failure passed, and `test_a_large_object_is_not_pickled_on_the_event_loop` failed: it brings back [the bug](aio-call-blocked-the-loop.md) that the limit fixed.

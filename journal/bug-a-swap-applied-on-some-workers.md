@@ -38,6 +38,8 @@ value either loads on all of its ranks or on none, and nothing says that they be
 
 **Why a swap for each rank stays open.** Replicas that each get a request, of which one cannot be loaded, and that then add up their counters, issue the same commands with the same function and the same shared ref, and fail at the same place.
 That session must live (`test_a_request_that_one_replica_cannot_load_ends_nothing`). Only the function's body tells the two apart, and the worker never ran it.
+A prototype that ended the generation over any call that a lone rank could not load mixed no weights, and failed that test.
 
 **Why the cycle stays open.** Rank 0 cannot load a command, and rank 1 has yet to reach it, since it waits for rank 0's next `send`. If rank 0 went on, and rank 1 could load the command after all, rank 1 would first
-have returned a value made from the old state. Only loading out of order could tell in time.
+have returned a value made from the old state. Only loading out of order could tell in time. A prototype let rank 0 go on without the barrier, and rank 1's `recv` then returned the old weights
+as a success. `test_a_swap_that_a_sender_skipped_gives_a_waiting_recv_nothing_of_the_old_weights` guards against that.

@@ -60,6 +60,29 @@ def test_a_broken_link_for_output_ends_the_generation():
             session.sync()
 
 
+def print_behind_a_fault(capfd):
+    """Over a slow link. Gives the bytes that were neither shown nor counted, and standard error."""
+    with proxied_session() as (session, proxy):
+        proxy.piece_bytes = lambda: 1000
+        proxy.filter = lambda piece, *_: time.sleep(0.1) or piece
+        session.on(3).call(lambda: print(("x" * 99 + "\n") * 5000, end="")).get()
+        Process(session.members[0].pid).kill()
+        until(lambda: session.ending)
+        session.close()
+    until(lambda: not any(each.waiting_bytes for each in oarlock._controller.console.CONSOLES.values()))
+    out, err = capfd.readouterr()
+    return 500_000 - len(out.replace("[rank 3] ", "")) - session.dropped_output_bytes, err
+
+
+def test_output_that_a_fault_cuts_short_is_reported(capfd):
+    assert "rank 2's host was still on its way" in print_behind_a_fault(capfd)[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="waiting for it would hold the error up")
+def test_output_that_is_on_a_slow_link_at_a_fault_is_shown_or_counted(capfd):
+    assert print_behind_a_fault(capfd)[0] <= 0
+
+
 @pytest.mark.long
 def test_a_silent_link_for_output_ends_the_generation():
     def swallow(piece, way, number):

@@ -282,3 +282,18 @@ def test_a_request_that_one_replica_cannot_load_ends_nothing():
             session.on(rank).send(lambda model, request: None, model, Weights(100, 1, [1]))
         assert session.call(Model.step, model).get() == 3
         forget_errors(session)
+
+
+def test_a_swap_that_a_sender_skipped_gives_a_waiting_recv_nothing_of_the_old_weights():
+    """Until rank 1 leaves its `recv`, this looks like a call that nobody can load."""
+    got = []
+    with contextlib.suppress(oarlock.OarlockError), open_session(2, "auto") as session:
+        model = serving(session)
+        session.on(0).send(oarlock.send, "first", 1, tag=4)
+        session.on(1).call(oarlock.recv, 0, tag=4).get()
+        received = session.on(1).call(oarlock.recv, 0, tag=5)
+        answer = received.fetch()
+        session.send(Model.swap, model, Weights(100, 1, [0]))
+        session.on(0).send(lambda model: oarlock.send(model.weights[0], 1, tag=5), model)
+        got.append(answer.result(60))
+    assert got in ([], [100])

@@ -17,7 +17,7 @@ from functools import partial
 from oarlock._controller.console import CONSOLES, Console
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.channel import Channel
-from oarlock._io.frames import Frame, encode
+from oarlock._io.frames import HEADER_BYTES, Frame, encode
 from oarlock._io.loop import Connection, Loop
 from oarlock._os.threads import start_thread
 from oarlock._protocol.output import (
@@ -31,6 +31,7 @@ from oarlock._protocol.output import (
     SPOOLED,
     STALL_S,
     STOPPED,
+    TEXT,
 )
 from oarlock._protocol.timing import LINK_SILENCE_S, PING_S
 from oarlock.errors import ResourceExhausted
@@ -40,6 +41,7 @@ _CHECK_S = 0.02
 _QUIET_S = 0.1
 _REASSURE_S = STALL_S / 8
 _STDERR = CONSOLES[2]
+_CUT_SHORT = b"oarlock: output from rank %d's host was still on its way at the end, so some may be lost\n"
 _LABEL = re.compile(rb"^\[rank \d+\] ", re.MULTILINE)
 _LAST_CHARACTER = re.compile(rb".[\x80-\xbf]{0,3}\Z", re.DOTALL)
 
@@ -63,7 +65,10 @@ class Output:
         """Hosts are then told to stay for as long as their output is arriving."""
         self.silent_ranks: set[int] = set()
         """The first rank of each host whose link was given up for its silence."""
-        self._links = [self._connect(rank, stream) for rank, stream in streams.items()]
+        self._first_ranks = {self._connect(rank, stream): rank for rank, stream in streams.items()}
+        self._links = list(self._first_ranks)
+        self._idle_at_bytes: dict[Connection, int] = {}
+        """How much each link had carried when its relay last sent something other than output."""
         self._running, self._heard = set(self._links), threading.Event()
         self._holding_back, self._reassured_at = False, 0.0
         self._written_bytes = {console: console.written_bytes for console in CONSOLES.values()}
@@ -122,6 +127,8 @@ class Output:
         self._loop.close()
 
     def _hear(self, link: Connection, frames: list[Frame]) -> None:
+        if frames and frames[-1][0] not in (TEXT, SPOOLED):
+            self._idle_at_bytes[link] = link.channel.received_bytes
         if not (frames := [each for each in frames if each[0] != ALIVE]):
             return
         for kind, rank, number, data in frames:
@@ -245,3 +252,6 @@ class Output:
         """What has arrived is still printed afterwards."""
         self.wait_for_exit(timeout_s)
         self._loop.stop()
+        for link in self._running.copy():
+            if link.channel.received_bytes > self._idle_at_bytes.get(link, 0) + HEADER_BYTES:
+                _STDERR.post(_CUT_SHORT % self._first_ranks[link])
