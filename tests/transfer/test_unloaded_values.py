@@ -10,7 +10,7 @@ import pytest
 import oarlock
 from tests.codec.scripts import run
 from tests.support.processes import until
-from tests.support.sessions import open_session, works
+from tests.support.sessions import PROMISE_S, open_session, works
 
 
 def load_except_on(ranks, weights):
@@ -265,6 +265,31 @@ def test_a_value_that_nobody_can_load_ends_no_session_with_a_rank_in_long_work(g
             until(lambda: session.ending, 5)
         gate.open()
         works(session)
+
+
+def test_a_value_that_nobody_can_load_ends_no_session_with_more_commands_behind_long_work(gate):
+    with open_session(3, "auto", stall_timeout_s=2, on_error=lambda _: None) as session:
+        session.on(0).send(gate.wait)
+        session.send(len, Weights(1, 1, range(3)))
+        following = session.call(abs, 1)
+        with pytest.raises(AssertionError):
+            until(lambda: session.ending, 5)
+        gate.open()
+        assert following.gather() == [1] * 3
+        forget_errors(session)
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="nobody has reached the sum, or knows of it")
+def test_a_value_that_nobody_can_load_hides_no_hang(gate):
+    with open_session(3, "auto", stall_timeout_s=2, on_error=lambda _: None) as session:
+        session.on(0).send(gate.wait)
+        session.send(len, Weights(1, 1, range(3)))
+        try:
+            with pytest.raises(oarlock.WorkerStuck):
+                session.call(oarlock.allreduce, 1).get(timeout_s=PROMISE_S)
+        finally:
+            gate.open()
 
 
 def test_a_command_that_raises_on_one_worker_after_loading_a_large_argument_ends_nothing():
