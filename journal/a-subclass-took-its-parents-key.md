@@ -14,8 +14,8 @@ The first version knew only flat dicts of classes, and a check of it, run by a m
 Not running the hook was rejected, since libraries keep more than dicts. Running it after the attributes would not help with keywords or a metaclass, and would wrap methods twice.
 The third also knows sets, deques, tables keyed by the class or that hold its name, the attributes of classes, objects and modules, and tables in slots, cells and defaults.
 An entry in a set or a queue is only moved, never added or dropped: transformers keeps a set of the classes that it has registered with PyTorch, and one that was copied would skip that work.
-So it is with attributes, since a check, run by a model, saw the controller's choice of a library's `current` class replace the workers'. Nor is an entry moved out of a set whose key is written in the hook,
-as in `state["pending"]`: another check saw that skip a library's set-up. [Lists and dicts had the same fault](a-library-skipped-a-classs-set-up.md).
+So it is with attributes, since a check, run by a model, saw the controller's choice of a library's `current` class replace the workers'. Nor is an entry moved out of
+[a stage of the library's work](a-library-skipped-a-classs-set-up.md).
 
 A record that the hook's names do not lead to, such as a file, is still filled as the hook sees fit. Refusing every hook that takes a keyword or calls a method was rejected: a hook that only checks or sets the
 class's own attributes looks the same, and its classes arrive correctly.

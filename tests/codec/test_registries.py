@@ -244,6 +244,51 @@ def test_a_list_that_a_keyword_or_a_method_chooses_is_no_stage(hook, library_of)
         assert session.call(lambda: (library.ALL, library.GROUPS)).get() == (library.ALL, library.GROUPS)
 
 
+@pytest.mark.parametrize(
+    "hook",
+    [
+        "SETS[kind or 'text'].add(cls)",
+        "SETS['typed' if kind else 'untyped'].add(cls)",
+        "for key in ('all', kind): SETS[key].add(cls)",
+        "SETS['all'].add(cls), kind and SETS['image'].add(cls)",
+    ],
+)
+def test_a_set_that_a_keyword_chooses_is_no_stage(hook, library_of):
+    library = library_of(f"""
+        import collections
+        SETS = collections.defaultdict(set)
+        class Base:
+            def __init_subclass__(cls, kind=None):
+                {hook}
+        def listed(): return {{key: each for key, each in SETS.items() if each}}
+        def images(found): found.extend(SETS["image"])
+    """)
+    own = run("class Own(library.Base, kind='image'): pass", library=library)["Own"]
+    with oarlock.Session(1) as session:
+        session.send(own)
+        assert session.call(library.listed).get() == library.listed()
+
+
+@pytest.mark.parametrize("kind", [set, list])
+@pytest.mark.parametrize("keywords", ["", ", strict=False"])
+def test_a_class_is_not_marked_as_ready_for_a_worker(kind, keywords, library_of):
+    name, add = kind.__name__, "add" if kind is set else "append"
+    library = library_of(f"""
+        STATE = {{"seen": {name}(), "ready": {name}()}}
+        class Base:
+            def __init_subclass__(cls{keywords}): STATE["seen"].{add}(cls)
+        def serve():
+            due = [each for each in STATE["seen"] if each not in STATE["ready"]]
+            for each in due: STATE["ready"].{add}(each)
+            return len(due)
+    """)
+    own = run("class Own(library.Base): pass", library=library)["Own"]
+    assert library.serve() == 1
+    with oarlock.Session(1) as session:
+        session.send(own)
+        assert session.call(library.serve).get() == 1
+
+
 def test_a_library_that_lists_its_new_subclasses_sets_each_up_on_workers(tmp_path, monkeypatch):
     (tmp_path / "staging.py").write_text(
         "stages = {'new': [], 'ready': []}\n"

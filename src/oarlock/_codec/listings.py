@@ -139,6 +139,8 @@ def _may_be_a_note(listing: Listing) -> bool:
 class Differences(NamedTuple):
     """The tables of a registry in which this process and the sender differ over a class, but not by a key."""
 
+    is_listed: bool
+    """Whether any table of it has the class here."""
     only_here: set[Place]
     only_there: set[Place]
     revalued: set[Place]
@@ -148,21 +150,20 @@ class Differences(NamedTuple):
 class Correction:
     """Make it before the class, since it remembers the entries that the class may displace."""
 
-    def __init__(self, root: Any, wanted: list[Listing], written: Container[Any]) -> None:
-        """A set under a name that is `written` in the library's code is a stage of its work, not a key's."""
-        self._root, self._wanted, self._written = root, wanted, written
+    def __init__(self, root: Any, wanted: list[Listing]) -> None:
+        self._root, self._wanted = root, wanted
         self._before = {keys: copy for keys, _, copy in _tables_in(root)}
 
     def differences(self, cls: type) -> Differences:
         if type(self._root) is Attributes:
-            return Differences(set(), set(), set())
+            return Differences(False, set(), set(), set())
         own = listings_of(cls, self._root)
         here, there = ({keys[:-1] for keys, _ in each} for each in (own, self._wanted))
         displacing = {keys[:-1] for keys, _ in own if self._displaces(keys)}
         own_keys = [keys for keys, _ in own]
         others = [keys for keys, pattern in self._wanted if (keys, pattern) not in own]
         revalued = {keys[:-1] for keys in others if keys in own_keys}
-        return Differences(here - there - displacing, there - here, revalued)
+        return Differences(bool(own), here - there - displacing, there - here, revalued)
 
     def _displaces(self, keys: tuple[Any, ...]) -> bool:
         return type(keys[-1]) is not _Item and keys[-1] in self._before.get(keys[:-1], ())
@@ -177,9 +178,7 @@ class Correction:
         for listing, table, value in entries:
             if listing in missing:
                 missing.remove(listing)
-            elif listing[0][:-1] in (stages or ()) or (
-                _may_be_a_note(listing) and any(key in self._written for key in listing[0][-2:-1])
-            ):
+            elif listing[0][:-1] in (stages or ()):
                 continue
             elif listing[0][-1] is not _THE_CLASS and (self._wanted or not _may_be_a_note(listing)):
                 self._take_out(listing[0], table, value)
@@ -192,9 +191,7 @@ class Correction:
             # The script has set some of them, so none may replace what this process has.
             missing = [each for each in missing if misplaced and each[0][0] not in self._before[()]]
         for keys, pattern in missing:
-            if (not entries and type(pattern) is _Data) or (
-                not misplaced and _may_be_a_note((keys, pattern))
-            ):
+            if not entries and (type(pattern) is _Data or _may_be_a_note((keys, pattern))):
                 continue  # Nothing shows that the hook, and not the script, made that entry.
             if type(pattern) is tuple:
                 self._put(keys, tuple(cls if each is _THE_CLASS else each for each in pattern))

@@ -128,7 +128,7 @@ def make_registered(
     """Makes the class without its `omitted` attributes, and then corrects what the hooks have entered."""
     names, functions = set[str](), list[FunctionType]()
     tables = _registries(metaclass, bases, names, functions).items()
-    corrections = {path: Correction(table, keys[path], names) for path, table in tables if path in keys}
+    corrections = {path: Correction(table, keys[path]) for path, table in tables if path in keys}
     cls = make()
     entries = [vars(each)[name] for each, name in hooks_for(metaclass, bases)]
     differences = {path: each.differences(cls) for path, each in corrections.items()}

@@ -7,6 +7,7 @@ two processes may rightly differ there.
 from __future__ import annotations
 
 import contextlib
+import functools
 import sys
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass
@@ -15,7 +16,14 @@ from typing import Any
 
 from oarlock._codec.functions import contents_of
 from oarlock._codec.listings import Differences, Place
-from oarlock._compat.bytecode import calls_a_local, fixed_keys, has_branches, may_take_out, reads_keywords
+from oarlock._compat.bytecode import (
+    calls_a_local,
+    fixed_keys,
+    has_branches,
+    keys_added_to,
+    may_take_out,
+    reads_keywords,
+)
 
 _Path = tuple[Any, ...]
 _REFLECTION = frozenset(
@@ -40,7 +48,10 @@ class Hooks:
 
     def stages(self, differences: dict[_Path, Differences]) -> dict[_Path, set[Place]]:
         """For each registry, the tables to leave as they are. Empty unless the class is at another stage."""
-        if not any(each.only_here or each.revalued for each in differences.values()):
+        is_listed = any(each.is_listed for each in differences.values())
+        if not is_listed or not any(
+            each.only_here or each.only_there or each.revalued for each in differences.values()
+        ):
             return {}
         if self._miss_nothing():
             return {path: each.only_here | each.revalued for path, each in differences.items()}
@@ -50,7 +61,10 @@ class Hooks:
             here[path] = set(filter(keys.issuperset, each.only_here))
             if here[path] or any(map(keys.issuperset, each.only_there)):
                 names.add(path[-1])
-        return here if any(here.values()) and self._may_have_moved_on(names) else {}
+        if any(here.values()) and self._may_have_moved_on(names):
+            return here
+        later = {path: self._filled_later(path[-1], each.only_there) for path, each in differences.items()}
+        return {path: places for path, places in later.items() if places}
 
     def _miss_nothing(self) -> bool:
         """Whether they see all that they saw on the sender, so that any difference there came later."""
@@ -68,10 +82,20 @@ class Hooks:
         """
         if not any(has_branches(each.__code__) for each in self.functions):
             return True
+        return any(may_take_out(each.__code__, name) for each in self._library for name in names)
+
+    def _filled_later(self, name: str, places: set[Place]) -> set[Place]:
+        """Those that code outside the hooks adds to, as with `state["ready"].add(cls)`."""
+        others = self._library.difference(self.functions) if any(places) else ()
+        keys = {key for each in others for key in keys_added_to(each.__code__, name)}
+        return {each for each in places if each and each[-1] in keys}
+
+    @functools.cached_property
+    def _library(self) -> set[FunctionType]:
+        """The functions of the hooks' packages."""
         packages = {str(each.__globals__.get("__name__")).partition(".")[0] for each in self.functions}
         modules = [each for name, each in sys.modules.copy().items() if name.partition(".")[0] in packages]
-        functions = {*self.functions, *_functions_in(modules)}
-        return any(may_take_out(each.__code__, name) for each in functions for name in names)
+        return {*self.functions, *_functions_in(modules)}
 
 
 def _functions_in(modules: list[Any]) -> Iterator[FunctionType]:

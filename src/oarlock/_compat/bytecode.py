@@ -14,7 +14,10 @@ from typing import Any
 _GLOBAL_READS = frozenset({"LOAD_GLOBAL", "LOAD_NAME", "LOAD_FROM_DICT_OR_GLOBALS"})
 _GLOBAL_WRITES = frozenset({"STORE_GLOBAL", "DELETE_GLOBAL"})
 _CELL_WRITES = frozenset({"STORE_DEREF", "DELETE_DEREF"})
-_REMOVERS = frozenset({"pop", "heappop", "popleft", "popitem", "clear", "remove", "discard"})
+_REMOVERS = frozenset(
+    {"pop", "heappop", "popleft", "popitem", "clear", "remove", "discard", "difference_update"}
+)
+_ADDERS = frozenset({"add", "append", "extend", "update"})
 _RESUMABLE = sum(flag for flag, name in dis.COMPILER_FLAG_NAMES.items() if name.endswith(("ATOR", "ROUTINE")))
 
 
@@ -92,10 +95,25 @@ def calls_a_local(code: types.CodeType) -> bool:
     return any("LOAD_FAST" in callee.opname and null.opname == "PUSH_NULL" for callee, null in pairs)
 
 
+def _is_subscript(step: dis.Instruction) -> bool:
+    return step.opname == "BINARY_SUBSCR" or (step.opname, step.argrepr) == ("BINARY_OP", "[]")
+
+
+def _names(code: types.CodeType) -> set[str]:
+    return {one for each in nested_code(code) for one in (*each.co_names, *each.co_freevars)}
+
+
+def keys_added_to(code: types.CodeType, name: str) -> Iterator[str]:
+    """If it mentions the name, the constants in the likes of `table["key"].add`."""
+    for (key, step), (_, method) in itertools.pairwise(_steps(code)) if name in _names(code) else ():
+        if key.opname == "LOAD_CONST" and _is_subscript(step) and str(method.argval) in _ADDERS:
+            yield str(key.argval)
+
+
 def fixed_keys(function: types.FunctionType) -> Iterator[str]:
     """The constants and globals that are text, and are a whole subscript or the key of a `setdefault`."""
     for before, step in _steps(function.__code__):
-        is_subscript = step.opname == "BINARY_SUBSCR" or (step.opname, step.argrepr) == ("BINARY_OP", "[]")
+        is_subscript = _is_subscript(step)
         if step.is_jump_target or not (is_subscript or before.argrepr.split(" ").count("setdefault")):
             continue
         key = before if is_subscript else step
@@ -106,7 +124,7 @@ def fixed_keys(function: types.FunctionType) -> Iterator[str]:
 
 def may_take_out(code: types.CodeType, name: str) -> bool:
     """Whether it mentions the name, and removes something, or assigns it, a slice or a constant key."""
-    names = {one for each in nested_code(code) for one in (*each.co_names, *each.co_freevars)}
+    names = _names(code)
     if name not in names or code.co_name == "__init__":
         return False
     return not names.isdisjoint(_REMOVERS) or any(
