@@ -491,8 +491,50 @@ def test_a_module_may_replace_its_pipe_at_every_fork(preloading):
         assert evaluate(session, "os.write(ends[1], b'x'), os.read(ends[0], 9)") == [(1, b"x")] * 2
 
 
-def test_closing_a_descriptor_that_a_module_opened_gives_up_its_lock(preloading):
-    options = preloading("import fcntl, os; fd = os.open(HERE / 'lock', os.O_WRONLY | os.O_CREAT)")
+@pytest.mark.parametrize("name", ["lock", "count"])
+def test_closing_a_descriptor_that_a_module_opened_gives_up_its_lock(name, preloading):
+    options = preloading(f"import fcntl, os; fd = os.open(HERE / '{name}', os.O_WRONLY | os.O_CREAT)")
     with oarlock.Session(2, **options) as session:
         for rank in range(2):
             run_on(session, rank, "fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB), os.close(fd)")
+
+
+@pytest.mark.parametrize(
+    "name", ["lock", pytest.param("count", marks=pytest.mark.xfail(strict=True, reason="it has a stand-in"))]
+)
+def test_a_modules_lock_lasts_until_the_last_of_its_descriptors_is_closed(name, preloading):
+    options = preloading(f"""
+        import fcntl, os
+        fd = os.open(HERE / "{name}", os.O_WRONLY | os.O_CREAT)
+        def take(): fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    """)
+    with oarlock.Session(2, **options) as session:
+        run_on(session, 0, "take(), globals().update(copy=os.dup(fd)), os.close(fd)")
+        with pytest.raises(oarlock.CommandError, match="BlockingIOError"):
+            run_on(session, 1, "take()")
+        run_on(session, 0, "os.fdopen(copy, 'w').close()")
+        run_on(session, 1, "take()")
+
+
+def test_a_class_may_hold_flock_and_close_as_its_attributes(preloading):
+    options = preloading("""
+        import fcntl, os
+        fd = os.open(HERE / "count", os.O_WRONLY | os.O_CREAT)
+        def holder(function): return type("Holder", (), {"call": function})()
+    """)
+    with oarlock.Session(1, **options) as session:
+        evaluate(session, "holder(fcntl.flock).call(fd, fcntl.LOCK_EX), holder(os.close).call(fd)")
+        assert evaluate(session, "os.close, os.close.__name__") == [(os.close, "close")]
+
+
+@pytest.mark.parametrize("stream", ["stdout", "stderr"])
+@pytest.mark.parametrize("opening", ["os.dup(sys.{}.fileno())", "'/dev/{}'"])
+def test_a_modules_copy_of_its_output_leads_to_the_controller(stream, opening, preloading, capfd):
+    options = preloading(f"""
+        import os, sys
+        sys.{stream}, quiet = open({opening.format(stream)}, "a", 1), open(os.devnull, "w", 1)
+    """)
+    with oarlock.Session(1, **options) as session:
+        evaluate(session, f"print('hush', file=quiet), print('said', file=sys.{stream})")
+    printed = capfd.readouterr()
+    assert "[rank 0] said" in printed[stream == "stderr"] and "hush" not in "".join(printed)

@@ -22,7 +22,7 @@ from typing import Any
 from oarlock._compat.temporary_files import noting_made_up_names
 from oarlock._worker import preload_generators, preload_scratch
 from oarlock._worker.open_files import flush_files, remember_files
-from oarlock._worker.preload_descriptors import Renewal, open_fds, plan_renewals
+from oarlock._worker.preload_descriptors import Renewal, copies_of_output, open_fds, plan_renewals
 from oarlock._worker.preload_locks import wrap_flock
 from oarlock._worker.preload_ranks import plan_copies, refusing_rank_variables
 from oarlock._worker.preload_threads import plan_threads, thread_ids
@@ -40,6 +40,7 @@ signal_handlers: dict[int, Any] = {}
 def preload(modules: Sequence[str]) -> list[int]:
     """Returns the descriptors that workers must inherit. Raises `Refused`, or what an import raises."""
     fds_before, shared_before, threads_before = open_fds(), _nameless_shared_memory(), thread_ids()
+    outputs = {fd: os.fstat(fd) for fd in (1, 2)}
     gc.freeze()  # From here on, the collector lists only what the modules made.
     survey.begin()
     wrap_flock()
@@ -59,7 +60,10 @@ def preload(modules: Sequence[str]) -> list[int]:
     _refuse_shared_memory(shared_before)
     if open_fds() - fds_before:
         gc.collect()  # Or a worker could renew a descriptor that has been closed since.
-    _renewals.extend(plan_renewals(opened := sorted(open_fds() - fds_before)))
+    copies = copies_of_output(opened := sorted(open_fds() - fds_before), outputs)
+    # First, since a module's redirection may lead to one of them.
+    _renewals[:0] = [partial(os.dup2, own, fd, os.get_inheritable(fd)) for fd, own in copies.items()]
+    _renewals.extend(plan_renewals(set(opened) - copies.keys()))
     return opened + preload_scratch.open_claims()
 
 

@@ -12,6 +12,7 @@ import select
 import socket
 import stat
 import struct
+import sys
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
@@ -27,6 +28,7 @@ _EPOLL = "anon_inode:[eventpoll]"
 _HOLD_NOTHING = "anon_inode:[pidfd]", "anon_inode:[signalfd]"
 _EPOLL_EVENT = struct.Struct("=IQ" if platform.machine() == "x86_64" else "IQ")
 _EPOLL_CTL_ADD = 1
+_ONLY_A_LOCK = re.compile(r"(?i)[/._-](lock|lck|lockfile)$")
 
 
 def open_fds() -> set[int]:
@@ -54,10 +56,22 @@ def plan_renewals(fds: Iterable[int]) -> list[Renewal]:
                 _refuse("a temporary file")
             renewals.append(partial(_reopen, fd))
         elif stat.S_ISREG(status.st_mode) and "FLOCK" not in Path(f"/proc/self/fdinfo/{fd}").read_text():
-            needs_no_position = fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_APPEND or name.endswith(".lock")
+            needs_no_position = fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_APPEND or _ONLY_A_LOCK.search(name)
             renewals.append(partial(_reopen, fd) if needs_no_position else plan_lock(fd))
     renewals += [partial(_renew_pipe, ends) for ends in pipes.values() if _leads_back(ends)]
     return [*renewals, *_plan_sockets(sockets), *polls]
+
+
+def copies_of_output(fds: Iterable[int], outputs: dict[int, os.stat_result]) -> dict[int, int]:
+    """Those that write where a standard stream did, each with that stream's descriptor."""
+    found, nowhere = {}, os.stat(os.devnull)
+    for fd in fds:
+        same = [each for each, status in outputs.items() if os.path.samestat(status, os.fstat(fd))]
+        if same and _access(fd) != os.O_RDONLY and not os.path.samestat(outputs[same[0]], nowhere):
+            found[fd] = max(same)  # Where both go to one place, only `sys.stdout` shows which was meant.
+            with contextlib.suppress(OSError, ValueError, AttributeError):
+                found[fd] = min(same) if sys.stdout.fileno() == fd else max(same)
+    return found
 
 
 def _refuse(what: str) -> NoReturn:

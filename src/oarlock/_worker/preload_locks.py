@@ -38,7 +38,7 @@ def wrap_flock() -> None:
             _stand_ins[fd] = os.open(f"/proc/self/fd/{fd}", os.O_WRONLY)
         flock(_stand_ins.get(fd, fd), operation)
 
-    fcntl.flock = flock_own
+    fcntl.flock = staticmethod(flock_own)  # Like a builtin, it takes no `self` in a class.
 
 
 @functools.cache
@@ -51,7 +51,7 @@ def _wrap_close() -> None:
             _forget(fd)
         close(fd)
 
-    os.close = posix.close = close_and_unlock
+    os.close = posix.close = staticmethod(close_and_unlock)
 
 
 def plan_lock(fd: int) -> Callable[[], object]:
