@@ -133,6 +133,19 @@ def test_a_request_may_pause_during_a_drain_that_needs_a_restart():
         assert supervisor.current() is waiting.result() is not session
 
 
+@pytest.mark.long
+def test_a_request_that_is_older_than_the_old_sessions_time_may_pause():
+    with (
+        rig.fleet_of(1, 1, 1) as hosts,
+        oarlock.Supervisor(lambda session: session, 2, hosts=hosts, retire_timeout_s=10) as supervisor,
+    ):
+        session = supervisor.current()
+        time.sleep(10)
+        start_a_restart(supervisor, hosts[0])
+        time.sleep(PAUSE_S)
+        check_serves(session)
+
+
 def test_a_task_may_pause_during_a_drain_that_needs_a_restart():
     async def main():
         session = await supervisor.current_async()
@@ -238,4 +251,4 @@ def test_an_idle_thread_that_keeps_the_session_delays_a_restart_only_briefly():
         start_a_restart(supervisor, hosts[0])
         waiting = others.submit(supervisor.current)
         until(lambda: kept.ending, 13)
-        waiting.result(17)
+        waiting.result(10)

@@ -75,6 +75,29 @@ def test_patience_holds_while_set_up_hangs_and_the_next_call_tries_again(call):
         set_up.__exit__()
 
 
+@pytest.mark.long
+@pytest.mark.parametrize("hangs", [False, True], ids=["slow", "hung"])
+def test_a_restarts_set_up_runs_alone_while_its_callers_have_time_for_another(hangs, monkeypatch):
+    monkeypatch.setattr(scheduler, "_HUNG_S", 0.1)
+    with (
+        Hanging(1) as set_up,
+        ThreadPoolExecutor(1) as others,
+        oarlock.Supervisor(set_up, 1, patience_s=30) as supervisor,
+    ):
+        first = supervisor.current()
+        os.kill(first.members[0].pid, signal.SIGKILL)
+        until(lambda: first.ending)
+        waiting = others.submit(supervisor.current)
+        assert set_up.has_begun.wait(60)
+        if not hangs:
+            time.sleep(8)
+            assert not waiting.done()
+            set_up.__exit__()
+        check_serves(waiting.result())
+        assert set_up.has_returned != hangs
+        set_up.__exit__()
+
+
 @pytest.mark.parametrize("switch", ["replace", "drain"])
 def test_a_request_may_pause_after_a_switch(switch):
     with (

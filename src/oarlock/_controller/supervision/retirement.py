@@ -41,19 +41,15 @@ class Loans:
     """Those of one session. Any thread may take one, in one step."""
 
     def __init__(self) -> None:
-        self._taken_at: dict[weakref.ref[Loan], float] = {}
+        self.open: set[weakref.ref[Loan]] = set()
         self.dropped = deque[object](maxlen=1)
         """Has an item once a loan has ended without being given back."""
 
     def take(self) -> Loan:
         loan = Loan()
-        self._taken_at[weakref.ref(loan, self._taken_at.pop)] = time.monotonic()
+        self.open.add(weakref.ref(loan, self.open.discard))
         loan.on_drop = weakref.ref(loan, self.dropped.append)
         return loan
-
-    @property
-    def latest_at(self) -> float:
-        return max(self._taken_at.copy().values(), default=-math.inf)
 
 
 class Retiree:
@@ -80,7 +76,7 @@ class Retiree:
             self._longest_pause_s = _OUTAGE_PAUSE_S
 
     def await_last_use(self, timeout_s: float, hurry_s: float, should_stop: Callable[[], bool]) -> None:
-        """Loans that are younger than `timeout_s` hold it up, but for only `hurry_s` once it is hurried."""
+        """Open loans hold it up for `timeout_s`, but for only `hurry_s` once it is hurried."""
         session, overdue = self.session, time.monotonic() + timeout_s
         issued, active_at, unhurried_at = -1, 0.0, time.monotonic()
         while not (session.ending or should_stop()) and (now := time.monotonic()) < overdue:
@@ -88,15 +84,15 @@ class Retiree:
             if self._is_busy(issued):
                 issued, active_at = session._commands_issued(), now
             elif now - active_at >= _QUIET_S and not session._is_suspect():
-                may_be_paused = now - unhurried_at <= hurry_s and self._may_pause(now - active_at, timeout_s)
+                may_be_paused = now - unhurried_at <= hurry_s and self._may_pause(now - active_at)
                 is_done = (self.is_hurried and not may_be_paused) or self._is_forgotten()
                 if is_done and not self._is_busy(issued):  # A last command may have come meanwhile.
                     return
                 self.is_lingering = True
             time.sleep(_POLL_S)
 
-    def _may_pause(self, pause_s: float, timeout_s: float) -> bool:
-        if time.monotonic() - self._loans.latest_at <= timeout_s:
+    def _may_pause(self, pause_s: float) -> bool:
+        if self._loans.open:
             return pause_s < self._longest_pause_s
         return bool(self._loans.dropped) and self._is_traceable and pause_s < _OUTAGE_PAUSE_S
 

@@ -280,9 +280,16 @@ class Scheduler(Generic[_T]):
         """Whether a job may start. New weights may well take longer than any did before."""
         roster = self._roster
         is_replacing = any(each.version in roster.replacements for each in self._attempts)
-        if roster.serving and is_replacing and not self._unreported:
+        is_awaited = is_replacing if roster.serving else any(map(self._may_end_outage, self._set_ups))
+        if is_awaited and not self._unreported:
             return False
         return all(map(self._seems_hung, self.jobs))
+
+    def _may_end_outage(self, attempt: Attempt[_T]) -> bool:
+        """Few set-ups can run twice at once, so it runs alone while the callers have time for another."""
+        is_in_time = time.monotonic() - attempt.in_users_code_since < self._hurry_s
+        session = attempt.session
+        return attempt.is_outage and is_in_time and session is not None and self._is_of_use(attempt, session)
 
     def _start_job(self) -> None:
         roster = self._roster
