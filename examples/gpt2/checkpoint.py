@@ -2,11 +2,13 @@
 
 - All that can be wrong with the files is found when the checkpoint is opened, before any worker starts.
 - Shards are read from the files one at a time, as contiguous float32 arrays that the caller owns.
+- The files stay open, so a restart gets the same weights even if others have taken their names.
 - Its files are those that `load_checkpoint` would choose, but any runtime can carry the shards.
 """
 
 import math
 import os
+import weakref
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated, Literal, NamedTuple
@@ -69,6 +71,28 @@ class Split(NamedTuple):
         return [slice(start, start + len(mine) * self.item_size) for start in starts if mine]
 
 
+class _WeightsFile:
+    """One file, as it was when it was opened."""
+
+    def __init__(self, path: str) -> None:
+        self._path, self._fd = path, os.open(path, os.O_RDONLY)
+        weakref.finalize(self, os.close, self._fd)
+        self._version = _version(self._fd)
+        self.data = np.memmap(f"/proc/self/fd/{self._fd}", mode="r")
+
+    def has_its_name(self) -> bool:
+        return _version(self._path) == self._version
+
+    def check_unchanged(self) -> None:
+        if _version(self._fd) != self._version:
+            raise oarlock.Refused(f"{self._path} was overwritten since it was opened: start this again")
+
+
+def _version(file: int | str) -> tuple[int, ...]:
+    status = os.stat(file)
+    return status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns
+
+
 class Checkpoint:
     """A model in a folder, or else on the model hub. Blocks while it downloads. Raises `BadInput`."""
 
@@ -77,9 +101,14 @@ class Checkpoint:
         if not folder.is_dir():
             raise BadInput(f"{source} is not a folder")
         try:
-            stored = oarlock.checkpoint_tensors(folder)
+            paths = {tensor.path for tensor in oarlock.checkpoint_tensors(folder).values()}
+            self._files = {path: _WeightsFile(path) for path in paths}
+            stored = oarlock.checkpoint_tensors(folder, verify=True)
+            kept = {path for path, file in self._files.items() if file.has_its_name()}
         except (OSError, ValueError) as error:
             raise BadInput(str(error)) from error
+        if not all(tensor.path in kept for tensor in stored.values()):
+            raise BadInput(f"{source} is being written: try again when that has finished")
         # Some writers give the names a prefix.
         self._stored = {name.removeprefix("transformer."): tensor for name, tensor in stored.items()}
         if missing := [name for name in FILES if not (folder / name).is_file()]:
@@ -120,7 +149,10 @@ class Checkpoint:
         weights = {}
         for name, axes in self._tensors(stage, stages).items():
             path, offset, dtype, shape = self._stored[name]
-            weights[name] = _cut(np.asarray(np.memmap(path, dtype, "r", offset, shape)), axes, rank, size)
+            file = self._files[path]
+            file.check_unchanged()  # A read past the end of a file that has shrunk would crash.
+            weights[name] = _cut(np.ndarray(shape, dtype, file.data, offset), axes, rank, size)
+            file.check_unchanged()
         return weights
 
     def _tensors(self, stage: int = 0, stages: int = 1) -> dict[str, tuple[int | Split, ...]]:

@@ -182,6 +182,31 @@ def test_a_text_is_the_same_when_workers_are_killed_in_the_middle_of_it(checkpoi
         assert len({session.generation for session in [*sessions, service.engine().session]}) == 5
 
 
+def test_a_restart_has_the_same_weights_after_their_file_is_replaced(checkpoint, tmp_path):
+    with open_service(checkpoint, 2) as service:
+        save_file(WEIGHTS, tmp_path / "next", {"note": "a longer header moves every tensor"})
+        (tmp_path / "next").replace(tmp_path / "model.safetensors")
+        os.kill(service.engine().session.members[0].pid, signal.SIGKILL)
+        assert list(service.generate(list(PROMPT.encode()), NEW_TOKENS)) == reference(PROMPT)
+
+
+def test_a_restart_is_refused_after_the_weights_are_overwritten(checkpoint, tmp_path):
+    with open_service(checkpoint, 2) as service:
+        with open(tmp_path / "model.safetensors", "r+b") as file:
+            file.seek(-1000, os.SEEK_END)
+            file.write(bytes(1000))
+        os.kill(service.engine().session.members[0].pid, signal.SIGKILL)
+        with pytest.raises(oarlock.Refused, match="overwritten"):
+            list(service.generate(list(PROMPT.encode()), NEW_TOKENS))
+
+
+@pytest.mark.parametrize("record", ["sha256", "aria2"])
+def test_a_damaged_download_is_refused(tmp_path, record):
+    (tmp_path / f"model.safetensors.{record}").write_text("0" * 64)
+    with pytest.raises(BadInput, match="download it again"):
+        Checkpoint(write_model(tmp_path))
+
+
 def test_a_text_that_always_kills_a_worker_fails_and_the_service_lives(checkpoint):
     class Fatal(list):
         def __reduce__(self):

@@ -32,9 +32,18 @@ class TensorInfo(NamedTuple):
     shape: tuple[int, ...]
 
 
-def checkpoint_tensors(path: str | os.PathLike[str]) -> dict[str, TensorInfo]:
-    """The tensors that `load_checkpoint` finds at `path`. Reads only headers, and raises as that does."""
+def checkpoint_tensors(path: str | os.PathLike[str], *, verify: bool = False) -> dict[str, TensorInfo]:
+    """The tensors that `load_checkpoint` finds at `path`. Reads only headers, and raises as that does.
+
+    With `verify` it also refuses a damaged download, which can take reading all of it.
+    """
     wholes = {name: tensor.whole for name, tensor in _tensors_of(path).items()}
+    if verify:
+        by_file = defaultdict(set)
+        for name, whole in wholes.items():
+            by_file[whole.path].add(name)
+        with naming_limits(f"the process that reads {path}"):
+            refuse_damage(by_file, read_here)
     return {name: TensorInfo(t.path, t.offset, t.dtype, t.stored_shape) for name, t in wholes.items()}
 
 

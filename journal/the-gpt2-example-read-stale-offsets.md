@@ -1,0 +1,14 @@
+# The GPT-2 example served nonsense from a replaced or damaged file
+
+**Found by.** An independent check of the example servers, run by a model.
+
+**How it showed.** The weights were saved again with a longer header, and a worker was killed. From then on the answers were other text, with status 200. A download with a hole, which `load_checkpoint` refused, was served too.
+
+**Cause.** The example reads the bytes itself. It kept the offsets from its start, but opened the path again at each restart, and `checkpoint_tensors` looks only at headers.
+
+**Fix.** It keeps the files open, and refuses to restart from one that was overwritten in place. It asks `checkpoint_tensors` for the checks of `load_checkpoint`.
+Those are not the default there, since a program that only lists shapes would then hash the whole model, and again as it loads it.
+
+**Cost.** The example hashes its weights once as it starts.
+
+**Test.** In `tests/examples/test_demo.py`: `test_a_restart_has_the_same_weights_after_their_file_is_replaced`, `test_a_restart_is_refused_after_the_weights_are_overwritten` and `test_a_damaged_download_is_refused`.
