@@ -68,7 +68,7 @@ def test_a_gil_that_is_taken_again_and_again_hides_no_silent_link(exchange, size
 @pytest.mark.parametrize("exchange", [message, a_sum])
 def test_a_readers_holds_that_race_with_a_silence_do_not_hide_it(exchange, size_bytes):
     """The error comes long before the holds end. test_open_detection.py has the 10 s."""
-    expect_a_link_error_in_time(exchange, size_bytes, holder=2, limit_s=3 * rig.PROMISE_S)
+    expect_a_link_error_in_time(exchange, size_bytes, holder=2, limit_s=2 * rig.PROMISE_S)
 
 
 @pytest.mark.parametrize("holder", [0, 2], ids=["the writer", "the reader"])
