@@ -1,15 +1,17 @@
 """The commands in docs/security.md can change certificates and authorities under running sessions."""
 
 import re
+import select
 import shutil
 import subprocess
+import sys
 from pathlib import Path
 
 import numpy as np
 import pytest
 
 import oarlock
-from tests.support.sessions import PROMISE_S, fleet_of, python, works
+from tests.support.sessions import PROMISE_S, Program, fleet_of, python, works
 
 _MANUAL = (Path(__file__).parents[2] / "docs/security.md").read_text()
 *AUTHORITY, NEW_KEY, SIGN = re.search(r"```sh\n(.*?)```", _MANUAL, re.S)[1].splitlines()
@@ -49,6 +51,25 @@ def test_sessions_run_and_start_while_a_new_key_awaits_its_certificate(places, s
             run(folders[side], SIGN)
             with session.restart() as renewed:
                 pushes(renewed)
+
+
+def test_an_agent_logs_a_renewal_that_it_cannot_use(tmp_path, monkeypatch):
+    def await_log(words):
+        while True:
+            assert select.select([agent.process.stderr], [], [], 30)[0], f"it never logged {words!r}"
+            line = agent.process.stderr.readline().decode()
+            assert line, "it has exited"
+            if words in line:
+                return line
+
+    run(tmp_path, *AUTHORITY, NEW_KEY, SIGN)
+    monkeypatch.setenv("OARLOCK_TLS", str(tmp_path / "tls"))
+    with Program(sys.executable, "-m", "oarlock", "agent", "--listen", "127.0.0.1:0") as agent:
+        agent.line()
+        run(tmp_path, NEW_KEY)
+        assert "tls.key" in await_log("the last good files stay in use")
+        run(tmp_path, SIGN)
+        await_log("good again")
 
 
 def test_an_authority_that_was_taken_out_is_not_trusted_during_a_renewal(places, tmp_path):

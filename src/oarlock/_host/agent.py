@@ -54,7 +54,7 @@ class Agent:
         self._secret, self._owner = secret, owner
         self._loop, self._parent = Loop(), os.getppid()
         self._quitting, self._version = False, _installed_version()
-        self._history = EventLog(quiet=bool(owner))
+        self._history, self._certificate_fault = EventLog(quiet=bool(owner)), ""
         self._shard_cache = ShardCache(self._loop)
         host_fds = {"shard cache": self._shard_cache.workers_end.fd}
         interface = listener.getsockname()[0]
@@ -93,11 +93,18 @@ class Agent:
             self._loop.on_readable(self._owner.fd, self._read_owner)
         self._launcher.templates.warm_up(self._secret, on_ready)
         self._loop.every(PING_S, self._tick)
-        self._loop.every(PING_S, tls.good_pair)  # An idle agent must see each renewal too.
+        self._loop.every(PING_S, self._watch_certificates)  # An idle agent must see each renewal too.
         # "shared" is for an operator who wants no affinity set. journal/sharing-cores.md has what it costs.
         if os.environ.get("OARLOCK_CORES") != "shared":
             CoreShares(self._loop, lambda: [each.relay.mark for each in self._reservations if each.relay])
         run_through_shortages(self._loop.run, "the agent", self._launcher.suspend)
+
+    def _watch_certificates(self) -> None:
+        if (fault := tls.fault_in_files()) != self._certificate_fault:
+            self._certificate_fault = fault
+            self._history.log(
+                f"{fault}; the last good files stay in use" if fault else "TLS files are good again"
+            )
 
     def _check_fitness(self) -> None:
         """Neither is a refusal, which would tell a controller that waiting is of no use."""

@@ -81,6 +81,16 @@ def good_pair(path: str = "") -> bytes:
     return to_pass_on(path)
 
 
+def fault_in_files() -> str:
+    """Reads the folder again, and says why the last good files have to stand in. Or else ""."""
+    if not (path := folder()):
+        return ""
+    from oarlock._io.tls_tunnel import faults, refresh
+
+    refresh(path)
+    return faults.get(path, "")
+
+
 def adopt_pair(pair: bytes) -> None:
     """Takes another process's `good_pair`."""
     if pair:

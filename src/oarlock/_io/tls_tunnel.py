@@ -53,6 +53,8 @@ _Events = tuple[int, int]
 good_files: dict[str, bytes] = {}
 """By folder, the last certificate and key that matched, a zero byte, and the last authority that loaded.
 A renewal writes them one after another."""
+faults: dict[str, str] = {}
+"""By folder, why its files could not be used when they were last read."""
 _readings: dict[tuple[int, str], _Reading] = {}
 """By process and folder, one whose result nobody has had."""
 _heap_reserve: list[bytes] = []
@@ -72,10 +74,12 @@ def load_context(folder: str, listening: bool) -> ssl.SSLContext:
         files = _read_all(folder)
     try:
         context, is_current = _from_files(folder, listening, files)
-    except ValueError:
+    except ValueError as error:
+        faults[folder] = str(error)
         if good and (context := _fall_back(folder, listening, files[0])):
             return context
         raise
+    faults.pop(folder, None)
     if is_current:
         _remember(folder, files[0], b"\n".join(files[1:]))
     return context
