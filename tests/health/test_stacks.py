@@ -1,6 +1,8 @@
 """Looking at a worker's stack shows the right one, and never harms the worker."""
 
 import copy
+import ctypes
+import gc
 import os
 import signal
 import subprocess
@@ -72,3 +74,13 @@ def test_a_real_crash_still_ends_the_worker_after_a_look():
 
     with oarlock.Session(1) as session, pytest.raises(oarlock.WorkerLost, match="SIGSEGV"):
         session.call(crash).get()
+
+
+def test_a_look_after_pythons_teardown_is_survived():
+    def look_from_an_exit_handler_of_c():
+        libc = ctypes.CDLL(None)
+        libc["__cxa_atexit"](libc["raise"], ctypes.c_void_p(STACK_SIGNAL), None)
+        gc.freeze()  # So that the teardown is not skipped.
+
+    with oarlock.Session(1) as session:
+        session.call(look_from_an_exit_handler_of_c).get()

@@ -121,6 +121,8 @@ class WorkerPool:
             _redirect_output(out_end, err_end)
             stretch_slice(crowding := -(-self._table.node.count // (_WORKERS_A_CORE * self._cores)))
             os.nice(round(math.log(crowding, 1.25)))  # Each step divides a share of the cores by that.
+            # Python's teardown puts this back in place of the handler, before C's exit handlers run.
+            signal.signal(STACK_SIGNAL, signal.SIG_IGN)
             run_worker(start)
 
         self.started += 1
@@ -150,7 +152,7 @@ class WorkerPool:
 
     def _signal_for_stack(self, wanted: int, thread: int) -> None:
         for pid, rank in self._ranks.items():
-            # Before it has a handler, the signal would kill the worker.
+            # Until its first step, the signal would kill the worker.
             if rank == wanted and self._table.rows[rank - self._table.node.first].words[JOINED]:
                 signal_thread(pid, thread, STACK_SIGNAL)
 
