@@ -12,6 +12,7 @@ import sys
 import textwrap
 import threading
 import time
+import typing
 import weakref
 
 import numpy as np
@@ -71,6 +72,21 @@ def test_a_close_finalizes_what_a_scripts_class_holds(tmp_path, on_a_stream):
     with oarlock.Session(1) as session:
         (session.stream() if on_a_stream else session).send(start)
     assert (tmp_path / "finalizer").exists()
+    assert gzip.decompress((tmp_path / "log.gz").read_bytes()) == b"kept"
+
+
+@pytest.mark.parametrize("generic", [typing.Optional, typing.Sequence], ids=str)
+def test_so_it_does_if_an_annotation_names_the_class(tmp_path, generic):
+    class Log:
+        packed = None
+
+    def start(log: generic[Log] = None):
+        Log.packed = gzip.open(tmp_path / "log.gz", "wt")  # noqa: SIM115
+        Log.packed.write("kept")
+        return str(generic[Log])
+
+    with oarlock.Session(1) as session:
+        session.send(start)
     assert gzip.decompress((tmp_path / "log.gz").read_bytes()) == b"kept"
 
 

@@ -12,7 +12,7 @@ def run_through_a_fault(folder, work):
     """Rank 1 is killed once rank 0 has called the function that `work` gets."""
 
     def command():
-        time.sleep(600) if oarlock.rank() else work((folder / "ready").touch)
+        return time.sleep(600) if oarlock.rank() else work((folder / "ready").touch)
 
     with pytest.raises(oarlock.WorkerLost), oarlock.Session(2) as session:
         ref, survivor = session.call(command), Process(session.members[0].pid)

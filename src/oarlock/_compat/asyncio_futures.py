@@ -28,6 +28,29 @@ def is_awaited_in_vain(future: Any) -> bool:
     return bool(waiters) and all(task._must_cancel for task in waiters)
 
 
+def closes_a_generator(task: Any) -> bool:
+    """As does the task that a loop starts for an asynchronous generator which has been dropped."""
+    return type(task.get_coro()).__name__ == "async_generator_athrow"
+
+
+def cancel_once(task: Any) -> None:
+    """Before Python 3.12, `wait_for` swallows a cancellation if what it waits for has finished."""
+    inner = _awaited_with_timeout(task) if sys.version_info < (3, 12) else None
+    task.cancel()
+    if inner is not None and not inner.cancel() and not inner.cancelled():
+        task.get_loop().call_soon(cancel_once, task)
+
+
+def _awaited_with_timeout(task: Any) -> Any:
+    """The future that a task waits for in the `wait_for` of Python 3.11, or None."""
+    frame, awaited = None, task.get_coro()
+    while type(awaited) is types.CoroutineType:
+        frame, awaited = awaited.cr_frame, awaited.cr_await
+    if frame and frame.f_code.co_name == "wait_for" and frame.f_globals.get("__name__") == "asyncio.tasks":
+        return frame.f_locals["fut"] if "waiter" in frame.f_locals else None
+    return None
+
+
 def name_waiting_threads() -> None:
     """Has `concurrent.futures.wait` and `as_completed` note which thread calls them, for `waiters_of`."""
     base: Any = sys.modules["concurrent.futures._base"]

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import atexit
 import threading
+import typing
 
 
 def run_as_main(module: str, *, sets_argv: bool) -> None:
@@ -17,6 +18,13 @@ def join_threads() -> None:
     """Waits for non-daemon threads, as the interpreter does first when it exits. It then does not again."""
     join, threading._shutdown = threading._shutdown, lambda: None  # type: ignore[attr-defined]
     join()
+
+
+def clear_typing_caches() -> None:
+    """They hold each class that was named as in `Optional[Log]`, and each function under `overload`."""
+    for clear in typing._cleanups:  # type: ignore[attr-defined]
+        clear()
+    typing.clear_overloads()
 
 
 run_exit_functions = atexit._run_exitfuncs

@@ -4,11 +4,9 @@ from __future__ import annotations
 
 import contextlib
 import functools
-import inspect
 import logging
 import marshal
 import threading
-import traceback
 from collections import Counter
 from collections.abc import Callable, Collection
 from types import CoroutineType
@@ -42,6 +40,7 @@ from oarlock._protocol.health import Failure
 from oarlock._protocol.timing import now_ns
 from oarlock._worker import load_failures, places
 from oarlock._worker.command_source import ChannelSource
+from oarlock._worker.event_loop import EventLoop
 from oarlock._worker.exceptions import describe
 from oarlock._worker.load_failures import Unloaded, unloaded
 from oarlock._worker.receiver import Receiver
@@ -68,7 +67,7 @@ class Executor:
         )
         self._eager_until, self._mask_bytes = 0, (health.size + 7) // 8
         self._shares_cores, self._last_collective_in = health.table.node.count > health.table.node.cores, 0
-        self._event_loop: Any = None
+        self.event_loop = EventLoop()
         self._called_in = 0
         """The latest command whose function was called."""
         self._skipped: tuple[int, Finding] = 0, (Reach.SEEN, None)
@@ -133,10 +132,7 @@ class Executor:
     def _complete(self, result: Any) -> Any:
         """Runs an `async def` command, on a loop that lasts, and waits for unfinished collectives."""
         if type(result) is CoroutineType:
-            import asyncio  # Slow to import.
-
-            self._event_loop = self._event_loop or asyncio.new_event_loop()
-            result = _run_to_its_end(self._event_loop, result)
+            result = self.event_loop.run(result)
         if self._health.pending:
             self._health.pending()
         return result
@@ -349,24 +345,6 @@ class Executor:
     def _report_unnamed(self, number: int, error: BaseException) -> None:
         self._report_call(number, error)
         self._replier.release(self._first_key + number)
-
-
-def _run_to_its_end(loop: Any, command: Any) -> Any:
-    """`run_until_complete` can return with the task unfinished, which would go on inside a later command."""
-    task, stray = loop.create_task(command), None
-    task.add_done_callback(lambda _: loop.stop())
-    while not task.done():
-        try:
-            loop.run_forever()
-        except BaseException as error:
-            # A task's `SystemExit` also stays in the task, for whoever awaits it. A handler's does not.
-            frames = traceback.walk_tb(error.__traceback__)
-            if not any(frame.f_code.co_flags & inspect.CO_COROUTINE for frame, _ in frames):
-                stray = stray or error
-                task.cancel()
-    if stray:
-        raise stray
-    return task.result()
 
 
 def _end_trace(health: StreamHealth) -> None:

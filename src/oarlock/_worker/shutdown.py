@@ -129,6 +129,7 @@ class _AfterExitHandlers:
         _watching.acquire(timeout=_FLUSH_S)  # A file that a daemon thread has locked aborts a teardown.
         commands.held.clear()
         release_classes()
+        program.clear_typing_caches()
         gc.collect()
         await_threads_at_exit()
         if survey.needs_teardown(_HOLD_NO_DATA | {*BUFFERED_FILES}):
@@ -155,6 +156,18 @@ def threads_deadline(left_s: float) -> float:
     return time.monotonic() + left_s - min(_AFTER_THREADS_S, left_s / 2)
 
 
+def end_tasks(end: Callable[[], object], deadline: float) -> bool:
+    """Returns whether the main thread's event loop has ended in time."""
+    is_late = False
+
+    def stop_waiting(*_: object) -> None:
+        nonlocal is_late
+        is_late = True  # A task may catch the error. A loop lets only this kind and `SystemExit` through.
+        raise KeyboardInterrupt("the worker is exiting without the clean-up of its asyncio tasks")
+
+    return _run_with_alarm(end, deadline, stop_waiting) and not is_late
+
+
 def join_threads(deadline: float) -> bool:
     """Returns whether all that are not daemons have ended, and otherwise names them."""
 
@@ -167,18 +180,23 @@ def join_threads(deadline: float) -> bool:
 
     main = threading.main_thread()
     abandoned: list[str] = []
-    signal.signal(signal.SIGALRM, stop_waiting)
+    return _run_with_alarm(program.join_threads, deadline, stop_waiting) and not abandoned
+
+
+def _run_with_alarm(wait: Callable[[], object], deadline: float, on_alarm: Callable[..., None]) -> bool:
+    """Returns whether `wait` has returned, and otherwise prints why not."""
+    signal.signal(signal.SIGALRM, on_alarm)
     try:
         signal.setitimer(signal.ITIMER_REAL, max(deadline - time.monotonic(), _ALARM_AGAIN_S), _ALARM_AGAIN_S)
         try:
-            program.join_threads()
+            wait()
         finally:
             signal.setitimer(signal.ITIMER_REAL, 0)
     except BaseException as error:
         with contextlib.suppress(Exception):
             print(f"oarlock: {str(error) or repr(error)}", file=sys.stderr)
         return False
-    return not abandoned
+    return True
 
 
 def exit_normally(status: int) -> NoReturn:

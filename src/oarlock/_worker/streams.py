@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import errno
+import functools
 import importlib
 import sys
 import threading
@@ -20,6 +21,7 @@ from oarlock._native import set_home
 from oarlock._os.threads import start_thread
 from oarlock._protocol.commands import MAX_STREAMS
 from oarlock._queues.memory import QueueMemory
+from oarlock._worker import late_work, shutdown
 from oarlock._worker.command_source import ChannelSource, RingSource
 from oarlock._worker.executor import Executor
 from oarlock._worker.receiver import Receiver
@@ -78,11 +80,16 @@ class Streams:
         self._threads.append(start_thread(name, _run_stream, health, executor, daemon=False))
 
     def join(self, timeout_s: float) -> bool:
-        """Once the generation has ended, waits for the further streams. Returns whether all have stopped."""
-        expiry_s = time.monotonic() + timeout_s
+        """Once the generation has ended, ends stream 0's tasks and waits for the further streams.
+
+        Returns whether all have stopped.
+        """
+        expiry_s, has_ended = time.monotonic() + timeout_s, True
+        if self._first.event_loop.needs_ending:
+            has_ended = shutdown.end_tasks(functools.partial(_end_tasks, self._health, self._first), expiry_s)
         for thread in self._threads:
             thread.join(max(expiry_s - time.monotonic(), 0))
-        return not any(thread.is_alive() for thread in self._threads)
+        return has_ended and not any(thread.is_alive() for thread in self._threads)
 
 
 def _choose_home(health: StreamHealth) -> None:
@@ -115,3 +122,8 @@ def _run_stream(health: StreamHealth, executor: Executor) -> None:
         except BaseException as error:  # The worker lives on, so nobody else would notice.
             health.worker.end_if_exhausted(error, f"go on with stream {health.stream}")
             health.fail(f"could not go on with stream {health.stream}: {error!r}")
+    _end_tasks(health, executor)
+
+
+def _end_tasks(health: StreamHealth, executor: Executor) -> None:
+    executor.event_loop.end(functools.partial(late_work.note_failure, health))

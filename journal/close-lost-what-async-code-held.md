@@ -1,0 +1,13 @@
+# `close` lost what a worker's task or asynchronous generator had written
+
+- **Found by** an independent check of the record of clients' requests, run by a model.
+- **How it showed.** A task or generator that was suspended inside `with gzip.open(...)` left a truncated file, and `close` returned. So did a file that only a timer held.
+- **Cause.** Nothing ended a stream's event loop, and the frames that stay alive through `Py_Exit` kept stream 0's from being finalized.
+- **Fix.** Each stream's thread ends its loop as `asyncio.run` does, before pools are shut down, and then drops it. The clean-up has the threads' deadline. If it
+  overruns that, or dies of `SessionClosed`, `close` raises.
+- **Choices.** The loop is not closed, since an exit handler may have kept it. No task of ours waits for the others, since clean-up often cancels or awaits all tasks.
+  Python 3.11's `wait_for` swallows a cancellation when its result is ready, as it is for a serving task that the last command fed. Only that task is cancelled again:
+  doing so to all would break off clean-up that awaits.
+- **Unchanged.** A dropped generator's clean-up waits for the stream's next `async def` command, or the exit. Running the loop to free a result would run other tasks between commands.
+- **Cost.** A task that ignores its cancellation now takes the time of `close`, which then raises. Under `asyncio.run` it hangs.
+- **Tests.** tests/host/test_async_exit.py.

@@ -1,0 +1,84 @@
+"""The event loop of one stream's `async def` commands. It runs only during those, and at the exit."""
+
+from __future__ import annotations
+
+import contextlib
+import inspect
+import traceback
+from collections.abc import Callable
+from typing import Any
+
+from oarlock._compat.asyncio_futures import cancel_once, closes_a_generator
+
+
+class EventLoop:
+    """Only its stream's thread may use it. `asyncio` is slow to import, so the first command does that."""
+
+    def __init__(self) -> None:
+        self._loop: Any = None
+
+    def run(self, command: Any) -> Any:
+        """`run_until_complete` can return with the task unfinished, to go on inside a later command."""
+        import asyncio
+
+        loop = self._loop = self._loop or asyncio.new_event_loop()
+        task, stray = loop.create_task(command), None
+        task.add_done_callback(lambda _: loop.stop())
+        while not task.done():
+            try:
+                loop.run_forever()
+            except BaseException as error:
+                # A task's `SystemExit` also stays in the task, for whoever awaits it. A handler's does not.
+                frames = traceback.walk_tb(error.__traceback__)
+                if not any(frame.f_code.co_flags & inspect.CO_COROUTINE for frame, _ in frames):
+                    stray = stray or error
+                    task.cancel()
+        if stray:
+            raise stray
+        return task.result()
+
+    @property
+    def needs_ending(self) -> bool:
+        """Not if user code has closed the loop, or runs it on another thread."""
+        return self._loop is not None and not self._loop.is_closed() and not self._loop.is_running()
+
+    def end(self, on_error: Callable[[BaseException | None], object]) -> None:
+        """Cancels tasks and closes generators, as `asyncio.run` does, however long their clean-up takes.
+
+        The loop stays open for exit handlers and finalizers that have kept it.
+        """
+        if not self.needs_ending:
+            return
+        import asyncio
+
+        def note(_: Any, context: dict[str, Any]) -> None:
+            on_error(context.get("exception"))
+            handler(loop, context)
+
+        loop = self._loop
+        handler = loop.get_exception_handler() or type(loop).default_exception_handler
+        loop.set_exception_handler(note)
+        tasks = [task for task in asyncio.all_tasks(loop) if not closes_a_generator(task)]
+        for task in tasks:
+            cancel_once(task)  # Before the loop runs, or one that is ready would go on with its work.
+        _wait_for(loop, tasks)
+        _wait_for(loop, [loop.create_task(loop.shutdown_asyncgens())])
+        while tasks := list(filter(closes_a_generator, asyncio.all_tasks(loop))):
+            _wait_for(loop, tasks)
+        self._loop = None  # This object outlives the teardown, and so would whatever a timer holds.
+
+
+def _wait_for(loop: Any, tasks: list[Any]) -> None:
+    """With no task of its own, which clean-up code could cancel or wait for."""
+    import asyncio
+
+    if not tasks:
+        return
+    outcomes = asyncio.gather(*tasks, return_exceptions=True)
+    outcomes.add_done_callback(lambda _: loop.stop())
+    while not outcomes.done():
+        with contextlib.suppress(SystemExit):
+            loop.run_forever()
+    for error in outcomes.result():
+        if isinstance(error, Exception):
+            loop.call_exception_handler({"message": "a task failed as the worker exited", "exception": error})

@@ -1,0 +1,178 @@
+"""A worker's exit ends what its `async def` commands have left, as `asyncio.run` does."""
+
+import asyncio
+import atexit
+import contextlib
+import gzip
+import sqlite3
+import sys
+import time
+
+import pytest
+
+import oarlock
+from tests.support.faults_in_commands import run_through_a_fault
+
+either_stream = pytest.mark.parametrize("on_a_stream", [False, True])
+
+
+@contextlib.asynccontextmanager
+async def log_in(path):
+    """Ends only with a running loop, a pool that takes jobs, and the thread that began it."""
+    with contextlib.closing(sqlite3.connect(":memory:")) as database:
+        try:
+            yield
+        finally:
+            await asyncio.sleep(0.01)
+            database.execute("select 1")
+            await asyncio.to_thread(path.write_text, "kept")
+
+
+async def start(coroutine):
+    task = asyncio.create_task(coroutine)
+    await asyncio.sleep(0)
+    return task
+
+
+async def in_a_task(path):
+    async def wait():
+        async with log_in(path):
+            await asyncio.sleep(600)
+
+    return await start(wait())
+
+
+async def in_a_generator(path):
+    async def count():
+        async with log_in(path):
+            yield 1
+
+    await anext(generator := count())
+    return generator
+
+
+async def in_a_dropped_generator(path):
+    await in_a_generator(path)
+
+
+async def in_a_task_that_was_just_served(path):
+    async def serve():
+        async with log_in(path):
+            while True:
+                await asyncio.wait_for(requests.get(), 600)
+
+    requests = asyncio.Queue()
+    task = await start(serve())
+    for request in range(5):
+        requests.put_nowait(request)
+    return task
+
+
+async def in_a_task_that_awaits_the_others(path):
+    async def supervise():
+        async with log_in(path):
+            try:
+                await asyncio.sleep(600)
+            finally:
+                await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()}, return_exceptions=True)
+                sys.exit(3)
+
+    return await start(supervise())
+
+
+@either_stream
+@pytest.mark.parametrize(
+    "begin",
+    [
+        in_a_task,
+        in_a_generator,
+        in_a_dropped_generator,
+        in_a_task_that_was_just_served,
+        in_a_task_that_awaits_the_others,
+    ],
+)
+@pytest.mark.parametrize("keeps_the_ref", [False, True])
+def test_a_close_runs_asynchronous_clean_up(begin, on_a_stream, keeps_the_ref, tmp_path):
+    with oarlock.Session(1) as session:
+        refs = [(session.stream() if on_a_stream else session).call(begin, tmp_path / "log")]
+        if not keeps_the_ref:
+            refs.clear()
+        session.sync()
+    assert (tmp_path / "log").read_text() == "kept"
+
+
+def test_a_close_finalizes_what_a_timer_holds(tmp_path):
+    async def write():
+        (log := gzip.open(tmp_path / "log.gz", "wt")).write("kept")  # noqa: SIM115
+        asyncio.get_running_loop().call_later(600, log.flush)
+
+    with oarlock.Session(1) as session:
+        session.send(write)
+    assert gzip.decompress((tmp_path / "log.gz").read_bytes()) == b"kept"
+
+
+def test_an_exit_handler_can_still_use_the_loop(tmp_path):
+    async def save():
+        (tmp_path / "saved").touch()
+
+    async def register():
+        loop = asyncio.get_running_loop()
+        atexit.register(lambda: loop.run_until_complete(save()))
+
+    with oarlock.Session(1) as session:
+        session.send(register)
+    assert (tmp_path / "saved").exists()
+
+
+@either_stream
+@pytest.mark.parametrize("in_a", ["task", "generator"])
+def test_a_close_raises_if_it_breaks_off_asynchronous_clean_up(in_a, on_a_stream):
+    async def count():
+        try:
+            yield 1
+            await asyncio.sleep(600)
+        finally:
+            oarlock.store().set("count", b"1")
+
+    async def begin():
+        await anext(generator := count())
+        return generator if in_a == "generator" else await start(anext(generator))
+
+    with oarlock.Session(1) as session:
+        ref = (session.stream() if on_a_stream else session).call(begin)
+        session.sync()
+        with pytest.raises(oarlock.SessionClosed, match="broke one off"):
+            session.close()
+    del ref
+
+
+@pytest.mark.parametrize("on_a_stream, blocks", [(False, False), (False, True), (True, False)])
+def test_a_task_that_never_ends_fails_the_close_and_costs_no_exit_handler(on_a_stream, blocks, tmp_path):
+    async def persist():
+        while True:
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.sleep(600)
+            time.sleep(600 * blocks)
+
+    with oarlock.Session(1) as session:
+        (session.stream() if on_a_stream else session).send(lambda: start(persist()))
+        session.call(lambda: bool(atexit.register((tmp_path / "saved").touch))).get()
+        session.sync()
+        with pytest.raises(oarlock.SessionClosed, match="without waiting for all its threads"):
+            session.close(3)
+    assert (tmp_path / "saved").exists()
+
+
+def test_a_fault_ends_a_survivors_tasks(tmp_path):
+    async def write():
+        with gzip.open(tmp_path / "log.gz", "wt") as log:
+            log.write("kept")
+            await asyncio.sleep(600)
+
+    async def work(ready):
+        await start(write())
+        ready()
+        oarlock.barrier()
+
+    run_through_a_fault(tmp_path, work)
+    assert gzip.decompress((tmp_path / "log.gz").read_bytes()) == b"kept"
