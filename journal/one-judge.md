@@ -84,5 +84,5 @@ A worker stuck in a small command is *waited for* only once its queue blocks the
 promise. Each command therefore costs at least 256 bytes of the window, which fills in 0.8 s.
 
 All workers share that window, so a rank in a long command of its own can hold up a stream to other ranks. It is
-not blamed for that unless it has commands of its own queued. A queue for each rank would remove the coupling, at
+not blamed for that unless it has commands of its own queued, or the window is full. A queue for each rank would remove the coupling, at
 the price of work in the controller that grows with workers.

@@ -102,3 +102,30 @@ def test_a_send_may_wait_for_room_behind_a_busy_rank_and_no_longer(is_answered):
             session.on(0).send(oarlock.send, "value", 1)
         concurrent.futures.wait([answer], PROMISE_S)
     assert answer.result(0) == "value" if is_answered else answer.exception(0).rank == 0
+
+
+def fill_the_queue(ranks):
+    for _ in range(40):
+        ranks.send(len, bytes(500_000))
+
+
+@pytest.mark.parametrize("layout", ["auto", "hosts"])
+def test_a_hung_rank_is_stuck_once_others_commands_have_filled_the_queue_behind_it(layout):
+    with open_session(3, layout, stall_timeout_s=2, command_timeout_s=2 * PROMISE_S) as session:
+        session.on(0).send(time.sleep, 600)
+        with pytest.raises(oarlock.WorkerStuck, match="commands queued up behind it") as caught:
+            fill_the_queue(session.on([1, 2]))
+        assert caught.value.rank == 0
+
+
+@pytest.mark.parametrize("is_busy", [True, False])
+def test_a_long_command_lives_if_it_is_busy_or_the_queue_behind_it_has_room(is_busy):
+    with oarlock.Session(3, stall_timeout_s=4) as session:
+        if is_busy:
+            session.on(0).send(nap_in_busy, 7, None)
+            fill_the_queue(session.on([1, 2]))
+        else:
+            session.on(0).send(time.sleep, 7)
+            for _ in range(20_000):
+                session.on(1).send(int)
+        session.sync()

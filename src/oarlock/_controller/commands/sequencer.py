@@ -314,7 +314,7 @@ class Sequencer:
         with generation.results.lock:
             generation.results.add(request)
         self._links.flush()
-        with generation.health.blocked(self._stream, lambda: self._backed_up(number, ranks)):
+        with generation.health.blocked(self._stream, lambda: self._backed_up(number, ranks, 1)):
             try:
                 while not reached.wait((until_s := _next_look_s(expiry_s, look)) - time.monotonic()):
                     if not look or until_s == expiry_s:
@@ -327,10 +327,10 @@ class Sequencer:
         self.sets.held_up = self.number + 1
         return True
 
-    def _backed_up(self, number: int, ranks: Ranks) -> list[int]:
-        """Those short of a command that have work of their own queued, not merely other ranks'."""
+    def _backed_up(self, number: int, ranks: Ranks, place: int) -> list[int]:
+        """Those short of a command that have work of their own at or after `place`. 1 is the next."""
         done, latest = self._generation.results.done[self._stream], self.sets.latest()
-        return [rank for rank in ranks.order if done[rank] < number and latest[rank] > done[rank] + 1]
+        return [rank for rank in ranks.order if done[rank] < number and latest[rank] >= done[rank] + place]
 
     def _free(self, expiry_s: float, limit: int | None, look: Look | None = None) -> None:
         keys: list[Freed] = []
@@ -372,7 +372,7 @@ class Sequencer:
             self._backlog = None
 
     def _long_behind(self) -> list[int]:
-        return self._backed_up(self.number - len(self._uncounted) - LONG_BACKLOG, self.everyone)
+        return self._backed_up(self.number - len(self._uncounted) - LONG_BACKLOG, self.everyone, 2)
 
     def _free_when_idle(self) -> None:
         if self.freed and not self._generation.cause and self._lock.acquire(False):
