@@ -224,3 +224,39 @@ def test_a_recorded_graph_holds_oarlocks_own_sum_or_refuses_it(torch_session, ho
         }
 
     assert torch_session.call(run).gather() == [{20}] * 4
+
+
+@pytest.mark.parametrize("form", ["tensor", "list", "functional", "reversed group"])
+def test_an_asynchronous_reduce_scatter_has_read_its_input(torch_session, form):
+    def run():
+        group = dist.new_group([3, 2, 1, 0], sort_ranks=False) if "group" in form else dist.group.WORLD
+        x, part, store, key = torch.ones(8), torch.zeros(2), oarlock.store(), f"zeroed {form}"
+        if dist.get_rank():
+            store.wait([key], 60)
+        ahead = dist.all_reduce(torch.ones(1), async_op=True)
+        if form == "functional":
+            work = part = functional.reduce_scatter_tensor(x, "sum", 0, group)
+        elif form == "list":
+            work = dist.reduce_scatter(part, list(x.chunk(4)), async_op=True)
+        else:
+            work = dist.reduce_scatter_single(part, x, group=group, async_op=True)
+        x.zero_()
+        store.set(key, b"")
+        ahead.wait(), work.wait()
+        return part.tolist()
+
+    assert torch_session.call(run).gather() == [[4, 4]] * 4
+
+
+def test_a_reduce_scatter_follows_the_collective_that_fills_its_input(torch_session):
+    def run():
+        x, part = torch.ones(9), torch.zeros(2)
+        if dist.get_rank():
+            oarlock.store().wait(["both started"], 60)
+        dist.all_reduce(x, async_op=True)
+        work = dist.reduce_scatter_single(part, x[1:], async_op=True)
+        oarlock.store().set("both started", b"")
+        work.wait()
+        return part.tolist()
+
+    assert torch_session.call(run).gather() == [[16, 16]] * 4

@@ -5,7 +5,7 @@ Everything here checks its arguments, so that a bad call raises before its rank 
 
 from __future__ import annotations
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 import numpy as np
@@ -24,6 +24,17 @@ class NotInMemory(RuntimeError):
 def readable(tensor: Any) -> np.ndarray:
     """The tensor's elements along one axis. As with gloo, ranks agree on their number, not on a shape."""
     return flat(_real(to_array(_local(tensor))))
+
+
+def copied(tensor: Any) -> np.ndarray:
+    """As `readable`, in memory of its own."""
+    array = _real(to_array(_local(tensor)))
+    return contiguous(array, _moved, array.dtype).ravel()
+
+
+def share_memory(tensor: Any, others: Iterable[Any]) -> bool:
+    storage = _local(tensor).untyped_storage()
+    return any(not each.is_sparse and _local(each).untyped_storage() is storage for each in others)
 
 
 def flat(array: np.ndarray) -> np.ndarray:

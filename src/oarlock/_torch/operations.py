@@ -22,6 +22,7 @@ from oarlock._torch.reduce_ops import operation
 from oarlock.errors import CollectiveMismatch
 
 Collective: TypeAlias = Callable[[Group], object]
+Read: TypeAlias = Callable[[Any], np.ndarray]
 _T = TypeVar("_T")
 
 
@@ -67,9 +68,11 @@ def reduce(tensor: Any, reduce_op: Any, root: int) -> Collective:
     return _in_place(target(tensor), lambda group, x: group.reduce(x, name, root, out=x))
 
 
-def reduce_scatter(members: Members, output: Any, inputs: list[Any], reduce_op: Any) -> Collective:
+def reduce_scatter(
+    members: Members, output: Any, inputs: list[Any], reduce_op: Any, read: Read
+) -> Collective:
     array, name = target(output), operation(reduce_op, output.dtype)
-    parts = members.ascending("reduce_scatter", sources := [readable(tensor) for tensor in inputs])
+    parts = members.ascending("reduce_scatter", sources := [read(tensor) for tensor in inputs])
     check_alike("reduce_scatter", parts, array.dtype, None)
     check_alike("reduce_scatter", [sources[members.rank]], array.dtype, array.size)
 
@@ -85,11 +88,15 @@ def reduce_scatter(members: Members, output: Any, inputs: list[Any], reduce_op: 
     return run
 
 
-def reduce_scatter_single(members: Members, output: Any, input: Any, reduce_op: Any) -> Collective:
-    array, source, name = target(output), readable(input), operation(reduce_op, output.dtype)
+def reduce_scatter_single(
+    members: Members, output: Any, input: Any, reduce_op: Any, read: Read
+) -> Collective:
+    array, name = target(output), operation(reduce_op, output.dtype)
+    source = read(input) if members.is_ascending else readable(input)
     check_alike("reduce_scatter", [source], array.dtype, array.size * members.size)
     if not members.is_ascending:
-        return reduce_scatter(members, output, list(input.reshape(members.size, output.numel())), reduce_op)
+        parts = list(input.reshape(members.size, output.numel()))
+        return reduce_scatter(members, output, parts, reduce_op, read)
     rows = source.reshape(members.size, array.size)
     return lambda group: fill(array, (array.size,), lambda out: group.reduce_scatter(rows, name, out=out))
 

@@ -31,13 +31,14 @@ from oarlock._compat.torch_distributed import replace_all_reduce, replace_native
 from oarlock._compat.torch_tensors import gradient_wrapper_test
 from oarlock._os.process_control import move_heap_to_huge_pages
 from oarlock._torch import operations
-from oarlock._torch.arrays import readable, target
+from oarlock._torch.arrays import copied, readable, share_memory, target
 from oarlock._torch.call_forms import is_profiling, is_recording, operation
 from oarlock._torch.group_streams import GroupStreams
-from oarlock._torch.operations import Collective, Members
+from oarlock._torch.operations import Collective, Members, Read
 from oarlock._torch.reduce_ops import SUMS
 from oarlock._torch.work import BlockWork, CollectiveWork, Finished, TransferWork
-from oarlock._torch.work_registry import show_to_graphs
+from oarlock._torch.work_registry import show_to_graphs, unfinished_results
+from oarlock.errors import SessionEnded
 from oarlock.store.torch import TorchStore
 
 _AllreduceOptions, _SUM, _Tensor = dist.AllreduceOptions, dist.ReduceOp.SUM, torch.Tensor
@@ -199,13 +200,15 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
     @operation
     def reduce_scatter(self, outputs: Any, inputs: list[Any], opts: Any = None) -> Any:
         output, tensors = _only(outputs), _parts(inputs)
-        collective = operations.reduce_scatter(self._members, output, tensors, _reduce_op(opts))
+        collective = operations.reduce_scatter(
+            self._members, output, tensors, _reduce_op(opts), _reader(opts)
+        )
         return self._overwrite(opts, [output], collective)
 
     @operation
     def reduce_scatter_single_coalesced(self, outputs: list[Any], inputs: list[Any], opts: Any = None) -> Any:
         collectives = [
-            operations.reduce_scatter_single(self._members, output, input, _reduce_op(opts))
+            operations.reduce_scatter_single(self._members, output, input, _reduce_op(opts), _reader(opts))
             for output, input in zip(outputs, inputs, strict=True)
         ]
         return self._overwrite(opts, outputs, *collectives)
@@ -279,6 +282,8 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         work, health = self.barrier(), (self._context or current()).health
         try:
             work.wait(timeout)
+        except SessionEnded:
+            raise
         except RuntimeError as error:
             if late := sorted({peer for wait in health.row.report(0).waits for peer in wait.peers}):
                 raise RuntimeError(f"monitored_barrier still waited for ranks {late}. {error}") from None
@@ -380,6 +385,17 @@ def _only(tensors: Any) -> Any:
 def _parts(tensors: list[Any]) -> list[Any]:
     """A list of tensors, whether or not it is wrapped in another."""
     return list(_only(tensors)) if tensors and not isinstance(tensors[0], torch.Tensor) else tensors
+
+
+def _reader(options: Any) -> Read:
+    """gloo copies a reduce-scatter's input in the call, so scripts change it before they wait.
+
+    One that an earlier collective is still filling is read in its turn.
+    """
+    if not getattr(options, "asyncOp", True):
+        return readable
+    unfinished = unfinished_results()
+    return lambda tensor: readable(tensor) if share_memory(tensor, unfinished) else copied(tensor)
 
 
 def _reduce_op(options: Any) -> Any:

@@ -58,6 +58,12 @@ def note_started(collective: Any) -> None:
         _unclaimed[id(collective)] = collective
 
 
+def unfinished_results() -> list[Any]:
+    """The tensors that asynchronous collectives have yet to fill."""
+    works = [work for each in _unclaimed.valuerefs() if (work := each()) and not work.request.done]
+    return [tensor for work in works for tensor in work.result()]
+
+
 def note_waited(work: Any) -> None:
     _unclaimed.pop(id(work), None)
     if _graph_inputs:
