@@ -22,6 +22,14 @@ with CommDebugMode() as mode:
     dist.all_reduce(torch.ones(1))
 assert mode.get_total_counts()
 """,
+    "a barrier fills no irecv": """
+for _ in range(20):
+    x = torch.full([1 << 22], float(rank := dist.get_rank()))
+    work = dist.isend(x, 0) if rank else dist.irecv(x, 1)
+    dist.barrier()
+    assert x[-1] == 1
+    work.wait()
+""",
     "nothing listens on MASTER_PORT": """
 address = os.environ["MASTER_ADDR"], int(os.environ["MASTER_PORT"])
 dist.TCPStore(*address, timeout=datetime.timedelta(seconds=1))

@@ -366,3 +366,22 @@ def test_a_send_that_nobody_waits_for_lasts_as_long_as_its_peers_script(run, end
     """
     done = run(GROUPS + textwrap.dedent(source), "--preload", "torch")
     assert done.returncode == 0 and ("tensor(1)" in done.stdout) == ("recv" in ending), done.stderr
+
+
+@pytest.mark.parametrize(
+    "call", ["dist.all_reduce(x)", "dist.recv(x, 1)", "dist.barrier(async_op=True).wait()"]
+)
+def test_a_script_catches_a_lost_rank_as_it_does_with_gloo(run, call):
+    source = f"""
+        import os, signal, torch, torch.distributed as dist
+        signal.signal(signal.SIGTERM, lambda *_: None)
+        try:
+            dist.init_process_group("gloo")
+            x = torch.ones(1)
+            dist.get_rank() and os._exit(3)
+            {call}
+        except RuntimeError as error:
+            print("saved after", type(error).__name__)
+    """
+    done = run(source, "--preload", "torch")
+    assert done.returncode == 3 and done.stdout == "[rank 0] saved after WorkerLost\n", done.stderr

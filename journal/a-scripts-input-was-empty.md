@@ -1,6 +1,6 @@
 # A script's piped input was empty
 
-**Found by.** A lead from an earlier check, reproduced by the model that fixed it.
+**Found by.** A lead from an earlier check, and an independent check of the clients, run by a model.
 
 **How it showed.** In `cat prompts | oarlock run script.py`, the script read nothing and the status was 0. Under torchrun it gets the prompts.
 

@@ -360,3 +360,22 @@ def test_a_finished_script_keeps_no_lock_of_a_mapped_file(tmp_path):
         os._exit(0)
     """
     assert finish(tmp_path, source, *RUN, "-n", "2")[0] == 0
+
+
+@pytest.mark.parametrize("form", [["s.py"], ["-m", "s"]], ids=["file", "module"])
+def test_a_spawned_child_returns_the_scripts_class_after_a_preload(tmp_path, form):
+    (tmp_path / "s.py").write_text(
+        textwrap.dedent("""
+            import multiprocessing
+            class Row:
+                pass
+            def give(queue):
+                queue.put(Row())
+            if __name__ == "__main__":
+                context = multiprocessing.get_context("spawn")
+                context.Process(target=give, args=[queue := context.SimpleQueue()]).start()
+                print(type(queue.get()) is Row)
+        """)
+    )
+    with rig.Program(sys.executable, *RUN, "--preload", "multiprocessing", *form, cwd=tmp_path) as program:
+        assert program.output(60) == "[rank 0] True\n"

@@ -66,6 +66,8 @@ def run_script(script: Script, restart_count: int) -> NoReturn:
     registration.ignore_master_address()
     if not script.keep_gloo:
         registration.replace_gloo(on_first_use=_announce)
+    # What gloo raises, and so what a script catches in order to save its work.
+    SessionEnded.__bases__ += (RuntimeError,)
     os._exit = functools.partial(_exit, health, streams)
     signal.signal(signal.SIGINT, signal_handlers.get(signal.SIGINT, signal.default_int_handler))
     signal.signal(signal.SIGHUP, signal_handlers.get(signal.SIGHUP, signal.SIG_DFL))
@@ -171,6 +173,8 @@ def _run_as_main(script: Script) -> None:
     """The script stays `__main__`, since its threads and exit handlers may pickle its classes."""
     sys.argv = [script.name, *script.arguments]
     main = sys.modules["__main__"] = types.ModuleType("__main__")
+    if "__mp_main__" in sys.modules:  # From a preload's `multiprocessing`. Spawned children use this name.
+        sys.modules["__mp_main__"] = main
     vars(main).update(__builtins__=builtins)
     if sys.version_info < (3, 14):
         main.__annotations__ = {}
