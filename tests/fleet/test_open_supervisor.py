@@ -1,12 +1,14 @@
 """Known faults of supervisors. docs/known-issues.md describes each."""
 
 import contextlib
+import os
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import oarlock
 from tests.fleet.test_retirement import start_a_restart
+from tests.fleet.test_supervisor_hosts import drained_towards_one_spare
 from tests.support import sessions as rig
 from tests.support.fleet import check_serves
 from tests.support.processes import until
@@ -41,3 +43,18 @@ def test_a_request_may_pause_for_long_during_a_drain_that_needs_a_restart():
         with contextlib.suppress(AssertionError):
             until(lambda: session.ending, 30)
         check_serves(session)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a restart shows that set_up fails there")
+def test_a_drain_ends_no_service_for_a_host_on_which_set_up_fails():
+    def set_up(session):
+        session.call(lambda: 1 / ("IS_SPARE" not in os.environ)).gather()
+        return session
+
+    with drained_towards_one_spare(set_up, patience_s=15) as (supervisor, _, _):
+        with contextlib.suppress(AssertionError):
+            until(lambda: not supervisor._roster.serving, 30)
+        try:
+            check_serves(supervisor.current())
+        except oarlock.CommandError as error:
+            raise AssertionError("nothing serves") from error

@@ -1,6 +1,7 @@
 """A host that cannot start workers costs a supervisor one attempt, and is used again once it can."""
 
 import contextlib
+import fcntl
 import itertools
 import os
 import resource
@@ -174,3 +175,14 @@ def test_a_local_agent_that_cannot_finish_loading_names_the_hard_limit():
     """
     with running([sys.executable, "-c", source]) as program:
         assert "RLIMIT_NOFILE, `ulimit -n`, is 7, or 14 with its spare ones" in program.stdout.read()
+
+
+def test_a_lock_that_a_preload_finds_taken_is_not_blamed_on_a_limit(tmp_path, monkeypatch):
+    (tmp_path / "exclusive.py").write_text(
+        f"import fcntl\nfcntl.flock(open({str(tmp_path / 'lock')!r}), fcntl.LOCK_EX | fcntl.LOCK_NB)\n"
+    )
+    monkeypatch.syspath_prepend(tmp_path)
+    with open(tmp_path / "lock", "w") as held:
+        fcntl.flock(held, fcntl.LOCK_EX)
+        with pytest.raises(oarlock.Refused, match="flock"):
+            oarlock.Session(1, preload=["exclusive"])

@@ -240,6 +240,53 @@ def test_a_host_that_ends_one_generation_after_another_is_left():
         assert hosts_of(supervisor.current()) == hosts[1:]
 
 
+def test_a_standby_on_a_second_bad_host_hides_neither():
+    sick = {**os.environ, "IS_BAD_HOST": "1"}
+    with (
+        agent("--slots", "1", env=sick) as first,
+        agent("--slots", "1", env=sick) as second,
+        rig.fleet_of(1, 1) as healthy,
+        oarlock.Supervisor(SetUps(), 1, hosts=[first.host, second.host, *healthy], standby=1) as supervisor,
+    ):
+        for _ in range(8):
+            session = supervisor.current()
+            until(lambda: supervisor._roster.standbys, 60)
+            with contextlib.suppress(oarlock.WorkerLost):
+                session.call(lambda: "IS_BAD_HOST" in os.environ and os._exit(1)).get()
+                break
+        assert hosts_of(session)[0] in healthy
+
+
+@contextlib.contextmanager
+def drained_towards_one_spare(set_up, **options):
+    """A session of two, of which one rank must move to a host whose processes have `IS_SPARE`."""
+    with (
+        rig.fleet_of(1, 1) as hosts,
+        agent("--slots", "1", env={**os.environ, "IS_SPARE": "1"}) as spare,
+        oarlock.Supervisor(set_up, 2, hosts=[*hosts, spare.host], **options) as supervisor,
+    ):
+        drain(spare.host)
+        first = supervisor.current()
+        cli("drain", spare.host, "--undo")
+        drain(hosts[0])
+        yield supervisor, first, hosts[0]
+
+
+def test_a_drain_restarts_no_session_for_a_host_that_cannot_load_its_preload(tmp_path, monkeypatch, caplog):
+    (tmp_path / "picky.py").write_text(
+        "import fcntl, os\n"
+        "if 'IS_SPARE' in os.environ:\n"
+        f"    fcntl.flock(held := open({str(tmp_path / 'made later')!r}), fcntl.LOCK_EX | fcntl.LOCK_NB)\n"
+    )
+    monkeypatch.syspath_prepend(tmp_path)
+    with drained_towards_one_spare(SetUps(), preload=["picky"]) as (supervisor, first, drained):
+        until(lambda: "made later" in caplog.text, 30)
+        assert not first.ending and supervisor.current() is first
+        check_serves(first)
+        (tmp_path / "made later").touch()
+        until(lambda: drained not in hosts_of(supervisor.current()), 60)
+
+
 def test_a_second_drain_during_a_move_causes_no_outage():
     def set_up(session):
         set_ups.append(session)

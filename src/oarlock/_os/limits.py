@@ -51,7 +51,9 @@ _SIGNS_OF_LIMITS: dict[str, Exception] = {
     "MemoryError|Cannot allocate memory|cannot map zero-fill": MemoryError(),
     "Too many open files": OSError(errno.EMFILE, ""),
     "File too large": OSError(errno.EFBIG, ""),
-    "can't start new thread|Resource temporarily unavailable": BlockingIOError(),
+    "can't start new thread": BlockingIOError(),
+    # A lock that is taken gives the same errno as a failed fork.
+    r"(?s)\A(?!.*\b(flock|lockf|F_SETLK)\b).*Resource temporarily unavailable": BlockingIOError(),
 }
 
 

@@ -175,6 +175,9 @@ class FleetPlacement(Placement):
         self.reservations += room
         return room
 
+    def give_back(self, room: list[Reservation]) -> None:
+        self._keep_only(each for each in self.reservations if each not in room)
+
     def _fill(self) -> None:
         self.hosts, overdue = self._host_list.read(), time.monotonic() + self._timeout_s
         if not any(each.open for each in self.reservations):  # An agent that runs on keeps its secret.

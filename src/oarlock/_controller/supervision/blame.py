@@ -31,8 +31,8 @@ class Blame:
         """Whether that is how the last generation ended."""
         self._last_store_host = ""
         """Of the last start, if it failed."""
-        self._streak = "", 0
-        """The host that the latest endings name, and how many in a row do."""
+        self._streaks: dict[str, int] = {}
+        """By host, how many endings in a row of generations that ran there have named it."""
         self._raised_on: set[str] = set()
         """Where commands of `set_up` have raised since one last succeeded."""
 
@@ -66,10 +66,11 @@ class Blame:
         if isinstance(ending, SessionClosed):
             return
         named = ending.host or ""
-        self._streak = named, self._streak[1] * (named == self._streak[0]) + 1
+        streak = self._streaks.get(named, 0) + 1
+        self._streaks |= dict.fromkeys(hosts, 0) | {named: streak}
         if isinstance(ending, LinkFailed) and self._has_lost_link:
             for host in set(hosts):
                 self._suspected.add(host, BLAME + (host == named))
-        elif named and (isinstance(ending, OutOfResources) or self._streak[1] > tolerated):
+        elif named and (isinstance(ending, OutOfResources) or streak > tolerated):
             self._suspected.add(named)
         self._has_lost_link = isinstance(ending, LinkFailed)

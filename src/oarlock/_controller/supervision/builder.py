@@ -12,10 +12,15 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, Generic, TypeVar
 
+from msgspec.structs import replace
+
+from oarlock._controller import environment
 from oarlock._controller.environment import may_import_for
 from oarlock._controller.placement.host_list import HostList
-from oarlock._controller.placement.placement import FleetPlacement, SupervisedHosts
+from oarlock._controller.placement.placement import FleetPlacement, SupervisedHosts, lay_out
+from oarlock._controller.placement.reservation import Reservation
 from oarlock._controller.placement.suspects import Suspects
+from oarlock._controller.places import PlaceTracker
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.blame import Blame
 from oarlock._controller.supervision.roster import Replica, hosts_of
@@ -116,7 +121,7 @@ class Builder(Generic[_T]):
             except FleetFull:
                 if attempt.can_wait and not attempt.is_outage and attempt.avoid:
                     return
-                if attempt.can_wait or not self._reserve_room(attempt.draining):
+                if attempt.can_wait or not self._reserve_room(attempt):
                     raise
                 attempt.has_room_to_move = True
         except BaseException as error:
@@ -187,14 +192,37 @@ class Builder(Generic[_T]):
             old._end("the supervisor no longer needs the session", keep_slots=True)
         return old.restart()
 
-    def _reserve_room(self, session: Session | None) -> bool:
+    def _reserve_room(self, attempt: Attempt[_T]) -> bool:
         """Where a second session does not fit, one leaves a draining host by a restart."""
+        session = attempt.draining
         if not (session and isinstance(placement := session._placement, FleetPlacement)):
             return False
         room = placement.reserve_room_to_move()
-        for reservation in room if self.is_closed else ():
-            reservation.close()
+        with contextlib.ExitStack() as undo:
+            undo.callback(placement.give_back, room)
+            # A host that the session is on is fit, and its preload may hold a lock or a port there.
+            self._try_out([each for each in room if each.connector.host not in hosts_of(session)], attempt)
+            if not self.is_closed:
+                undo.pop_all()
         return True
+
+    def _try_out(self, room: list[Reservation], attempt: Attempt[_T]) -> None:
+        """Raises unless those hosts can load the workers' environment, since a restart cannot be undone."""
+        if not (room and (session := attempt.draining)):
+            return
+        start = PlaceTracker(session._settings.environment).start
+        wanted = environment.complete(start, session._placement.secret, session._log_levels.levels)
+        hosts = list(zip(lay_out(room, [each.slots for each in room]), room, strict=True))
+        may_import_for.set(partial(self._may_import_for, attempt))
+        try:
+            # The second lets go of the preload, which the restart imports anew.
+            for each in (wanted, replace(wanted, preload=())):
+                environment.prepare(each, session.generation, hosts, session._settings.command_timeout_s)
+        except (Refused, SessionEnded) as error:
+            self._suspected.add(getattr(error, "host", None) or "")
+            raise
+        finally:
+            may_import_for.set(None)
 
 
 def _note_placement(hosts: SupervisedHosts, nodes: Sequence[Node]) -> None:
