@@ -13,6 +13,7 @@ import pytest
 import torch
 from transformers import AutoConfig, AutoModelForCausalLM, LlamaTokenizer, TopPLogitsWarper
 
+import oarlock
 from examples.chat import model
 from examples.chat.checkpoint import Checkpoint
 from examples.chat.engine import MAX_FAILED_STEPS, PREFILL_TOKENS, Engine, Unavailable
@@ -125,6 +126,15 @@ def test_texts_outlive_a_killed_and_a_frozen_worker_and_a_text_that_breaks_every
             assert await collect(engine, *TEXTS[0]) == expected[0]
 
     asyncio.run(main())
+
+
+def test_a_restart_does_not_run_another_model_with_the_old_configuration(llama, tmp_path):
+    shutil.copytree(llama[0].folder, tmp_path, dirs_exist_ok=True)
+    with supervise(Checkpoint(str(tmp_path)), Settings(cache_tokens=640, workers=1, standby=0)) as supervisor:
+        config = json.loads((tmp_path / "config.json").read_text())
+        (tmp_path / "config.json").write_text(json.dumps(config | {"rms_norm_eps": 0.5}))
+        with pytest.raises(oarlock.Refused, match="start this again"):
+            supervisor.replace()
 
 
 @pytest.mark.parametrize(("temperature", "top_p"), [(1, 1), (0.5, 1), (2, 0.7), (1, 0)])

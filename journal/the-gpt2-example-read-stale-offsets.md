@@ -12,3 +12,6 @@ Those are not the default there, since a program that only lists shapes would th
 **Cost.** The example hashes its weights once as it starts.
 
 **Test.** In `tests/examples/test_demo.py`: `test_a_restart_has_the_same_weights_after_their_file_is_replaced`, `test_a_restart_is_refused_after_the_weights_are_overwritten` and `test_a_damaged_download_is_refused`.
+
+**The same mistake elsewhere.** The checker saw, by reading, that the chat server loads the weights again at a restart but keeps the configuration from its start. It now refuses if that has changed:
+`test_a_restart_does_not_run_another_model_with_the_old_configuration` in `conformance/test_chat_engine.py`.

@@ -33,6 +33,7 @@ class Checkpoint:
         try:
             if not (self.folder / "config.json").is_file():
                 raise ValueError("it is not a folder with a config.json")
+            self._config_text = (self.folder / "config.json").read_bytes()
             config = self._config = AutoConfig.from_pretrained(self.folder, trust_remote_code=False)
             _check_arithmetic(config)
             self._check_weights()
@@ -67,6 +68,11 @@ class Checkpoint:
                 f"{self.name} has {heads} attention heads and each worker needs a whole one, "
                 f"so it runs on 1 to {heads} workers, not {workers}"
             )
+
+    def check_unchanged(self) -> None:
+        """Each session reads the weights anew, and another model's would give nonsense with this `shape`."""
+        if (self.folder / "config.json").read_bytes() != self._config_text:
+            raise oarlock.Refused(f"the config.json of {self.name} has changed: start this again")
 
     def rule(self, name: str) -> object:
         """How `load_checkpoint` splits a tensor."""

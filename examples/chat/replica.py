@@ -44,6 +44,7 @@ class Replica:
         with session.busy(LOAD_TIMEOUT_S):
             session.send(dist.init_process_group, settings.backend)
             weights = session.load_checkpoint(checkpoint.folder, checkpoint.rule, dtype="float32", keep=True)
+            checkpoint.check_unchanged()
             self._shard = session.call(Shard, checkpoint.shape, weights, pages_for(settings.cache_tokens))
             # The first step is slow. It should not be a user's, least of all on a standby.
             self._prefill_stream.send(Shard.prefill, self._shard, [Row([0, 0], 0, [0], Sampling())])
