@@ -6,6 +6,7 @@ shared-memory slots and scratch memory. So collectives on different streams run 
 
 from __future__ import annotations
 
+import logging
 import operator
 import os
 import threading
@@ -87,11 +88,22 @@ class _Binding(threading.local):
     """Kept only for a thread that runs commands, whose stream never changes."""
 
 
+class AsyncCommand:
+    """Its tasks and callbacks inherit it. If it fails, their collectives would pass for a later command's."""
+
+    has_failed = False
+
+
 _worker: _Worker | None = None
 _binding = _Binding()
 _task_health: ContextVar[StreamHealth | None] = ContextVar("oarlock_stream", default=None)
 """It goes with work that is handed to an event loop on another thread."""
-_streams_required = False
+async_command: ContextVar[AsyncCommand | None] = ContextVar("oarlock_async_command", default=None)
+_streams_required = _has_failed_async_command = False
+_LEFT_BY_A_FAILURE = (
+    "an async command that has failed left this task behind, so it cannot use collectives, send or recv: "
+    "start a lasting task in a command of its own"
+)
 
 
 def install(health: StreamHealth, store: Store, links: Links, memory_fd: int) -> None:
@@ -121,6 +133,11 @@ def require_streams() -> None:
     _streams_required = True
 
 
+def bar_tasks_of(command: AsyncCommand) -> None:
+    global _has_failed_async_command
+    command.has_failed = _has_failed_async_command = True
+
+
 def this_worker() -> _Worker:
     if _worker is None:
         raise RuntimeError("this works only on a worker: call it from a function given to session.call")
@@ -147,6 +164,9 @@ def of_stream(index: int) -> Context:
 
 def current() -> Context:
     """The context of the stream that the caller works for."""
+    if _has_failed_async_command and (command := async_command.get()) and command.has_failed:
+        logging.getLogger("oarlock").warning(_LEFT_BY_A_FAILURE)  # Perhaps nobody awaits the task.
+        raise RuntimeError(_LEFT_BY_A_FAILURE)
     if (context := _binding.context) is None:
         if (health := known_health()) is None:
             raise RuntimeError(

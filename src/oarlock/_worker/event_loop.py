@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 import contextlib
+import contextvars
 import inspect
 import traceback
 from collections.abc import Callable
 from typing import Any
 
+from oarlock._collectives.context import AsyncCommand, async_command, bar_tasks_of
 from oarlock._compat.asyncio_futures import cancel_once, closes_a_generator
 
 
@@ -22,7 +24,8 @@ class EventLoop:
         import asyncio
 
         loop = self._loop = self._loop or asyncio.new_event_loop()
-        task, stray = loop.create_task(command), None
+        (variables := contextvars.copy_context()).run(async_command.set, origin := AsyncCommand())
+        task, stray = variables.run(loop.create_task, command), None
         task.add_done_callback(lambda _: loop.stop())
         while not task.done():
             try:
@@ -33,9 +36,14 @@ class EventLoop:
                 if not any(frame.f_code.co_flags & inspect.CO_COROUTINE for frame, _ in frames):
                     stray = stray or error
                     task.cancel()
-        if stray:
-            raise stray
-        return task.result()
+        try:
+            if stray:
+                raise stray
+            return task.result()
+        except BaseException:
+            bar_tasks_of(origin)
+            del task, stray  # Or the error would refer to itself, and keep the command's arguments.
+            raise
 
     @property
     def needs_ending(self) -> bool:
