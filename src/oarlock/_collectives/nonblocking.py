@@ -20,6 +20,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from oarlock._collectives.communicator import break_off
+from oarlock._health.origins import Origin, caller
 from oarlock._health.stream_health import StreamHealth
 from oarlock._health.thread_waits import HELPER_NAME
 from oarlock._io.byte_stream import SLICE_S
@@ -174,7 +175,7 @@ class CollectiveQueue:
 
     def __init__(self, health: StreamHealth) -> None:
         self._health = health
-        self._tasks: deque[tuple[Callable[[], None], Request]] = deque()
+        self._tasks: deque[tuple[Callable[[], None], Request, Origin | None]] = deque()
         self._last: Request | None = None
         self.submitted = 0
         self._begun = 0
@@ -204,7 +205,7 @@ class CollectiveQueue:
             self._last, self._health.pending = request, self.drain
             self._health.submitter = threading.get_ident()
             self.submitted += 1
-            self._tasks.append((task, request))
+            self._tasks.append((task, request, caller.origin))
             self.driver.start()
         return request
 
@@ -265,11 +266,13 @@ class CollectiveQueue:
                 self._in_step.pop(0).complete()
 
     def _run_next(self) -> None:
-        task, request = self._tasks.popleft()
+        task, request, origin = self._tasks.popleft()
         self._begun += 1
         self._in_step.append(request)
         outer, self._behind = self._behind, 0
+        own = caller.origin
         try:
+            caller.origin = origin  # Whichever thread runs it.
             task()
         finally:
-            self._behind = outer
+            self._behind, caller.origin = outer, own

@@ -21,6 +21,7 @@ from typing import NoReturn, TypeAlias
 from msgspec.structs import replace
 
 from oarlock._health.failed_commands import FailedCommands
+from oarlock._health.origins import Origin, caller
 from oarlock._health.rounds import Round
 from oarlock._health.status_table import (
     ASIDE_COLLECTIVE_NS,
@@ -84,6 +85,10 @@ class StreamHealth:
         self.spans: deque[Span] | None = None
         """While a trace is being recorded: what this stream has done."""
         self.failed = FailedCommands()
+        self._origin = Origin(stream, 0)
+        """The latest command that started a thread or a job."""
+        self.failed_origin: Origin | None = None
+        """The latest of those that failed. Until there is one, no collective needs a mark."""
         self._thread, self._local = 0, threading.local()
         self._waits: dict[int, Wait] = {}
         """By thread."""
@@ -107,6 +112,18 @@ class StreamHealth:
 
     def is_command_thread(self) -> bool:
         return threading.get_ident() == self._thread
+
+    def origin(self) -> Origin | None:
+        """For a thread or job that the caller is about to start."""
+        if not self.is_command_thread():
+            return caller.origin
+        if self._origin.command != self.command:
+            self._origin = Origin(self.stream, self.command)
+        return self._origin
+
+    def note_failure(self, command: int) -> None:
+        if self._origin.command == command:
+            self._origin.has_failed, self.failed_origin = True, self._origin
 
     def is_aside(self) -> bool:
         """Whether what the calling thread does is. All the threads of a script are part of it."""

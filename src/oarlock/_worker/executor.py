@@ -312,6 +312,7 @@ class Executor:
 
     def _report(self, number: int, error: BaseException, is_value: bool = False) -> Raised:
         health, raised = self._health, self._describe(number, error)
+        health.note_failure(number)
         if not is_value:
             reach, code = self._reach(number, error)
             if reach is not Reach.NONE:

@@ -16,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from oarlock._collectives import context, pairing
+from oarlock._health import origins
 from oarlock._worker import late_work, places
 
 _POOL_METHODS = "apply_async", "imap", "imap_unordered", "map", "map_async", "starmap", "starmap_async"
@@ -57,10 +58,13 @@ class _Job:
         """A close that breaks off a job which `is_needed` has lost work."""
         self._function, self._health, self._is_needed = function, context.current_health(), is_needed
         self._command, self._directory = pairing.calling_command(self._health), places.directory_for_job()
+        self._origin = self._health.origin()
 
     def __call__(self, /, *args: Any, **kwargs: Any) -> Any:
         context.work_for(self._health)
         pairing.started.command = self._command
+        if not self._health.calling_stream():
+            origins.caller.origin = self._origin
         places.enter_for_job(self._directory)
         try:
             return self._function(*args, **kwargs)

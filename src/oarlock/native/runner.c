@@ -9,7 +9,7 @@ enum { WHAT, MAKE_STEPS, SCHEDULES, RECOUNTS, PLAN_FIELDS }; /* As in plan.py. *
 enum { STEPS, SCRATCH_MEMORY, FINGERPRINT, UNLINKED, SCHEDULE_FIELDS };
 /* As in status_table.py. */
 enum { MOVED_NS = 8, IDLE = 9, WAITING = 10, THREAD = 26, RUNS_ALONE = 27, IN_COLLECTIVE = 47 };
-enum { DTYPE, SHAPE, COMMAND, PENDING, SPANS, CAUSE, NAMES };
+enum { DTYPE, SHAPE, COMMAND, PENDING, SPANS, CAUSE, FAILED_ORIGIN, NAMES };
 static PyObject *names[NAMES];
 #define Owned __attribute__((cleanup(disown))) PyObject
 static void disown(PyObject **object) { Py_XDECREF(*object); }
@@ -76,6 +76,11 @@ static bool run_alone(Runner *self, PyObject *const *plan, Py_buffer *source, Py
     PyObject **fields = &PyTuple_GET_ITEM(schedule, 0);
     if (!parse(fields + SCRATCH_MEMORY, 2, "wn", &scratch, &call.tag)) return false;
     if (cursor[0] != PyLong_AsLongLong(command) && !call_hook(self, "_first_in_command", NULL)) return false;
+    if (!is_none(self->health, FAILED_ORIGIN)) {
+        Owned *mark = PyObject_CallMethod((PyObject *)self, "_mark", NULL);
+        if (!mark) return false;
+        call.tag ^= PyLong_AsLongLong(mark);
+    }
     call.tag ^= cursor[1], cursor[1]++;
 
     self->entered_ns = set_stopwatch(words, BLOCKED_NS, true);
@@ -169,7 +174,7 @@ static PyTypeObject RunnerType = {PyVarObject_HEAD_INIT(NULL, 0) "oarlock._nativ
                                   .tp_methods = methods,
                                   .tp_members = members};
 ON_IMPORT(module) {
-    const char *texts[] = {"dtype", "shape", "command", "pending", "spans", "cause"};
+    const char *texts[] = {"dtype", "shape", "command", "pending", "spans", "cause", "failed_origin"};
     for (int i = 0; i < NAMES; i++)
         if (!(names[i] = PyUnicode_InternFromString(texts[i]))) return -1;
     return PyModule_AddType(module, &RunnerType) || ADD_NUMBER(module, MAX_MEMBERS);
