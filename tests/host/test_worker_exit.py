@@ -2,10 +2,12 @@
 
 import atexit
 import contextlib
+import copyreg
 import ctypes
 import functools
 import gzip
 import importlib.machinery
+import logging
 import os
 import subprocess
 import sys
@@ -84,6 +86,21 @@ def test_so_it_does_if_an_annotation_names_the_class(tmp_path, generic):
         Log.packed = gzip.open(tmp_path / "log.gz", "wt")  # noqa: SIM115
         Log.packed.write("kept")
         return str(generic[Log])
+
+    with oarlock.Session(1) as session:
+        session.send(start)
+    assert gzip.decompress((tmp_path / "log.gz").read_bytes()) == b"kept"
+
+
+@pytest.mark.xfail(strict=True, raises=EOFError, reason="the teardown never frees these tables")
+@pytest.mark.parametrize("table", ["logging", "copyreg"])
+def test_a_close_finishes_a_compressed_file_that_a_table_of_pythons_holds(tmp_path, table):
+    def start():
+        (packed := gzip.open(tmp_path / "log.gz", "wt")).write("kept")  # noqa: SIM115
+        if table == "logging":
+            logging.getLogger("packed").addHandler(logging.StreamHandler(packed))
+        else:
+            copyreg.pickle(type("Log", (), {"packed": packed}), repr)
 
     with oarlock.Session(1) as session:
         session.send(start)
