@@ -184,6 +184,27 @@ def test_a_close_raises_if_it_breaks_off_a_finalizer(keep, outcome):
             session.close(60)
 
 
+@pytest.mark.parametrize(
+    ("call", "is_lost"), [("store().add('n', 1)", True), ("barrier()", True), ("rank()", False)]
+)
+def test_a_globals_finalizer_may_be_the_first_to_name_a_call(tmp_path, call, is_lost):
+    source = f"""import oarlock
+class Saver:
+    def __del__(self, mkdir=__import__("os").mkdir):
+        oarlock.{call}
+        mkdir({str(tmp_path / "saved")!r})
+saver = Saver()"""
+
+    def load():
+        exec(source, vars(sys.modules.setdefault("saving", types.ModuleType("saving"))))
+
+    with oarlock.Session(2) as session:
+        session.on(0).send(load)
+        with pytest.raises(oarlock.SessionClosed, match="finalizer") if is_lost else contextlib.nullcontext():
+            session.close(60)
+    assert (tmp_path / "saved").exists() != is_lost
+
+
 def test_a_daemons_clean_up_does_not_fail_a_close(local):
     def batches():
         try:

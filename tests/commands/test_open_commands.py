@@ -16,8 +16,9 @@ def test_a_large_call_that_must_wait_has_captured_its_arguments(local):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like any other poll of a long fetch")
-def test_a_short_poll_sees_a_change_that_a_file_has_told_of(local, tmp_path):
-    log = changed_after_a_poll(local, tmp_path, (tmp_path / "changed").touch)
+def test_a_short_poll_sees_a_change_that_a_file_has_told_of(local, tmp_path, monkeypatch):
+    monkeypatch.setattr("oarlock._controller.commands.polls._NEXT_POLL_S", 600)
+    log = changed_after_a_poll(local, tmp_path, (tmp_path / "changed").touch, ballast_bytes=2 << 20)
     until((tmp_path / "changed").exists)
     assert poll_for(log).entries == [1]
 

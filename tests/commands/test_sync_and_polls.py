@@ -223,11 +223,12 @@ def test_a_get_after_a_timeout_sees_the_commands_in_between(local, gate, tmp_pat
     assert log.get(timeout_s=60).entries == [1]
 
 
-def changed_after_a_poll(session, folder, tell):
+def changed_after_a_poll(session, folder, tell, ballast_bytes=0):
     """A log whose fetch has timed out, and has then arrived before a thread adds to it and calls `tell`."""
     log, gate, later = session.on(0).call(Log), work.Gate(folder / "gate"), work.Gate(folder / "later")
 
     def start(log):
+        log.ballast = bytes(ballast_bytes)
         threading.Thread(target=lambda: (later.wait(), log.add(1), tell())).start()
         gate.wait()
 
@@ -247,33 +248,23 @@ def poll_for(ref):
     return until(poll)
 
 
-@pytest.mark.parametrize(
-    "has_heard",
-    [
-        lambda store: store.check(["changed"]),
-        lambda store: store.delete("changed"),
-        lambda store: not store.wait(["changed"], 60),
-    ],
-)
-def test_a_poll_sees_a_change_that_the_store_has_told_of(local, tmp_path, has_heard):
-    local.store.set("changed", b"")
-    assert has_heard(local.store)
-    local.call(lambda: oarlock.store().delete("changed")).gather()
+def test_a_poll_of_a_small_value_sees_a_change_that_the_store_has_told_of(local, tmp_path, monkeypatch):
+    """As if its timeout were the same as the last poll's."""
+    monkeypatch.setattr("oarlock._controller.commands.polls.Poll.could_be_repeated_by", lambda *_: False)
     log = changed_after_a_poll(local, tmp_path, lambda: oarlock.store().set("changed", b""))
-    until(lambda: has_heard(local.store))
-    assert poll_for(log).entries == [1]
+    local.store.wait(["changed"], 60)
+    assert log.get(timeout_s=60).entries == [1]
 
 
 def test_a_get_with_time_for_its_own_fetch_sees_any_change_before_it(local, tmp_path):
-    log = changed_after_a_poll(local, tmp_path, (tmp_path / "changed").touch)
+    log = changed_after_a_poll(local, tmp_path, (tmp_path / "changed").touch, ballast_bytes=2 << 20)
     until((tmp_path / "changed").exists)
     assert log.get(timeout_s=600).entries == [1]
 
 
-@pytest.mark.parametrize("use", [lambda store: store.check(["stop"]), lambda store: store.set("alive", b"")])
-def test_polls_get_the_value_beside_calls_of_the_store_that_bring_no_news(local, use):
+def test_polls_get_the_value_beside_calls_of_the_store(local):
     def poll():
-        use(local.store)
+        local.store.add("polls", 1)
         with contextlib.suppress(TimeoutError):
             return ref.get(timeout_s=0)
 

@@ -51,7 +51,6 @@ from oarlock._protocol.timing import (
     PING_S,
 )
 from oarlock._store.client import Store
-from oarlock._store.protocol import Append, Set, Write
 from oarlock.errors import Cause, ChannelError, HostLost, OutOfResources, Refused, SessionClosed, SessionEnded
 
 AIO_THREAD, PUSH_THREAD = _HANDING_ON = "oarlock-aio", "oarlock-push"
@@ -78,27 +77,14 @@ class _SessionStore(Store):
         self._owner, self._timeout_s = owner, LINK_SILENCE_S
         self._store_ran_at = lambda: owner.health.lease.heard_at
         self._unanswered = owner.health.store_requests
-        self._last_call: object = None
 
     def _call(self, request: Any) -> Any:
-        reply = None
         try:
-            reply = super()._call(request)
-            return reply
+            return super()._call(request)
         except SessionEnded as error:
             if os.getpid() != self._owner.pid:
                 raise
             self._owner.fail(Cause.behind(error))
-        finally:
-            self._note_news(request, reply)
-
-    def _note_news(self, request: object, reply: object) -> None:
-        """A write that returns nothing tells nothing, and nor does a read that repeats the last call."""
-        if isinstance(request, Set | Append):
-            self._last_call = None
-        elif isinstance(request, Write) or (request, reply) != self._last_call:
-            self._owner.store_news = object()
-            self._last_call = request, reply
 
 
 class Generation:
@@ -113,8 +99,6 @@ class Generation:
         self.links = (LocalLink if spec.direct else CommandLinks)(self)
         self.cause: Cause | None = None
         """Written once. `Numbering.post` reads it natively, so it must stay a plain attribute."""
-        self.store_news = object()
-        """Replaced whenever `session.store` may have told the program of something that a worker has done."""
         self.end_seen, self.ended_at, self.pid = False, 0.0, os.getpid()
         self._callbacks: deque[Callable[[], object]] = deque()
         self._wake_lock = interruptible(threading.RLock())

@@ -10,10 +10,13 @@ import traceback
 from collections.abc import Callable
 from types import TracebackType
 
+from oarlock._collectives import api
 from oarlock._compat.program import run_exit_functions
 from oarlock._health.stream_health import StreamHealth
 from oarlock._native import fail_at_exit
 from oarlock.errors import SessionClosed, SessionEnded
+
+_COLLECTIVES = os.path.dirname(api.__file__)
 
 broken_off = threading.Event()
 """Set if the close has made a thread, a job or a handler fail, although the exit waits for it."""
@@ -34,6 +37,9 @@ def _is_broken_off(health: StreamHealth, error: BaseException | None) -> bool:
         chain.append(earlier)
     if any(isinstance(each, SessionEnded) and ending in str(each) for each in chain):
         return True  # Formatting an error imports modules, which the teardown forbids.
+    if isinstance(error, ImportError) and sys.is_finalizing():  # The call did not get as far as its refusal.
+        frames = traceback.walk_tb(error.__traceback__)
+        return any(frame.f_code.co_filename.startswith(_COLLECTIVES) for frame, _ in frames)
     return any(ending in "".join(traceback.format_exception(each)) for each in chain)
 
 
@@ -72,6 +78,9 @@ def run_exit_handlers(health: StreamHealth) -> None:
     sys.excepthook = note_uncaught
     run_exit_functions()
     sys.excepthook = uncaught
+    package = sys.modules.get("oarlock")
+    for name in vars(api).keys() & getattr(package, "__all__", ()):
+        getattr(package, name)  # Its first use imports, which a finalizer in the teardown cannot.
 
 
 def _noting_failure(health: StreamHealth, function: Callable[..., object]) -> Callable[..., object]:

@@ -27,6 +27,7 @@ from oarlock.errors import Cause, CollectiveMismatch, CommandError
 
 ErrorHandler: TypeAlias = Callable[[CommandError], object]
 _MANY_REQUESTS = 64
+_CHEAP_BYTES = 1 << 20
 _log = logging.getLogger("oarlock")
 
 
@@ -40,7 +41,7 @@ class Fetches:
         sequencers: Callable[[], Sequence[Sequencer]],
     ) -> None:
         self._generation, self._results, self._links = generation, generation.results, generation.links
-        self._failures, self._polls = generation.results.failures, Polls(generation, sequencers)
+        self._failures, self._polls = generation.results.failures, Polls(generation.results, sequencers)
         self._on_error = on_error or (lambda error: _log.error("%s", error))
         self._sequencers = sequencers
         self._syncs: dict[Request, None] = {}
@@ -135,7 +136,8 @@ class Fetches:
         """The value of `rank`, or with None, of every holder. `ranks` are all whose outcome matters."""
         expiry_s, (command, holders) = self._expiry_s(timeout_s), request.needs[0]
         value = holders.first_key + command, rank
-        if self._polls.waiting and (earlier := self._resume(value, expiry_s, timeout_s)):
+        earlier = self._resume(value, expiry_s, timeout_s) if self._polls.waiting else None
+        if earlier and not _is_cheap_to_repeat(earlier):
             request = earlier
         else:
             poll = None if timeout_s is None else self._polls.begin(request, holders.stream)
@@ -154,7 +156,10 @@ class Fetches:
             except BaseException:
                 self._withdraw(request)
                 raise
-            if poll and not is_settled:
+            if earlier and not is_settled:
+                self._withdraw(request)
+                request = earlier
+            elif poll and not is_settled:
                 self._time_out(value, poll, timeout_s, is_usable=True)
         if self._polls.overtaken:
             with self._results.lock:
@@ -450,6 +455,11 @@ class Fetches:
             unreported = self._failures.take_unreported(bool)
         self._report_later(unreported)
         self.callbacks.stop()
+
+
+def _is_cheap_to_repeat(request: Request) -> bool:
+    """A worker's thread may have changed the value since. If no newer one comes in time, this one will do."""
+    return not request.error and sum(len(data) for _, data in request.values.values()) <= _CHEAP_BYTES
 
 
 def _values(request: Request) -> list[Any]:

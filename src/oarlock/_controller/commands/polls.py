@@ -2,8 +2,8 @@
 
 A fetch cannot be taken back, so the next `get` of that value waits for it, and adds none to the queue. It
 takes that fetch's value too if it is only the next poll of one long wait, with no command in between.
-A command of another stream may change the value too, and the store may tell of a thread's change, so polls
-that those keep overtaking are refused. A `get` that has time for a fetch of its own always makes one.
+A command of another stream may change the value too, so polls that those keep overtaking are refused.
+So may a worker's thread, so a `get` that has time for a fetch of its own makes one.
 A coroutine cannot say that it is polling, so it takes over only a fetch that is still under way.
 """
 
@@ -15,9 +15,8 @@ from dataclasses import dataclass
 from typing import TypeAlias
 
 from oarlock._controller.commands.futures import Fetch
-from oarlock._controller.commands.results import Request
+from oarlock._controller.commands.results import Request, Results
 from oarlock._controller.commands.sequencer import Sequencer
-from oarlock._controller.generation import Generation
 
 Value: TypeAlias = tuple[int, int | None]
 """A result's key, and a rank, or None for all."""
@@ -27,16 +26,13 @@ _STARVED_S, _STARVED_FETCHES = 10.0, 4
 
 
 class Poll:
-    def __init__(
-        self, request: Request, stream: int, done: list[list[int]], epoch: object, news: object
-    ) -> None:
+    def __init__(self, request: Request, stream: int, done: list[list[int]], epoch: object) -> None:
         self.request, self.stream, self.done = request, stream, done
         """What had finished, by stream, before the fetch was issued."""
         self.epoch, self.number = epoch, 0
         """The fetch's own number, once it has been issued."""
         self.future: Fetch | None = None
-        self.usable_until_s = 0.0
-        self.news, self._began_s = news, time.monotonic()
+        self.usable_until_s, self._began_s = 0.0, time.monotonic()
 
     def could_be_repeated_by(self, expiry_s: float) -> bool:
         """With time to spare, once its value has arrived. Never so in a loop whose timeouts are equal."""
@@ -46,7 +42,7 @@ class Poll:
 
 @dataclass
 class _Streak:
-    """The fetches of one long wait whose values arrived, and were dropped because they were overtaken."""
+    """The fetches of one long wait whose values arrived, and were dropped for other streams' commands."""
 
     began_s: float
     polled_s: float
@@ -54,15 +50,15 @@ class _Streak:
 
 
 class Polls:
-    def __init__(self, generation: Generation, sequencers: Callable[[], Sequence[Sequencer]]) -> None:
-        self._generation, self._results, self._sequencers = generation, generation.results, sequencers
+    def __init__(self, results: Results, sequencers: Callable[[], Sequence[Sequencer]]) -> None:
+        self._results, self._sequencers = results, sequencers
         self.waiting: dict[Poll, Value] = {}
         self.overtaken: dict[Value, _Streak] = {}
 
     def begin(self, request: Request, stream: int) -> Poll:
         sequencers = self._sequencers()
         done = [each.copy() for each in self._results.done[: len(sequencers)]]
-        return Poll(request, stream, done, sequencers[0].epoch, self._generation.store_news)
+        return Poll(request, stream, done, sequencers[0].epoch)
 
     def keep(self, value: Value, poll: Poll, is_usable: bool) -> None:
         poll.usable_until_s = time.monotonic() + _NEXT_POLL_S if is_usable else 0
@@ -88,10 +84,7 @@ class Polls:
         return all(latest[rank] <= poll.number for rank in _ranks(poll, value))
 
     def _is_overtaken(self, poll: Poll, value: Value) -> bool:
-        if (
-            len(sequencers := self._sequencers()) > len(poll.done)
-            or self._generation.store_news is not poll.news
-        ):
+        if len(sequencers := self._sequencers()) > len(poll.done):
             return True
         for stream, (sequencer, then) in enumerate(zip(sequencers, poll.done, strict=True)):
             if stream != poll.stream:
@@ -114,8 +107,8 @@ class Polls:
             raise RuntimeError(
                 f"polls for the result of command {poll.request.needs[0][0]} have got nowhere for "
                 f"{_STARVED_S:g} s: each is shorter than the transfer, and must start again because another "
-                "stream's commands may have changed the value, or the store may have told of a change. "
-                "Call `fetch()` once and poll its future, or give a longer timeout_s"
+                "stream's commands may have changed the value. Call `fetch()` once and poll its future, "
+                "or give a longer timeout_s"
             )
 
     def drop_old(self, now_s: float) -> None:
