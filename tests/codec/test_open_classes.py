@@ -113,23 +113,3 @@ def test_a_class_that_opts_out_of_a_list_which_can_be_emptied_is_not_in_it(tmp_p
 
     with oarlock.Session(1) as session:
         assert session.call(lambda: Own not in library.plugins).get()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a list looks like a registry's, by key")
-def test_a_class_that_awaits_its_set_up_under_its_own_key_does_so_on_workers(tmp_path, monkeypatch):
-    (tmp_path / "awaiting.py").write_text(
-        "pending = {}\n"
-        "class Base:\n"
-        "    def __init_subclass__(cls, group='default'):\n"
-        "        pending.setdefault(group, []).append(cls)\n"
-        "def set_up(): return len(pending.pop('default', []))\n"
-    )
-    monkeypatch.syspath_prepend(tmp_path)
-    monkeypatch.setitem(sys.modules, "awaiting", library := importlib.import_module("awaiting"))
-
-    class Own(library.Base):
-        pass
-
-    library.set_up()
-    with oarlock.Session(1) as session:
-        assert session.call(lambda _: library.set_up(), Own).get() == 1

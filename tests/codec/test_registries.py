@@ -191,9 +191,21 @@ def test_a_class_that_a_worker_has_set_up_at_once_is_not_set_up_again(library_of
     ("enter", "take"),
     [
         ("TABLE.setdefault(cls.__module__, []).append(cls)", "due = TABLE.pop('__main__', [])"),
-        ("QUEUE.append((cls.order, cls))", "due = drain(QUEUE)"),
-        ("TABLE[cls] = 'new'", "due = [c for c in TABLE if TABLE[c] == 'new']; TABLE[due[0]] = 'ready'"),
-        ("TABLE[cls.order] = cls, False", "due = [] if TABLE[1][1] else [1]; TABLE[1] = TABLE[1][0], True"),
+        pytest.param(
+            "QUEUE.append((cls.order, cls))",
+            "due = drain(QUEUE)",
+            marks=pytest.mark.xfail(strict=True, reason="it looks like a registry"),
+        ),
+        pytest.param(
+            "TABLE[cls] = 'new'",
+            "due = [c for c in TABLE if TABLE[c] == 'new']; TABLE[due[0]] = 'ready'",
+            marks=pytest.mark.xfail(strict=True, reason="it looks like a registry"),
+        ),
+        pytest.param(
+            "TABLE[cls.order] = cls, False",
+            "due = [] if TABLE[1][1] else [1]; TABLE[1] = TABLE[1][0], True",
+            marks=pytest.mark.xfail(strict=True, reason="it looks like a registry"),
+        ),
     ],
 )
 def test_a_hook_that_reads_no_keyword_or_method_keeps_its_own_record_of_work(enter, take, library_of):
@@ -224,6 +236,8 @@ def test_a_hook_that_reads_no_keyword_or_method_keeps_its_own_record_of_work(ent
         "GROUPS['default' if cls.step is None else 'stepping'].append(cls)",
         "GROUPS['stepping' if any(map(callable, vars(cls).values())) else 'default'].append(cls)",
         "GROUPS[cls().group].append(cls)",
+        "enter(cls, **keywords)",
+        "GROUPS[scope].append(cls)",
         "GROUPS[keywords.pop('group', 'default')].append(cls)",
         "GROUPS[keywords.get('group') or 'default'].append(cls)",
     ],
@@ -231,12 +245,15 @@ def test_a_hook_that_reads_no_keyword_or_method_keeps_its_own_record_of_work(ent
 def test_a_list_that_a_keyword_or_a_method_chooses_is_no_stage(hook, library_of):
     library = library_of(f"""
         ALL, GROUPS = [], {{"default": [], "stepping": []}}
+        scope = "default"
+        def enter(cls, hidden=False, group="default"): GROUPS[group].append(cls), hidden or ALL.append(cls)
         class Base:
             step, group = None, "default"
             def __init_subclass__(cls, **keywords):
                 {hook}
     """)
     source = "class Own(library.Base, hidden=True, group='stepping'):\n def step(self): pass"
+    library.scope = "stepping"
     source += "\n def __init__(self): self.group = 'stepping'"
     own = run(source, library=library)["Own"]
     with oarlock.Session(1) as session:
@@ -305,3 +322,22 @@ def test_a_library_that_lists_its_new_subclasses_sets_each_up_on_workers(tmp_pat
     library.stages["ready"].append(library.stages["new"].pop())
     with oarlock.Session(1) as session:
         assert session.call(lambda: Own in library.stages["new"]).get()
+
+
+def test_a_class_that_awaits_its_set_up_under_its_own_key_does_so_on_workers(tmp_path, monkeypatch):
+    (tmp_path / "awaiting.py").write_text(
+        "pending = {}\n"
+        "class Base:\n"
+        "    def __init_subclass__(cls, group='default'):\n"
+        "        pending.setdefault(group, []).append(cls)\n"
+        "def set_up(): return len(pending.pop('default', []))\n"
+    )
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setitem(sys.modules, "awaiting", library := importlib.import_module("awaiting"))
+
+    class Own(library.Base):
+        pass
+
+    library.set_up()
+    with oarlock.Session(1) as session:
+        assert session.call(lambda _: library.set_up(), Own).get() == 1

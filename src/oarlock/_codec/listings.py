@@ -137,14 +137,10 @@ def _may_be_a_note(listing: Listing) -> bool:
 
 
 class Differences(NamedTuple):
-    """The tables of a registry in which this process and the sender differ over a class, but not by a key."""
+    """The tables of a registry that have a class on one side only, where it has displaced nothing."""
 
-    is_listed: bool
-    """Whether any table of it has the class here."""
     only_here: set[Place]
     only_there: set[Place]
-    revalued: set[Place]
-    """They have it under the same key, or in the same list, with other data."""
 
 
 class Correction:
@@ -156,14 +152,11 @@ class Correction:
 
     def differences(self, cls: type) -> Differences:
         if type(self._root) is Attributes:
-            return Differences(False, set(), set(), set())
+            return Differences(set(), set())
         own = listings_of(cls, self._root)
         here, there = ({keys[:-1] for keys, _ in each} for each in (own, self._wanted))
         displacing = {keys[:-1] for keys, _ in own if self._displaces(keys)}
-        own_keys = [keys for keys, _ in own]
-        others = [keys for keys, pattern in self._wanted if (keys, pattern) not in own]
-        revalued = {keys[:-1] for keys in others if keys in own_keys}
-        return Differences(bool(own), here - there - displacing, there - here, revalued)
+        return Differences(here - there - displacing, there - here)
 
     def _displaces(self, keys: tuple[Any, ...]) -> bool:
         return type(keys[-1]) is not _Item and keys[-1] in self._before.get(keys[:-1], ())

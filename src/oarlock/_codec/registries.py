@@ -71,18 +71,16 @@ def _attributes_of(holder: Any, fixed: set[str]) -> Attributes | None:
     return None
 
 
-def _registries(
-    metaclass: type, bases: tuple[type, ...], names: set[str], functions: list[FunctionType]
-) -> dict[_Path, Any]:
+def _registries(metaclass: type, bases: tuple[type, ...], functions: list[FunctionType]) -> dict[_Path, Any]:
     """The tables that the hooks can reach through the names in their code, and in the code that they call.
 
-    It adds those to `names`, and that code to `functions`.
+    It adds that code to `functions`.
     """
     hooks, found = hooks_for(metaclass, bases), dict[_Path, Any]()
     holders: list[tuple[_Path, Any]] = [((name_of(cls), name), vars(cls)[name]) for cls, name in hooks]
     ancestors = [each for cls in (metaclass, *bases) for each in cls.__mro__] if hooks else []
     holders += [((name,), cls) for cls in ancestors if (name := name_of(cls))]
-    names |= {"__func__", "__self__"}
+    names = {"__func__", "__self__"}
     seen = {id(holder) for _, holder in holders}
     read: set[_Path] = set()
     for _ in range(_MAX_STEPS):
@@ -118,21 +116,16 @@ def _names_in(function: FunctionType) -> set[str]:
 
 
 def keys_of(cls: type) -> Keys:
-    tables = _registries(type(cls), cls.__bases__, set(), [])
+    tables = _registries(type(cls), cls.__bases__, [])
     return {path: listings_of(cls, table) for path, table in tables.items()}
 
 
-def make_registered(
-    make: Callable[[], type], metaclass: type, bases: tuple[type, ...], keys: Keys, omitted: tuple[str, ...]
-) -> type:
-    """Makes the class without its `omitted` attributes, and then corrects what the hooks have entered."""
-    names, functions = set[str](), list[FunctionType]()
-    tables = _registries(metaclass, bases, names, functions).items()
+def make_registered(make: Callable[[], type], metaclass: type, bases: tuple[type, ...], keys: Keys) -> type:
+    """Makes the class, and then corrects what the hooks have entered."""
+    tables = _registries(metaclass, bases, functions := list[FunctionType]()).items()
     corrections = {path: Correction(table, keys[path]) for path, table in tables if path in keys}
     cls = make()
-    entries = [vars(each)[name] for each, name in hooks_for(metaclass, bases)]
-    differences = {path: each.differences(cls) for path, each in corrections.items()}
-    stages = Hooks(entries, functions, names, omitted).stages(differences)
+    stages = Hooks(functions).stages({path: each.differences(cls) for path, each in corrections.items()})
     for path, each in corrections.items():
         each.apply(cls, stages.get(path))
     return cls

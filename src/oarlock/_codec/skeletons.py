@@ -30,14 +30,12 @@ def describe(cls: type) -> tuple[Any, ...]:
     if isinstance(own.get("__dict__"), property):
         namespace["__dict__"] = property()
     if isinstance(cls, enum.EnumType):
-        return type(cls), cls.__name__, cls.__bases__, namespace, enums.describe(cls), {}, ()
+        return type(cls), cls.__name__, cls.__bases__, namespace, enums.describe(cls), {}
     # A library's hook may want to read them.
     namespace |= {name: value for name, value in own.items() if name[:1] != "_" and is_plain(value)}
-    omitted: tuple[str, ...] = ()
     if registries.hooks_for(type(cls), cls.__bases__):
         namespace |= {name: each for name, each in own.items() if name[-1:] != "_" and is_data(each)}
-        omitted = tuple(name for name in own if name not in namespace)
-    return type(cls), cls.__name__, cls.__bases__, namespace, [], registries.keys_of(cls), omitted
+    return type(cls), cls.__name__, cls.__bases__, namespace, [], registries.keys_of(cls)
 
 
 def build(
@@ -48,11 +46,10 @@ def build(
     namespace: dict[str, Any],
     members: enums.Members,
     keys: registries.Keys,
-    omitted: tuple[str, ...],
 ) -> type:
     """`is_copy` tells the classes that travelled by value from those that were imported."""
     make = functools.partial(_make, is_copy, metaclass, name, bases, namespace, members)
-    return registries.make_registered(make, metaclass, bases, keys, omitted)
+    return registries.make_registered(make, metaclass, bases, keys)
 
 
 def _make(

@@ -16,64 +16,32 @@ from typing import Any
 
 from oarlock._codec.functions import contents_of
 from oarlock._codec.listings import Differences, Place
-from oarlock._compat.bytecode import (
-    calls_a_local,
-    fixed_keys,
-    has_branches,
-    keys_added_to,
-    may_take_out,
-    reads_keywords,
-)
+from oarlock._compat.bytecode import fixed_keys, has_branches, keys_added_to, may_take_out
 
 _Path = tuple[Any, ...]
-_REFLECTION = frozenset(
-    {"vars", "dir", "getattr", "hasattr", "issubclass", "__dict__", "__annotations__", "__abstractmethods__"}
-    | {"inspect", "isabstract", "getmembers", "signature", "get_annotations", "get_type_hints", "fields"}
-)
-"""Code with one of these may read attributes that it does not name."""
 
 
 @dataclass
 class Hooks:
     """What a library runs as a class is made."""
 
-    entries: list[Any]
-    """Those that Python calls."""
     functions: list[FunctionType]
-    """All that they can reach."""
-    names: set[str]
-    """Those in that code."""
-    omitted: tuple[str, ...]
-    """The attributes that the class lacks meanwhile."""
 
     def stages(self, differences: dict[_Path, Differences]) -> dict[_Path, set[Place]]:
         """For each registry, the tables to leave as they are. Empty unless the class is at another stage."""
-        is_listed = any(each.is_listed for each in differences.values())
-        if not is_listed or not any(
-            each.only_here or each.only_there or each.revalued for each in differences.values()
-        ):
+        if not any(each.only_here or each.only_there for each in differences.values()):
             return {}
-        if self._miss_nothing():
-            return {path: each.only_here | each.revalued for path, each in differences.items()}
         keys = {key for each in self.functions for key in fixed_keys(each)}
         here, names = {}, set()
         for path, each in differences.items():
-            here[path] = set(filter(keys.issuperset, each.only_here))
+            # A key that the class chose is only wrong here if the sender has it under another.
+            here[path] = {one for one in each.only_here if keys.issuperset(one) or not each.only_there}
             if here[path] or any(map(keys.issuperset, each.only_there)):
                 names.add(path[-1])
         if any(here.values()) and self._may_have_moved_on(names):
             return here
         later = {path: self._filled_later(path[-1], each.only_there) for path, each in differences.items()}
         return {path: places for path, places in later.items() if places}
-
-    def _miss_nothing(self) -> bool:
-        """Whether they see all that they saw on the sender, so that any difference there came later."""
-        if any(calls_a_local(each.__code__) for each in self.functions):
-            return False
-        called = [each.__func__ if type(each) is classmethod else None for each in self.entries]
-        return self.names.isdisjoint([*self.omitted, *_REFLECTION]) and all(
-            type(each) is FunctionType and not reads_keywords(each.__code__) for each in called
-        )
 
     def _may_have_moved_on(self, names: Collection[str]) -> bool:
         """Whether a class that the table of these names lacks may have been in it.

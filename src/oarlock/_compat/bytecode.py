@@ -6,7 +6,6 @@ import dis
 import functools
 import inspect
 import itertools
-import sys
 import types
 from collections.abc import Iterator
 from typing import Any
@@ -76,25 +75,6 @@ def has_branches(code: types.CodeType) -> bool:
     return any("_IF_" in step.opname or step.opname == "FOR_ITER" for _, step in _steps(code))
 
 
-def reads_keywords(code: types.CodeType) -> bool:
-    """Whether a method does more with its arguments after the first than pass them on by `**`."""
-    if code.co_argcount != 1 or code.co_kwonlyargcount or code.co_flags & inspect.CO_VARARGS:
-        return True
-    name = code.co_varnames[1] if code.co_flags & inspect.CO_VARKEYWORDS else None
-    return name in code.co_cellvars or any(
-        "FAST" in before.opname
-        and name in (before.argval if type(before.argval) is tuple else [before.argval])
-        and step.opname != "DICT_MERGE"
-        for before, step in _steps(code)
-    )
-
-
-def calls_a_local(code: types.CodeType) -> bool:
-    """As in `cls()`."""
-    pairs = (each if sys.version_info >= (3, 13) else each[::-1] for each in _steps(code))
-    return any("LOAD_FAST" in callee.opname and null.opname == "PUSH_NULL" for callee, null in pairs)
-
-
 def _is_subscript(step: dis.Instruction) -> bool:
     return step.opname == "BINARY_SUBSCR" or (step.opname, step.argrepr) == ("BINARY_OP", "[]")
 
@@ -111,14 +91,15 @@ def keys_added_to(code: types.CodeType, name: str) -> Iterator[str]:
 
 
 def fixed_keys(function: types.FunctionType) -> Iterator[str]:
-    """The constants and globals that are text, and are a whole subscript or the key of a `setdefault`."""
+    """The texts, or globals in capitals, that are a whole subscript or the key of a `setdefault`."""
     for before, step in _steps(function.__code__):
         is_subscript = _is_subscript(step)
         if step.is_jump_target or not (is_subscript or before.argrepr.split(" ").count("setdefault")):
             continue
         key = before if is_subscript else step
-        value = function.__globals__.get(key.argval) if key.opname == "LOAD_GLOBAL" else key.argval
-        if key.opname in ("LOAD_CONST", "LOAD_GLOBAL") and type(value) is str:
+        is_named = key.opname == "LOAD_GLOBAL" and key.argval.isupper()
+        value = function.__globals__.get(key.argval) if is_named else key.argval
+        if (is_named or key.opname == "LOAD_CONST") and type(value) is str:
             yield value
 
 
