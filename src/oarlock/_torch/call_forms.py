@@ -14,6 +14,7 @@ import torch
 from oarlock._compat.torch_distributed import profiler_test
 from oarlock._compat.torch_tensors import lacks_elements, recording_test
 from oarlock._torch.arrays import NotInMemory
+from oarlock._torch.held_signals import holding_signals
 from oarlock._torch.work import Finished
 
 _OWN_NAMES = {
@@ -40,6 +41,7 @@ def operation(method: Callable[..., Any]) -> Callable[..., Any]:
     """
     own = inspect.signature(method).parameters
 
+    @holding_signals
     @functools.wraps(method)
     def call(*args: Any, timeout: timedelta | None = None, **named: Any) -> Any:
         if is_recording() and method.__name__ != "barrier":

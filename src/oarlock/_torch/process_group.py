@@ -34,6 +34,7 @@ from oarlock._torch import operations
 from oarlock._torch.arrays import copied, readable, share_memory, target
 from oarlock._torch.call_forms import is_profiling, is_recording, operation
 from oarlock._torch.group_streams import GroupStreams
+from oarlock._torch.held_signals import holding_signals
 from oarlock._torch.operations import Collective, Members, Read
 from oarlock._torch.reduce_ops import SUMS
 from oarlock._torch.work import BlockWork, CollectiveWork, Finished, TransferWork
@@ -361,10 +362,11 @@ def _all_reduce(tensor: Any, op: Any = _SUM, group: Any = None, async_op: bool =
         and not _has_torch_function(tensor)
         and (found := chosen._plain_sum(tensor))
     ):
-        return found[0].run_at(found[1], found[2])
+        return _run_at(*found)
     return _torch_all_reduce(tensor, op, group, async_op)
 
 
+_run_at = holding_signals(Communicator.run_at)
 _is_transformed = gradient_wrapper_test()
 _has_torch_function = torch.overrides.has_torch_function_unary
 hide_from_compiler(ProcessGroup, _all_reduce)

@@ -18,6 +18,7 @@ from oarlock._collectives.p2p import PointToPoint, Transfer
 from oarlock._compat.torch_compiler import hide_from_compiler
 from oarlock._torch import work_registry
 from oarlock._torch.futures import new_future
+from oarlock._torch.held_signals import holding_signals
 
 
 class Finished(dist.Work):  # type: ignore[misc]
@@ -81,6 +82,7 @@ class CollectiveWork(dist.Work):  # type: ignore[misc]
                 self._error if isinstance(self._error, Exception) else RuntimeError(self._error)
             )
 
+    @holding_signals
     def wait(self, timeout: timedelta | None = None) -> bool:
         """As with gloo, the callbacks of its future have then run too."""
         self._queue.driver.note_wait(self.request)
@@ -88,8 +90,11 @@ class CollectiveWork(dist.Work):  # type: ignore[misc]
             _wait(self._queue.wait, self.request, timeout)
         if self._error is not None:
             raise self._error
-        if not self._finished:  # It was broken off before it began.
-            self._health.check()
+        if not self._finished:
+            self._health.check()  # It may have been broken off before it began.
+            raise RuntimeError(
+                "a signal handler cannot wait for the collective that it has interrupted: set a flag instead"
+            )
         work_registry.note_waited(self)
         return True
 
@@ -131,6 +136,7 @@ class TransferWork(dist.Work):  # type: ignore[misc]
         super().__init__()
         self._p2p, self._transfer, self._ranks, self._into = p2p, transfer, ranks, into
 
+    @holding_signals
     def wait(self, timeout: timedelta | None = None) -> bool:
         _wait(self._p2p.wait, self._transfer, timeout)
         if (into := self._into) is not None:
@@ -158,6 +164,7 @@ class BlockWork(dist.Work):  # type: ignore[misc]
         super().__init__()
         self._works = works
 
+    @holding_signals
     def wait(self, timeout: timedelta | None = None) -> bool:
         return all(work.wait(timeout) for work in self._works)
 

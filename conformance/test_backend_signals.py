@@ -1,0 +1,107 @@
+"""A signal's handler never takes an unfinished operation's tensor for its result."""
+
+import signal
+import subprocess
+import sys
+import threading
+import time
+
+import torch
+import torch.distributed as dist
+
+SCRIPT = """
+import signal, sys, threading, time, traceback, oarlock, torch, torch.distributed as dist
+from oarlock._collectives.context import current
+from oarlock._health.status_table import WAITING
+dist.init_process_group("gloo")
+words = current().health.words
+rank, store, main = dist.get_rank(), oarlock.store(), threading.main_thread().ident
+
+def is_in_the_call():
+    if name not in ("asynchronous", "recv"):
+        return words[WAITING]
+    frames = traceback.walk_stack(sys._current_frames()[main])
+    return any(frame.f_globals["__name__"].startswith("oarlock._collectives.") for frame, _ in frames)
+
+def signal_in_the_call(key, numbers):
+    while not is_in_the_call():
+        time.sleep(0.01)
+    for number in numbers:
+        signal.pthread_kill(main, number)
+    time.sleep(0.5)
+    store.set(key, b"")
+
+def meet(key, *numbers):
+    if rank:
+        store.wait([key], 60)
+    else:
+        threading.Thread(target=signal_in_the_call, args=(key, numbers)).start()
+
+def save(number, frame):
+    print(name, x.item())
+
+assert signal.signal(signal.SIGTERM, save) is signal.SIG_DFL and signal.getsignal(signal.SIGTERM) is save
+assert signal.getsignal(signal.SIGINT) is signal.default_int_handler
+for name, call in {
+    "sum": lambda: dist.all_reduce(x),
+    "max": lambda: dist.all_reduce(x, dist.ReduceOp.MAX),
+    "broadcast": lambda: dist.broadcast(x, 1),
+}.items():
+    x = torch.tensor([rank + 1.0])
+    meet(name, signal.SIGTERM)
+    call()
+
+for name, start in {
+    "asynchronous": lambda: dist.all_reduce(x, async_op=True),
+    "recv": lambda: dist.isend(x, 0) if rank else dist.irecv(x, 1),
+}.items():
+    x = torch.tensor([rank + 1.0])
+    work = rank or start()
+    meet(name, signal.SIGTERM)
+    (start() if rank else work).wait()
+
+name, x = "beside Ctrl-C", torch.tensor([rank + 1.0])
+try:
+    meet(name, signal.SIGINT, signal.SIGTERM)
+    dist.all_reduce(x)
+except KeyboardInterrupt:
+    print("Ctrl-C", x.item())
+dist.barrier()
+"""
+
+
+def test_a_scripts_handler_runs_once_the_call_has_finished(tmp_path):
+    (script := tmp_path / "s.py").write_text(SCRIPT)
+    command = [sys.executable, "-m", "oarlock", "run", "-n", "2", "--preload", "torch", script]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    seen = "sum 3", "max 2", "broadcast 2", "asynchronous 3", "recv 2", "beside Ctrl-C 3", "Ctrl-C 3"
+    assert (done.returncode, done.stdout) == (0, "".join(f"[rank 0] {each}.0\n" for each in seen)), (
+        done.stderr
+    )
+
+
+def test_a_commands_handler_gets_the_sum_that_it_waits_for_or_an_error(torch_session):
+    def run():
+        seen = []
+
+        def save(*_):
+            try:
+                seen.append(work.wait() and x.item())
+            except RuntimeError as error:
+                seen.append(str(error).rpartition(": ")[2])
+
+        previous = signal.signal(signal.SIGUSR1, save)
+        for is_late in [False] * 5 + [True]:  # After prompt waits, the caller runs the collective itself.
+            time.sleep(is_late and bool(dist.get_rank()))
+            timer = threading.Timer(0.3, signal.pthread_kill, [threading.get_ident(), signal.SIGUSR1])
+            work = dist.all_reduce(x := torch.ones(1), async_op=True)
+            if is_late:
+                timer.start()
+            work.wait()
+        timer.join()
+        while not seen:
+            time.sleep(0.01)
+        signal.signal(signal.SIGUSR1, previous)
+        return seen[0]
+
+    assert set(torch_session.call(run).gather()) <= {4, "set a flag instead"}
