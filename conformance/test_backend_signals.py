@@ -105,3 +105,19 @@ def test_a_commands_handler_gets_the_sum_that_it_waits_for_or_an_error(torch_ses
         return seen[0]
 
     assert set(torch_session.call(run).gather()) <= {4, "set a flag instead"}
+
+
+def test_a_signal_breaks_no_compiled_graph(tmp_path):
+    source = """
+import signal, torch
+double = torch.compile(lambda x: x * 2, backend="eager", fullgraph=True)
+double(x := torch.ones(1))
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 0.002, 0.002)
+for _ in range(5000):
+    double(x)
+signal.setitimer(signal.ITIMER_REAL, 0)
+"""
+    (script := tmp_path / "s.py").write_text(source)
+    done = subprocess.run([sys.executable, "-m", "oarlock", "run", script], capture_output=True, timeout=120)
+    assert done.returncode == 0, done.stderr

@@ -13,6 +13,8 @@ in a session, can still be interrupted. There a handler's `wait()` for the colle
 
 **Cost.** As with gloo, a rank that waits for a slow one runs its handler only when that wait ends. Each call of the backend goes through one more function.
 
+**A fault of the first version,** found by trying it under a timer: `torch.compile(fullgraph=True)` tried to trace the code that holds a handler, and raised. That is now hidden from it.
+
 **Not built.** Receiving into a second buffer would double the memory of every script that has a handler, and would not help `wait()`.
 
 **Tests.** conformance/test_backend_signals.py.

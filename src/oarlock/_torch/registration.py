@@ -30,6 +30,7 @@ from oarlock._compat.torch_tensors import LAZY_RESULTS_MODULE, complete_before_p
 from oarlock._health.worker_store import WorkerStore
 from oarlock._store.client import Store
 from oarlock._torch.group_streams import GroupStreams
+from oarlock._torch.held_signals import run_or_hold
 from oarlock._torch.object_pickler import ObjectPickler
 
 BACKEND = "oarlock"
@@ -44,7 +45,7 @@ def install() -> None:
     when_imported(lambda saver: reroute_background_saves(saver, _route_for_save), SAVER_MODULE)
     when_imported(complete_before_pickling, LAZY_RESULTS_MODULE)
     when_imported(guard_copied_globals, TRACER_MODULE)
-    when_imported(lambda _: hide_from_compiler(find_current), TRACER_MODULE)
+    when_imported(lambda _: hide_from_compiler(find_current, run_or_hold), TRACER_MODULE)
 
 
 def ignore_master_address() -> None:
