@@ -30,6 +30,24 @@ for _ in range(20):
     assert x[-1] == 1
     work.wait()
 """,
+    "callbacks that use each other's groups deadlock": """
+import oarlock, threading
+groups, both, done = [dist.new_group(), dist.new_group()], threading.Barrier(2), threading.Semaphore(0)
+def start_sums():
+    return [dist.all_reduce(torch.ones(1), group=each, async_op=True) for each in groups]
+def go_on(other):
+    both.wait()
+    dist.all_reduce(torch.ones(1), group=other)
+    done.release()
+if dist.get_rank():
+    oarlock.store().wait(["added"], 60)
+    [work.wait() for work in start_sums() + start_sums()]
+else:
+    for work, other in zip(start_sums(), groups[::-1]):
+        work.get_future().then(lambda _, other=other: go_on(other))
+    oarlock.store().set("added", b"")
+    done.acquire(timeout=3) and done.acquire(timeout=3) or os._exit(1)
+""",
     "nothing listens on MASTER_PORT": """
 address = os.environ["MASTER_ADDR"], int(os.environ["MASTER_PORT"])
 dist.TCPStore(*address, timeout=datetime.timedelta(seconds=1))

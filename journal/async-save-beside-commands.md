@@ -30,3 +30,5 @@ A program's own thread that outlives its command still gets `CollectiveMismatch`
 | Another route once the thread's command has finished | That moment differs between ranks, and one rank may use a thread where another does not. |
 
 A script's groups past 15 share an order, too. More streams would only move that limit, and each adds to every host's shared memory and to the monitor's work.
+An independent check of the clients, run by a model, showed that the limit counts the groups of all a new group's members, since its stream must be free on each. Letting each member choose its own would
+break the monitor, which compares ranks stream by stream. The known issue now says so. Neither this nor the thread's group was attempted.

@@ -23,6 +23,7 @@ other such names can only vouch for a file. So can metadata that is older than i
 
 An independent check of this fix, run by a model, found that a second of slack refused a model that was saved at once, and that `sha256sum --tag` and names with a folder were ignored. Both are fixed. An older file that is moved over a download is refused, with the
 remedy: its times are those of a damaged copy that kept its times.
+So it is with a file that is saved in the clock tick of its download: its date precedes the record's, as a real download's does. Any slack would accept a damaged download, so none was tried.
 
 **What is left, and why no fix is possible.** With no digest and no marker, these load: a gap of under 1 MiB, one that covers exactly whole tensors, and written zeros with an end that is not at a round offset. A good sparse copy is refused if its long run of zeros ends inside
 a row, or at a multiple of 4 KiB. Any bytes are valid weights. So for each damaged file there is a good model with zeros in that place, whose file has the same bytes and, after `cp --sparse=always`, the same holes. No rule can load one and refuse the other.

@@ -28,3 +28,4 @@ conformance/test_open_backend.py has these. None of the options was built.
 - **`CommDebugMode`** watches the dispatcher. Its kernels need a native backend, which torch 2.13 does not let Python subclass.
 - **Nothing listens on `MASTER_PORT`.** A `TCPStore` there would take connections without the secret, in every job, and would take the port from scripts that
   start their own. Answering such clients from the session's store would part them from a server that rank 0 does start.
+  A listener that gave way to a script's server would need torch's `TCPStore` replaced on every rank, and a child process would still find the port taken. That is no small fix.
