@@ -9,7 +9,9 @@
 **Fix.** It keeps the files open, and refuses to restart from one that was overwritten in place. It asks `checkpoint_tensors` for the checks of `load_checkpoint`.
 Those are not the default there, since a program that only lists shapes would then hash the whole model, and again as it loads it.
 
-**Cost.** The example hashes its weights once as it starts.
+**A wrong guess.** The first fix took any new modification time for an overwrite. An independent check of it, run by a model, ended the service with `touch` and a fault. A new time now only makes it compare a digest.
+
+**Cost.** The example hashes its weights as it starts, twice if they came with a digest.
 
 **Test.** In `tests/examples/test_demo.py`: `test_a_restart_has_the_same_weights_after_their_file_is_replaced`, `test_a_restart_is_refused_after_the_weights_are_overwritten` and `test_a_damaged_download_is_refused`.
 

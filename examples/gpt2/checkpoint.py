@@ -6,6 +6,7 @@
 - Its files are those that `load_checkpoint` would choose, but any runtime can carry the shards.
 """
 
+import hashlib
 import math
 import os
 import weakref
@@ -79,13 +80,18 @@ class _WeightsFile:
         weakref.finalize(self, os.close, self._fd)
         self._version = _version(self._fd)
         self.data = np.memmap(f"/proc/self/fd/{self._fd}", mode="r")
+        self._digest = hashlib.sha256(self.data).digest()
 
     def has_its_name(self) -> bool:
         return _version(self._path) == self._version
 
     def check_unchanged(self) -> None:
-        if _version(self._fd) != self._version:
+        """A file that was only touched, or written again with the same bytes, will do."""
+        if (version := _version(self._fd)) == self._version:
+            return
+        if os.stat(self._fd).st_size != len(self.data) or hashlib.sha256(self.data).digest() != self._digest:
             raise oarlock.Refused(f"{self._path} was overwritten since it was opened: start this again")
+        self._version = version
 
 
 def _version(file: int | str) -> tuple[int, ...]:

@@ -190,6 +190,11 @@ def test_a_restart_has_the_same_weights_after_their_file_is_replaced(checkpoint,
         assert list(service.generate(list(PROMPT.encode()), NEW_TOKENS)) == reference(PROMPT)
 
 
+def test_weights_that_were_only_touched_still_load(checkpoint, tmp_path):
+    os.utime(tmp_path / "model.safetensors", (0, 0))
+    assert np.array_equal(checkpoint.shard(0, 1)["wte.weight"], WEIGHTS["wte.weight"])
+
+
 def test_a_restart_is_refused_after_the_weights_are_overwritten(checkpoint, tmp_path):
     with open_service(checkpoint, 2) as service:
         with open(tmp_path / "model.safetensors", "r+b") as file:
