@@ -59,10 +59,29 @@ dist.TCPStore(*address, timeout=datetime.timedelta(seconds=1))
     "name", [pytest.param(name, marks=pytest.mark.xfail(strict=True, reason=name)) for name in SCRIPTS]
 )
 def test_a_script_that_runs_under_torchrun(tmp_path, name):
+    assert status_of(SCRIPTS[name], tmp_path) == 0
+
+
+@pytest.mark.xfail(strict=True, reason="a collective cannot be broken off without ending the generation")
+@pytest.mark.parametrize("is_async", [False, True])
+def test_a_daemon_threads_sum_with_a_finished_rank_fails_only_that_thread(tmp_path, is_async):
+    source = f"""
+import contextlib, threading
+def report():
+    with contextlib.suppress(RuntimeError):
+        dist.all_reduce(torch.ones(1), async_op={is_async})
+if not dist.get_rank():
+    (reporter := threading.Thread(target=report, daemon=True)).start()
+    reporter.join()
+"""
+    assert status_of(source, tmp_path) == 0
+
+
+def status_of(source, tmp_path):
     head = "import datetime, os, torch, torch.distributed as dist\ndist.init_process_group('gloo')\n"
-    (script := tmp_path / "s.py").write_text(head + SCRIPTS[name])
+    (script := tmp_path / "s.py").write_text(head + source)
     command = [sys.executable, "-m", "oarlock", "run", "-n", "2", "--preload", "torch", script]
-    assert subprocess.run(command, capture_output=True, timeout=120).returncode == 0
+    return subprocess.run(command, capture_output=True, timeout=120).returncode
 
 
 def start_sum_in_background():

@@ -21,16 +21,33 @@ def later(function, *arguments):
     function(*arguments)
 def thread(function, *arguments, daemon=False):
     threading.Thread(target=function, args=arguments, daemon=daemon).start()
+def submit(collective):
+    oarlock._collectives.context.current().queue.submit(collective)
 oarlock.barrier()
 rank or pathlib.Path("began").write_text(str(time.monotonic()))
 """
 FINISHED, CYCLE = "rank 1 .* had finished its script while rank 0 waited", "cycle of waits"
+SKIPPED = "without entering its barrier"
 HANGS = {
     "recv": ("rank or oarlock.recv(1)", FINISHED),
     "send": ("rank or oarlock.send(large, 1)", FINISHED),
     "after os._exit": ("os._exit(0) if rank else oarlock.recv(1)", FINISHED),
     "beside a thread": ("thread(time.sleep, 600, daemon=True); rank or oarlock.recv(1)", FINISHED),
     "in a pool": ("rank or ThreadPoolExecutor().submit(oarlock.recv, 1).result()", FINISHED),
+    "a daemon's sum that is joined": (
+        "thread(time.sleep, 600, daemon=True); "
+        "rank or ((own := threading.Thread(target=oarlock.barrier, daemon=True)).start(), own.join())",
+        SKIPPED,
+    ),
+    "a daemon's sum that an event follows": (
+        "rank or (thread(oarlock.barrier, daemon=True), threading.Event().wait())",
+        SKIPPED,
+    ),
+    "a daemon's nonblocking sum that is finished": (
+        "thread(time.sleep, 600, daemon=True); "
+        "rank or (thread(submit, oarlock.barrier, daemon=True), time.sleep(2))",
+        SKIPPED,
+    ),
     "two receives": ("time.sleep(600) if rank == 2 else oarlock.recv(1 - rank)", CYCLE),
     "two sends": ("rank == 2 or oarlock.send(large, 1 - rank)", CYCLE),
     "a receive and a barrier": ("oarlock.barrier() if rank else oarlock.recv(1)", CYCLE),
@@ -38,6 +55,11 @@ HANGS = {
 HEALTHY = {
     "a slow sender": "later(oarlock.send, 1, 0) if rank == 1 else rank or oarlock.recv(1)",
     "a listener": "rank or (thread(oarlock.recv, 1, daemon=True), time.sleep(11))",
+    "a daemon's sum": "rank or (thread(oarlock.barrier, daemon=True), time.sleep(11))",
+    "a daemon's sum, while another thread saves": "rank or (thread(oarlock.barrier, daemon=True), "
+    "ThreadPoolExecutor().submit(time.sleep, 5).result())",
+    "a daemon's sum that is given up": "rank == 1 or ("
+    "(own := threading.Thread(target=oarlock.barrier, daemon=True)).start(), own.join(4 + 3 * rank))",
     "two listeners": "rank == 2 or (thread(oarlock.recv, 1 - rank), later(oarlock.send, 1, 1 - rank))",
     "a timer": "rank == 2 or (threading.Timer(11, oarlock.send, [1, 1 - rank]).start(), "
     "oarlock.recv(1 - rank))",
@@ -85,3 +107,9 @@ def test_a_hang_that_can_be_known_is_reported(outcomes, name):
 @pytest.mark.parametrize("name", HEALTHY)
 def test_a_script_that_can_go_on_does(outcomes, name):
     assert outcomes[name].result()[:2] == (0, "")
+
+
+def test_a_daemons_nonblocking_sum_lets_its_script_finish_its_work(tmp_path):
+    saves = "time.sleep(4), pathlib.Path('saved').touch()"
+    outcome(tmp_path, f"rank or (thread(submit, oarlock.barrier, daemon=True), {saves})")
+    assert (tmp_path / "saved").exists()

@@ -227,4 +227,5 @@ class Communicator(Runner):
             command, what, peers, entered, self._members, read_ns=read_ns or {}, since_ns=self.entered_ns
         )
         polled_ns, self._looked_ns = self._looked_ns, now_ns()
-        self.health.stall(replace(wait, polled_ns=polled_ns, aside=self.health.is_aside()))
+        aside, is_dispensable = self.health.is_aside(), self.health.is_dispensable()
+        self.health.stall(replace(wait, polled_ns=polled_ns, aside=aside, is_dispensable=is_dispensable))

@@ -20,6 +20,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from oarlock._collectives.communicator import break_off
+from oarlock._compat.threads import is_daemon
 from oarlock._health.origins import Origin, caller
 from oarlock._health.stream_health import StreamHealth
 from oarlock._health.thread_waits import HELPER_NAME
@@ -203,7 +204,7 @@ class CollectiveQueue:
             request.complete()
         else:
             self._last, self._health.pending = request, self.drain
-            self._health.submitter = threading.get_ident()
+            self._health.submitter, self._health.is_daemons_work = threading.get_ident(), is_daemon()
             self.submitted += 1
             self._tasks.append((task, request, caller.origin))
             self.driver.start()
@@ -240,6 +241,8 @@ class CollectiveQueue:
         self.driver.drive(request)
         while not request.done:
             request.sleep(SLICE_S)
+            if not request.done and not is_daemon():
+                self._health.is_daemons_work = False
             self._health.check()
         return True
 

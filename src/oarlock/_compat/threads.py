@@ -66,6 +66,11 @@ def is_foreign_thread() -> bool:
     return isinstance(threading.current_thread(), threading._DummyThread)
 
 
+def is_daemon() -> bool:
+    """Whether the calling thread was started as one. Python says so of every foreign thread too."""
+    return threading.current_thread().daemon and not is_foreign_thread()
+
+
 def threads_of(pool: Any) -> list[int]:
     """The ids of a `ThreadPoolExecutor`'s threads."""
     return [thread.ident for thread in list(pool._threads)]

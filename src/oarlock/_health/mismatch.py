@@ -57,6 +57,8 @@ class MismatchFinder:
             for peer in wait.peers:
                 report, theirs, due = members[peer].report, waits.get(peer), wait.entered.total(peer)
                 if report.done >= wait.command and report.entered.total(rank) < due:
+                    if wait.is_dispensable:
+                        continue
                     return self._skipped(members[peer], wait)
                 # With equal counts, in a collective that includes `rank`, the two should be in the same one.
                 if not (theirs and theirs.entered and theirs.entered.total(rank) == due):

@@ -12,6 +12,7 @@ from __future__ import annotations
 import contextlib
 import math
 import os
+import sys
 import threading
 import time
 from collections import deque
@@ -20,6 +21,7 @@ from typing import NoReturn, TypeAlias
 
 from msgspec.structs import replace
 
+from oarlock._compat.threads import is_daemon, waits_for_a_thread
 from oarlock._health.failed_commands import FailedCommands
 from oarlock._health.origins import Origin, caller
 from oarlock._health.rounds import Round
@@ -82,6 +84,8 @@ class StreamHealth:
         """If set, the executor calls it before it finishes a command, to wait for work in the background."""
         self.submitter = 0
         """The thread that added to that work last."""
+        self.is_daemons_work = False
+        """Whether that thread is a daemon, and no thread that is not one has had to wait for the work."""
         self.spans: deque[Span] | None = None
         """While a trace is being recorded: what this stream has done."""
         self.failed = FailedCommands()
@@ -130,6 +134,17 @@ class StreamHealth:
         if (thread := threading.get_ident()) == self._thread or self.words[RUNS_ALONE]:
             return False
         return not waits_for(self._thread, (self.submitter or self._thread) if on_helper_thread() else thread)
+
+    def is_dispensable(self) -> bool:
+        """Whether the caller is a script's daemon thread, or works for one, and the script can go on."""
+        first = self._streams[0]
+        if not first.words[RUNS_ALONE] or not is_daemon() or (self.pending and not self.is_daemons_work):
+            return False
+        if not (frame := sys._current_frames().get(first._thread)) or not waits_for_a_thread(frame):
+            return True
+        thread = self.submitter if on_helper_thread() else threading.get_ident()
+        own = {each.ident for each in threading.enumerate() if not each.name.startswith("oarlock-")}
+        return bool(own - {first._thread, thread}) and not waits_for(first._thread, thread)
 
     def round(self) -> Round:
         """The calling thread's."""

@@ -82,6 +82,8 @@ class Wait(Struct, frozen=True, array_like=True):
     """If so, in a send or a receive: the directions of that thread's round (_health/rounds.py)."""
     for_controller: bool = False
     """It waits for the controller to read its reply."""
+    is_dispensable: bool = False
+    """In a collective: only a script's daemon thread needs it, so the script may end without it."""
 
     @property
     def is_demanding(self) -> bool:
