@@ -19,13 +19,15 @@ def queue_steps(ranks, seconds):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("wait", ["refs", "exclusive", "a sum", "a sum on another stream"])
+@pytest.mark.parametrize("wait", ["refs", "exclusive", "a sum", "a sum on another stream", "a pipeline"])
 def test_a_command_may_wait_for_a_backlog_that_moves(wait):
     with oarlock.Session(3, command_timeout_s=LIMIT_S) as session:
         second, third = session.stream(), session.stream()
         last = queue_steps(session.on(0), LONG_S)
         if wait == "refs":
             third.on(0).call(repr, second.on(0).call(repr, last)).get()
+        elif wait == "a pipeline":
+            assert session.call(pass_on).get(2) == "value"
         elif wait == "a sum":
             rig.works(session)
         else:
@@ -52,6 +54,29 @@ def test_later_commands_do_not_put_off_the_timeout_of_a_recv():
         with pytest.raises(oarlock.WorkerStuck, match="command_timeout_s") as caught:
             queue_steps(session.on(0), 30).get()
         assert caught.value.rank == 1
+
+
+def sum_in_a_pair():
+    for _ in range(300):
+        oarlock.group([2, 3]).allreduce(1)
+        time.sleep(STEP_S)
+
+
+def test_an_earlier_command_of_other_ranks_does_not_put_off_the_timeout_of_a_recv():
+    with (
+        pytest.raises(oarlock.WorkerStuck) as caught,
+        oarlock.Session(4, command_timeout_s=LIMIT_S) as session,
+    ):
+        session.on([2, 3]).send(sum_in_a_pair)
+        session.on(0).send(oarlock.recv, 1)
+        queue_steps(session.on(1), 30).get(timeout_s=rig.PROMISE_S)
+    assert caught.value.rank == 0 and "command_timeout_s" in caught.value.cause
+
+
+def pass_on():
+    rank = oarlock.rank()
+    value = oarlock.recv(rank - 1) if rank else "value"
+    return value if rank == oarlock.size() - 1 else oarlock.send(value, rank + 1)
 
 
 def large_value():

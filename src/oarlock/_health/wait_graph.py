@@ -257,10 +257,11 @@ class WaitGraph:
         spec = self._spec
         for stream, members in self.streams.items():
             issued = max(self._issued(stream), *(member.report.done for member in members))
-            slowest = min(members, key=lambda member: member.report.done)
+            done = [member.report.done for member in members]
             for vertex in members:
-                if vertex.waits_for_others:
-                    self._follow_backlogs(vertex, slowest)
+                for wait, _ in vertex.waits:
+                    if not wait.aside:
+                        self._follow_backlogs(vertex, wait, done)
                 needed_since, limit_s = max(vertex.worked_at, vertex.backlog_moved_at), spec.command_timeout_s
                 if vertex.report.idle:
                     if vertex.report.done >= issued:
@@ -271,12 +272,16 @@ class WaitGraph:
                     explain = partial(causes.timed_out, spec, vertex)
                     yield Obligation(vertex.owes_progress_since(needed_since), limit_s, explain, stream)
 
-    def _follow_backlogs(self, vertex: StreamHistory, slowest: StreamHistory) -> None:
-        """Only commands that were issued before its own count. Later ones could put it off for ever."""
-        streams = (stream for wait, _ in vertex.waits if not wait.aside for stream in wait.streams)
-        ahead = [self.streams[stream][vertex.rank] for stream in streams]
-        for each in [*ahead, slowest] if slowest.report.done < vertex.report.done else ahead:
-            vertex.backlog_moved_at = max(vertex.backlog_moved_at, each.worked_at, each.backlog_moved_at)
+    def _follow_backlogs(self, vertex: StreamHistory, wait: Wait, done: list[int]) -> None:
+        """Only earlier commands count, of those that it needs. Others could put its timeout off for ever."""
+        members, own = self.streams[vertex.stream], done[vertex.rank]
+        ahead = [self.streams[stream][vertex.rank] for stream in wait.streams]
+        needed = (wait.group or range(len(members))) if wait.entered else wait.peers
+        if needed and done[slowest := min(needed, key=done.__getitem__)] < own:
+            ahead.append(members[slowest])
+        beside = [members[rank] for rank in wait.peers if done[rank] <= own]
+        moved = [each.worked_at for each in ahead] + [each.backlog_moved_at for each in ahead + beside]
+        vertex.backlog_moved_at = max([vertex.backlog_moved_at, *moved])
 
     def _links(self, vertices: list[StreamHistory]) -> Iterator[Obligation]:
         """Dials, and bytes that were written but not read, whatever else their ends wait for or still get."""
