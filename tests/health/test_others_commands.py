@@ -8,6 +8,7 @@ import time
 import pytest
 
 import oarlock
+from oarlock._protocol.health import LONG_BACKLOG
 from tests.support.sessions import PROMISE_S, open_session
 
 TRAFFIC = {
@@ -102,6 +103,15 @@ def test_a_send_may_wait_for_room_behind_a_busy_rank_and_no_longer(is_answered):
             session.on(0).send(oarlock.send, "value", 1)
         concurrent.futures.wait([answer], PROMISE_S)
     assert answer.result(0) == "value" if is_answered else answer.exception(0).rank == 0
+
+
+def test_a_busy_ranks_backlog_that_blocks_nobody_hides_no_recv_that_will_never_be_answered():
+    with pytest.raises(oarlock.WorkerStuck) as caught, oarlock.Session(3, stall_timeout_s=4) as session:
+        (third := session.on(2)).send(nap_in_busy, 50, None)
+        for _ in range(LONG_BACKLOG + 1000):
+            third.send(int)
+        session.on(1).call(oarlock.recv, 0).get(timeout_s=PROMISE_S)
+    assert caught.value.rank == 0
 
 
 def fill_the_queue(ranks):

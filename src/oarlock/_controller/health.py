@@ -127,7 +127,7 @@ class ControllerHealth:
         self._clock = clock_of(self._words, _REPORTS)
         """Reports stand for heartbeats here. The monitor itself excuses a GIL that holds those up."""
         self._expectations: set[Expectation] = set()
-        self._blocked: dict[object, tuple[int, Callable[[], list[int]], int]] = {}
+        self._blocked: dict[object, tuple[int, Callable[[], list[int]], int, bool]] = {}
         self._pushed_ns: dict[tuple[int, frozenset[int]], int] = {}
         self._renewal = self.expect(spec.store_lost("is frozen or cut off"))
         self._renewal.is_streamed = True
@@ -160,9 +160,14 @@ class ControllerHealth:
         return Expectation(self._expectations, self._clock, cause, ranks)
 
     @contextlib.contextmanager
-    def blocked(self, stream: int, ranks: Callable[[], list[int]]) -> Iterator[None]:
-        """For any thread, while it waits for room in a window. `ranks` gives those with full queues."""
-        self._blocked[key := object()] = stream, ranks, now_ns()
+    def blocked(
+        self, stream: int, ranks: Callable[[], list[int]], is_blocking: bool = True
+    ) -> Iterator[None]:
+        """For any thread, while it waits for room in a window. `ranks` gives those with full queues.
+
+        Without `is_blocking`, they only have a long backlog.
+        """
+        self._blocked[key := object()] = stream, ranks, now_ns(), is_blocking
         try:
             yield
         finally:
@@ -254,7 +259,8 @@ class ControllerHealth:
             start, end = self.store_requests.proven()
             proven.append((cause, int(start * 1e9), int(end * 1e9)))
         queues = [
-            FullQueue(stream, ranks(), since_ns) for stream, ranks, since_ns in list(self._blocked.values())
+            FullQueue(stream, ranks(), since_ns, is_blocking)
+            for stream, ranks, since_ns, is_blocking in list(self._blocked.values())
         ]
         dials = [(rank, each.since_ns) for each in running if each.is_dial for rank in each.ranks]
         oldest, longest = (

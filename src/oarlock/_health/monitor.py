@@ -119,6 +119,7 @@ class Monitor:
         self.graph.full_queues = [
             (q.stream, q.ranks, clock.to_monitor(q.since_ns)) for q in report.full_queues
         ]
+        self.graph.blocking = [(q.stream, q.ranks) for q in report.full_queues if q.is_blocking]
         for push in report.pushes:
             self.graph.observe_push(push.stream, push.ranks, clock.to_monitor(push.moved_ns))
         self._reports += 1

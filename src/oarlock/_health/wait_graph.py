@@ -78,7 +78,9 @@ class WaitGraph:
         self.issued: list[int] = []
         """The controller's last command number on each stream."""
         self.full_queues: list[tuple[int, list[int], float]] = []
-        """The streams on which the controller is blocked, by which ranks, and since when."""
+        """The streams with a long backlog or a full queue, whose that is, and since when."""
+        self.blocking: list[tuple[int, list[int]]] = []
+        """Those of them on which the controller waits for room."""
         self.dials: list[tuple[int, float]] = []
         """The ranks that workers are connecting to, and since when."""
         self._link_limit_s = min(spec.stall_timeout_s, DEFAULT_STALL_S)
@@ -125,7 +127,7 @@ class WaitGraph:
     def _is_queue_behind_busy(self, vertex: StreamHistory) -> bool:
         """Whether its next command cannot be issued, because a member in `busy` has no room for more."""
         members = self.streams[vertex.stream]
-        full = (ranks for stream, ranks, _ in self.full_queues if stream == vertex.stream)
+        full = (ranks for stream, ranks in self.blocking if stream == vertex.stream)
         return (
             vertex.stream in self._busy_streams
             and vertex.has_nothing_to_run(self._issued(vertex.stream))

@@ -229,6 +229,7 @@ class FullQueue(Struct, array_like=True):
     stream: int
     ranks: list[int]
     since_ns: int
+    is_blocking: bool = False
 
 
 class Push(Struct, array_like=True):

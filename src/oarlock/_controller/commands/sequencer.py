@@ -366,7 +366,8 @@ class Sequencer:
         if self.number - len(uncounted) - reached > LONG_BACKLOG:
             if not self._backlog:
                 self._backlog = contextlib.ExitStack()
-                self._backlog.enter_context(self._generation.health.blocked(self._stream, self._long_behind))
+                backlog = self._generation.health.blocked(self._stream, self._long_behind, is_blocking=False)
+                self._backlog.enter_context(backlog)
         elif self._backlog:
             self._backlog.close()
             self._backlog = None
