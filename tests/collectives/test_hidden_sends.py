@@ -133,6 +133,27 @@ def test_nor_does_a_skipped_one_that_is_not_on_the_stack_of_the_next_send(gate, 
     assert not got and "own tag" in session.ending.cause
 
 
+def send_under_a_native_loop():
+    """Such as uvloop's, which leaves no frame of `asyncio` on the stack."""
+    asyncio._set_running_loop(asyncio.AbstractEventLoop())
+    try:
+        oarlock.send("the next step's", 1, tag=7)
+    finally:
+        asyncio._set_running_loop(None)
+
+
+def test_nor_does_one_before_a_send_under_a_native_event_loop(gate):
+    got = []
+    with contextlib.suppress(oarlock.OarlockError), oarlock.Session(2, on_error=lambda _: None) as session:
+        session.send(gate.wait)
+        session.on(0).send(in_a_task, session.stream().on(0).call(Request, "bad"))
+        answer = session.on(1).call(oarlock.recv, 0, tag=7)
+        session.on(0).send(send_under_a_native_loop)
+        gate.open()
+        got.append(answer.get())
+    assert not got and "own tag" in session.ending.cause
+
+
 def both_parts():
     return oarlock.recv(0), oarlock.recv(0)
 

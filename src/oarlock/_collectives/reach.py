@@ -82,9 +82,16 @@ def reach_of_call(function: Any, arguments: Iterable[Any]) -> Finding:
 def running_marks() -> set[int] | None:
     """Of the functions on this stack. None if some may be missing: a task's parents, or a builtin."""
     frames = [frame for frame, _ in traceback.walk_stack(sys._getframe())]
-    if any(_package_of(f.f_globals) == "asyncio" or f.f_code.co_name in _CALLED_BY_BUILTINS for f in frames):
+    if _is_in_event_loop() or any(frame.f_code.co_name in _CALLED_BY_BUILTINS for frame in frames):
         return None
     return {mark_of(frame.f_code) for frame in frames}
+
+
+def _is_in_event_loop() -> bool:
+    try:
+        return sys.modules["asyncio"].get_running_loop() is not None
+    except (KeyError, AttributeError, RuntimeError):  # None runs while `asyncio` is still being imported.
+        return False
 
 
 def _search(waiting: list[Any]) -> Reach:
