@@ -17,6 +17,9 @@ An entry in a set or a queue is only moved, never added or dropped: transformers
 So it is with attributes, since a check, run by a model, saw the controller's choice of a library's `current` class replace the workers'. Nor is an entry moved out of
 [a stage of the library's work](a-library-skipped-a-classs-set-up.md).
 
+A member of an importable enum counts as an entry's key, since a trial of the correction showed `device=Device.GPU` taking the default's place. Inner tables under such keys are left alone, because `stages[Stage.NEW]`
+looks the same and is right as it is. That, and keys that are other objects, are open.
+
 A record that the hook's names do not lead to, such as a file, is still filled as the hook sees fit. Refusing every hook that takes a keyword or calls a method was rejected: a hook that only checks or sets the
 class's own attributes looks the same, and its classes arrive correctly.
 

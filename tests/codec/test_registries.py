@@ -341,3 +341,25 @@ def test_a_class_that_awaits_its_set_up_under_its_own_key_does_so_on_workers(tmp
     library.set_up()
     with oarlock.Session(1) as session:
         assert session.call(lambda _: library.set_up(), Own).get() == 1
+
+
+@pytest.mark.parametrize(
+    "entry",
+    [
+        "cls",
+        pytest.param("[cls]", marks=pytest.mark.xfail(strict=True, reason="that list is not looked into")),
+    ],
+)
+def test_a_subclass_is_registered_under_its_own_member_of_an_enum(entry, library_of):
+    library = library_of(f"""
+        import enum
+        class Device(enum.Enum): CPU, GPU = 1, 2
+        TABLE = {{}}
+        class Base:
+            def __init_subclass__(cls, device=Device.CPU): TABLE[device] = {entry}
+        class Plain(Base): pass
+    """)
+    own = run("class Own(library.Base, device=library.Device.GPU): pass", library=library)["Own"]
+    with oarlock.Session(1) as session:
+        session.send(own)
+        assert session.call(lambda: library.TABLE).get() == library.TABLE

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import enum
 import gc
 import itertools
 import weakref
@@ -71,6 +72,11 @@ def is_data(value: Any) -> bool:
     return True
 
 
+def _is_key(value: Any) -> bool:
+    """For an entry. The members of an enum that lead to inner tables are as likely to be stages of work."""
+    return is_data(value) or (issubclass(type(value), enum.Enum) and bool(name_of(type(value))))
+
+
 def _kind_of(value: Any, kinds: tuple[type, ...]) -> type | None:
     """It asks no abstract class, whose hooks could run anything."""
     ancestors = set(map(id, type(value).__mro__))
@@ -123,7 +129,7 @@ def _entries_for(cls: type, root: Any) -> Iterator[tuple[Listing, Any, Any]]:
             elif type(value) is str:
                 if value in names and not kind and type(root) is not Attributes and is_data(key):
                     yield ((*keys, key), _Data(value)), table, value
-            elif _holds(value, cls, depth) and not is_table(value) and (kind or is_data(key)):
+            elif _holds(value, cls, depth) and not is_table(value) and (kind or _is_key(key)):
                 yield ((*keys, key), _pattern_of(value, cls)), table, value
 
 
