@@ -260,3 +260,28 @@ def test_a_reduce_scatter_follows_the_collective_that_fills_its_input(torch_sess
         return part.tolist()
 
     assert torch_session.call(run).gather() == [[16, 16]] * 4
+
+
+@pytest.mark.parametrize(
+    ("kind", "expected"), [("another slice", 4), ("columns around it", 4), ("another storage", 16)]
+)
+def test_only_an_overlap_has_a_reduce_scatter_read_in_its_turn(torch_session, kind, expected):
+    def run():
+        whole, part = torch.ones(3, 10), torch.zeros(2)
+        x = whole[1, 2:]
+        earlier = {
+            "another slice": whole[0],
+            "columns around it": whole[:, :2],
+            "another storage": torch.from_numpy(x.numpy()),
+        }[kind]
+        if dist.get_rank():
+            oarlock.store().wait([kind], 60)
+        dist.all_reduce(earlier, async_op=True)
+        work = dist.reduce_scatter_single(part, x, async_op=True)
+        if kind != "another storage":
+            x.zero_()
+        oarlock.store().set(kind, b"")
+        work.wait()
+        return part.tolist()
+
+    assert torch_session.call(run).gather() == [[expected] * 2] * 4

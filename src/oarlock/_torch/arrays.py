@@ -16,6 +16,9 @@ from oarlock._collectives.buffers import contiguous, deliver, writable
 from oarlock._collectives.context import current_health
 from oarlock._compat.torch_tensors import completed, lacks_elements, outside_gradient_transforms
 
+_MAX_OVERLAP_WORK: Any = 1000
+"""Without it, NumPy would compare only bounds."""
+
 
 class NotInMemory(RuntimeError):
     """For a meta or fake tensor."""
@@ -26,15 +29,18 @@ def readable(tensor: Any) -> np.ndarray:
     return flat(_real(to_array(_local(tensor))))
 
 
-def copied(tensor: Any) -> np.ndarray:
-    """As `readable`, in memory of its own."""
+def copied(tensor: Any, unless_in: Sequence[np.ndarray]) -> np.ndarray:
+    """As `readable`, but in memory of its own, unless it overlaps one of those arrays."""
     array = _real(to_array(_local(tensor)))
+    if any(np.may_share_memory(array, each, _MAX_OVERLAP_WORK) for each in unless_in):
+        return flat(array)
     return contiguous(array, _moved, array.dtype).ravel()
 
 
-def share_memory(tensor: Any, others: Iterable[Any]) -> bool:
-    storage = _local(tensor).untyped_storage()
-    return any(not each.is_sparse and _local(each).untyped_storage() is storage for each in others)
+def memory_of(tensors: Iterable[Any]) -> list[np.ndarray]:
+    """Of those that are dense, and whose storage has not been freed."""
+    dense = (_local(each) for each in tensors if not each.is_sparse)
+    return [to_array(each) for each in dense if each.untyped_storage().nbytes()]
 
 
 def flat(array: np.ndarray) -> np.ndarray:

@@ -31,7 +31,7 @@ from oarlock._compat.torch_distributed import replace_all_reduce, replace_native
 from oarlock._compat.torch_tensors import gradient_wrapper_test
 from oarlock._os.process_control import move_heap_to_huge_pages
 from oarlock._torch import operations
-from oarlock._torch.arrays import copied, readable, share_memory, target
+from oarlock._torch.arrays import copied, memory_of, readable, target
 from oarlock._torch.call_forms import is_profiling, is_recording, operation
 from oarlock._torch.group_streams import GroupStreams
 from oarlock._torch.held_signals import holding_signals
@@ -396,8 +396,8 @@ def _reader(options: Any) -> Read:
     """
     if not getattr(options, "asyncOp", True):
         return readable
-    unfinished = unfinished_results()
-    return lambda tensor: readable(tensor) if share_memory(tensor, unfinished) else copied(tensor)
+    unfinished = memory_of(unfinished_results())
+    return lambda tensor: copied(tensor, unless_in=unfinished)
 
 
 def _reduce_op(options: Any) -> Any:
