@@ -9,6 +9,7 @@ import pytest
 
 import oarlock
 from tests.health.test_hidden_links import a_sum, expect_a_link_error_in_time, hog, message
+from tests.health.test_others_commands import fill_the_queue
 from tests.health.test_simulation import PROMISE_S, each_seed
 from tests.host.test_containers import network
 from tests.support import sessions as rig
@@ -54,6 +55,34 @@ def test_the_senders_own_fetches_hide_no_recv_that_will_never_be_answered():
             time.sleep(0.05)
         session.on(0).send(oarlock.send, "too late", 1)
     assert isinstance(session.ending, oarlock.WorkerStuck)
+
+
+@pytest.mark.xfail(strict=True, raises=oarlock.WorkerStuck, reason="part of a command is no progress")
+def test_a_rank_that_others_wait_for_may_get_its_command_slowly():
+    with proxied_session(stall_timeout_s=2) as (session, proxy):
+        rig.works(session)
+        size = session.on(0).call(lambda: len(oarlock.recv(2))).fetch()
+        proxy.crawl(rig.PROMISE_S, bytes_per_s=50_000)
+        session.on(2).send(oarlock.send, bytes(900_000), 0)
+        assert size.result() == 900_000
+
+
+class HangsInAFetch:
+    def __reduce__(self):
+        time.sleep(600)
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a rank in a command is blamed for that")
+def test_a_rank_that_hangs_in_a_fetch_is_stuck_once_the_queue_behind_it_is_full():
+    with (
+        pytest.raises(oarlock.WorkerStuck) as caught,
+        oarlock.Session(3, stall_timeout_s=2, command_timeout_s=rig.PROMISE_S) as session,
+    ):
+        (ref := session.on(0).call(HangsInAFetch)).fetch()
+        fill_the_queue(session.on([1, 2]))
+        ref.get()
+    assert "commands queued up behind it" in caught.value.cause
 
 
 def relay_a_threads_value():

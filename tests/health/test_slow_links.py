@@ -148,6 +148,17 @@ def test_no_other_push_hides_a_hang(push_is_for):
             stream.on(3 if push_is_for == "another rank" else 2).put(np.ones(4 * rig.MB, np.uint8))
 
 
+@pytest.mark.long
+def test_a_rank_whose_one_command_is_still_arriving_is_not_blamed_for_a_full_queue():
+    with proxied_session(stall_timeout_s=4) as (session, proxy):
+        rig.works(session)
+        proxy.crawl(8)
+        size = session.on(2).call(len, bytes(900_000))
+        for _ in range(25):
+            session.on(0).send(len, bytes(900_000))
+        assert size.get() == 900_000
+
+
 def test_a_push_hides_no_rank_that_cannot_start_a_command_that_it_has():
     def shards():
         for _ in range(8):

@@ -165,7 +165,7 @@ class ControllerHealth:
     ) -> Iterator[None]:
         """For any thread, while it waits for room in a window. `ranks` gives those with full queues.
 
-        Without `is_blocking`, they only have a long backlog.
+        Without `is_blocking`, it says only that they have a backlog of their own.
         """
         self._blocked[key := object()] = stream, ranks, now_ns(), is_blocking
         try:

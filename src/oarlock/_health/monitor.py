@@ -116,10 +116,7 @@ class Monitor:
         self._dials = [(rank, clock.to_monitor(since_ns)) for rank, since_ns in report.dials if rank in ranks]
         self.graph.issued = report.issued
         self.graph.observe_given(report.given)
-        self.graph.full_queues = [
-            (q.stream, q.ranks, clock.to_monitor(q.since_ns)) for q in report.full_queues
-        ]
-        self.graph.blocking = [(q.stream, q.ranks) for q in report.full_queues if q.is_blocking]
+        self.graph.full_queues = [(queue, clock.to_monitor(queue.since_ns)) for queue in report.full_queues]
         for push in report.pushes:
             self.graph.observe_push(push.stream, push.ranks, clock.to_monitor(push.moved_ns))
         self._reports += 1

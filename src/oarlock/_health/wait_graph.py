@@ -24,7 +24,7 @@ from oarlock._health.mismatch import MismatchFinder, note_failure
 from oarlock._health.obligations import Obligation, PeerClock, deadline
 from oarlock._health.script_hangs import script_hangs
 from oarlock._health.stream_history import UNUSED, OtherThreads, StreamHistory
-from oarlock._protocol.health import LONG_BACKLOG, HostReport, StreamReport, Wait
+from oarlock._protocol.health import LONG_BACKLOG, FullQueue, HostReport, StreamReport, Wait
 from oarlock._protocol.spec import Node, Spec
 from oarlock._protocol.timing import DEFAULT_STALL_S, END_S, LINK_SILENCE_S, PING_S
 from oarlock.errors import Cause
@@ -77,10 +77,8 @@ class WaitGraph:
         """By stream and rank."""
         self.issued: list[int] = []
         """The controller's last command number on each stream."""
-        self.full_queues: list[tuple[int, list[int], float]] = []
-        """The streams with a long backlog or a full queue, whose that is, and since when."""
-        self.blocking: list[tuple[int, list[int]]] = []
-        """Those of them on which the controller waits for room."""
+        self.full_queues: list[tuple[FullQueue, float]] = []
+        """Each with the time when it began."""
         self.dials: list[tuple[int, float]] = []
         """The ranks that workers are connecting to, and since when."""
         self._link_limit_s = min(spec.stall_timeout_s, DEFAULT_STALL_S)
@@ -127,7 +125,9 @@ class WaitGraph:
     def _is_queue_behind_busy(self, vertex: StreamHistory) -> bool:
         """Whether its next command cannot be issued, because a member in `busy` has no room for more."""
         members = self.streams[vertex.stream]
-        full = (ranks for stream, ranks in self.blocking if stream == vertex.stream)
+        full = (
+            each.ranks for each, _ in self.full_queues if each.is_blocking and each.stream == vertex.stream
+        )
         return (
             vertex.stream in self._busy_streams
             and vertex.has_nothing_to_run(self._issued(vertex.stream))
@@ -191,8 +191,8 @@ class WaitGraph:
                     _await(awaited, peer, max(since, peer.served_at(vertex.rank, wait)), (vertex.rank, wait))
         for members in self.streams.values():
             self._await_laggards(members, awaited)
-        for stream, ranks, since in self.full_queues:
-            self._await_full_queues(self.streams.get(stream, []), ranks, since, awaited)
+        for queue, since in self.full_queues:
+            self._await_full_queues(self.streams.get(queue.stream, []), queue, since, awaited)
         self._pass_to_streams_ahead(awaited)
         return awaited
 
@@ -227,10 +227,12 @@ class WaitGraph:
                 _await(awaited, vertex, max([vertex.left_behind[1], *map(vertex.served_at, ranks)]), why)
 
     def _await_full_queues(
-        self, members: list[StreamHistory], ranks: list[int], since: float, awaited: _Awaited
+        self, members: list[StreamHistory], queue: FullQueue, since: float, awaited: _Awaited
     ) -> None:
         """Members with a backlog, from when others first ran out of work or got far ahead."""
-        for vertex in (member for member in members if member.rank in ranks):
+        for vertex in (member for member in members if member.rank in queue.ranks):
+            if queue.is_blocking and vertex.report.idle:  # Its only command may still be arriving.
+                continue
             command = vertex.report.done + 1
             if vertex.outrun[0] != command:
                 ahead = (m for m in members if m.report.done >= command + LONG_BACKLOG * (not m.report.idle))

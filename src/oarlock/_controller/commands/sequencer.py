@@ -314,7 +314,12 @@ class Sequencer:
         with generation.results.lock:
             generation.results.add(request)
         self._links.flush()
-        with generation.health.blocked(self._stream, lambda: self._backed_up(number, ranks, 1)):
+        with (
+            generation.health.blocked(self._stream, lambda: self._backed_up(number, ranks, 1)),
+            generation.health.blocked(
+                self._stream, lambda: self._backed_up(number, ranks, 2), is_blocking=False
+            ),
+        ):
             try:
                 while not reached.wait((until_s := _next_look_s(expiry_s, look)) - time.monotonic()):
                     if not look or until_s == expiry_s:
