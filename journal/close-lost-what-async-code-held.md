@@ -8,6 +8,9 @@
 - **Choices.** The loop is not closed, since an exit handler may have kept it. No task of ours waits for the others, since clean-up often cancels or awaits all tasks.
   Python 3.11's `wait_for` swallows a cancellation when its result is ready, as it is for a serving task that the last command fed. Only that task is cancelled again:
   doing so to all would break off clean-up that awaits.
+- **The first fix broke three things,** which an independent check of it, run by a model, found. Cancelling a task cancelled the pool job that it awaited, so the exit now waits for
+  those first. A timer that had fallen due ran, died of `SessionClosed` and failed the close, so a loop with nothing to end is not run, and only the errors of tasks and generators count.
+  After a fault, clean-up took half of the exit handlers' second, so then the loop is only dropped, for the collector to finalize.
 - **Unchanged.** A dropped generator's clean-up waits for the stream's next `async def` command, or the exit. Running the loop to free a result would run other tasks between commands.
 - **Cost.** A task that ignores its cancellation now takes the time of `close`, which then raises. Under `asyncio.run` it hangs.
 - **Tests.** tests/host/test_async_exit.py.

@@ -3,10 +3,13 @@
 import asyncio
 import atexit
 import contextlib
+import gc
 import gzip
+import os
 import sqlite3
 import sys
 import time
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 import pytest
 
@@ -176,3 +179,65 @@ def test_a_fault_ends_a_survivors_tasks(tmp_path):
 
     run_through_a_fault(tmp_path, work)
     assert gzip.decompress((tmp_path / "log.gz").read_bytes()) == b"kept"
+
+
+def test_after_a_fault_exit_handlers_do_not_wait_for_tasks(tmp_path):
+    async def serve():
+        try:
+            await asyncio.sleep(600)
+        finally:
+            (tmp_path / "clean-up").touch()
+
+    async def work(ready):
+        await start(serve())
+        gc.disable()
+        atexit.register(lambda: (tmp_path / "order").write_text(str((tmp_path / "clean-up").exists())))
+        ready()
+        oarlock.barrier()
+
+    run_through_a_fault(tmp_path, work)
+    assert (tmp_path / "order").read_text() == "False"
+
+
+def make_slowly(path):
+    time.sleep(0.1)
+    os.mkdir(path)
+
+
+@either_stream
+@pytest.mark.parametrize("pool_type", [ThreadPoolExecutor, ProcessPoolExecutor])
+def test_a_close_cancels_no_pool_job_that_a_task_awaits(pool_type, on_a_stream, tmp_path):
+    async def save(job, name):
+        try:
+            await job
+        finally:
+            (tmp_path / name / "cleaned up").touch()
+
+    async def begin():
+        pool, run = pool_type(1), asyncio.get_running_loop().run_in_executor
+        return [await start(save(run(pool, make_slowly, tmp_path / name), name)) for name in "abcde"]
+
+    with oarlock.Session(1) as session:
+        (session.stream() if on_a_stream else session).send(begin)
+    assert len(list(tmp_path.glob("*/cleaned up"))) == 5
+
+
+@pytest.mark.parametrize("has_a_task", [False, True])
+def test_a_timer_that_needs_the_session_does_not_fail_a_close(has_a_task, tmp_path):
+    async def begin():
+        def beat():
+            if (tmp_path / "begun").exists():
+                (tmp_path / "late").touch()
+                oarlock.store().set("alive", b"1")
+            loop.call_later(0.01, beat)
+
+        loop = asyncio.get_running_loop()
+        if has_a_task:
+            await start(asyncio.sleep(600))
+        beat()
+
+    with oarlock.Session(1) as session:
+        session.call(begin).get()
+        (tmp_path / "begun").touch()
+        time.sleep(0.02)
+    assert has_a_task or not (tmp_path / "late").exists()

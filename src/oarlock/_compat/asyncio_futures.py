@@ -28,6 +28,23 @@ def is_awaited_in_vain(future: Any) -> bool:
     return bool(waiters) and all(task._must_cancel for task in waiters)
 
 
+def is_wrapped_for(loop: Any, job: Any) -> bool:
+    """Whether a pool's job has a future on that loop, whose cancellation would cancel the job."""
+    copies = map(asyncio_copy_made_by, list(job._done_callbacks))
+    return any(each is not None and each.get_loop() is loop for each in copies)
+
+
+def unfinished_process_jobs() -> list[Any]:
+    """The futures of every `ProcessPoolExecutor`."""
+    managers = list(getattr(sys.modules.get("concurrent.futures.process"), "_threads_wakeups", ()))
+    return [item.future for each in managers for item in list(each.pending_work_items.values())]
+
+
+def may_have_generators(loop: Any) -> bool:
+    """Asynchronous ones that are unfinished. One that has been dropped waits among the ready callbacks."""
+    return bool(getattr(loop, "_asyncgens", True) or getattr(loop, "_ready", True))
+
+
 def closes_a_generator(task: Any) -> bool:
     """As does the task that a loop starts for an asynchronous generator which has been dropped."""
     return type(task.get_coro()).__name__ == "async_generator_athrow"

@@ -37,6 +37,10 @@ class _Backlog:
         self._waiters: set[_Node] = set()
         self._looked_at = 0.0
 
+    def forget(self, job: Future[Any]) -> None:
+        """As a job's callback, it keeps the backlog of a pool that has been dropped."""
+        del self.jobs[job]
+
     def waiters(self) -> set[_Node]:
         """As of a moment ago, since there may be thousands of jobs."""
         if now_s() - self._looked_at > PING_S:
@@ -76,7 +80,7 @@ def track_waits() -> None:
         backlog = vars(pool).setdefault("_oarlock_backlog", _Backlog())
         _backlogs.update(dict.fromkeys(threads_of(pool), backlog))
         backlog.jobs[job] = None
-        job.add_done_callback(backlog.jobs.pop)
+        job.add_done_callback(backlog.forget)
         return job
 
     @functools.wraps(original_begin)
@@ -125,6 +129,12 @@ def _waiters(node: _Node) -> Iterator[_Node]:
             return
     if backlog := _backlogs.get(node):
         yield from backlog.waiters()
+
+
+def unfinished_jobs() -> set[Future[Any]]:
+    """Of all thread pools."""
+    backlogs = filter(None, [each() for each in _backlogs.valuerefs()])
+    return {job for backlog in backlogs for job in list(backlog.jobs)}
 
 
 def note_exchange() -> None:

@@ -5,12 +5,23 @@ from __future__ import annotations
 import contextlib
 import contextvars
 import inspect
+import sys
 import traceback
 from collections.abc import Callable
+from concurrent.futures import CancelledError
 from typing import Any
 
 from oarlock._collectives.context import AsyncCommand, async_command, bar_tasks_of
-from oarlock._compat.asyncio_futures import cancel_once, closes_a_generator
+from oarlock._compat.asyncio_futures import (
+    cancel_once,
+    closes_a_generator,
+    is_wrapped_for,
+    may_have_generators,
+    unfinished_process_jobs,
+)
+from oarlock._health.thread_waits import unfinished_jobs
+
+_TASK_FAILED = "a task failed as the worker exited"
 
 
 class EventLoop:
@@ -45,27 +56,39 @@ class EventLoop:
             del task, stray  # Or the error would refer to itself, and keep the command's arguments.
             raise
 
-    @property
-    def needs_ending(self) -> bool:
-        """Not if user code has closed the loop, or runs it on another thread."""
-        return self._loop is not None and not self._loop.is_closed() and not self._loop.is_running()
+    def release_unless_busy(self, has_time: bool) -> bool:
+        """Returns whether `end` is needed. Otherwise the collector finalizes whatever is on the loop.
+
+        User code may have closed the loop, or run it on another thread.
+        """
+        can_run = (loop := self._loop) and has_time and not loop.is_closed() and not loop.is_running()
+        if can_run and (sys.modules["asyncio"].all_tasks(loop) or may_have_generators(loop)):
+            return True
+        self._loop = None  # This object outlives the teardown, and so would whatever a timer holds.
+        return False
 
     def end(self, on_error: Callable[[BaseException | None], object]) -> None:
         """Cancels tasks and closes generators, as `asyncio.run` does, however long their clean-up takes.
 
         The loop stays open for exit handlers and finalizers that have kept it.
         """
-        if not self.needs_ending:
-            return
         import asyncio
 
         def note(_: Any, context: dict[str, Any]) -> None:
-            on_error(context.get("exception"))
+            """Timers and other callbacks run too, but were never sure to, so their errors do not count."""
+            task = context.get("future")
+            is_closing = isinstance(task, asyncio.Task) and closes_a_generator(task)
+            if is_closing or "asyncgen" in context or context.get("message") == _TASK_FAILED:
+                on_error(context.get("exception"))
             handler(loop, context)
 
         loop = self._loop
         handler = loop.get_exception_handler() or type(loop).default_exception_handler
         loop.set_exception_handler(note)
+        for job in [*unfinished_jobs(), *unfinished_process_jobs()]:
+            if is_wrapped_for(loop, job):  # Its task's end would cancel it, or close a file under it.
+                with contextlib.suppress(CancelledError):
+                    job.exception()
         tasks = [task for task in asyncio.all_tasks(loop) if not closes_a_generator(task)]
         for task in tasks:
             cancel_once(task)  # Before the loop runs, or one that is ready would go on with its work.
@@ -73,7 +96,7 @@ class EventLoop:
         _wait_for(loop, [loop.create_task(loop.shutdown_asyncgens())])
         while tasks := list(filter(closes_a_generator, asyncio.all_tasks(loop))):
             _wait_for(loop, tasks)
-        self._loop = None  # This object outlives the teardown, and so would whatever a timer holds.
+        self._loop = None
 
 
 def _wait_for(loop: Any, tasks: list[Any]) -> None:
@@ -89,4 +112,4 @@ def _wait_for(loop: Any, tasks: list[Any]) -> None:
             loop.run_forever()
     for error in outcomes.result():
         if isinstance(error, Exception):
-            loop.call_exception_handler({"message": "a task failed as the worker exited", "exception": error})
+            loop.call_exception_handler({"message": _TASK_FAILED, "exception": error})

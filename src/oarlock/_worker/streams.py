@@ -27,7 +27,7 @@ from oarlock._worker.executor import Executor
 from oarlock._worker.receiver import Receiver
 from oarlock._worker.replies import Replier
 from oarlock._worker.stream_threads import pass_streams_on
-from oarlock.errors import ChannelError, SessionEnded
+from oarlock.errors import ChannelError, SessionClosed, SessionEnded
 
 _SWITCH_INTERVAL_S = 0.0002
 """How long a stream waits for the GIL while another runs Python. It waits so after every collective."""
@@ -85,7 +85,7 @@ class Streams:
         Returns whether all have stopped.
         """
         expiry_s, has_ended = time.monotonic() + timeout_s, True
-        if self._first.event_loop.needs_ending:
+        if _has_tasks_to_end(self._health, self._first):
             has_ended = shutdown.end_tasks(functools.partial(_end_tasks, self._health, self._first), expiry_s)
         for thread in self._threads:
             thread.join(max(expiry_s - time.monotonic(), 0))
@@ -122,7 +122,14 @@ def _run_stream(health: StreamHealth, executor: Executor) -> None:
         except BaseException as error:  # The worker lives on, so nobody else would notice.
             health.worker.end_if_exhausted(error, f"go on with stream {health.stream}")
             health.fail(f"could not go on with stream {health.stream}: {error!r}")
-    _end_tasks(health, executor)
+    if _has_tasks_to_end(health, executor):
+        _end_tasks(health, executor)
+
+
+def _has_tasks_to_end(health: StreamHealth, executor: Executor) -> bool:
+    """Only at a close. The second that follows a fault is for exit handlers and finalizers."""
+    is_close = (cause := health.cause) is not None and cause.kind == SessionClosed.__name__
+    return executor.event_loop.release_unless_busy(has_time=is_close)
 
 
 def _end_tasks(health: StreamHealth, executor: Executor) -> None:
