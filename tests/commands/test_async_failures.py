@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import threading
 import types
 import weakref
 
@@ -60,6 +61,48 @@ def test_a_failed_steps_task_enters_no_later_sum(fail, on_a_thread):
         assert session.call(step, state).gather() == [2, 2]
 
 
+def test_nor_does_a_job_that_it_submits_and_the_pool_serves_later_steps():
+    async def in_the_pool(function, *arguments):
+        return await asyncio.get_running_loop().run_in_executor(None, function, *arguments)
+
+    async def forward(state):
+        await state.resume.wait()
+        try:
+            await in_the_pool(oarlock.allreduce, -1000)
+        finally:
+            state.has_run.set()
+
+    async def step(state):
+        if oarlock.rank():
+            await let_it_run(state)
+        total = await in_the_pool(oarlock.allreduce, 1)
+        await let_it_run(state)
+        return total.item()
+
+    with oarlock.Session(2) as session:
+        state = session.call(new_state)
+        assert session.call(lambda state: together(forward(state)), state).fetch().exception()
+        assert [session.call(step, state).gather() for _ in range(2)] == [[2, 2]] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only `async def` commands mark their tasks")
+def test_a_failed_steps_task_on_the_programs_own_loop_enters_no_later_sum():
+    async def step(state):
+        if oarlock.rank():
+            await let_it_run(state)
+        total = oarlock.allreduce(1).item()
+        await let_it_run(state)
+        return total
+
+    def fail(loop, state):
+        loop.run_until_complete(together(later(state, oarlock.allreduce, -1000)))
+
+    with oarlock.Session(2) as session:
+        loop, state = session.call(asyncio.new_event_loop), session.call(new_state)
+        assert session.call(fail, loop, state).fetch().exception()
+        assert session.call(lambda: loop.run_until_complete(step(state))).gather() == [2, 2]
+
+
 @pytest.mark.parametrize("fail", [together, in_turn])
 def test_a_failed_stages_task_shifts_no_pipeline(fail):
     async def stage(state):
@@ -69,6 +112,28 @@ def test_a_failed_stages_task_shifts_no_pipeline(fail):
     with oarlock.Session(2) as session:
         first, state = session.on(0), session.call(new_state)
         assert first.call(lambda s: fail(later(s, oarlock.send, "bad", 1)), state).fetch().exception()
+        first.call(stage, state).get()
+        assert session.on(1).call(oarlock.recv, 0).get() == "good"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="its value passes for one sent before the error"
+)
+def test_a_failed_stages_thread_shifts_no_pipeline():
+    def fail(state):
+        state.resume = threading.Event()
+        state.thread = threading.Thread(target=lambda: state.resume.wait() and oarlock.send("bad", 1))
+        state.thread.start()
+        raise ValueError("a bad request")
+
+    def stage(state):
+        state.resume.set()
+        state.thread.join()
+        oarlock.send("good", 1)
+
+    with oarlock.Session(2) as session:
+        first, state = session.on(0), session.call(types.SimpleNamespace)
+        assert first.call(fail, state).fetch().exception()
         first.call(stage, state).get()
         assert session.on(1).call(oarlock.recv, 0).get() == "good"
 
