@@ -4,9 +4,10 @@
 - **How it showed.** Under `oarlock run`, each rank summed metrics on a daemon thread. Rank 1 finished, and rank 0 was killed while it saved: "rank 1 left command 1 of stream 1 without entering its allreduce".
 - **Cause.** A finished script counted as having skipped the collective, whichever thread waited for it.
 - **Fix.** A wait in a collective says whether only a script's daemon thread needs it (`StreamHealth.is_dispensable`), and the monitor then lets it stand. It is needed once the main thread waits with no timeout,
-  either for that thread or with no other thread that could wake it, and once a thread that is no daemon waits for the stream's nonblocking collectives.
+  for a second, either for that thread or with no other thread at work for it, and once a thread that is no daemon waits for the stream's nonblocking collectives.
 - **A first version** left a main thread's wait for an event to the search for blocked ranks. That search excuses it, since a signal handler may set the event, so a script hung.
-- **Cost.** A main thread that polls for such a daemon, or waits for its event beside a third thread, now looks like work, and waits for the stall limit.
+- **A second version** took any third thread for one at work. A check by another model hung a script with the idle monitor of a `tqdm` bar. Now a thread counts only if it is not waiting itself, and a daemon only if the main thread waits for it.
+- **Cost.** A main thread that polls for such a daemon, or waits for its event while a thread that is no daemon works, now looks like work, and waits for the stall limit.
 - **Tests.** The cases named "a daemon's sum", and `test_a_daemons_nonblocking_sum_lets_its_script_finish_its_work`, in tests/health/test_script_hangs.py.
 
 ## What is left

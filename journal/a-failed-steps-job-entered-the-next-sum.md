@@ -20,3 +20,5 @@ So a job that a *successful* step did not wait for can still meet the next step'
 `test_ranks_may_start_their_threads_in_different_commands_or_have_none` is correct, and there too an earlier command's job meets the present command's sum. Only what the numbers mean differs.
 
 The fix refuses one kind of correct program, for the same reason: a lasting thread that a failed command started, whose counterpart on another rank did not come from that failure.
+
+A failed stage's thread that goes on to `send` leaves a value behind, as does a stage that sends and then raises. That is the known issue of a program that goes on after a stage's error.

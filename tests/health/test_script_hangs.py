@@ -40,6 +40,7 @@ HANGS = {
         SKIPPED,
     ),
     "a daemon's sum that an event follows": (
+        "thread(time.sleep, 600, daemon=True); (idle := ThreadPoolExecutor()).submit(int); "
         "rank or (thread(oarlock.barrier, daemon=True), threading.Event().wait())",
         SKIPPED,
     ),
@@ -58,6 +59,8 @@ HEALTHY = {
     "a daemon's sum": "rank or (thread(oarlock.barrier, daemon=True), time.sleep(11))",
     "a daemon's sum, while another thread saves": "rank or (thread(oarlock.barrier, daemon=True), "
     "ThreadPoolExecutor().submit(time.sleep, 5).result())",
+    "a daemon's sum, while another daemon saves": "rank or (thread(oarlock.barrier, daemon=True), "
+    "(own := threading.Thread(target=time.sleep, args=[5], daemon=True)).start(), own.join())",
     "a daemon's sum that is given up": "rank == 1 or ("
     "(own := threading.Thread(target=oarlock.barrier, daemon=True)).start(), own.join(4 + 3 * rank))",
     "two listeners": "rank == 2 or (thread(oarlock.recv, 1 - rank), later(oarlock.send, 1, 1 - rank))",

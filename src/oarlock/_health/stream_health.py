@@ -12,7 +12,6 @@ from __future__ import annotations
 import contextlib
 import math
 import os
-import sys
 import threading
 import time
 from collections import deque
@@ -21,7 +20,7 @@ from typing import NoReturn, TypeAlias
 
 from msgspec.structs import replace
 
-from oarlock._compat.threads import is_daemon, waits_for_a_thread
+from oarlock._compat.threads import is_daemon
 from oarlock._health.failed_commands import FailedCommands
 from oarlock._health.origins import Origin, caller
 from oarlock._health.rounds import Round
@@ -40,7 +39,7 @@ from oarlock._health.status_table import (
     THREAD,
     StatusTable,
 )
-from oarlock._health.thread_waits import note_exchange, on_helper_thread, waits_for
+from oarlock._health.thread_waits import is_held_up_by, note_exchange, on_helper_thread, waits_for
 from oarlock._health.worker_health import WorkerHealth
 from oarlock._io.byte_stream import SLICE_S
 from oarlock._io.fd_passing import FdSocket
@@ -57,6 +56,8 @@ Span: TypeAlias = tuple[str, str, int, int]
 _FOREVER_NS = 1 << 62
 _COARSE = -1 << 28
 """A mask for dates, so that an unchanged wait is seldom written again."""
+_HANDOVER_NS = 1_000_000_000
+"""For a moment, a thread that has been woken still looks as if it waited."""
 
 
 def start_health(spec: Spec, rank: int, table: StatusTable, relay: FdSocket, verdict_fd: int) -> StreamHealth:
@@ -97,6 +98,7 @@ class StreamHealth:
         self._waits: dict[int, Wait] = {}
         """By thread."""
         self._busy_until_ns: list[int] = []
+        self._holds_up_from_ns = 0
         if stream and streams[0].spans is not None:
             self.spans = deque(maxlen=MAX_SPANS)
         streams[stream] = self
@@ -140,11 +142,11 @@ class StreamHealth:
         first = self._streams[0]
         if not first.words[RUNS_ALONE] or not is_daemon() or (self.pending and not self.is_daemons_work):
             return False
-        if not (frame := sys._current_frames().get(first._thread)) or not waits_for_a_thread(frame):
+        if not is_held_up_by(first._thread, self.submitter if on_helper_thread() else threading.get_ident()):
+            self._holds_up_from_ns = 0
             return True
-        thread = self.submitter if on_helper_thread() else threading.get_ident()
-        own = {each.ident for each in threading.enumerate() if not each.name.startswith("oarlock-")}
-        return bool(own - {first._thread, thread}) and not waits_for(first._thread, thread)
+        self._holds_up_from_ns = self._holds_up_from_ns or now_ns()
+        return now_ns() - self._holds_up_from_ns < _HANDOVER_NS
 
     def round(self) -> Round:
         """The calling thread's."""

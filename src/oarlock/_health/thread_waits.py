@@ -6,6 +6,7 @@ It follows waits backwards: from a thread to its job's future, and from either t
 from __future__ import annotations
 
 import functools
+import sys
 import threading
 import weakref
 from collections.abc import Callable, Iterator
@@ -21,7 +22,7 @@ from oarlock._compat.multiprocessing_pools import (
     note_pool_exchange,
     pool_waiters,
 )
-from oarlock._compat.threads import threads_of
+from oarlock._compat.threads import threads_of, waits_for_a_thread
 from oarlock._protocol.timing import PING_S, now_s
 
 HELPER_NAME = "oarlock-nonblocking"
@@ -142,6 +143,23 @@ def note_exchange() -> None:
     if job := _jobs.get(threading.get_ident()):
         _have_exchanged.add(job)
     note_pool_exchange(thread_with_id(threading.get_ident()))
+
+
+def is_held_up_by(waiter: int, thread: int) -> bool:
+    """Whether one thread waits with no timeout, for the other or with nobody else at work for it.
+
+    A daemon counts as at work for it only if it waits for that daemon, since many only keep watch.
+    """
+    frames = sys._current_frames()
+    waiting = {each for each, frame in frames.items() if waits_for_a_thread(frame)}
+    return waiter in waiting and (
+        waits_for(waiter, thread)
+        or not any(
+            not other.daemon or waits_for(waiter, each)
+            for each in frames.keys() - waiting - {thread}
+            if (other := thread_with_id(each))
+        )
+    )
 
 
 def waits_for(waiter: int, thread: int) -> bool:
