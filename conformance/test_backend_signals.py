@@ -6,6 +6,7 @@ import sys
 import threading
 import time
 
+import pytest
 import torch
 import torch.distributed as dist
 
@@ -121,3 +122,62 @@ signal.setitimer(signal.ITIMER_REAL, 0)
     (script := tmp_path / "s.py").write_text(source)
     done = subprocess.run([sys.executable, "-m", "oarlock", "run", script], capture_output=True, timeout=120)
     assert done.returncode == 0, done.stderr
+
+
+def run_script(folder, source):
+    head = "import os, signal, threading, time, oarlock, torch, torch.distributed as dist\n"
+    (script := folder / "s.py").write_text(head + "dist.init_process_group('gloo')\n" + source)
+    command = [sys.executable, "-m", "oarlock", "run", "-n", "2", "--preload", "torch", script]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=120, check=True)
+    return done.stdout
+
+
+def test_a_handler_can_itself_be_interrupted(tmp_path):
+    source = """
+seen, calls = [], []
+def outer(*_):
+    before = len(calls)
+    signal.raise_signal(signal.SIGUSR2)
+    seen.append(len(calls) > before)
+signal.signal(signal.SIGUSR1, outer)
+signal.signal(signal.SIGUSR2, lambda *_: calls.append(1))
+x = torch.zeros(100_000)
+for count in range(20):
+    dist.get_rank() or threading.Timer(0.005, os.kill, [os.getpid(), signal.SIGUSR1]).start()
+    x.zero_()
+    while not x[0]:
+        dist.all_reduce(x.fill_(len(seen) > count))
+dist.get_rank() or print(all(seen))
+"""
+    assert run_script(tmp_path, source) == "[rank 0] True\n"
+
+
+STUCK_PEER = """
+def save(*_):
+    print(x.item())
+    saved.set()
+def signal_and_tell():
+    time.sleep(1)
+    os.kill(os.getpid(), signal.SIGTERM)
+    print(saved.wait(20))
+    oarlock.store().set("go", b"")
+saved, x = threading.Event(), torch.ones(1)
+signal.signal(signal.SIGTERM, save)
+oarlock.store().wait(["go"], 60) if dist.get_rank() else threading.Thread(target=signal_and_tell).start()
+dist.all_reduce(x)
+"""
+
+
+@pytest.fixture(scope="module")
+def beside_a_stuck_peer(tmp_path_factory):
+    """What the handler saved, and whether it ran while the peer was still away."""
+    return run_script(tmp_path_factory.mktemp("job"), STUCK_PEER).replace("[rank 0]", "").split()
+
+
+def test_a_stuck_peer_keeps_no_handler_from_running(beside_a_stuck_peer):
+    assert beside_a_stuck_peer[1:] == ["True"]
+
+
+@pytest.mark.xfail(strict=True, reason="holding it any longer would lose the save")
+def test_a_handler_sees_no_unfinished_result_of_a_long_call(beside_a_stuck_peer):
+    assert "2.0" in beside_a_stuck_peer

@@ -11,9 +11,13 @@ queue itself, so its handler was taken for a future's callback, whose collective
 **Fix.** Under `oarlock run`, a handler that finds a call of the backend on the stack is held until that call ends. That includes Ctrl-C's. Oarlock's own collectives, and commands
 in a session, can still be interrupted. There a handler's `wait()` for the collective that it has interrupted raises.
 
-**Cost.** As with gloo, a rank that waits for a slow one runs its handler only when that wait ends. Each call of the backend goes through one more function.
+**Cost.** A rank that waits for a slow one runs its handler up to 5 s late. Each call of the backend goes through one more function, for 0.15 µs.
 
 **A fault of the first version,** found by trying it under a timer: `torch.compile(fullgraph=True)` tried to trace the code that holds a handler, and raised. That is now hidden from it.
+
+**Two more,** found by an independent check of this fix, run by a model. A handler that ran just as a call ended could not itself be interrupted. And a hold with no limit lost the save of a rank whose
+peer was stuck, or saved slowly: it was killed after 30 s, where gloo's wait ends at the group's timeout or when the peer destroys the group. So a signal that has been held for 5 s is sent again, and then runs.
+That handler can still see an unfinished tensor, which the README lists.
 
 **Not built.** Receiving into a second buffer would double the memory of every script that has a handler, and would not help `wait()`.
 

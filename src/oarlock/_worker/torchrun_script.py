@@ -32,7 +32,7 @@ from oarlock._io.handshake import split_address
 from oarlock._os.threads import start_thread
 from oarlock._torch import registration
 from oarlock._torch.group_streams import GroupStreams
-from oarlock._torch.held_signals import run_or_hold
+from oarlock._torch.held_signals import resend_overdue, run_or_hold
 from oarlock._worker.open_files import flush_files
 from oarlock._worker.preload import signal_handlers
 from oarlock._worker.script_input import take_input
@@ -74,6 +74,7 @@ def run_script(script: Script, restart_count: int) -> NoReturn:
     signal.signal(signal.SIGINT, signal_handlers.get(signal.SIGINT, signal.default_int_handler))
     signal.signal(signal.SIGHUP, signal_handlers.get(signal.SIGHUP, signal.SIG_DFL))
     route_handlers(run_or_hold)
+    start_thread("oarlock-signals", resend_overdue, lambda: health.cause)
     status = _run(script, health)
     # Within the command, so that threads and exit handlers can use collectives.
     try:
