@@ -262,6 +262,27 @@ def test_a_get_with_time_for_its_own_fetch_sees_any_change_before_it(local, tmp_
     assert log.get(timeout_s=600).entries == [1]
 
 
+def test_the_wait_for_a_command_does_not_count_as_the_time_of_its_fetch(local, gate, tmp_path):
+    later, changed = work.Gate(tmp_path / "later"), tmp_path / "changed"
+
+    def make():
+        value = bytearray(2 << 20)
+        threading.Thread(target=lambda: (later.wait(), value.append(1), changed.touch())).start()
+        gate.wait()
+        return value
+
+    ref = local.on(0).call(make)
+    time_out(ref.get, 1)
+    for poll in list(local._queue.fetches._polls.waiting):
+        poll.began_s -= 3600
+    time_out(ref.get, 1)
+    gate.open()
+    local.sync()
+    later.open()
+    until(changed.exists)
+    assert ref.get(timeout_s=600)[-1] == 1
+
+
 def test_polls_get_the_value_beside_calls_of_the_store(local):
     def poll():
         local.store.add("polls", 1)

@@ -228,6 +228,7 @@ class Fetches:
                 self._polls.refuse_if_starved(poll, value)
         command, holders = request.needs[0]
         if holders.lowest(self._results.done) < command:
+            poll.began_s = time.monotonic()
             raise TimeoutError(f"command {command} did not finish within {timeout_s:g} s")
         raise TimeoutError(
             f"command {command} has finished, but its value did not arrive within {timeout_s:g} s: "

@@ -32,12 +32,13 @@ class Poll:
         self.epoch, self.number = epoch, 0
         """The fetch's own number, once it has been issued."""
         self.future: Fetch | None = None
-        self.usable_until_s, self._began_s = 0.0, time.monotonic()
+        self.usable_until_s, self.began_s = 0.0, time.monotonic()
+        """The second is when the fetch was issued, or when its command was last seen unfinished."""
 
     def could_be_repeated_by(self, expiry_s: float) -> bool:
-        """With time to spare, once its value has arrived. Never so in a loop whose timeouts are equal."""
+        """With time to spare, once its value has arrived."""
         now_s = time.monotonic()
-        return not self.request.error and expiry_s - now_s > 2 * (now_s - self._began_s)
+        return not self.request.error and expiry_s - now_s > 2 * (now_s - self.began_s)
 
 
 @dataclass
