@@ -11,6 +11,9 @@
 - **The first fix broke three things,** which an independent check of it, run by a model, found. Cancelling a task cancelled the pool job that it awaited, so the exit now waits for
   those first. A timer that had fallen due ran, died of `SessionClosed` and failed the close, so a loop with nothing to end is not run, and only the errors of tasks and generators count.
   After a fault, clean-up took half of the exit handlers' second, so then the loop is only dropped, for the collector to finalize.
+- **The wait for jobs had no bound,** as a second such check found, so a job that only its task's `finally` stops failed the close. The wait now ends a second before the threads' deadline,
+  and `close` raises if a job is then cancelled or fails. An earlier end would close files under slow saves, which look the same. So such a close takes most of its time.
+- **What is left.** After a fault, uvloop's tasks are not finalized, probably because its loop keeps itself alive. No fix was tried. The test stands in for it with a leaked reference.
 - **Unchanged.** A dropped generator's clean-up waits for the stream's next `async def` command, or the exit. Running the loop to free a result would run other tasks between commands.
 - **Cost.** A task that ignores its cancellation now takes the time of `close`, which then raises. Under `asyncio.run` it hangs.
 - **Tests.** tests/host/test_async_exit.py.

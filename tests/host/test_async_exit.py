@@ -3,11 +3,13 @@
 import asyncio
 import atexit
 import contextlib
+import ctypes
 import gc
 import gzip
 import os
 import sqlite3
 import sys
+import threading
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
@@ -241,3 +243,40 @@ def test_a_timer_that_needs_the_session_does_not_fail_a_close(has_a_task, tmp_pa
         (tmp_path / "begun").touch()
         time.sleep(0.02)
     assert has_a_task or not (tmp_path / "late").exists()
+
+
+@pytest.mark.parametrize("on_a_stream, has_a_queue", [(False, False), (True, False), (False, True)])
+def test_a_job_may_last_until_its_tasks_clean_up_stops_it(on_a_stream, has_a_queue, tmp_path):
+    """A job that is still queued behind it is lost, and then `close` must say so."""
+
+    async def watch():
+        pool, stop, run = ThreadPoolExecutor(1), threading.Event(), asyncio.get_running_loop().run_in_executor
+        try:
+            await asyncio.gather(*[run(pool, stop.wait) for _ in range(1 + has_a_queue)])
+        finally:
+            stop.set()
+            (tmp_path / "saved").touch()
+
+    with oarlock.Session(1) as session:
+        (session.stream() if on_a_stream else session).call(lambda: start(watch()))
+        session.sync()
+        with pytest.raises(oarlock.SessionClosed) if has_a_queue else contextlib.nullcontext():
+            session.close(4)
+    assert (tmp_path / "saved").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=EOFError, reason="after a fault, only the collector ends tasks")
+def test_a_fault_ends_the_tasks_of_a_loop_that_native_code_keeps(tmp_path):
+    async def write():
+        with gzip.open(tmp_path / "log.gz", "wt") as log:
+            log.write("kept")
+            await asyncio.sleep(600)
+
+    async def work(ready):
+        ctypes.pythonapi.Py_IncRef(ctypes.py_object(asyncio.get_running_loop()))
+        await start(write())
+        ready()
+        oarlock.barrier()
+
+    run_through_a_fault(tmp_path, work)
+    assert gzip.decompress((tmp_path / "log.gz").read_bytes()) == b"kept"

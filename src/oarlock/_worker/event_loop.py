@@ -6,6 +6,7 @@ import contextlib
 import contextvars
 import inspect
 import sys
+import time
 import traceback
 from collections.abc import Callable
 from concurrent.futures import CancelledError
@@ -67,8 +68,11 @@ class EventLoop:
         self._loop = None  # This object outlives the teardown, and so would whatever a timer holds.
         return False
 
-    def end(self, on_error: Callable[[BaseException | None], object]) -> None:
+    def end(self, on_error: Callable[[BaseException | None], object], jobs_deadline: float) -> bool:
         """Cancels tasks and closes generators, as `asyncio.run` does, however long their clean-up takes.
+
+        Pool jobs come first, since a task's end would cancel its job, or close a file under it. But a job may
+        be waiting for that end, so this goes on at `jobs_deadline`. Returns whether no job suffered by that.
 
         The loop stays open for exit handlers and finalizers that have kept it.
         """
@@ -85,10 +89,11 @@ class EventLoop:
         loop = self._loop
         handler = loop.get_exception_handler() or type(loop).default_exception_handler
         loop.set_exception_handler(note)
-        for job in [*unfinished_jobs(), *unfinished_process_jobs()]:
-            if is_wrapped_for(loop, job):  # Its task's end would cancel it, or close a file under it.
-                with contextlib.suppress(CancelledError):
-                    job.exception()
+        jobs = [job for job in [*unfinished_jobs(), *unfinished_process_jobs()] if is_wrapped_for(loop, job)]
+        for job in jobs:
+            with contextlib.suppress(CancelledError, TimeoutError):
+                job.exception(max(jobs_deadline - time.monotonic(), 0))
+        late_jobs = [job for job in jobs if not job.done()]
         tasks = [task for task in asyncio.all_tasks(loop) if not closes_a_generator(task)]
         for task in tasks:
             cancel_once(task)  # Before the loop runs, or one that is ready would go on with its work.
@@ -97,6 +102,7 @@ class EventLoop:
         while tasks := list(filter(closes_a_generator, asyncio.all_tasks(loop))):
             _wait_for(loop, tasks)
         self._loop = None
+        return not any(job.cancelled() or job.exception() for job in late_jobs)
 
 
 def _wait_for(loop: Any, tasks: list[Any]) -> None:

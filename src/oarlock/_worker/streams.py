@@ -133,4 +133,7 @@ def _has_tasks_to_end(health: StreamHealth, executor: Executor) -> bool:
 
 
 def _end_tasks(health: StreamHealth, executor: Executor) -> None:
-    executor.event_loop.end(functools.partial(late_work.note_failure, health))
+    threads_s = shutdown.threads_deadline(health.table.exit_left_s(health.cause)) - time.monotonic()
+    jobs_deadline = shutdown.threads_deadline(max(threads_s, 0))  # A second earlier still, for the tasks.
+    if not executor.event_loop.end(functools.partial(late_work.note_failure, health), jobs_deadline):
+        late_work.broken_off.set()
