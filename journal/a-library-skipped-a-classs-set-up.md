@@ -20,6 +20,10 @@ Nor does it add the class to a table that code outside the hook fills by a const
 **Open.** On the controller, a class that opted out of a list, or was disabled, looks the same as one that was set up and removed. Python keeps no record of the keyword. So where the library can remove entries, it stays in the
 list on workers, as in 0.5.0. A refusal there would stop every library with a list of pending classes, whose answers are right.
 
+For the same reason, a class that a branch puts in `steps["final"]` is missing there if the hook lists it elsewhere too and other code adds to that list, or if the branch has another side and the library can remove entries.
+An independent check, run by a model, found those among 186 generated libraries. 0.5.0 was wrong in 156 of them, and in all that are still wrong. Dropping the rules for later stages and computed keys left 58 wrong, but skipped the
+set-up again in libraries that 0.5.0 served, so they stay.
+
 A stage is not recognized if it is a value in a dict, if the class moves on from a computed key to another, or if the hook has a branch and the code that empties the list does not name it. 0.5.0 was right there, but had
 wrong every registry whose key is a keyword or a method. An inner table that a corrected entry leaves stays behind, empty, since the hook may have made it on the controller too.
 

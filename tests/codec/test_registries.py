@@ -363,3 +363,34 @@ def test_a_subclass_is_registered_under_its_own_member_of_an_enum(entry, library
     with oarlock.Session(1) as session:
         session.send(own)
         assert session.call(lambda: library.TABLE).get() == library.TABLE
+
+
+@pytest.mark.parametrize(
+    "hook",
+    [
+        "final and STEPS['final'].append(cls)",
+        pytest.param(
+            "STEPS['all'].append(cls), final and STEPS['final'].append(cls)",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a later stage"),
+        ),
+        pytest.param(
+            "(ONE if final else OTHER).add(cls)",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a set looks like a note of work"
+            ),
+        ),
+    ],
+)
+def test_a_class_is_in_the_list_that_its_keyword_chose_though_other_code_fills_it_too(hook, library_of):
+    library = library_of(f"""
+        STEPS, ONE, OTHER = {{"all": [], "final": []}}, set(), set()
+        class Base:
+            def __init_subclass__(cls, final=False):
+                {hook}
+        def add_final(step): STEPS["final"].append(step)
+        def listed(): return STEPS, ONE, OTHER
+    """)
+    own = run("class Own(library.Base, final=True): pass", library=library)["Own"]
+    with oarlock.Session(1) as session:
+        session.send(own)
+        assert session.call(library.listed).get() == library.listed()

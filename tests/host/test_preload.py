@@ -527,6 +527,43 @@ def test_a_class_may_hold_flock_and_close_as_its_attributes(preloading):
         assert evaluate(session, "os.close, os.close.__name__") == [(os.close, "close")]
 
 
+def logged(options, statement, folder):
+    """What a program whose output goes to the file `log` leaves there."""
+    script = f"""if True:
+        import oarlock, sys
+        with oarlock.Session(1, **{options}) as session:
+            session.call(lambda: exec({statement!r}, vars(sys.modules["loaded"]))).get()
+    """
+    with open(folder / "log", "a") as log:
+        subprocess.run(
+            [sys.executable, "-c", script], cwd=folder, stdout=log, env=rig.environment(), check=True
+        )
+    return (folder / "log").read_text()
+
+
+@pytest.mark.parametrize("target", ["log", "log = sys.stdout"])
+def test_a_modules_log_stays_a_file_though_the_programs_output_goes_there_too(target, preloading, tmp_path):
+    options = preloading(f"import os, sys; {target} = open(HERE / 'log', 'a', 1)")
+    assert logged(options, "print('kept', file=log), os.fsync(log)", tmp_path) == "kept\n"
+
+
+@pytest.mark.parametrize(
+    "target",
+    [
+        "spare = sys.stdout",
+        pytest.param(
+            "spare",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="it may have been opened by name"
+            ),
+        ),
+    ],
+)
+def test_a_modules_spare_copy_of_output_to_a_file_leads_to_the_controller(target, preloading, tmp_path):
+    options = preloading(f"import os, sys; {target} = open(os.dup(1), 'w', 1)")
+    assert logged(options, "print('said', file=spare)", tmp_path) == "[rank 0] said\n"
+
+
 @pytest.mark.parametrize("stream", ["stdout", "stderr"])
 @pytest.mark.parametrize("opening", ["os.dup(sys.{}.fileno())", "'/dev/{}'"])
 def test_a_modules_copy_of_its_output_leads_to_the_controller(stream, opening, preloading, capfd):

@@ -145,6 +145,8 @@ def _may_be_a_note(listing: Listing) -> bool:
 class Differences(NamedTuple):
     """The tables of a registry that have a class on one side only, where it has displaced nothing."""
 
+    is_listed: bool
+    """Whether any table of it has the class here."""
     only_here: set[Place]
     only_there: set[Place]
 
@@ -158,11 +160,11 @@ class Correction:
 
     def differences(self, cls: type) -> Differences:
         if type(self._root) is Attributes:
-            return Differences(set(), set())
+            return Differences(False, set(), set())
         own = listings_of(cls, self._root)
         here, there = ({keys[:-1] for keys, _ in each} for each in (own, self._wanted))
         displacing = {keys[:-1] for keys, _ in own if self._displaces(keys)}
-        return Differences(here - there - displacing, there - here)
+        return Differences(bool(own), here - there - displacing, there - here)
 
     def _displaces(self, keys: tuple[Any, ...]) -> bool:
         return type(keys[-1]) is not _Item and keys[-1] in self._before.get(keys[:-1], ())

@@ -29,7 +29,8 @@ class Hooks:
 
     def stages(self, differences: dict[_Path, Differences]) -> dict[_Path, set[Place]]:
         """For each registry, the tables to leave as they are. Empty unless the class is at another stage."""
-        if not any(each.only_here or each.only_there for each in differences.values()):
+        is_listed = any(each.is_listed for each in differences.values())
+        if not is_listed or not any(each.only_here or each.only_there for each in differences.values()):
             return {}
         keys = {key for each in self.functions for key in fixed_keys(each)}
         here, names = {}, set()

@@ -66,12 +66,23 @@ def copies_of_output(fds: Iterable[int], outputs: dict[int, os.stat_result]) -> 
     """Those that write where a standard stream did, each with that stream's descriptor."""
     found, nowhere = {}, os.stat(os.devnull)
     for fd in fds:
-        same = [each for each, status in outputs.items() if os.path.samestat(status, os.fstat(fd))]
+        if stat.S_ISREG((own := os.fstat(fd)).st_mode) and own.st_nlink and not _is_unnamed_output(fd):
+            continue  # The module may have opened it by its name, and need it to be a file.
+        same = [each for each, status in outputs.items() if os.path.samestat(status, own)]
         if same and _access(fd) != os.O_RDONLY and not os.path.samestat(outputs[same[0]], nowhere):
             found[fd] = max(same)  # Where both go to one place, only `sys.stdout` shows which was meant.
             with contextlib.suppress(OSError, ValueError, AttributeError):
                 found[fd] = min(same) if sys.stdout.fileno() == fd else max(same)
     return found
+
+
+def _is_unnamed_output(fd: int) -> bool:
+    """Whether `sys.stdout` or `sys.stderr` has it, by its number or through /dev."""
+    for stream in (sys.stdout, sys.stderr):
+        with contextlib.suppress(OSError, ValueError, AttributeError):
+            if stream.fileno() == fd and str(stream.name) in (str(fd), "/dev/stdout", "/dev/stderr"):
+                return True
+    return False
 
 
 def _refuse(what: str) -> NoReturn:
