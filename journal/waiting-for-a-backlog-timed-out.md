@@ -8,4 +8,5 @@
   Whoever is ahead has a timeout of its own, a second sooner, so a hang there is still reported, and against the right command.
 - **Rejected.** Counting any progress of a peer. The command timeout is what reports a `recv` whose sender gets other commands for ever.
 - **A regression,** found by an independent check of that fix, run by a model. The first version took the slowest member of the whole stream, so an endless loop of unrelated ranks put the timeout off for ever.
-- **Tests.** The first four in tests/health/test_command_timeout.py.
+- **Open.** Another such check issued three stages last to first. The credit does not pass from a peer that is in a later command, since that one's backlog may be later too. 0.5.0 fails there as well. Not attempted.
+- **Tests.** The first four in tests/health/test_command_timeout.py, and the expected failure `test_stages_that_are_issued_last_to_first_may_wait_for_a_backlog` in tests/health/test_open_detection.py.

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 import oarlock
+from tests.health.test_command_timeout import pass_on, queue_steps
 from tests.health.test_hidden_links import a_sum, expect_a_link_error_in_time, hog, message
 from tests.health.test_others_commands import fill_the_queue
 from tests.health.test_simulation import PROMISE_S, each_seed
@@ -65,6 +66,16 @@ def test_a_rank_that_others_wait_for_may_get_its_command_slowly():
         proxy.crawl(rig.PROMISE_S, bytes_per_s=50_000)
         session.on(2).send(oarlock.send, bytes(900_000), 0)
         assert size.result() == 900_000
+
+
+@pytest.mark.xfail(
+    strict=True, raises=oarlock.WorkerStuck, reason="a peer in a later command gives no credit"
+)
+def test_stages_that_are_issued_last_to_first_may_wait_for_a_backlog():
+    with oarlock.Session(3, command_timeout_s=2) as session:
+        queue_steps(session.on(0), rig.PROMISE_S)
+        results = [session.on(rank).call(pass_on) for rank in (2, 1, 0)]
+        assert results[0].get() == "value"
 
 
 class HangsInAFetch:
