@@ -12,6 +12,7 @@
 - **What is left.** A task that a successful command did not await can still enter a later sum. Refusing that would refuse the correct program in
   `test_a_lasting_task_outlives_the_failure_of_another_command`, whose task also sums inside a later command.
   So can one that a failed plain command left on the program's own loop. Marking those was not tried: every plain command would have to set a context variable, in the native loop that runs them.
-  A failed stage's thread can still `send` too. No fix for that was tried.
+  A failed stage's thread can still `send` too. Refusing the sends of a failed command's threads was built, and stopped that shift. It was undone, because it ended the session of
+  `test_a_lasting_sender_may_come_from_a_stage_that_failed`, a correct program whose thread sends at the same point.
 - **The first fix missed `run_in_executor`,** which copies no context, as an independent check of it, run by a model, found. A thread or job that a barred task starts is now barred too.
 - **Tests.** tests/commands/test_async_failures.py.

@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import queue
 import threading
 import types
 import weakref
@@ -130,6 +131,24 @@ def test_a_failed_stages_thread_shifts_no_pipeline():
         state.resume.set()
         state.thread.join()
         oarlock.send("good", 1)
+
+    with oarlock.Session(2) as session:
+        first, state = session.on(0), session.call(types.SimpleNamespace)
+        assert first.call(fail, state).fetch().exception()
+        first.call(stage, state).get()
+        assert session.on(1).call(oarlock.recv, 0).get() == "good"
+
+
+def test_a_lasting_sender_may_come_from_a_stage_that_failed():
+    def fail(state):
+        state.outbox = queue.Queue()
+        state.thread = threading.Thread(target=lambda: oarlock.send(state.outbox.get(), 1))
+        state.thread.start()
+        raise ValueError("a bad request")
+
+    def stage(state):
+        state.outbox.put("good")
+        state.thread.join()
 
     with oarlock.Session(2) as session:
         first, state = session.on(0), session.call(types.SimpleNamespace)
