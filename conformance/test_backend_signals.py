@@ -181,3 +181,19 @@ def test_a_stuck_peer_keeps_no_handler_from_running(beside_a_stuck_peer):
 @pytest.mark.xfail(strict=True, reason="holding it any longer would lose the save")
 def test_a_handler_sees_no_unfinished_result_of_a_long_call(beside_a_stuck_peer):
     assert "2.0" in beside_a_stuck_peer
+
+
+def test_a_native_event_loop_counts_a_signal_once_in_a_long_call(tmp_path):
+    """As in uvloop, the handler does nothing, and the loop reads the signals from the wake-up pipe."""
+    source = """
+def ignore(*_): pass
+ignore.__module__ = "uvloop.loop"
+signals, waking = os.pipe2(os.O_NONBLOCK)
+signal.set_wakeup_fd(waking)
+signal.signal(signal.SIGUSR1, ignore)
+dist.barrier()
+time.sleep(8) if dist.get_rank() else threading.Timer(0.5, os.kill, [os.getpid(), signal.SIGUSR1]).start()
+dist.all_reduce(torch.ones(1))
+dist.get_rank() or print(len(os.read(signals, 10)))
+"""
+    assert run_script(tmp_path, source) == "[rank 0] 1\n"

@@ -14,3 +14,6 @@
 
 A script that does wait for that collective still ends, where gloo raises in the one thread. That was not attempted. It needs a collective that can be broken off on all of its live members while the generation
 goes on, and a stream's groups share links and shared memory that would then be out of step.
+
+**What the fix hides.** An independent check of it, run by a model, found that a main thread in `SimpleQueue.get` is missed like one that polls. It has no frame that tells it from a save in native code.
+Before the fix that job ended within 5 s. The fix stays, since a lost save is worse: `test_a_native_wait_for_a_daemons_sum_with_a_finished_rank_is_reported` is an expected failure.

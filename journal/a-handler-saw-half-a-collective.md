@@ -22,3 +22,6 @@ That handler can still see an unfinished tensor, which the README lists.
 **Not built.** Receiving into a second buffer would double the memory of every script that has a handler, and would not help `wait()`.
 
 **Tests.** conformance/test_backend_signals.py.
+
+**uvloop counted a held signal twice,** as an independent check of the 5 s bound, run by a model, found. Sending it again wrote to the wake-up pipe again. Its handler is now passed through, like asyncio's:
+`test_a_native_event_loop_counts_a_signal_once_in_a_long_call`.

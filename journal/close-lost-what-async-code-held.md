@@ -17,3 +17,5 @@
 - **Unchanged.** A dropped generator's clean-up waits for the stream's next `async def` command, or the exit. Running the loop to free a result would run other tasks between commands.
 - **Cost.** A task that ignores its cancellation now takes the time of `close`, which then raises. Under `asyncio.run` it hangs.
 - **Tests.** tests/host/test_async_exit.py.
+
+**A cost of the bound on pool jobs.** An independent check, run by a model, queued 1.5 s of saves behind tasks and called `close(3)`. The last were cancelled after 1 s, and `close` raised. Before tasks were ended at all, they had finished. `close(10)` finishes them.

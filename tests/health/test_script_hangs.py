@@ -116,3 +116,12 @@ def test_a_daemons_nonblocking_sum_lets_its_script_finish_its_work(tmp_path):
     saves = "time.sleep(4), pathlib.Path('saved').touch()"
     outcome(tmp_path, f"rank or (thread(submit, oarlock.barrier, daemon=True), {saves})")
     assert (tmp_path / "saved").exists()
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a native wait looks like a long save")
+def test_a_native_wait_for_a_daemons_sum_with_a_finished_rank_is_reported(tmp_path):
+    waits = "thread(later, (box := queue.SimpleQueue()).put, 1, daemon=True), box.get()"
+    source = f"import queue; rank or (thread(oarlock.barrier, daemon=True), {waits})"
+    status, _, took_s = outcome(tmp_path, source)
+    assert status == 1 and took_s < rig.PROMISE_S

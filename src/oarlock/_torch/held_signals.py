@@ -25,6 +25,7 @@ _T = TypeVar("_T")
 _Handler: TypeAlias = Callable[[int, FrameType | None], object]
 _MOST_HELD_S = 5.0
 """A peer may be stuck, and a script that was told to stop has only so long to save."""
+_EVENT_LOOPS = "asyncio.unix_events", "uvloop.loop"
 _held: dict[int, tuple[_Handler, float]] = {}
 """With the time at which each is overdue. Whoever removes one sees to it that it runs."""
 _overdue: set[int] = set()
@@ -46,7 +47,7 @@ def run_or_hold(handler: _Handler, number: int, frame: FrameType | None) -> None
     codes = [each.f_code for each, _ in traceback.walk_stack(frame)] if frame else []
     in_call = any(outer is _CALL and inner not in _AROUND_CALL for inner, outer in itertools.pairwise(codes))
     # An event loop's handler does nothing, and the loop would count a signal that is sent again.
-    if in_call and number not in _overdue and getattr(handler, "__module__", "") != "asyncio.unix_events":
+    if in_call and number not in _overdue and getattr(handler, "__module__", "") not in _EVENT_LOOPS:
         _held.setdefault(number, (handler, time.monotonic() + _MOST_HELD_S))
     else:
         _overdue.discard(number)
