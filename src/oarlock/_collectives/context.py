@@ -88,8 +88,8 @@ class _Binding(threading.local):
     """Kept only for a thread that runs commands, whose stream never changes."""
 
 
-class TaskOrigin:
-    """A command's tasks inherit it. If it fails, their collectives would pass for a later command's."""
+class AsyncCommand:
+    """Its tasks and callbacks inherit it. If it fails, their collectives would pass for a later command's."""
 
     has_failed = False
 
@@ -98,10 +98,10 @@ _worker: _Worker | None = None
 _binding = _Binding()
 _task_health: ContextVar[StreamHealth | None] = ContextVar("oarlock_stream", default=None)
 """It goes with work that is handed to an event loop on another thread."""
-task_origin: ContextVar[TaskOrigin | None] = ContextVar("oarlock_task_origin", default=None)
-_streams_required = _has_barred_tasks = False
+async_command: ContextVar[AsyncCommand | None] = ContextVar("oarlock_async_command", default=None)
+_streams_required = _has_failed_async_command = False
 _LEFT_BY_A_FAILURE = (
-    "a command that has failed left this task behind, so it cannot use collectives, send or recv: "
+    "an async command that has failed left this task behind, so it cannot use collectives, send or recv: "
     "start a lasting task in a command of its own"
 )
 
@@ -133,11 +133,9 @@ def require_streams() -> None:
     _streams_required = True
 
 
-def bar_tasks() -> None:
-    """Those of the command that the calling thread has just run."""
-    global _has_barred_tasks
-    if command := task_origin.get():
-        command.has_failed = _has_barred_tasks = True
+def bar_tasks_of(command: AsyncCommand) -> None:
+    global _has_failed_async_command
+    command.has_failed = _has_failed_async_command = True
 
 
 def this_worker() -> _Worker:
@@ -166,7 +164,7 @@ def of_stream(index: int) -> Context:
 
 def current() -> Context:
     """The context of the stream that the caller works for."""
-    if _has_barred_tasks and (command := task_origin.get()) and command.has_failed:
+    if _has_failed_async_command and (command := async_command.get()) and command.has_failed:
         logging.getLogger("oarlock").warning(_LEFT_BY_A_FAILURE)  # Perhaps nobody awaits the task.
         raise RuntimeError(_LEFT_BY_A_FAILURE)
     if (context := _binding.context) is None:

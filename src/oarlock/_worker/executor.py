@@ -13,7 +13,6 @@ from types import CoroutineType
 from typing import Any
 
 from oarlock._codec.decoder import POSITIONAL, Decoder, Stale
-from oarlock._collectives.context import TaskOrigin, bar_tasks, task_origin
 from oarlock._collectives.reach import Finding, Reach, reach_of_call, reach_of_error
 from oarlock._health.failed_commands import FailedCommand, mark_of
 from oarlock._health.status_table import ENTERED_IN
@@ -93,15 +92,9 @@ class Executor:
 
     def run(self) -> None:
         """Raises `SessionEnded`, or `ChannelError` if the command stream fails."""
-        health, handlers, publish = self._health, self._handlers, self._health.done.finish
+        health, handlers, finish = self._health, self._handlers, self._health.done.finish
         wait, receive, call_in_turn = self._source.wait, self._source.receive, self._decoder.call_in_turn
-
-        def finish(number: int) -> bool:
-            task_origin.set(TaskOrigin())  # The next command's.
-            return publish(number)
-
         health.adopt_thread()
-        task_origin.set(TaskOrigin())
         while True:
             # A controller that has just had an answer is likely to issue a command or two and ask again.
             if (is_eager := health.command < self._eager_until) and (frames := receive()):
@@ -320,7 +313,6 @@ class Executor:
     def _report(self, number: int, error: BaseException, is_value: bool = False) -> Raised:
         health, raised = self._health, self._describe(number, error)
         health.note_failure(number)
-        bar_tasks()
         if not is_value:
             reach, code = self._reach(number, error)
             if reach is not Reach.NONE:

@@ -60,14 +60,14 @@ class _Job:
         self._command, self._directory = pairing.calling_command(self._health), places.directory_for_job()
         self._origin = self._health.origin()
         # A task that a failed command left submits inside a later one, which `_origin` then names.
-        self._barred_by = command if (command := context.task_origin.get()) and command.has_failed else None
+        self._barred_by = command if (command := context.async_command.get()) and command.has_failed else None
 
     def __call__(self, /, *args: Any, **kwargs: Any) -> Any:
         context.work_for(self._health)
         pairing.started.command = self._command
         if not self._health.calling_stream():
             origins.caller.origin = self._origin
-            context.task_origin.set(self._barred_by)
+            context.async_command.set(self._barred_by)
         places.enter_for_job(self._directory)
         try:
             return self._function(*args, **kwargs)
