@@ -58,3 +58,15 @@ Messages pay for being paired and dated.
 | … round trip, µs | 14, 15, 9 | 21, 18, 17 |
 | … p99 of a step that is written in the script, ms | 3.7, 3.5, 3.8 | 6.8, 5.5, 7.2 |
 | `bench recover --size 128MiB`, s | 0.21, 0.19, 0.18 | 0.24, 0.25, 0.22 |
+
+77c5e31 and 053d9bb took turns last. That still set a context variable for each command, which has since been undone. No step failed.
+
+| Measure | 0.5.0 | 053d9bb |
+|---|---|---|
+| `bench serve`: p99, ms | 25.4, 24.9, 24.8 | 24.2, 24.2, 24.5 |
+| … cores | 6.5, 6.5, 6.4 | 7.0, 7.2, 7.0 |
+| `bench commands`: thousands of sends a second | 490, 859, 728 | 257, 252, 236 |
+| … of calls | 180, 256, 273 | 99, 130, 107 |
+| … round trip, µs | 18, 12, 14 | 24, 23, 22 |
+| … p99 of a step that is written in the script, ms | 2.1, 7.2, 3.6 | 16.1, 8.9, 7.0 |
+| `bench recover --size 128MiB`, s | 0.22, 0.19, 0.18 | 0.24, 0.22, 0.23 |

@@ -5,12 +5,15 @@ import os
 import resource
 import secrets
 import signal
+import threading
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
 
 import oarlock
+from oarlock._controller.placement.host_selection import SlotSearch
 from tests.support import sessions as rig
 from tests.support.fleet import (
     agent,
@@ -147,6 +150,22 @@ def test_a_supervisor_follows_a_change_of_the_secret(monkeypatch):
                 process.wait()
                 until(lambda session=session: session.ending)
                 monkeypatch.setenv("OARLOCK_TOKEN", secrets.token_hex(16))
+
+
+def test_a_supervisor_follows_a_change_of_the_secret_while_it_waits_for_its_host(monkeypatch):
+    is_waiting, run = threading.Event(), SlotSearch.run
+    monkeypatch.setattr(SlotSearch, "run", lambda *arguments: (is_waiting.set(), run(*arguments))[1])
+    with (
+        kept_address() as address,
+        ThreadPoolExecutor(1) as others,
+        oarlock.Supervisor(SetUps(), 1, hosts=[address]) as supervisor,
+    ):
+        waiting = others.submit(supervisor.current)
+        assert is_waiting.wait(30)
+        monkeypatch.setenv("OARLOCK_TOKEN", secrets.token_hex(16))
+        with agent("--slots", "1", listen=address):
+            check_serves(waiting.result())
+            supervisor.close()
 
 
 @pytest.mark.parametrize("how", ["replace", "fault"])

@@ -179,7 +179,16 @@ class FleetPlacement(Placement):
         self._keep_only(each for each in self.reservations if each not in room)
 
     def _fill(self) -> None:
-        self.hosts, overdue = self._host_list.read(), time.monotonic() + self._timeout_s
+        overdue = time.monotonic() + self._timeout_s
+        while True:
+            try:
+                return self._fill_by(overdue)
+            except Refused:  # The secret may have been changed while this waited for a host.
+                if any(each.open for each in self.reservations) or load_secret() == self.secret:
+                    raise
+
+    def _fill_by(self, overdue: float) -> None:
+        self.hosts = self._host_list.read()
         if not any(each.open for each in self.reservations):  # An agent that runs on keeps its secret.
             self.secret = load_secret()
         if supervised := self._supervised:
