@@ -2,9 +2,8 @@
 
 import asyncio
 import contextlib
-import threading
-from typing import ClassVar
 
+import numpy as np
 import pytest
 
 import oarlock
@@ -22,17 +21,41 @@ def first(items): return items[0]
 """
 
 
-class Watched:
-    threads: ClassVar[list] = []
-
-    def __reduce__(self):
-        self.threads.append(threading.current_thread())
-        return int, ()
-
-
-def test_a_call_of_a_few_hundred_kilobytes_has(local):
-    value = list(range(100_000))
+@pytest.mark.parametrize("length", [100_000, 1_000_000])
+def test_a_large_call_has(local, length):
+    value = list(range(length))
     assert asyncio.run(echo_while_changing(local, value, value.reverse))[0] == 0
+
+
+ISSUES = {
+    "call": lambda aio, value: aio.call(dict, value),
+    "put": lambda aio, value: aio.put(value),
+    "kept put": lambda aio, value: aio.put(value, keep=True),
+    "scatter": lambda aio, value: aio.scatter([value] * 4),
+}
+
+
+@pytest.mark.parametrize("how", ISSUES)
+def test_only_the_bytes_of_large_arrays_are_borrowed(local, how):
+    cls = run(SCRIPT)["Model"]
+    cls.table = list(range(300_000))
+
+    async def main(value):
+        with held_back(local):
+            issued = asyncio.create_task(ISSUES[how](local.aio, value))
+            await asyncio.sleep(0)
+            value["small"][0] = value["strided"][0] = value["items"][0] = cls.table[0] = 9
+            value.clear()
+        return await issued
+
+    def read(value):
+        return value["small"][0], value["strided"][0], value["items"][0], value["model"].table[0]
+
+    for ballast in (None, np.zeros(1 << 20), list(range(500_000))):
+        cls.table[0] = 0
+        value = {"ballast": ballast, "small": np.zeros(4), "strided": np.zeros(8)[::2], "items": [0]}
+        ref = asyncio.run(main(value | {"model": cls()}))
+        assert local.call(read, ref).gather() == [(0, 0, 0, 0)] * 4
 
 
 @pytest.mark.parametrize("state", ["new", "changed", "forgotten"])
@@ -92,18 +115,3 @@ def test_waiting_calls_each_bring_their_own_version_of_a_class(local, is_new, ca
 
     assert asyncio.run(main()) == [(each, each) for index, each in enumerate((2, 3, 2)) if index != cancelled]
     assert local.call(cls.state, cls()).gather() == [(2, 2)] * len(local.members)
-
-
-def test_waiting_calls_do_not_each_pickle_a_large_new_class_on_the_loop(local):
-    cls = run(SCRIPT)["Model"]
-    cls.table = [*range(300_000), Watched()]
-
-    async def main():
-        with held_back(local):
-            calls = [asyncio.create_task(local.aio.call(cls().first, [index])) for index in range(10)]
-            await asyncio.sleep(0)
-        return [await (await call).aio.get() for call in calls]
-
-    Watched.threads.clear()
-    assert asyncio.run(main()) == list(range(10))
-    assert Watched.threads.count(threading.current_thread()) < 5

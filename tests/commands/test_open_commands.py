@@ -6,23 +6,6 @@ import pytest
 
 import oarlock
 from tests.codec.scripts import run
-from tests.commands.test_aio import echo_while_changing
-from tests.commands.test_sync_and_polls import changed_after_a_poll, poll_for
-from tests.support.processes import until
-
-
-@pytest.mark.xfail(strict=True, reason="capturing so much at once would block the event loop")
-def test_a_large_call_that_must_wait_has_captured_its_arguments(local):
-    value = list(range(300_000))
-    assert asyncio.run(echo_while_changing(local, value, value.reverse))[0] == 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like any other poll of a long fetch")
-def test_a_short_poll_sees_a_change_that_a_file_has_told_of(local, tmp_path, monkeypatch):
-    monkeypatch.setattr("oarlock._controller.commands.polls._NEXT_POLL_S", 600)
-    log = changed_after_a_poll(local, tmp_path, (tmp_path / "changed").touch, ballast_bytes=2 << 20)
-    until((tmp_path / "changed").exists)
-    assert poll_for(log).entries == [1]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stream's coroutines issue in their order")

@@ -3,11 +3,14 @@
 import asyncio
 import concurrent.futures
 import contextlib
+import mmap
 import queue
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
+import numpy as np
 import pytest
 
 import oarlock
@@ -132,19 +135,18 @@ def test_polls_add_one_command_to_the_queue(session, gate, how):
     assert ref.gather() == [7] * 4
 
 
-def test_cancelled_coroutines_do_not_fill_the_queue_and_see_later_commands(local, gate):
+def test_a_coroutine_that_follows_cancelled_ones_sees_later_commands(local, gate):
     log = local.call(lambda: (gate.wait(), Log())[1])
 
     async def main():
         for _ in range(20):
             with pytest.raises(TimeoutError):
                 await asyncio.wait_for(log.aio.get(), 0.05)
-        following = await local.aio.call(Log.add, log, 1)
+        await local.aio.call(Log.add, log, 1)
         read = asyncio.create_task(log.aio.get())
         await asyncio.sleep(0)
         gate.open()
         assert (await read).entries == [1]
-        assert following.command - log.command < 10
 
     asyncio.run(main())
 
@@ -193,14 +195,30 @@ class SlowToSend:
         return int, (7,)
 
 
-def test_polls_that_are_each_shorter_than_the_transfer_get_the_value(local):
-    ref, polls = local.call(SlowToSend), iter(range(1500))
-    for _ in polls:
-        with contextlib.suppress(TimeoutError):
-            assert ref.get(timeout_s=0.01) == 7
-            return
-    local.restart().close()
-    pytest.fail("the value never came")
+@pytest.mark.long
+def test_polls_that_are_each_shorter_than_the_transfer_are_told_to_use_fetch(local):
+    ref = local.on(0).call(SlowToSend)
+    with pytest.raises(RuntimeError, match=r"`fetch\(\)`"):
+        poll_for(ref)
+    assert ref.get(timeout_s=60) == ref.fetch().result(60) == 7
+
+
+def test_the_values_of_abandoned_gets_are_freed(local, gate):
+    def resident_bytes():
+        return int(Path("/proc/self/statm").read_text().split()[1]) * mmap.PAGESIZE
+
+    async def abandon(ref):
+        time_out(ref.get, 1)
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(ref.aio.get(), 0.01)
+
+    local.send(gate.wait)
+    refs, before = [local.on(0).call(np.ones, 16 << 20, "uint8") for _ in range(12)], resident_bytes()
+    for ref in refs:
+        asyncio.run(abandon(ref))
+    gate.open()
+    local.call(int).fetch().result(60)
+    assert resident_bytes() - before < 100 << 20
 
 
 @pytest.mark.parametrize("where", ["same stream", "another, afterwards", "another, before"])
@@ -245,86 +263,52 @@ def poll_for(ref):
         with contextlib.suppress(TimeoutError):
             return ref.get(timeout_s=0)
 
-    return until(poll)
+    return until(poll, 60)
 
 
-def test_a_poll_of_a_small_value_sees_a_change_that_the_store_has_told_of(local, tmp_path, monkeypatch):
-    """As if its timeout were the same as the last poll's."""
-    monkeypatch.setattr("oarlock._controller.commands.polls.Poll.could_be_repeated_by", lambda *_: False)
-    log = changed_after_a_poll(local, tmp_path, lambda: oarlock.store().set("changed", b""))
-    local.store.wait(["changed"], 60)
-    assert log.get(timeout_s=60).entries == [1]
-
-
-def test_a_get_with_time_for_its_own_fetch_sees_any_change_before_it(local, tmp_path):
-    log = changed_after_a_poll(local, tmp_path, (tmp_path / "changed").touch, ballast_bytes=2 << 20)
+@pytest.mark.parametrize("ballast_bytes", [0, 2 << 20])
+@pytest.mark.parametrize("get", [poll_for, lambda ref: ref.get(timeout_s=60)], ids=["short", "patient"])
+def test_a_get_after_a_timeout_sees_any_change_before_it(local, tmp_path, get, ballast_bytes):
+    log = changed_after_a_poll(local, tmp_path, (tmp_path / "changed").touch, ballast_bytes)
     until((tmp_path / "changed").exists)
-    assert log.get(timeout_s=600).entries == [1]
+    assert get(log).entries == [1]
 
 
-def test_the_wait_for_a_command_does_not_count_as_the_time_of_its_fetch(local, gate, tmp_path):
-    later, changed = work.Gate(tmp_path / "later"), tmp_path / "changed"
+class ChangesOnceRead:
+    def __init__(self, gate, changed):
+        self.gate, self.changed, self.version = gate, changed, 0
 
-    def make():
-        value = bytearray(2 << 20)
-        threading.Thread(target=lambda: (later.wait(), value.append(1), changed.touch())).start()
-        gate.wait()
-        return value
-
-    ref = local.on(0).call(make)
-    time_out(ref.get, 1)
-    for poll in list(local._queue.fetches._polls.waiting):
-        poll.began_s -= 3600
-    time_out(ref.get, 1)
-    gate.open()
-    local.sync()
-    later.open()
-    until(changed.exists)
-    assert ref.get(timeout_s=600)[-1] == 1
+    def __reduce__(self):
+        self.version += 1
+        self.changed.touch()
+        self.gate.wait()
+        return int, (self.version - 1,)
 
 
-def test_polls_get_the_value_beside_calls_of_the_store(local):
+def test_a_coroutine_does_not_take_over_a_cancelled_ones_fetch(local, gate, tmp_path):
+    ref = local.on(0).call(ChangesOnceRead, gate, tmp_path / "changed")
+
+    async def main():
+        first = asyncio.create_task(ref.aio.get())
+        await asyncio.to_thread(until, (tmp_path / "changed").exists)
+        first.cancel()
+        await asyncio.wait([first])
+        second = asyncio.create_task(ref.aio.get())
+        await asyncio.sleep(0)
+        gate.open()
+        return await second
+
+    assert asyncio.run(main()) == 1
+
+
+def test_polls_with_no_time_get_a_small_value_beside_another_streams_commands(session):
     def poll():
-        local.store.add("polls", 1)
-        with contextlib.suppress(TimeoutError):
-            return ref.get(timeout_s=0)
-
-    ref = local.call(SlowToSend)
-    assert until(poll) == 7
-
-
-def poll_beside(ref, workers):
-    def poll():
-        workers.call(int).gather()
-        with contextlib.suppress(TimeoutError):
-            return ref.get(timeout_s=0)
-
-    return until(poll, 40)
-
-
-def test_polls_get_the_value_beside_another_streams_commands_for_other_ranks(local):
-    assert poll_beside(local.on(0).call(SlowToSend), local.stream().on(1)) == 7
-
-
-@pytest.mark.long
-def test_polls_that_another_stream_keeps_overtaking_are_refused(local):
-    ref = local.on(0).call(SlowToSend)
-    with pytest.raises(RuntimeError, match=r"`fetch\(\)`"):
-        poll_beside(ref, local.stream())
-    assert ref.fetch().result(30) == ref.get() == 7
-
-
-@pytest.mark.long
-def test_a_patient_get_after_overtaken_polls_has_its_own_chance(local, monkeypatch):
-    ref, other, polls = local.on(0).call(SlowToSend), local.stream(), local._queue.fetches._polls
-    monkeypatch.setattr("oarlock._controller.commands.polls._STARVED_S", 600)
-    while not any(streak.count >= 4 for streak in list(polls.overtaken.values())):
         other.call(int).gather()
-        with pytest.raises(TimeoutError):
-            ref.get(timeout_s=0)
-    other.call(int).gather()
-    monkeypatch.setattr("oarlock._controller.commands.polls._STARVED_S", 0)
-    assert ref.get(timeout_s=60) == 7
+        with contextlib.suppress(TimeoutError):
+            return ref.get(timeout_s=0)
+
+    other, ref = session.stream(), session.call(lambda: time.sleep(0.1) or [7])
+    assert until(poll) == [7]
 
 
 def test_a_timeout_does_not_call_a_finished_command_unfinished(local, gate):

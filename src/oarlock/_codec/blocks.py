@@ -48,6 +48,14 @@ class Block:
         _check_size(len(whole), self.size_bytes)
         return whole
 
+    def copy_small_arrays(self, room_bytes: int) -> None:
+        """Takes copies of its arrays, smallest first, as far as they fit. Those may then change."""
+        borrowed = [index for index, part in enumerate(self._parts) if type(part) is not bytes]
+        for index in sorted(borrowed, key=self._lengths.__getitem__):
+            if (room_bytes := room_bytes - self._lengths[index]) < 0:
+                break
+            self._parts[index] = bytes(self._cut(index, 0, self.size_bytes))
+
     def _cut(self, index: int, start: int, stop: int) -> memoryview:
         part, at = self._parts[index], self._starts[index]
         start, stop = max(start - at, 0), min(stop - at, self._lengths[index])

@@ -89,8 +89,6 @@ class SentClass:
         self.abc_token = min(each.abc_token for each in family)
         self.with_data = [each for each in family if each.has_data]
         """It is current while the guard holds and these are."""
-        self.data_bytes = sum(each.size_bytes for each in self.with_data)
-        """About how much it takes to pickle to find that out."""
         self.constants = {id(one): one for each in family for one in each.constants}
         self.is_used = self.is_confirmed = False
         """Confirmed: workers that cannot load it have been asked to say so."""
@@ -135,8 +133,6 @@ class Definitions:
         self.class_changes = 0
         self._serials: WeakIdentityMap[int] = WeakIdentityMap()
         """The latest update that has been sent of each class."""
-        self.class_bytes: WeakIdentityMap[int] = WeakIdentityMap()
-        """How much each class took to pickle, with those that it needs, when it was last looked at."""
         self._watchers: set[weakref.ref[Any]] = set()
         self._dropped: deque[int] = deque()
         self._numbers = itertools.count()
@@ -193,7 +189,6 @@ class Definitions:
             exports = [each.record.export(serial) for each, serial in due.items()]
         if new := [each for each in family if id(each.cls) not in self._snapshots]:
             self._make_room(sum(each.size_bytes for each in new))
-        self.class_bytes.set(cls, sum(each.size_bytes for each in family))
         result = SentClass(family)
         note_sent = partial(self._note_sent, result, due)
         if due:

@@ -21,7 +21,7 @@ import numpy as np
 
 from oarlock._codec import classes, closures, compiled, constants, functions, methods, module_functions
 from oarlock._codec.arrays import bundled
-from oarlock._codec.blocks import Block, Body, Progress
+from oarlock._codec.blocks import Block, Body
 from oarlock._codec.decoder import BLOCK, FLAT, PICKLE, POSITIONAL, seeds
 from oarlock._codec.definitions import ClassUsers, Define, Definitions, SentClass
 from oarlock._codec.flat import flatten, with_tail
@@ -37,10 +37,6 @@ Encoded = tuple[int, bytes | list[Any] | Serialized, Sequence[Any], object]
 """A form, a payload, the refs in it, and an object to keep alive until the command has been issued."""
 
 
-class NotQuick(Exception):
-    """A call that had to be quick would take long to encode. Nothing of it has been issued."""
-
-
 class _Seed:
     """In a pickle, stands for one of the decoder's own objects."""
 
@@ -50,7 +46,6 @@ class _Seed:
 
 _HEAD_BYTES = 4096
 """Far more than any name takes."""
-_QUICK_BYTES = 1 << 20
 _NEW = copyreg.__newobj__  # type: ignore[attr-defined]
 _SIMPLE = (int, float, str, bytes, type(None), Handle, np.ndarray)
 _DEFINITIONS, _CLASS_FOR, _RESOLVE = _Seed(), _Seed(), _Seed()
@@ -73,8 +68,8 @@ class _CallPickler(Pickler):
         "shared",
     )
 
-    def __init__(self, sent: Definitions, on_progress: Progress | None = None) -> None:
-        super().__init__(on_progress)
+    def __init__(self, sent: Definitions) -> None:
+        super().__init__()
         self._sent = sent
         self.reset()
 
@@ -236,24 +231,6 @@ def _name_the_variable(sent: SentClass, error: Exception) -> None:
                 )
 
 
-class _QuickCallPickler(_CallPickler):
-    """Gives up after a little text, and leaves alone a class that it is known to have to hash at length."""
-
-    def __init__(self, sent: Definitions) -> None:
-        super().__init__(sent, self._check_size)
-
-    def _check_size(self) -> None:
-        if sum(map(len, self.text)) >= _QUICK_BYTES:
-            raise NotQuick
-
-    def reduce_class(self, cls: type, method: str = "") -> Any:
-        sent = self._sent.sent_class(cls)
-        is_current = sent and is_unchanged(sent.guard, None)
-        if (sent.data_bytes if sent and is_current else self._sent.class_bytes.get(cls) or 0) >= _QUICK_BYTES:
-            raise NotQuick
-        return super().reduce_class(cls, method)
-
-
 class _SharePickler(UidPickler):
     """For a value whose classes' variables go ahead of it."""
 
@@ -285,8 +262,7 @@ class Encoder:
         tables = known_names, self._sent.bare, BY_VALUE_MODULES
         self.positional = functools.partial(marshal_positional, *tables, inline_bytes - _HEAD_BYTES)
         """Takes the rest of the arguments of `marshal_positional`."""
-        self._idle: tuple[list[_CallPickler], list[_CallPickler]] = [], []
-        """Ordinary picklers, and quick ones."""
+        self._idle: list[_CallPickler] = []
 
     def encode(
         self,
@@ -295,13 +271,12 @@ class Encoder:
         kwargs: dict[str, Any],
         ranks: frozenset[int],
         limit_bytes: int,
-        is_quick: bool = False,
         is_value: bool = False,
     ) -> Encoded:
         """A payload that is not `Serialized` is at most `limit_bytes`.
 
-        With `is_quick`, it may raise `NotQuick`. `is_value` is for a `put`, which some workers may fail to
-        load with no harm, so changes to classes that are in use go ahead of it.
+        `is_value` is for a `put`, which some workers may fail to load with no harm, so changes to classes
+        that are in use go ahead of it.
         """
         is_function = type(fn) is FunctionType
         if not (is_function and fn.__module__ == "__main__") and (name := name_of(fn)):
@@ -316,9 +291,9 @@ class Encoder:
         elif not callable(fn) and not isinstance(fn, Handle):
             raise TypeError(f"a command needs a function or a class, not {type(fn).__name__}")
         try:
-            pickler = self._idle[is_quick].pop()
+            pickler = self._idle.pop()
         except IndexError:
-            pickler = (_QuickCallPickler if is_quick else _CallPickler)(self._sent)
+            pickler = _CallPickler(self._sent)
         try:
             pickler.pickle((fn, args, kwargs))
             if pickler.classes:
@@ -333,7 +308,7 @@ class Encoder:
             return BLOCK, block, pickler.handles, pickler.pins
         finally:
             pickler.reset()
-            self._idle[is_quick].append(pickler)
+            self._idle.append(pickler)
 
     def _flatten(
         self, name: str | int, args: tuple[Any, ...], kwargs: dict[str, Any], pin: object, limit_bytes: int

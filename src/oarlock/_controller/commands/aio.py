@@ -1,8 +1,8 @@
-"""The calls of `Workers`, `Stream` and `Session` as coroutines that never block the event loop.
+"""The calls of `Workers`, `Stream` and `Session` as coroutines that never wait on the event loop.
 
-Each returns when its namesake would: `call` gives a `Ref` once the command is issued. A stream's calls are
-issued in the order in which they were first awaited. One that is cancelled has either been issued by then, or
-never will be.
+Each captures its arguments as it starts, but for the bytes of large arrays, and returns when its namesake
+would: `call` gives a `Ref` once the command is issued. A stream's calls are issued in the order in which they
+were first awaited. One that is cancelled has either been issued by then, or never will be.
 """
 
 from __future__ import annotations
@@ -37,10 +37,20 @@ class AsyncWorkers:
         return await self._run(partial(issue, fn, *args, **kwargs), capture=capture)
 
     async def put(self, value: Any, *, keep: bool = False) -> Ref:
-        return await self._ref(partial(self._target.put, value, keep=keep), False)
+        from oarlock._controller.transfer.put_and_scatter import capture_put
+
+        return await self._ref(capture_put(self._queue, self._target._ranks, value, keep), False)
 
     async def scatter(self, values: Iterable[Any], *, keep: bool = False) -> Ref:
-        return await self._ref(partial(self._target.scatter, values, keep=keep), False)
+        """Anything but a list or a tuple is read later, on another thread."""
+        from oarlock._controller.transfer.put_and_scatter import capture_scatter
+
+        target = self._target
+        if not isinstance(values, list | tuple):
+            return await self._ref(partial(target.scatter, values, keep=keep), False)
+        return await self._ref(
+            capture_scatter(self._queue, target._ranks, target._order, values, keep), False
+        )
 
     async def load_checkpoint(self, *args: Any, **options: Any) -> Ref:
         return await self._ref(partial(self._target.load_checkpoint, *args, **options), False)

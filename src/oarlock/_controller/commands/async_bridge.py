@@ -17,15 +17,7 @@ from functools import partial
 from typing import Any, TypeVar
 
 from oarlock._controller.commands.exclusive_and_busy import Block, Exclusive
-from oarlock._controller.commands.sequencer import (
-    LOOK_S,
-    Look,
-    Ticket,
-    TooLarge,
-    WouldBlock,
-    may_block,
-    ticket,
-)
+from oarlock._controller.commands.sequencer import LOOK_S, Look, Ticket, WouldBlock, may_block, ticket
 from oarlock._controller.generation import AIO_THREAD, Generation
 from oarlock._os.threads import start_thread
 from oarlock.errors import SessionEnded
@@ -93,13 +85,10 @@ class AsyncBridge:
         token = may_block.set(False)
         try:
             if is_quick and not backlog.calls:
-                try:
-                    return call()
-                except WouldBlock as error:
-                    capture = None if isinstance(error, TooLarge) else capture
-            if capture:
                 with contextlib.suppress(WouldBlock):
-                    call = capture()
+                    return call()
+            if capture:
+                call = capture()
         finally:
             may_block.reset(token)
         context, own = contextvars.copy_context(), Ticket()

@@ -7,6 +7,7 @@ import marshal
 import math
 import time
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from functools import partial
 from typing import Any, NoReturn, TypeAlias
 
@@ -14,7 +15,6 @@ from oarlock._codec.flat import unflatten
 from oarlock._codec.values import load
 from oarlock._controller.commands.failures import GRACE_S, SHOWN_WITHIN_S, Failure
 from oarlock._controller.commands.futures import CallbackThread, Fetch
-from oarlock._controller.commands.polls import Poll, Polls, Value
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.results import Error, Need, Request
 from oarlock._controller.commands.sequencer import Look, Sequencer, WouldBlock
@@ -27,8 +27,22 @@ from oarlock.errors import Cause, CollectiveMismatch, CommandError
 
 ErrorHandler: TypeAlias = Callable[[CommandError], object]
 _MANY_REQUESTS = 64
-_CHEAP_BYTES = 1 << 20
+_LEAST_FETCH_S = 0.1
+"""A `get` that follows a timeout gives its own fetch this long, or shorter polls would never get a value."""
+_MOST_WASTED = 20
 _log = logging.getLogger("oarlock")
+
+
+@dataclass
+class TimedOut:
+    """The fetches of one ref that `get`s have given up since the last success. None is ever used.
+
+    A fetch cannot be taken back, so a poll lets the last one leave the queue before it adds its own.
+    """
+
+    last: Need | None = None
+    wasted: int = 0
+    """How many were given up although their command had finished."""
 
 
 class Fetches:
@@ -41,7 +55,7 @@ class Fetches:
         sequencers: Callable[[], Sequence[Sequencer]],
     ) -> None:
         self._generation, self._results, self._links = generation, generation.results, generation.links
-        self._failures, self._polls = generation.results.failures, Polls(generation.results, sequencers)
+        self._failures = generation.results.failures
         self._on_error = on_error or (lambda error: _log.error("%s", error))
         self._sequencers = sequencers
         self._syncs: dict[Request, None] = {}
@@ -130,43 +144,82 @@ class Fetches:
         if request.count and isinstance(request.error, Failure):
             self._failures.abandoned.append(request.error)
 
-    def get(
-        self, request: Request, sequencer: Sequencer, ranks: Ranks, rank: int | None, timeout_s: float | None
-    ) -> list[Any]:
+    def get(self, request: Request, sequencer: Sequencer, ranks: Ranks, rank: int | None) -> list[Any]:
         """The value of `rank`, or with None, of every holder. `ranks` are all whose outcome matters."""
-        expiry_s, (command, holders) = self._expiry_s(timeout_s), request.needs[0]
-        value = holders.first_key + command, rank
-        earlier = self._resume(value, expiry_s, timeout_s) if self._polls.waiting else None
-        if earlier and not _is_cheap_to_repeat(earlier):
-            request = earlier
-        else:
-            poll = None if timeout_s is None else self._polls.begin(request, holders.stream)
+        ask = partial(self._ask, request, sequencer, ranks, rank, look=partial(self.raise_if_failed, request))
+        self._wait_or_withdraw(request, ask, ranks, self._expiry_s(None))
+        return _values(request)
 
-            def ask(expiry_s: float) -> int:
-                number = self._ask(
-                    request, sequencer, ranks, rank, expiry_s, partial(self.raise_if_failed, request)
-                )
-                if poll:
-                    poll.number = number
-                return number
+    def get_within(
+        self,
+        request: Request,
+        sequencer: Sequencer,
+        ranks: Ranks,
+        rank: int | None,
+        timeout_s: float,
+        timed_out: TimedOut,
+    ) -> list[Any]:
+        expiry_s, holders, number = self._expiry_s(timeout_s), request.needs[0][1], 0
 
-            try:
-                if not (is_settled := self._wait(request, ask, ranks, expiry_s)):
-                    self.raise_if_failed(request)
-            except BaseException:
-                self._withdraw(request)
-                raise
-            if earlier and not is_settled:
-                self._withdraw(request)
-                request = earlier
-            elif poll and not is_settled:
-                self._time_out(value, poll, timeout_s, is_usable=True)
-        if self._polls.overtaken:
+        def ask(expiry_s: float) -> int:
+            nonlocal number
+            look = partial(self.raise_if_failed, request)
+            return (number := self._ask(request, sequencer, ranks, rank, expiry_s, look))
+
+        if earlier := timed_out.last:
+            if not self._has_left_queue(earlier, request, expiry_s):
+                raise self._timeout(request, timeout_s)
+            expiry_s = max(expiry_s, time.monotonic() + _LEAST_FETCH_S)
+        if self._wait_or_withdraw(request, ask, ranks, expiry_s):
+            timed_out.last, timed_out.wasted = None, 0
+            return _values(request)
+        if number:
+            timed_out.last = number, holders if rank is None else sequencer.sets.of([rank])
+            timed_out.wasted += bool(earlier)
+        if timed_out.wasted >= _MOST_WASTED:  # A loop would swallow a `TimeoutError`, and never end.
+            timed_out.wasted = 0
+            raise RuntimeError(f"{_MOST_WASTED} times in a row, {self._timeout(request, timeout_s)}")
+        raise self._timeout(request, timeout_s)
+
+    def _has_left_queue(self, earlier: Need, request: Request, expiry_s: float) -> bool:
+        """Waits for an earlier fetch, and raises any error that `request` would have meanwhile."""
+        self._generation.refuse_if_forked()
+        self.count += 1
+        waiting = Request((*request.needs, earlier), request.inputs)
+
+        def register(_: float) -> int:
             with self._results.lock:
-                self._polls.overtaken.pop(value, None)
+                self._results.register(waiting)
+            return earlier[0]
+
+        return self._wait_or_withdraw(waiting, register, earlier[1], expiry_s)
+
+    def _wait_or_withdraw(
+        self, request: Request, ask: Callable[[float], int], ranks: Ranks, expiry_s: float
+    ) -> bool:
+        """Whether `request` succeeds in time. Raises its error."""
+        try:
+            if not self._wait(request, ask, ranks, expiry_s):
+                self.raise_if_failed(request)
+                self._withdraw(request)
+                request.values = {}  # The caller may keep the timeout, and so this frame.
+                return False
+        except BaseException:
+            self._withdraw(request)
+            raise
         if request.error:
             self._raise(request.error)
-        return _values(request)
+        return True
+
+    def _timeout(self, request: Request, timeout_s: float) -> TimeoutError:
+        command, holders = request.needs[0]
+        if holders.lowest(self._results.done) < command:
+            return TimeoutError(f"command {command} did not finish within {timeout_s:g} s")
+        return TimeoutError(
+            f"command {command} has finished, but its value did not arrive within {timeout_s:g} s: "
+            "each `get` fetches it anew, after all earlier commands of its stream. To poll for a large "
+            "value, or on a busy stream, call `fetch()` once and poll its future"
+        )
 
     def raise_if_failed(self, request: Request) -> None:
         """Raises the ripe error of a fetch, which need not have been issued."""
@@ -192,49 +245,6 @@ class Fetches:
                 return failure
         return None
 
-    def _resume(self, value: Value, expiry_s: float, timeout_s: float | None) -> Request | None:
-        """Waits for the fetch that a timed-out `get` left. Returns it, if it can stand for a new one."""
-        self._generation.refuse_if_forked()
-        self._generation.check()
-        with self._results.lock:
-            if not (poll := self._polls.take(value)):
-                return None
-            is_usable = timeout_s is not None and self._polls.is_usable(poll, value)
-        self.count += 1
-        try:
-            is_settled = self._sleep(poll.request, expiry_s)
-        except BaseException:
-            self._withdraw(poll.request)
-            raise
-        if not is_settled:
-            self._time_out(value, poll, timeout_s, is_usable)
-        is_usable = is_usable and not poll.could_be_repeated_by(expiry_s)
-        if not is_usable:
-            self._abandon(poll.request)
-            if timeout_s is not None and not poll.request.error:
-                with self._results.lock:
-                    self._polls.count_dropped(poll, value)
-        return poll.request if is_usable else None
-
-    def _time_out(self, value: Value, poll: Poll, timeout_s: float | None, is_usable: bool) -> NoReturn:
-        request = poll.request
-        with self._results.lock:
-            if not poll.number:
-                self._withdraw(request)
-            else:
-                self._polls.keep(value, poll, is_usable)
-                request.on_settled = request.on_settled and partial(self._abandon, request)
-                self._abandon(request)
-                self._polls.refuse_if_starved(poll, value)
-        command, holders = request.needs[0]
-        if holders.lowest(self._results.done) < command:
-            poll.began_s = time.monotonic()
-            raise TimeoutError(f"command {command} did not finish within {timeout_s:g} s")
-        raise TimeoutError(
-            f"command {command} has finished, but its value did not arrive within {timeout_s:g} s: "
-            "a fetch waits for all earlier commands of its stream"
-        )
-
     def prefetched(self, key: int, sequencer: Sequencer, ranks: Ranks) -> bytes | None:
         """Watches a stream's last command briefly. Returns its value, if that came and `ranks` succeeded.
 
@@ -259,26 +269,6 @@ class Fetches:
     def fetch(self, request: Request, sequencer: Sequencer, ranks: Ranks, rank: int | None) -> Fetch:
         """Like `get`, but the future has one value, or with None, a list."""
         return self._future(request, partial(self._ask, request, sequencer, ranks, rank), rank is not None)
-
-    def fetch_or_resume(
-        self, request: Request, sequencer: Sequencer, ranks: Ranks, rank: int | None
-    ) -> tuple[Fetch, Callable[[], None]]:
-        """For a coroutine: a future, and what to call if it is cancelled, so that the next can go on."""
-        command, holders = request.needs[0]
-        value = holders.first_key + command, rank
-        self._generation.refuse_if_forked()
-        with self._results.lock:
-            poll = self._polls.take(value, is_awaited=True)
-            if not (poll and poll.request.on_settled and self._polls.is_usable(poll, value)):
-                poll = self._polls.begin(request, holders.stream)
-        if not poll.future:
-            poll.number, poll.future = sequencer.number, self.fetch(request, sequencer, ranks, rank)
-
-        def leave() -> None:
-            with self._results.lock:
-                self._polls.keep(value, poll, is_usable=True)
-
-        return poll.future, leave
 
     def _future(self, request: Request, ask: Callable[[float], int], is_single: bool) -> Fetch:
         self._generation.check()
@@ -394,9 +384,6 @@ class Fetches:
     def _deliver_ripe_errors(self) -> None:
         """To those who wait for them, and then the rest to `on_error`."""
         results, failures, now_s = self._results, self._failures, time.monotonic()
-        if self._polls.waiting or self._polls.overtaken:
-            with results.lock:
-                self._polls.drop_old(now_s)
         if not (failures.by_key or failures.unreported or failures.abandoned):
             return
         self._ripe_s = now_s = now_s - max(self._generation.health.unjudged_s + SHOWN_WITHIN_S - GRACE_S, 0)
@@ -456,11 +443,6 @@ class Fetches:
             unreported = self._failures.take_unreported(bool)
         self._report_later(unreported)
         self.callbacks.stop()
-
-
-def _is_cheap_to_repeat(request: Request) -> bool:
-    """A worker's thread may have changed the value since. If no newer one comes in time, this one will do."""
-    return not request.error and sum(len(data) for _, data in request.values.values()) <= _CHEAP_BYTES
 
 
 def _values(request: Request) -> list[Any]:

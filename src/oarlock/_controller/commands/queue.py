@@ -16,7 +16,7 @@ from functools import partial
 from typing import Any, NamedTuple
 
 from oarlock._codec.definitions import ClassUsers, Payload
-from oarlock._codec.encoder import Encoded, Encoder, NotQuick
+from oarlock._codec.encoder import Encoded, Encoder
 from oarlock._codec.values import Serialized
 from oarlock._collectives.links import is_far
 from oarlock._controller.commands.async_bridge import AsyncBridge
@@ -25,7 +25,7 @@ from oarlock._controller.commands.fetches import ErrorHandler, Fetches
 from oarlock._controller.commands.ranks import Ranks, RankSets
 from oarlock._controller.commands.refs import Ref
 from oarlock._controller.commands.results import Need, Request
-from oarlock._controller.commands.sequencer import Sequencer, TooLarge, WouldBlock, may_block
+from oarlock._controller.commands.sequencer import Sequencer, WouldBlock, may_block
 from oarlock._controller.exhaustion import named, naming_limits
 from oarlock._controller.generation import Generation
 from oarlock._controller.log_levels import LevelTracker, up_to_date
@@ -134,13 +134,7 @@ class CommandQueue:
                 self._release(fn)
                 if type(fn) is Captured
                 else self.encoder.encode(
-                    fn,
-                    args,
-                    kwargs,
-                    ranks.members,
-                    self._room(ranks),
-                    not may_block.get(),
-                    bits == commands.PUT,
+                    fn, args, kwargs, ranks.members, self._room(ranks), bits == commands.PUT
                 )
             )
             remote = self.admit(refs, ranks) if refs else None
@@ -150,34 +144,41 @@ class CommandQueue:
                 number = self.sequencer.issue(kind, form | bits, payload, ranks)
         except (MemoryError, OSError) as error:
             raise named(error)  # noqa: B904
-        except NotQuick:
-            raise TooLarge from None
         if kind == SEND:
             return None
         return self.ref(number, ranks, remote) if remote else Ref(self, number, ranks)
 
-    def capture(self, ranks: Ranks, fn: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Captured:
-        """For a later `command`. Copies all but large arrays, or raises `WouldBlock` if that takes long."""
+    def capture(
+        self, ranks: Ranks, fn: Any, args: tuple[Any, ...], kwargs: dict[str, Any], is_value: bool = False
+    ) -> Captured:
+        """For a later `command`. Copies all but the bytes of large arrays."""
+        with self.postponing() as definitions:
+            form, payload, refs, pins = self.encoder.encode(
+                fn, args, kwargs, ranks.members, INLINE_BYTES, is_value
+            )
+            if isinstance(payload, list):
+                payload = b"".join(payload)
+            elif isinstance(payload, Serialized):
+                payload.copy_small_arrays(INLINE_BYTES)
+        return Captured((form, payload, refs, pins), definitions)
+
+    @contextlib.contextmanager
+    def postponing(self) -> Iterator[list[Payload]]:
+        """Collects the definitions that encoding would issue, for `issue_definitions`."""
         token = _capturing.set(definitions := list[Payload]())
         try:
             with naming_limits():
-                form, payload, refs, pins = self.encoder.encode(
-                    fn, args, kwargs, ranks.members, INLINE_BYTES, True
-                )
-                if isinstance(payload, list):
-                    payload = b"".join(payload)
-                elif isinstance(payload, Serialized) and payload.size_bytes <= INLINE_BYTES:
-                    payload = payload.whole()
-        except NotQuick:
-            raise WouldBlock from None
+                yield definitions
         finally:
             _capturing.reset(token)
-        return Captured((form, payload, refs, pins), definitions)
 
-    def _release(self, captured: Captured) -> Encoded:
-        for payload in captured.definitions:
+    def issue_definitions(self, definitions: list[Payload]) -> None:
+        for payload in definitions:
             self._define(payload)
             payload.on_issued()
+
+    def _release(self, captured: Captured) -> Encoded:
+        self.issue_definitions(captured.definitions)
         return captured.encoded
 
     def send_place(self) -> None:

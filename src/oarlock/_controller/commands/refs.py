@@ -7,7 +7,7 @@ from typing import Any, NoReturn, Protocol
 
 from oarlock._codec.values import Handle
 from oarlock._controller.commands.async_bridge import AsyncBridge
-from oarlock._controller.commands.fetches import Fetches
+from oarlock._controller.commands.fetches import Fetches, TimedOut
 from oarlock._controller.commands.futures import Fetch
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.results import Request
@@ -23,6 +23,7 @@ class Ref(Handle):
         "__weakref__",
         "_borrowed",
         "_release",
+        "_timed_out",
         "command",
         "holders",
         "inputs",
@@ -38,6 +39,7 @@ class Ref(Handle):
         self._release = call_when_freed(queue.sequencer.freed.append, key)
         self._borrowed = queue.fetches.borrowed()
         self.queue, self.command, self.holders = queue, command, holders
+        self._timed_out: TimedOut | None = None
         self.inputs: Request | None = None
         """Succeeds once the commands that fed this one have, on the ranks that do not hold this."""
         self.involved = holders
@@ -69,6 +71,12 @@ class Ref(Handle):
         inputs = (earlier,) if (earlier := self.inputs) else ()
         return Request(((self.command, self.holders),), inputs, count), self.queue.sequencer, self.involved
 
+    def _get(self, count: int, rank: int | None, timeout_s: float | None) -> list[Any]:
+        if timeout_s is None:
+            return self.queue.fetches.get(*self._request(count), rank)
+        self._timed_out = timed_out = self._timed_out or TimedOut()
+        return self.queue.fetches.get_within(*self._request(count), rank, timeout_s, timed_out)
+
     def get(self, rank: int | None = None, timeout_s: float | None = None) -> Any:
         """Blocks for one worker's value, by default the lowest rank's. The caller owns the copy.
 
@@ -79,7 +87,7 @@ class Ref(Handle):
         if may_have_come and (data := fetches.prefetched(self.key, sequencer, self.holders)):
             sequencer.prefetch = fetches.prefetch
             return marshal.loads(data)
-        value = fetches.get(*self._request(1), self._holder(rank), timeout_s)[0]
+        value = self._get(1, self._holder(rank), timeout_s)[0]
         # A caller who waited for one small result is likely to wait for the next.
         if fetches.prefetch and rank is None and marshal_value(value, PREFETCH_BYTES):
             sequencer.prefetch = fetches.prefetch
@@ -87,7 +95,7 @@ class Ref(Handle):
 
     def gather(self, timeout_s: float | None = None) -> list[Any]:
         """Like `get`, for every worker that holds a value, in rank order."""
-        return self.queue.fetches.get(*self._request(len(self.holders.order)), None, timeout_s)
+        return self._get(len(self.holders.order), None, timeout_s)
 
     def fetch(self, rank: int | None = None) -> Fetch:
         """Like `get`, but returns, when `call` would, a `concurrent.futures.Future` that can be awaited."""
@@ -112,16 +120,11 @@ class AsyncRef:
 
     async def _fetch(self, count: int, rank: int | None) -> Any:
         ref, fetches = self._ref, self._ref.queue.fetches
-        future, leave = await ref.queue.bridge.run(
-            lambda: fetches.fetch_or_resume(*ref._request(count), rank),
+        future = await ref.queue.bridge.run(
+            lambda: fetches.fetch(*ref._request(count), rank),
             look=lambda: fetches.raise_if_failed(ref._request(count)[0]),
         )
-        try:
-            return await future
-        except BaseException:
-            if not future.done():
-                leave()
-            raise
+        return await future
 
 
 class RefOwner(Protocol):

@@ -62,10 +62,6 @@ class WouldBlock(Exception):
     """A command was not issued, because its caller could not wait any longer."""
 
 
-class TooLarge(WouldBlock):
-    """It would take too long even to capture."""
-
-
 class Ticket:
     """That of a call which a thread makes for a coroutine. It is cancelled under `Exclusive.lock`."""
 
@@ -135,10 +131,6 @@ class Sequencer:
     @property
     def number(self) -> int:
         return self.numbering.number
-
-    @property
-    def epoch(self) -> object:
-        return self._exclusive.epoch
 
     def issue(
         self,

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import marshal
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from functools import partial
 from typing import Any
 
 from oarlock._codec.values import Serialized, bundled
@@ -25,7 +26,11 @@ _NOTHING = object()
 def put(queue: CommandQueue, ranks: Ranks, value: Any, keep: bool) -> Ref:
     if keep:
         return place(queue, ranks, [(lambda: value, ranks.order)], keep)
-    ref: Ref = queue.command(commands.CALL, ranks, commands.identity, (bundled(value),), {}, commands.PUT)
+    return _issue_put(queue, ranks, commands.identity, bundled(value))
+
+
+def _issue_put(queue: CommandQueue, ranks: Ranks, fn: Any, *args: Any) -> Ref:
+    ref: Ref = queue.command(commands.CALL, ranks, fn, args, {}, commands.PUT)
     ref.is_unchecked_load = True
     return ref
 
@@ -35,6 +40,38 @@ def scatter(queue: CommandQueue, ranks: Ranks, order: list[int], values: Iterabl
         raise TypeError(f"scatter needs one value for each worker, not a {type(values).__name__}")
     shares = _one_each(order, values)
     return place(queue, ranks, list(shares) if isinstance(values, list | tuple) else shares, keep)
+
+
+def capture_put(queue: CommandQueue, ranks: Ranks, value: Any, keep: bool) -> Callable[[], Ref]:
+    """A `put` to make later, of the value as it is now. Only the bytes of large arrays are borrowed."""
+    if keep:
+        return _capture_shares(queue, ranks, [(lambda: value, ranks.order)], keep)
+    captured = queue.capture(ranks, commands.identity, (bundled(value),), {}, is_value=True)
+    return partial(_issue_put, queue, ranks, captured)
+
+
+def capture_scatter(
+    queue: CommandQueue, ranks: Ranks, order: list[int], values: Iterable[Any], keep: bool
+) -> Callable[[], Ref]:
+    return _capture_shares(queue, ranks, _one_each(order, values), keep)
+
+
+def _capture_shares(
+    queue: CommandQueue, ranks: Ranks, shares: Iterable[Share], keep: bool
+) -> Callable[[], Ref]:
+    captured: list[Share] = []
+    with queue.postponing() as definitions:
+        for take, owners in shares:
+            serialized = _serialize(queue, take(), owners, bool(keep))
+            serialized.copy_small_arrays(INLINE_BYTES)
+            captured.append(([serialized].pop, owners))
+
+    def issue() -> Ref:
+        queue.send_place()
+        queue.issue_definitions(definitions)
+        return place(queue, ranks, captured, keep)
+
+    return issue
 
 
 def place(
@@ -84,7 +121,7 @@ def place(
 
 
 def _serialize(queue: CommandQueue, value: Any, owners: list[int], canonical: bool) -> Serialized:
-    """A checkpoint's shares come ready-made."""
+    """A checkpoint's shares come ready-made, as do a coroutine's."""
     return (
         value
         if isinstance(value, Serialized)
