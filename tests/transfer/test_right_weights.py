@@ -193,7 +193,7 @@ def test_a_bare_axis_that_cuts_a_head_is_refused(session, tmp_path, name, axis):
     assert lengths(oarlock.Split(axis, heads=3)) == [16, 8]
     assert lengths(oarlock.Split(axis, heads=24)) == [12, 12]
     assert lengths(1 - axis) == [24, 24]
-    config.write_text('{"hidden_size": 24, "num_attention_heads": 3, "head_dim": 6}')
+    config.write_text('{"hidden_size": 24, "num_attention_heads": 4, "head_dim": 6}')
     assert lengths(axis) == [12, 12]
 
 
@@ -206,17 +206,52 @@ def test_a_damaged_configuration_refuses_only_the_splits_that_it_would_have_chec
     assert list(map(len, weights.values())) == [16, 2]
 
 
-@pytest.mark.parametrize("section", [{}, {"vision_config": {"hidden_size": 24, "num_attention_heads": 6}}])
-def test_another_tower_is_not_judged_by_the_language_models_heads(session, tmp_path, section):
-    shapes = {"visual.q_proj.weight": (24, 24), "visual.q_proj.bias": 24, "resampler.q_proj.weight": (24, 16)}
-    save_file({name: np.ones(shape) for name, shape in shapes.items()}, tmp_path / "model.safetensors")
-    config = {"hidden_size": 24, "num_attention_heads": 3} | section
-    (tmp_path / "config.json").write_text(json.dumps(config))
-    assert [len(each) for each in session.load_checkpoint(tmp_path, {"*": 0}).get().values()] == [12] * 3
-    config["vision_config"] = {"hidden_size": 24, "num_attention_heads": 1}
-    (tmp_path / "config.json").write_text(json.dumps(config))
+TEXT = {"hidden_size": 24, "num_attention_heads": 3}
+LATENT = TEXT | {"kv_lora_rank": 8, "qk_nope_head_dim": 8, "qk_rope_head_dim": 4, "v_head_dim": 6}
+
+
+def load_one(session, folder, config, name, shape, choice):
+    save_file({name: np.ones(shape)}, folder / "model.safetensors")
+    (folder / "config.json").write_text(json.dumps(config))
+    return session.load_checkpoint(folder, {name: choice}).get()[name]
+
+
+@pytest.mark.parametrize(("name", "shape"), [("visual.q_proj.weight", (24, 24)), ("visual.q_proj.bias", 24)])
+def test_another_tower_is_not_judged_by_the_language_models_heads(session, tmp_path, name, shape):
+    config = TEXT | {"vision_config": {"hidden_size": 24, "num_attention_heads": 6}}
+    assert len(load_one(session, tmp_path, config, name, shape, 0)) == 12
+    config["vision_config"]["num_attention_heads"] = 1
     with pytest.raises(ValueError, match=r"visual.*1 heads"):
-        session.load_checkpoint(tmp_path, {"*": 0})
+        load_one(session, tmp_path, config, name, shape, 0)
+
+
+@pytest.mark.parametrize(
+    ("name", "shape"),
+    [("visual.q_proj.weight", (24, 24)), ("resampler.q_proj.weight", (24, 16)), ("k_proj.weight", (32, 24))],
+)
+def test_heads_that_the_configuration_does_not_account_for_must_be_given(session, tmp_path, name, shape):
+    with pytest.raises(ValueError, match=r"heads are unknown, so use Split\(0, heads="):
+        load_one(session, tmp_path, TEXT, name, shape, 0)
+    assert len(load_one(session, tmp_path, TEXT, name, shape, oarlock.Split(0, heads=2))) == shape[0] // 2
+
+
+@pytest.mark.parametrize(
+    ("config", "name", "shape", "axis"),
+    [
+        (LATENT, "q_b_proj.weight", (36, 16), 0),
+        (LATENT, "kv_b_proj.weight", (42, 8), 0),
+        (LATENT, "o_proj.weight", (24, 18), -1),
+        ({"d_model": 24, "decoder_attention_heads": 3}, "decoder.self_attn.out_proj.weight", (24, 24), 1),
+        ({"hidden_size": 24, "n_head": 3}, "query_key_value.weight", (72, 24), 0),
+        ({"thinker_config": {"text_config": TEXT}}, "q_proj.base_layer.weight", (24, 24), 0),
+        (TEXT | {"model_type": "clip_vision_model"}, "vision_model.q_proj.weight", (24, 24), 0),
+        (TEXT, "attention.self.key.bias", (24,), 0),
+        (TEXT, "gated.q_proj.weight", (48, 24), 0),
+    ],
+)
+def test_heads_are_found_in_other_families_of_models(session, tmp_path, config, name, shape, axis):
+    with pytest.raises(ValueError, match=r"it has [39] heads"):
+        load_one(session, tmp_path, config | {"q_lora_rank": 16}, name, shape, axis)
 
 
 def test_eight_bit_floats_are_converted_too(session, tmp_path):

@@ -5,13 +5,14 @@ An attention head is never cut, and a worker always has the key-value heads of i
 
 from __future__ import annotations
 
+import contextlib
 import enum
 import fnmatch
 import itertools
 import operator
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass
-from typing import Any, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 
@@ -127,8 +128,36 @@ def apply_rule(rule: Rule, names: Collection[str]) -> dict[str, Split]:
     return splits
 
 
-def ranges_of(split: Split, length: int, workers: int) -> list[tuple[Range, ...]]:
-    """For each worker, the ranges that it gets of an axis of `length`."""
+@contextlib.contextmanager
+def refusing(name: str, shape: tuple[int, ...]) -> Iterator[None]:
+    """Has a `ValueError` from the block name its tensor."""
+    try:
+        yield
+    except ValueError as error:
+        raise ValueError(f"cannot load {name!r} of shape {shape}: {error}") from None
+
+
+class Cut(NamedTuple):
+    """Less than all of a tensor. No range is empty or touches the next, so equal parts compare equal."""
+
+    axis: int
+    ranges: tuple[Range, ...]
+
+
+def cut_of(axis: int, ranges: Iterable[Range], length: int) -> Cut | None:
+    """None if the ranges are all of the axis."""
+    joined: list[Range] = []
+    for start, stop in ranges:
+        if start < stop:
+            joined.append((joined.pop()[0] if joined and joined[-1][1] == start else start, stop))
+    return None if joined == [(0, length)] or not length else Cut(axis, tuple(joined))
+
+
+def ranges_of(split: Split, length: int, workers: int, may_share: bool = False) -> list[tuple[Range, ...]]:
+    """For each worker, the ranges that it gets of an axis of `length`.
+
+    With `may_share`, an index may serve several heads, as a block's scale does. It goes to all their workers.
+    """
     # A section is a run of equal units along the axis: its size, and each worker's units.
     sections = [(length // split.parts, _deal(length // split.parts, workers))]
     if heads := split.heads:
@@ -137,14 +166,14 @@ def ranges_of(split: Split, length: int, workers: int) -> list[tuple[Range, ...]
         sections = [(heads, queries) if kind == "q" else (kv_heads, keys) for kind in split.layout or "q"]
     sections *= split.parts
     units = sum(size for size, _ in sections)
-    if length % (units if heads else split.parts):
+    if length % (units if heads else split.parts) and not (heads and may_share):
         what = f"{units} heads" if heads else f"{split.parts} parts"
         raise ValueError(f"an axis of {length} does not hold {what} of equal size")
-    width, offset = length // max(units, 1), 0
+    units, offset = max(units, 1), 0
     ranges: list[tuple[Range, ...]] = [()] * workers
     for size, shares in sections:
         for index, (start, stop) in enumerate(shares):
-            ranges[index] += (((offset + start) * width, (offset + stop) * width),)
+            ranges[index] += (((offset + start) * length // units, -(-(offset + stop) * length // units)),)
         offset += size
     return ranges
 

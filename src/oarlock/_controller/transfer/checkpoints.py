@@ -11,11 +11,20 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from oarlock._codec.tensor_slices import TensorSlice
+from oarlock._controller.transfer.checkpoint_config import read_config
 from oarlock._controller.transfer.checkpoint_damage import refuse_damage
 from oarlock._controller.transfer.checkpoint_files import find_tensors
-from oarlock._controller.transfer.checkpoint_heads import read_config, refuse_cut_heads
+from oarlock._controller.transfer.checkpoint_heads import Heads
+from oarlock._controller.transfer.checkpoint_layers import Layer, find_layers
+from oarlock._controller.transfer.checkpoint_quantized import LayerCheck, converted_dtype
 from oarlock._controller.transfer.checkpoint_rules import Rule as Rule
-from oarlock._controller.transfer.checkpoint_rules import Split, apply_rule, float_dtype_name, ranges_of
+from oarlock._controller.transfer.checkpoint_rules import (
+    Split,
+    apply_rule,
+    float_dtype_name,
+    ranges_of,
+    refusing,
+)
 from oarlock._controller.transfer.file_reads import Read, read_here
 from oarlock._controller.transfer.put_and_scatter import Share
 from oarlock._controller.transfer.safetensors_headers import StoredTensor
@@ -63,18 +72,31 @@ def shares_of(
     dtype, tensors = float_dtype_name(dtype), read(partial(_tensors_of, path))
     slices: dict[int, dict[str, TensorSlice]] = {rank: {} for rank in order}
     config, by_file = read(partial(read_config, Path(path))), defaultdict(set)
-    for name, split in apply_rule({} if rule is None else rule, tensors).items():
-        whole = tensors[name].whole
-        try:
-            divided = _divide(_converted(whole, split, dtype), split, order)
-            if config and not split.heads:
-                refuse_cut_heads(name, divided.values(), config)
-        except ValueError as error:
-            raise ValueError(f"cannot load {name!r} of shape {whole.stored_shape}: {error}") from None
-        for rank, part in divided.items():
+    wholes = {name: tensor.whole for name, tensor in tensors.items()}
+    layers, heads = find_layers(wholes, bool(config.quantization)), Heads(config)
+    roles = {name: (layer, role) for layer in layers for role, name in layer.names.items()}
+    splits, divided = apply_rule({} if rule is None else rule, tensors), {}
+    # These are checked against their weight's cut, so they need not hold whole heads themselves.
+    followers = {
+        name
+        for name, (layer, role) in roles.items()
+        if role != layer.weight and layer.names[layer.weight] in splits
+    }
+    for name, split in splits.items():
+        shape = wholes[name].stored_shape
+        with refusing(name, shape):
+            whole = _converted(wholes[name], split, dtype, roles.get(name))
+            divided[name] = _divide(whole, split, order, name in followers)
+            if name not in roles:
+                letters = {"o": max(len(shape) - 2, 0), "i": max(len(shape) - 1, 1)}
+                heads.refuse_cut(name, split, divided[name].values(), dict(enumerate(shape)), letters)
+        for rank, part in divided[name].items():
             slices[rank][name] = part
         by_file[whole.path].add(name)
     with naming_limits(f"the process that reads {path}"):
+        if layers:
+            check = LayerCheck(wholes, splits, divided, config, heads).check
+            read(lambda: list(map(check, layers)))
         refuse_damage(by_file, read)
     # Workers that get the same slices have one share, which crosses to each host once.
     owners = defaultdict(list)
@@ -84,16 +106,18 @@ def shares_of(
     return [(partial(CheckpointShare, dict(parts), versions), ranks) for parts, ranks in owners.items()]
 
 
-def _converted(whole: TensorSlice, split: Split, default: str | None) -> TensorSlice:
+def _converted(
+    whole: TensorSlice, split: Split, default: str | None, role: tuple[Layer, str] | None
+) -> TensorSlice:
     is_float = "float" in whole.dtype
     if split.dtype and not is_float:
         raise ValueError(f"it is {whole.dtype}, and only floating-point tensors are converted")
     if dtype := split.dtype or (is_float and default):
-        return replace(whole, dtype=dtype)
+        return replace(whole, dtype=converted_dtype(*role, whole, split.dtype, default) if role else dtype)
     return whole
 
 
-def _divide(whole: TensorSlice, split: Split, order: list[int]) -> dict[int, TensorSlice]:
+def _divide(whole: TensorSlice, split: Split, order: list[int], may_share: bool) -> dict[int, TensorSlice]:
     ranks, shape = order if split.ranks is None else split.ranks, whole.stored_shape
     if outsiders := split.ranks and sorted(set(ranks) - set(order)):
         raise ValueError(f"ranks {outsiders} are not among those that load the checkpoint")
@@ -102,5 +126,5 @@ def _divide(whole: TensorSlice, split: Split, order: list[int]) -> dict[int, Ten
     if not -len(shape) <= split.axis < len(shape):
         raise ValueError(f"it cannot be split along axis {split.axis}")
     axis = split.axis % len(shape)
-    ranges = ranges_of(split, shape[axis], len(ranks))
+    ranges = ranges_of(split, shape[axis], len(ranks), may_share)
     return {rank: replace(whole, axis=axis, ranges=each) for rank, each in zip(ranks, ranges, strict=True)}

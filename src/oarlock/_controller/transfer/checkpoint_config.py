@@ -1,0 +1,73 @@
+"""Reads what the files beside a checkpoint say about its model."""
+
+from __future__ import annotations
+
+import json
+import os
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from oarlock._controller.transfer.safetensors_headers import parsing
+from oarlock._os.limits import exhaustion
+
+Section = dict[str, Any]
+_QUANTIZERS_FILES = {
+    "hf_quant_config.json": "modelopt",
+    "quantize_config.json": "gptq",
+    "quant_config.json": "awq",
+}
+
+
+class Config(NamedTuple):
+    model: Section
+    quantization: Section
+    error: Exception | None = None
+    """What kept it from being read. Only some rules need it, and other programs have a config.json too."""
+
+
+def read_config(checkpoint: Path) -> Config:
+    folder = checkpoint if checkpoint.is_dir() else checkpoint.parent
+    try:
+        model = _read(folder / "config.json")
+        quantization = find_section(model, "quantization", "quantization_config", "compression_config")
+        for name, method in _QUANTIZERS_FILES.items():
+            if not quantization and (found := _read(folder / name)):
+                quantization = {"quant_method": method} | (find_section(found, "quantization") or found)
+    except (OSError, ValueError) as error:
+        if exhaustion(error):
+            raise
+        return Config({}, {}, error)
+    return Config(model, quantization)
+
+
+def _read(path: Path) -> Section:
+    if not os.path.lexists(path):
+        return {}
+    with parsing(path, "a model's configuration") as file:
+        return found if isinstance(found := json.load(file), dict) else {}
+
+
+def sections_of(top: object) -> list[Section]:
+    """It and all that it holds, outermost first."""
+    sections = [top] if isinstance(top, dict) else []
+    for section in sections:
+        sections += [each for each in section.values() if isinstance(each, dict)]
+    return sections
+
+
+def find_section(top: Section, *keys: str) -> Section:
+    found = (section.get(key) for section in sections_of(top) for key in keys)
+    return next((each for each in found if each and isinstance(each, dict)), {})
+
+
+def as_count(value: Any) -> int:
+    """0 for whatever is no positive number."""
+    try:
+        return max(int(value), 0)
+    except (ValueError, TypeError, OverflowError):
+        return 0
+
+
+def count_in(section: Section, *keys: str) -> int:
+    """Under the first of these keys that has one, or else 0."""
+    return next(filter(None, (as_count(section[key]) for key in keys if key in section)), 0)
