@@ -119,6 +119,12 @@ def test_heads_that_share_a_block_each_get_its_scale(load):
     assert_slices(layer, rule, OUTPUTS, load(layer, rule, "q_proj."))
 
 
+@pytest.mark.parametrize("name", ["GPTQ without g_idx", "AWQ", "compressed-tensors", "MLX"])
+def test_half_a_group_is_refused(load, name):
+    with pytest.raises(ValueError, match=r"blocks of 32.*fewer ranks"):
+        load(layer := FORMATS[name](64, 64), rule_for(layer, INPUTS, heads=4))
+
+
 def test_act_order_is_read_from_the_index_whatever_the_configuration_says(load):
     layer = gptq(64, 256, act_order=True)
     layer.settings["desc_act"] = False

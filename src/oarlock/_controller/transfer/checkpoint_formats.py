@@ -193,7 +193,10 @@ class Evidence:
         if not (length := layout.lengths.get(along)) or not size:
             return Axis(along)
         if divisor == "b":
-            return Axis(along, self._block(term[0], length, size, tensor), True) if size <= length else None
+            # Readers accept part of a two-dimensional block, but not part of a group.
+            has_groups = self._group or any(count_in(each, "group_size") for each in self._schemes)
+            step = self._block(term[0], length, size, tensor)
+            return Axis(along, step, not (self._weight or has_groups)) if size <= length else None
         if divisor == "g":
             return None if length % size else Axis(along, Fraction(length, size))
         step = self._fixed_step(divisor)
