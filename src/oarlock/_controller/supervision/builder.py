@@ -23,7 +23,8 @@ from oarlock._controller.placement.suspects import Suspects
 from oarlock._controller.places import PlaceTracker
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.blame import Blame
-from oarlock._controller.supervision.roster import Replica, hosts_of
+from oarlock._controller.supervision.replica import Replica, Update, hosts_of
+from oarlock._controller.supervision.updater import apply
 from oarlock._protocol.spec import Node
 from oarlock.errors import ChannelError, FleetFull, OarlockError, Refused, ResourceExhausted, SessionEnded
 
@@ -68,6 +69,10 @@ class Attempt(Job, Generic[_T]):
     """Slots will soon be free, or it is only to better a standby. So it settles for no less than it wants."""
     draining: Session | None
     """To find room for, should a second session not fit. An error may keep this, so it is not the replica."""
+    wanted_update: Callable[[], Update | None]
+    """What to run after `set_up`."""
+    is_catching_up: bool = False
+    """It has asked that. An update that is under way waits for it, or it would be out of date at once."""
     import_limit_s: float = math.inf
     """The scheduler's, for the imports of `preload`."""
     imported_s: float = 0
@@ -155,12 +160,15 @@ class Builder(Generic[_T]):
             with attempt.in_users_code():
                 value = self._set_up(session._lend())
                 session.sync()
+                attempt.is_catching_up = True
+                if update := attempt.wanted_update():
+                    apply(update, session, value)
         except BaseException as error:
             self.blame.set_up_failed(error, session.ending, used)
             raise
         self.blame.set_up_succeeded(used)
         self.longest_set_up_s = max(self.longest_set_up_s or 0, time.monotonic() - began)
-        return Replica(session, value, attempt.version, time.monotonic())
+        return Replica(session, value, attempt.version, time.monotonic(), update)
 
     def _may_import_for(self, attempt: Attempt[_T], taken_s: float) -> bool:
         attempt.imported_s, may_go_on = taken_s, taken_s <= attempt.import_limit_s and not self.is_closed

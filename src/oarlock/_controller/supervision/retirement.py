@@ -1,7 +1,8 @@
 """Decides when a session that is no longer handed out has been finished with, and ends it.
 
-A program never says that a request is over. What it still refers to shows whether it can use the session at
-all. Failing that, its loans suggest whether it will, which is acted on only while somebody needs the slots.
+A `use` block says when its request is over, but a caller of `current` never does. What the program still
+refers to then shows whether it can use the session at all. Failing that, its loans suggest whether it will,
+which is acted on only while somebody needs the slots.
 """
 
 from __future__ import annotations
@@ -10,13 +11,13 @@ import gc
 import math
 import os
 import time
-import weakref
-from collections import deque
 from collections.abc import Callable
+from typing import Any
 
 from oarlock._controller import worker_exits
 from oarlock._controller.program_exit import AtExit
-from oarlock._controller.session import CLOSE_TIMEOUT_S, Session
+from oarlock._controller.session import CLOSE_TIMEOUT_S
+from oarlock._controller.supervision.replica import Replica
 from oarlock._os.latch import Latch
 from oarlock.errors import SessionEnded
 
@@ -27,36 +28,14 @@ _OUTAGE_PAUSE_S = 10.0
 """While nothing serves, a longer pause is taken for an idle thread, since all callers wait it out."""
 
 
-class Loan:
-    """One call of `current`. It lasts until its thread or task asks again, or ends."""
-
-    on_drop: weakref.ref[Loan] | None = None
-
-    def give_back(self) -> None:
-        """Its thread or task asks again. One that just ends may have fetched the session for another."""
-        self.on_drop = None
-
-
-class Loans:
-    """Those of one session. Any thread may take one, in one step."""
-
-    def __init__(self) -> None:
-        self.open: set[weakref.ref[Loan]] = set()
-        self.dropped = deque[object](maxlen=1)
-        """Has an item once a loan has ended without being given back."""
-
-    def take(self) -> Loan:
-        loan = Loan()
-        self.open.add(weakref.ref(loan, self.open.discard))
-        loan.on_drop = weakref.ref(loan, self.dropped.append)
-        return loan
-
-
 class Retiree:
-    """A session whose commands may still be running. `value` is what `set_up` returned for it."""
+    """A session whose commands may still be running."""
 
-    def __init__(self, session: Session, value: object, loans: Loans, ready_at: float) -> None:
-        self.session, self._value, self._loans, self.ready_at = session, value, loans, ready_at
+    def __init__(self, replica: Replica[Any]) -> None:
+        self.session = session = replica.session
+        self.blocks, self._loans, self.ready_at = replica.blocks, replica.loans, replica.ready_at
+        self.replica: Replica[Any] | None = replica
+        """At least until its blocks have ended."""
         self.is_hurried = False
         """Somebody waits for its slots."""
         self._longest_pause_s = math.inf
@@ -131,12 +110,13 @@ class Retiree:
             self.session._hurry("the supervisor could wait no longer")
 
     def _is_busy(self, issued: int) -> bool:
-        return not self.session._is_idle() or issued != self.session._commands_issued()
+        session = self.session
+        return bool(self.blocks.count()) or not session._is_idle() or issued != session._commands_issued()
 
     def _is_forgotten(self) -> bool:
         if not self._is_traceable:
             return False
-        self._value = None
+        self.replica = None
         # A collection pauses the whole program, so cycles are looked for only while its callers wait anyway.
         is_due = self.is_hurried and gc.isenabled() and time.monotonic() >= self._collect_at
         if is_due and self.session._is_borrowed():

@@ -7,41 +7,14 @@ starts to serve.
 
 from __future__ import annotations
 
-from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
 from oarlock._controller.session import Session
-from oarlock._controller.supervision.retirement import Loans, Retiree
-from oarlock.errors import SessionEnded
+from oarlock._controller.supervision.replica import Replica, Update
+from oarlock._controller.supervision.retirement import Retiree
+from oarlock.errors import SessionClosed, SessionEnded
 
 _T = TypeVar("_T")
-
-
-def hosts_of(session: Session) -> list[str]:
-    return [member.host for member in session.members]
-
-
-@dataclass(eq=False)
-class Replica(Generic[_T]):
-    """A session that has been set up, and what `set_up` returned for it."""
-
-    session: Session
-    value: _T
-    version: int
-    ready_at: float
-    loans: Loans = field(default_factory=Loans)
-
-    @property
-    def is_draining(self) -> bool:
-        return self.session._placement.is_draining
-
-    @property
-    def hosts(self) -> list[str]:
-        return hosts_of(self.session)
-
-    @property
-    def is_sound(self) -> bool:
-        return not self.is_draining and not self.session._is_suspect()
 
 
 class Roster(Generic[_T]):
@@ -59,32 +32,73 @@ class Roster(Generic[_T]):
         """Of no more use, except that `restart` reuses their slots and kept shards."""
         self.endings: list[tuple[SessionEnded, Replica[_T] | Retiree]] = []
         """Not yet reported."""
+        self.latest: Update | None = None
+        """The last update that succeeded everywhere."""
+        self.shown: Update | None = None
+        """The update that requests see: that one, or the one that is under way."""
+        self.paused: Replica[_T] | None = None
+        """An update runs on it, or waits for its blocks. While one runs, only the update may drop it."""
+        self.open: tuple[Replica[_T], ...] = ()
+        """All that may be handed out. The program's threads read this."""
+
+    @property
+    def replicas(self) -> list[Replica[_T]]:
+        return [self.serving] if self.serving else []
+
+    def publish(self) -> None:
+        shown = (each for each in self.replicas if each.update is self.shown)
+        self.open = tuple(each for each in shown if each is not self.paused)
+
+    def keep_only_latest(self) -> None:
+        """Drops each session that another update has touched, or that was set up too early for this one."""
+        paused, self.paused, self.shown = self.paused, None, self.latest
+        if paused and paused.is_updating:
+            if (ending := paused.session.ending) and not isinstance(ending, SessionClosed):
+                self.endings.append((ending, paused))
+            self.spent.append(paused.session)
+            self.standbys = [each for each in self.standbys if each is not paused]
+            self.serving = None if self.serving is paused else self.serving
+        self._discard_standbys([each for each in self.standbys if each.update is not self.latest])
+        if self.serving and self.serving.update is not self.latest:
+            self.switch_to(None)
+            self.retiring[-1].hurry(is_outage=True)
+        self.publish()
 
     def review(self) -> None:
         """Drops what has ended or is out of date, and switches to a standby if that would serve better."""
-        if self.serving and self.discard_if_ended(self.serving):
+        if self.serving and not self.serving.is_updating and self.discard_if_ended(self.serving):
             self.serving = None
-        self.standbys = [each for each in self.standbys if not self.discard_if_ended(each)]
-        self._discard_standbys([each for each in self.standbys if each.version < self.version])
-        if self.standbys and (successor := self._successor()):
+        ended = [each for each in self._ready if self.discard_if_ended(each)]
+        self.standbys = [each for each in self.standbys if each not in ended]
+        self._discard_standbys([each for each in self._ready if each.version < self.version])
+        if self._ready and (successor := self._successor()):
             self.standbys.remove(successor)
             self.switch_to(successor)
-        self._discard_standbys([each for each in self.standbys if each.is_draining])
+        self._discard_standbys([each for each in self._ready if each.is_draining])
         self.standbys = sorted(self.standbys, key=self.shares_a_host)
-        self._discard_standbys(self.standbys[self._standbys_wanted + self._must_move :])
+        surplus = self.standbys[self._standbys_wanted + self._must_move :]
+        self._discard_standbys([each for each in surplus if not each.is_updating])
+
+    @property
+    def _ready(self) -> list[Replica[_T]]:
+        """The standbys that no update is running on. Those that could serve at once come first."""
+        idle = (each for each in self.standbys if not each.is_updating)
+        return sorted(idle, key=lambda each: each.update is not self.shown)
 
     def switch_to(self, successor: Replica[_T] | None) -> None:
         if old := self.serving:
-            self.retiring.append(Retiree(old.session, old.value, old.loans, old.ready_at))
+            self.retiring.append(Retiree(old))
         self.serving = successor
 
     def shares_a_host(self, standby: Replica[_T]) -> bool:
         return self.serving is not None and not set(self.serving.hosts).isdisjoint(standby.hosts)
 
     def _successor(self) -> Replica[_T] | None:
-        sound = next((each for each in self.standbys if each.is_sound), None)
+        if self.serving and self.serving.is_updating:
+            return None
+        sound = next((each for each in self._ready if each.is_sound), None)
         if not self.serving or self._is_outdated(self.serving):
-            return sound or self.standbys[0]
+            return sound or self._ready[0]
         return None if self.serving.is_sound else sound
 
     def _is_outdated(self, replica: Replica[_T]) -> bool:

@@ -16,20 +16,24 @@ import queue
 import threading
 import time
 from collections.abc import Callable
-from dataclasses import dataclass, field
 from functools import partial
 from typing import Generic, TypeVar
 
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.backoff import Backoff
 from oarlock._controller.supervision.builder import RETRIED, Attempt, Builder, Job, discard
+from oarlock._controller.supervision.replica import Update, hosts_of
 from oarlock._controller.supervision.retirement import Retiree
-from oarlock._controller.supervision.roster import Replica, Roster, hosts_of
+from oarlock._controller.supervision.roster import Roster
+from oarlock._controller.supervision.updater import Updater
+from oarlock._controller.supervision.waiter import Waiter
 from oarlock._os.threads import start_thread
 from oarlock.errors import FleetFull, ResourceExhausted, SessionClosed, SessionEnded
 
 _T = TypeVar("_T")
 POLL_S = 0.05
+_PAUSED_POLL_S = 0.002
+"""While an update waits for a session's blocks, whose ends send no message."""
 _STABLE_S = 10.0
 """A session that was ready for this long resets the back-off."""
 _HUNG_S = 5.0
@@ -38,24 +42,6 @@ Set-ups that run side by side each get as many times longer."""
 _MAX_SET_UPS = 8
 """That may hold a session each."""
 _log = logging.getLogger("oarlock")
-
-
-@dataclass(eq=False)
-class Waiter(Generic[_T]):
-    """A call of `current` or `replace`. `wake` is called once it has a `replica`, or `is_final`."""
-
-    wake: Callable[[], object]
-    patience_s: float
-    replaces: bool = False
-    since: float = field(default_factory=time.monotonic)
-    """When its patience began to run. It does not while a set-up that it came too late for is in the way."""
-    arrived_at_version: int = 0
-    has_left: bool = False
-    version: int = 0
-    replica: Replica[_T] | None = None
-    error: BaseException | None = None
-    """That of the last attempt that failed while it waited."""
-    is_final: bool = False
 
 
 class Scheduler(Generic[_T]):
@@ -71,12 +57,15 @@ class Scheduler(Generic[_T]):
         self._owning = threading.Lock()
         self._outage_backoff, self._spare_backoff = Backoff(), Backoff()
         self._unreported: list[SessionEnded] = []
+        self._may_move: Session | None = None
+        """It has room to leave a draining host, and retires as soon as no update runs on it."""
         self._moving: Retiree | None = None
-        """It has room to leave a draining host, and the next attempt is its restart."""
+        """It has done so, and the next attempt is its restart."""
         self.thread: threading.Thread | None = None
         self.pid, self.has_stopped = 0, False
         self.waiters: list[Waiter[_T]] = []
         self.jobs: list[Job] = []
+        self.updater = Updater(roster, retire_timeout_s, longest_wait_s, self.wake)
         self.enders: dict[Session, threading.Thread] = {}
         """The threads that retire or discard a session."""
         self.is_suspended = False
@@ -110,12 +99,13 @@ class Scheduler(Generic[_T]):
         self.pid, self.thread = os.getpid(), threading.current_thread()
         while not self._builder.is_closed:
             try:
-                self._read_inbox(POLL_S)
+                self._read_inbox(_PAUSED_POLL_S if self.updater.awaits_blocks else POLL_S)
                 if not self._builder.is_closed:
                     self._turn()
             except Exception:  # Such as `MemoryError`. Callers wait for this thread.
                 _log.exception("the supervisor could not review its sessions")
         self._read_inbox(0)
+        self.updater.give_up()
         self._unreported += [ending for ending, _ in self._roster.endings]
         self._unreported += filter(None, (each.session.ending for each in self._roster.standbys))
         if self._unreported:  # They may have cost commands, so they do not wait for their turn.
@@ -152,9 +142,16 @@ class Scheduler(Generic[_T]):
 
     def _turn(self) -> None:
         roster = self._roster
-        self.waiters = [each for each in self.waiters if not (each.has_left or each.is_final)]
+        self.waiters = [each for each in self.waiters if each.is_waiting]
         roster.replacements = {each.version for each in self.waiters if each.replaces}
+        self.updater.collect()
         roster.review()
+        self._begin_move()
+        is_one_near = any(each.is_catching_up and not self._seems_hung(each) for each in self._set_ups)
+        self.updater.advance(self.waiters, time.monotonic(), may_finish=not is_one_near)
+        roster.publish()
+        for each in roster.replicas:
+            each.blocks.count()  # Or the closed ones would pile up.
         endings, roster.endings = roster.endings, []
         for ending, replica in endings:
             self._unreported.append(ending)
@@ -164,7 +161,8 @@ class Scheduler(Generic[_T]):
             self._builder.blame.ended(ending, hosts_of(replica.session))
             self._note_failure(ending)
         for waiter in self.waiters:
-            self._attend(waiter)
+            if waiter.is_waiting:
+                self._attend(waiter)
         with contextlib.suppress(ResourceExhausted):  # The next turn tries again.
             self._end_sessions()
         for attempt in self._attempts:
@@ -172,14 +170,51 @@ class Scheduler(Generic[_T]):
         if self._is_free():
             self._start_job()
 
+    def _begin_move(self) -> None:
+        roster = self._roster
+        replica = next((each for each in roster.replicas if each.session is self._may_move), None)
+        if replica and replica.is_updating:
+            return
+        self._may_move = None
+        if replica:
+            roster.switch_to(None)
+            self._moving = roster.retiring[-1]
+            self._hurry_retiring()
+
     def _attend(self, waiter: Waiter[_T]) -> None:
-        serving = self._roster.serving
+        roster = self._roster
         outdated = [each for each in self._attempts if each.version < waiter.arrived_at_version]
-        if serving and serving.version >= waiter.version:
-            waiter.replica, waiter.is_final = serving, True
-            waiter.wake()
-        elif not all(map(self._seems_hung, outdated)):
+        if not all(map(self._seems_hung, outdated)):
             waiter.since = time.monotonic()
+        if waiter.update:
+            if roster.replicas or roster.standbys:  # Each of its steps has a limit of its own.
+                waiter.since = time.monotonic()
+        elif roster.open and roster.open[0].version >= waiter.version:
+            roster.open[0].hold(waiter.gate)
+            waiter.settle(roster.open[0])
+        elif not waiter.replaces:
+            self._let_through(waiter)
+
+    def _let_through(self, waiter: Waiter[_T]) -> None:
+        """Nothing is open, perhaps because of a block that in turn waits for this caller."""
+        roster, paused = self._roster, self._roster.paused
+        if not waiter.gate and paused in roster.replicas:
+            assert paused
+            if paused.update is roster.shown and not paused.is_updating:
+                paused.hold(None)
+                return waiter.settle(paused)
+        for each in (*roster.replicas, *(old.replica for old in roster.retiring)) if waiter.outer else ():
+            is_fit = each and each.update is roster.latest and not each.session.ending
+            if each and is_fit and each.blocks.has_any(waiter.outer):
+                each.hold(waiter.gate)
+                if each.blocks.has_any(waiter.outer):  # Or its retirement may just have begun.
+                    waiter.is_inner = True
+                    return waiter.settle(each)
+                each.blocks.discard(waiter.gate)
+
+    def _wanted_update(self) -> Update | None:
+        """For a builder's thread. The last update may no longer work, and the next be meant to mend that."""
+        return None if self.updater.awaits_a_session else self._roster.latest
 
     def _note_failure(self, error: BaseException) -> None:
         self._backoff.fail()
@@ -303,6 +338,7 @@ class Scheduler(Generic[_T]):
                 session=roster.spent.pop() if roster.spent else None,
                 avoid=frozenset() if roster.needs_successor else roster.hosts_in_use(),
                 is_outage=not serving,
+                wanted_update=self._wanted_update,
                 can_wait=bool(roster.retiring) or not roster.missing,
                 # A set-up that is only slow has the room for a second session, and needs no restart.
                 draining=serving.session if serving and serving.is_draining and not self._set_ups else None,
@@ -311,7 +347,7 @@ class Scheduler(Generic[_T]):
 
     def _wants_attempt(self) -> bool:
         roster = self._roster
-        if self.is_suspended or not self._backoff.is_over or self._moving:
+        if self.is_suspended or not self._backoff.is_over or self._may_move or self._moving:
             return False
         if len(self._set_ups) >= _MAX_SET_UPS:
             return False
@@ -361,10 +397,8 @@ class Scheduler(Generic[_T]):
             roster.spent.insert(0, job.session)
         if job.error:
             self._fail(job, job.error)
-        elif job.has_room_to_move and roster.serving and roster.serving.session is job.draining:
-            roster.switch_to(None)
-            self._moving = roster.retiring[-1]
-            self._hurry_retiring()
+        elif job.has_room_to_move:
+            self._may_move = job.draining
         else:
             self._backoff.fail()
 
@@ -382,8 +416,9 @@ class Scheduler(Generic[_T]):
         """An attempt that began before a call of `replace` says nothing about that call."""
         if self._builder.is_closed:
             return
-        waiting = [each for each in self.waiters if not (each.has_left or each.is_final)]
-        concerned = [each for each in waiting if each.version <= attempt.version]
+        waiting = [each for each in self.waiters if each.is_waiting]
+        in_need = [each for each in waiting if each.replaces or not self._roster.serving]
+        concerned = [each for each in in_need if each.version <= attempt.version]
         self._note_failure(error)
         if isinstance(error, FleetFull):
             self._make_room(attempt, any(each.replaces for each in concerned))
@@ -397,7 +432,6 @@ class Scheduler(Generic[_T]):
             waiter.error = attempt.gave_up or error
             is_overdue = time.monotonic() >= waiter.since + waiter.patience_s
             if attempt.gave_up or not isinstance(error, RETRIED) or is_overdue:
-                waiter.is_final = True
-                waiter.wake()
+                waiter.settle()
         if not all(each.is_final for each in waiting):
             self.is_suspended = False

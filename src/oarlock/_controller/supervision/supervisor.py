@@ -1,7 +1,7 @@
 """Keeps a session set up and serving. It repeats the set-up, and never a command.
 
-This is the side that the program's threads run. They take no lock: they read which session serves and note a
-loan of it, or else send the scheduler one message and wait on a bare lock.
+This is the side that the program's threads run. They take no lock: they read which session is open and note
+their hold on it, or else send the scheduler one message and wait on a bare lock.
 """
 
 from __future__ import annotations
@@ -14,17 +14,20 @@ import operator
 import os
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Hashable, Iterator
 from contextvars import ContextVar
 from functools import partial
 from types import TracebackType
 from typing import Any, Generic, Self, TypeVar
 
 from oarlock._controller.session import CLOSE_TIMEOUT_S, Session
+from oarlock._controller.supervision.blocks import Gate, Use, callers_gates, note_inside
 from oarlock._controller.supervision.builder import Builder
-from oarlock._controller.supervision.retirement import Loan, Retiree
-from oarlock._controller.supervision.roster import Replica, Roster
-from oarlock._controller.supervision.scheduler import POLL_S, Scheduler, Waiter
+from oarlock._controller.supervision.replica import Loan, Replica, Update
+from oarlock._controller.supervision.retirement import Retiree
+from oarlock._controller.supervision.roster import Roster
+from oarlock._controller.supervision.scheduler import POLL_S, Scheduler
+from oarlock._controller.supervision.waiter import Overdue, Waiter
 from oarlock._os.threads import start_thread
 from oarlock.errors import OarlockError, SessionClosed, SessionEnded
 
@@ -36,10 +39,6 @@ _JOIN_S = 30.0
 _log = logging.getLogger("oarlock")
 
 
-class _NotSetUp(OarlockError, TimeoutError):
-    """Caught by a handler for the other errors that `current` raises when its patience is over."""
-
-
 def _log_failure(error: OarlockError) -> None:
     _log.warning("%s", error)
 
@@ -47,7 +46,7 @@ def _log_failure(error: OarlockError) -> None:
 class Supervisor(Generic[_T]):
     """Runs `set_up(session)` once in each generation of `Session(workers, **options)`. Thread-safe.
 
-    Nothing starts until `current` is called. From then on it restarts what ends, leaves draining hosts, and
+    Nothing starts until a call needs a session. Then it restarts what ends, leaves draining hosts, and
     keeps `standby` more sessions set up. `on_failure` gets the error that ended each generation, and that of
     each attempt to start one that will be retried. It and `set_up` run on the supervisor's threads, one at a
     time unless one seems to have hung.
@@ -74,40 +73,82 @@ class Supervisor(Generic[_T]):
         self._scheduler = Scheduler(self._roster, self._builder, self._longest_wait_s, retire_timeout_s)
         self._loan: ContextVar[Loan | None] = ContextVar("oarlock_loan")
 
+    def use(self, key: Hashable = None, timeout_s: float | None = None) -> Use[_T]:
+        """A block for one request, for `with` or `async with`. It gives what `set_up` returned for a session.
+
+        While it lasts, no update runs on that session, and a switch leaves it for `retire_timeout_s`.
+        Entering waits and raises as `current` does, or raises `TimeoutError` after `timeout_s`.
+        """
+        if timeout_s is not None and not timeout_s >= 0:
+            raise ValueError(f"timeout_s must be a number of seconds, or None, not {timeout_s!r}")
+        return Use(partial(self._take, timeout_s), partial(self._take_async, timeout_s))
+
     def current(self) -> _T:
         """What `set_up` returned for the session that serves. If there is none, blocks until there is.
 
         Waits through endings and a full fleet for `patience_s`, then raises the last error, or `TimeoutError`
         if a `set_up` is still running. Any other error is raised at once. The next call tries again.
         """
-        return self._lend(self._serving() or self._wait(replaces=False))
+        return self._take(None, None)
 
     async def current_async(self) -> _T:
         """`current`, without blocking the event loop."""
-        if serving := self._serving():
-            return self._lend(serving)
-        loop, woken = asyncio.get_running_loop(), asyncio.Event()
+        return await self._take_async(None, None)
 
-        def wake() -> None:
-            with contextlib.suppress(RuntimeError):  # The loop has closed.
-                loop.call_soon_threadsafe(woken.set)
+    def update(self, fn: Callable[[_T], object]) -> None:
+        """Runs `fn` with what `set_up` returned, on each session between its `use` blocks, and on later ones.
 
-        with self._asking(wake, replaces=False) as waiter:
-            while not woken.is_set() and (left_s := self._left_s(waiter)):
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(left_s):
-                        await woken.wait()
-        return self._lend(self._outcome(waiter))
+        Only the latest `fn` is run again, so it must set the whole of what updates change. Blocks until its
+        commands have finished everywhere. From then on, no session that lacks it is handed out. If it fails
+        anywhere this raises, and each session that it touched is replaced by one with the previous `fn`.
+        So they are if the call is interrupted before it has succeeded.
+        """
+        self._wait(self._update_call(fn))
+
+    async def update_async(self, fn: Callable[[_T], object]) -> None:
+        """`update`, without blocking the event loop. `fn` still runs on the supervisor's threads."""
+        await self._wait_async(self._update_call(fn))
+
+    def _update_call(self, fn: Callable[[_T], object]) -> Waiter[_T]:
+        if not callable(fn):
+            raise TypeError(f"update needs a function that takes what set_up returned, not {fn!r}")
+        if any(each.blocks.has_any(callers_gates()) for each in self._roster.replicas):
+            raise RuntimeError(
+                "update() would wait for the use() block that it is in: call it after the block"
+            )
+        return Waiter(self._patience_s, update=Update(fn))
 
     def replace(self) -> _T:
         """Discards the standbys, runs `set_up` on a new session, and switches to it. Returns as `current`.
 
         The old session serves until then, and goes on serving if this raises.
         """
-        return self._lend(self._wait(replaces=True))
+        return self._hand_over(self._wait(Waiter(self._patience_s, replaces=True)), None)
 
-    def _lend(self, replica: Replica[_T]) -> _T:
-        self._replace_loan(replica.loans.take())
+    async def replace_async(self) -> _T:
+        """`replace`, without blocking the event loop."""
+        return self._hand_over(await self._wait_async(Waiter(self._patience_s, replaces=True)), None)
+
+    def _take(self, timeout_s: float | None, gate: Gate | None) -> _T:
+        if replica := self._hold_open_replica(gate):
+            return self._hand_over(replica, gate)
+        waiter = self._request(timeout_s, gate)
+        return self._hand_over(self._wait(waiter), gate, waiter.is_inner)
+
+    async def _take_async(self, timeout_s: float | None, gate: Gate | None) -> _T:
+        if replica := self._hold_open_replica(gate):
+            return self._hand_over(replica, gate)
+        waiter = self._request(timeout_s, gate)
+        return self._hand_over(await self._wait_async(waiter), gate, waiter.is_inner)
+
+    def _request(self, timeout_s: float | None, gate: Gate | None) -> Waiter[_T]:
+        return Waiter(self._patience_s if timeout_s is None else math.inf, gate, timeout_s)
+
+    def _hand_over(self, replica: Replica[_T], gate: Gate | None, is_inner: bool = False) -> _T:
+        if not gate:
+            self._replace_loan(replica.loans.take())
+        elif not is_inner:  # A chain of blocks that let each other in would starve an update.
+            note_inside(gate)
         return replica.value
 
     def _replace_loan(self, loan: Loan | None) -> None:
@@ -115,43 +156,72 @@ class Supervisor(Generic[_T]):
             last.give_back()
         self._loan.set(loan)
 
-    def _serving(self) -> Replica[_T] | None:
-        """The replica that serves, unless the scheduler may have something to do about it."""
+    def _hold_open_replica(self, gate: Gate | None) -> Replica[_T] | None:
+        """Returns None if the scheduler may have something to do about it."""
         self._check_open()
-        serving = self._roster.serving
-        if not serving or serving.session.ending or self._scheduler.is_suspended:
+        roster = self._roster
+        replica = next(iter(roster.open), None)
+        if not replica or replica.session.ending or self._scheduler.is_suspended:
             return None
-        return None if self._roster.standbys and not serving.is_sound else serving
+        if roster.standbys and not replica.is_sound:
+            return None
+        replica.hold(gate)
+        if replica in roster.open:  # The scheduler closes it before it counts, so one of us sees the other.
+            return replica
+        replica.blocks.discard(gate)
+        return None
 
     def _check_open(self) -> None:
         if self._builder.is_closed:
             raise RuntimeError("the supervisor is closed")
 
-    def _wait(self, *, replaces: bool) -> Replica[_T]:
+    def _wait(self, waiter: Waiter[_T]) -> Replica[_T]:
         (woken := threading.Lock()).acquire()
-        with self._asking(woken.release, replaces=replaces) as waiter:
+        with self._asking(waiter, woken.release):
             while (left_s := self._left_s(waiter)) and not woken.acquire(timeout=left_s):
                 pass
         return self._outcome(waiter)
 
+    async def _wait_async(self, waiter: Waiter[_T]) -> Replica[_T]:
+        loop, woken = asyncio.get_running_loop(), asyncio.Event()
+
+        def wake() -> None:
+            with contextlib.suppress(RuntimeError):  # The loop has closed.
+                loop.call_soon_threadsafe(woken.set)
+
+        with self._asking(waiter, wake):
+            while not woken.is_set() and (left_s := self._left_s(waiter)):
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(left_s):
+                        await woken.wait()
+        return self._outcome(waiter)
+
     def _left_s(self, waiter: Waiter[_T]) -> float:
-        return min(max(waiter.since + self._longest_wait_s - time.monotonic(), 0), threading.TIMEOUT_MAX)
+        overdue = waiter.since + self._longest_wait_s
+        if waiter.timeout_s is not None:
+            overdue = waiter.began + max(waiter.timeout_s, POLL_S)  # Time to switch to a standby.
+        return min(max(overdue - time.monotonic(), 0), threading.TIMEOUT_MAX)
 
     @contextlib.contextmanager
-    def _asking(self, wake: Callable[[], object], *, replaces: bool) -> Iterator[Waiter[_T]]:
+    def _asking(self, waiter: Waiter[_T], wake: Callable[[], object]) -> Iterator[None]:
         self._check_open()
         if self._is_forked():
             raise RuntimeError("a supervisor cannot be used in a process that was forked after it started")
+        if self._scheduler.updater.is_caller_inside:
+            raise RuntimeError(
+                "an update's function cannot wait for its supervisor: use the state that it gets"
+            )
         if any(job.thread is threading.current_thread() for job in list(self._scheduler.jobs)):
             serving = self._roster.serving
-            if replaces or not ((serving and not serving.session.ending) or self._roster.standbys):
+            has_one = (serving and not serving.session.ending) or self._roster.standbys
+            if waiter.replaces or waiter.update or not has_one:
                 raise RuntimeError("set_up and on_failure cannot wait for the session that they hold up")
         self._replace_loan(None)
-        waiter = Waiter[_T](wake, self._patience_s, replaces)
+        waiter.wake = wake
         try:
             self._scheduler.ask(waiter)
             self._check_open()
-            yield waiter
+            yield
         finally:
             waiter.has_left = True
 
@@ -159,7 +229,9 @@ class Supervisor(Generic[_T]):
         if waiter.replica:
             return waiter.replica
         self._check_open()
-        raise waiter.error or _NotSetUp(
+        if waiter.timeout_s is not None and not (waiter.is_final and waiter.error):
+            raise Overdue(f"no session could serve within {waiter.timeout_s:g} s") from waiter.error
+        raise waiter.error or Overdue(
             f"no session was set up within {self._longest_wait_s:g} s: if set_up or the start needs longer, "
             "give the supervisor more patience_s"
         )
@@ -217,6 +289,7 @@ class Supervisor(Generic[_T]):
         scheduler, began = self._scheduler, time.monotonic()
         while (waited_s := time.monotonic() - began) < _JOIN_S:
             threads = [scheduler.thread, *scheduler.enders.values()]
+            threads += scheduler.updater.threads if with_jobs and waited_s < CLOSE_TIMEOUT_S else []
             for job in scheduler.jobs if with_jobs else ():
                 if waited_s < CLOSE_TIMEOUT_S or job.in_users_code_since == math.inf:
                     threads.append(job.thread)

@@ -1,0 +1,35 @@
+# A failover brought back the old weights
+
+**How it showed.** The manual's swap changes one session. Its standby, and every later session, had only run `set_up`, so the next switch served the old weights with no error.
+
+**Fix.** `Supervisor.update(fn)`, and `use()` blocks for it to run between. Each session notes the last update that succeeded on it, and requests go only to sessions that have
+the one update that is *shown*. That single rule covers standbys, drains, `replace()` and sessions that finish their set-up late, so none of those has a case of its own.
+
+## Decisions
+
+The alternatives were reasoned through, and not built.
+
+| Question | Chosen | Why not the other way |
+|---|---|---|
+| How a block begins | It adds a bare lock to the session's set, and then checks that the session is still open. The scheduler closes a session first, and then counts. | A message to the scheduler costs each request two wake-ups. A shared lock can be left held by Ctrl-C. |
+| Overlapping blocks | New ones wait once an update does. | Waiting for a moment with no block starves the update under any steady load. |
+| A block inside a block | It may join the outer one's session while that is closed, but lets no third in. | It would wait for an update that waits for its outer block. Chains would starve the update. |
+| Which errors count | Unseen errors of commands numbered after `fn` began | `sync()` raises the oldest unseen error, so one aborted request would fail an update, and cost every session. |
+| A session lost while `fn` runs | The update fails. | `fn` may be what killed it. A retry could then kill every session in turn. |
+| Ctrl-C, or a cancelled await | The same as a failure | Going on would leave no way out of an `fn` that hangs, and nobody to tell of an error. |
+| Callers of `current()` | `fn` runs in `exclusive()` on a session that was ever given to one. A failure ends the session before that block ends. | Always using `exclusive()` would hang an `fn` that pushes from a thread pool. Never using it lets such a caller sum half an update. |
+| A set-up that is under way | The update waits only for one that has reached the previous `fn`. | Waiting for all adds a whole set-up to an update. Waiting for none discards every new standby while updates come back to back. |
+| The previous `fn` no longer works | With no session left, a new one skips it if an update waits. | Nothing could mend a service whose old checkpoint had been deleted. |
+
+## Measured
+
+On a shared 32-core machine, with other tests running. Entering and leaving a block takes 2.9 to 3.3 µs, and `current()` 1.0 µs.
+
+An update that puts 512 MiB on four workers over loopback, three times each:
+
+| | `update` took |
+|---|---|
+| Pushed inside `fn` | 0.33, 0.14, 0.20 s |
+| Pushed before with `keep=True`, as the manual shows | 0.052, 0.045, 0.047 s |
+
+**Tests.** `tests/fleet/test_update.py`.

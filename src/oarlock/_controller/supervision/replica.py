@@ -1,0 +1,86 @@
+"""A session that has been set up, which update it has, and who holds it."""
+
+from __future__ import annotations
+
+import weakref
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Any, Generic, TypeVar
+
+from oarlock._controller.session import Session
+from oarlock._controller.supervision.blocks import Blocks, Gate
+
+_T = TypeVar("_T")
+
+
+class Loan:
+    """One call of `current`. It lasts until its thread or task asks again, or ends."""
+
+    on_drop: weakref.ref[Loan] | None = None
+
+    def give_back(self) -> None:
+        """Its thread or task asks again. One that just ends may have fetched the session for another."""
+        self.on_drop = None
+
+
+class Loans:
+    """Those of one session. Any thread may take one, in one step."""
+
+    def __init__(self) -> None:
+        self.open: set[weakref.ref[Loan]] = set()
+        self.dropped = deque[object](maxlen=1)
+        """Has an item once a loan has ended without being given back."""
+
+    def take(self) -> Loan:
+        loan = Loan()
+        self.open.add(weakref.ref(loan, self.open.discard))
+        loan.on_drop = weakref.ref(loan, self.dropped.append)
+        return loan
+
+
+def hosts_of(session: Session) -> list[str]:
+    return [member.host for member in session.members]
+
+
+@dataclass(eq=False, frozen=True)
+class Update:
+    """One call of `update`. Two calls with the same function are two updates."""
+
+    fn: Callable[[Any], object]
+
+
+@dataclass(eq=False)
+class Replica(Generic[_T]):
+    """A session that has been set up, and what `set_up` returned for it."""
+
+    session: Session
+    value: _T
+    version: int
+    ready_at: float
+    update: Update | None = None
+    """The last one that succeeded on it."""
+    is_updating: bool = False
+    blocks: Blocks = field(default_factory=Blocks)
+    loans: Loans = field(default_factory=Loans)
+    is_lent: bool = False
+    """It has been handed out with no block, so nothing says when those requests end."""
+
+    def hold(self, gate: Gate | None) -> None:
+        """Any thread may, in one step. It must then check that the replica is still open."""
+        if gate:
+            self.blocks.add(gate)
+        else:
+            self.is_lent = True
+
+    @property
+    def is_draining(self) -> bool:
+        return self.session._placement.is_draining
+
+    @property
+    def hosts(self) -> list[str]:
+        return hosts_of(self.session)
+
+    @property
+    def is_sound(self) -> bool:
+        return not self.is_draining and not self.session._is_suspect()

@@ -1,0 +1,143 @@
+"""Carries out calls of `update`, one at a time and in order. `rollout.py` says where each goes next."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import inspect
+import threading
+from collections.abc import Callable, Sequence
+from contextvars import ContextVar
+from dataclasses import dataclass
+from typing import Any, Generic, TypeVar
+
+from oarlock._controller.session import Session
+from oarlock._controller.supervision.replica import Replica, Update
+from oarlock._controller.supervision.rollout import Rollout
+from oarlock._controller.supervision.roster import Roster
+from oarlock._controller.supervision.waiter import Waiter
+from oarlock._os.threads import start_thread
+from oarlock._protocol.commands import split_key
+from oarlock.errors import ResourceExhausted
+
+_T = TypeVar("_T")
+_applying: ContextVar[Update | None] = ContextVar("oarlock_applying", default=None)
+"""The update whose function the caller is in."""
+
+
+def apply(update: Update, session: Session, value: object) -> None:
+    """Blocks until the update's commands have finished. Raises their errors, and no earlier command's."""
+    streams, results = session._streams, session._generation.results
+    earlier = dict(enumerate(each.number for each in streams.sequencers()))
+    token = _applying.set(update)
+    try:
+        if inspect.iscoroutine(returned := update.fn(value)):
+            asyncio.run(returned)
+    finally:
+        _applying.reset(token)
+    streams.fetches.drain(streams.sequencers())
+    with results.lock:
+        unseen = set(results.failures.unseen.values())
+        failed = results.failures.by_key | results.failures.unseen
+    for key in sorted(failed):
+        stream, command = split_key(key)
+        if command > earlier.get(stream, 0) and failed[key] in unseen:
+            streams.fetches._raise(failed[key])
+    session._generation.check()
+
+
+@dataclass(eq=False)
+class _Run:
+    """An update on one session. Its thread writes each field once, and may never return."""
+
+    has_begun: bool = False
+    has_succeeded: bool = False
+    error: BaseException | None = None
+
+    def carry_out(self, update: Update, replica: Replica[Any], wake: Callable[[], object]) -> None:
+        session = replica.session
+        with contextlib.ExitStack() as stack:
+            try:
+                if replica.is_lent:  # Those requests may be under way, so it goes between their commands.
+                    stack.enter_context(session.exclusive())
+                session._streams.fetches.drain(session._streams.sequencers())
+                session._generation.check()
+                self.has_begun = True
+                apply(update, session, replica.value)
+                self.has_succeeded = True
+            except BaseException as error:
+                self.error = error
+                # Before the exclusive block ends, so that nobody's command meets half an update.
+                session._end("an update of the session failed", keep_slots=True)
+        wake()
+
+
+class Updater(Generic[_T]):
+    """For the scheduler's thread only."""
+
+    def __init__(
+        self, roster: Roster[_T], block_limit_s: float, run_limit_s: float, wake: Callable[[], object]
+    ) -> None:
+        self._roster, self._limits_s, self._wake = roster, (block_limit_s, run_limit_s), wake
+        self._call: tuple[Waiter[_T], Rollout[_T]] | None = None
+        self._run = _Run()
+        self.threads: list[threading.Thread] = []
+
+    @property
+    def awaits_a_session(self) -> bool:
+        """Any thread may ask."""
+        return bool(self._call) and not (self._roster.replicas or self._roster.standbys)
+
+    @property
+    def is_caller_inside(self) -> bool:
+        """Whether the calling thread runs the function of the update that is under way."""
+        return bool((call := self._call) and call[1].update is _applying.get())
+
+    @property
+    def awaits_blocks(self) -> bool:
+        return bool((paused := self._roster.paused) and not paused.is_updating)
+
+    def collect(self) -> None:
+        """Takes in what has happened to the update that is under way."""
+        if not self._call:
+            return self._roster.keep_only_latest()
+        (waiter, rollout), run, paused = self._call, self._run, self._roster.paused
+        if paused and paused.is_updating:
+            ending = paused.session.ending  # First, since a run that fails ends the session afterwards.
+            if run.has_succeeded:
+                rollout.end_run(was_applied=True)
+            elif ending and not run.has_begun:
+                rollout.end_run(was_applied=False)
+            elif error := run.error or ending:
+                rollout.fail(error)
+        if not waiter.is_waiting:
+            self.give_up()
+
+    def give_up(self) -> None:
+        if self._call:
+            self._call[1].fail(RuntimeError("the update was given up"))
+            self._call = None
+
+    def advance(self, waiters: Sequence[Waiter[_T]], now: float, *, may_finish: bool) -> None:
+        roster = self._roster
+        if not self._call:
+            if not (waiter := next((each for each in waiters if each.update and each.is_waiting), None)):
+                return
+            assert waiter.update
+            self._call = waiter, Rollout(roster, waiter.update, *self._limits_s)
+        waiter, rollout = self._call
+        if not rollout.is_over and (replica := rollout.advance(now, may_finish=may_finish)):
+            self._start(rollout, replica)
+        if rollout.is_over:  # The next begins a turn later, so the requests that have waited go first.
+            self._call, self._run, waiter.error = None, _Run(), rollout.error
+            waiter.settle(roster.replicas[0] if rollout.error is None else None)
+            self._wake()
+
+    def _start(self, rollout: Rollout[_T], replica: Replica[_T]) -> None:
+        self._run = run = _Run()
+        try:
+            thread = start_thread("oarlock-update", run.carry_out, rollout.update, replica, self._wake)
+            self.threads = [*(each for each in self.threads if each.is_alive()), thread]
+        except ResourceExhausted as error:
+            rollout.end_run(was_applied=False)
+            rollout.fail(error)

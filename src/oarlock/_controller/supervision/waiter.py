@@ -1,0 +1,51 @@
+"""The one message that a program's thread sends the scheduler, and in which it gets the answer."""
+
+from __future__ import annotations
+
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Generic, TypeVar
+
+from oarlock._controller.supervision.blocks import Gate, callers_gates
+from oarlock._controller.supervision.replica import Replica, Update
+from oarlock.errors import OarlockError
+
+_T = TypeVar("_T")
+
+
+class Overdue(OarlockError, TimeoutError):
+    """Caught by a handler for the other errors that a supervisor raises when its patience is over."""
+
+
+@dataclass(eq=False)
+class Waiter(Generic[_T]):
+    """A call of `use`, `current`, `replace` or `update`. `wake` is called once it `is_final`."""
+
+    patience_s: float
+    gate: Gate | None = None
+    timeout_s: float | None = None
+    replaces: bool = False
+    update: Update | None = None
+    wake: Callable[[], object] = bool
+    outer: tuple[Gate, ...] = field(default_factory=callers_gates)
+    began: float = field(default_factory=time.monotonic)
+    since: float = field(default_factory=time.monotonic)
+    """When its patience began to run. It does not while a set-up that it came too late for is in the way."""
+    arrived_at_version: int = 0
+    has_left: bool = False
+    version: int = 0
+    replica: Replica[_T] | None = None
+    is_inner: bool = False
+    """It got its replica only because it is inside one of that one's blocks."""
+    error: BaseException | None = None
+    """That of its update, or of the last attempt that failed while it waited."""
+    is_final: bool = False
+
+    @property
+    def is_waiting(self) -> bool:
+        return not (self.has_left or self.is_final)
+
+    def settle(self, replica: Replica[_T] | None = None) -> None:
+        self.replica, self.is_final = replica, True
+        self.wake()
