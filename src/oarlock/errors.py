@@ -19,6 +19,10 @@ class FleetFull(Refused):
     """The hosts did not have enough free slots within the time allowed."""
 
 
+class MessageRefused(OarlockError):
+    """On a worker: a `send` or `recv` could pair wrongly, since a command has failed. See `recover`."""
+
+
 class ResourceExhausted(OarlockError):
     """A process ran out of descriptors, threads, memory or file size. Nothing was half done."""
 

@@ -113,6 +113,7 @@ def test_a_failed_stages_task_shifts_no_pipeline(fail):
     with oarlock.Session(2) as session:
         first, state = session.on(0), session.call(new_state)
         assert first.call(lambda s: fail(later(s, oarlock.send, "bad", 1)), state).fetch().exception()
+        session.recover()
         first.call(stage, state).get()
         assert session.on(1).call(oarlock.recv, 0).get() == "good"
 
@@ -135,6 +136,7 @@ def test_a_failed_stages_thread_shifts_no_pipeline():
     with oarlock.Session(2) as session:
         first, state = session.on(0), session.call(types.SimpleNamespace)
         assert first.call(fail, state).fetch().exception()
+        session.recover()
         first.call(stage, state).get()
         assert session.on(1).call(oarlock.recv, 0).get() == "good"
 
@@ -153,6 +155,7 @@ def test_a_lasting_sender_may_come_from_a_stage_that_failed():
     with oarlock.Session(2) as session:
         first, state = session.on(0), session.call(types.SimpleNamespace)
         assert first.call(fail, state).fetch().exception()
+        session.recover()
         first.call(stage, state).get()
         assert session.on(1).call(oarlock.recv, 0).get() == "good"
 

@@ -10,13 +10,14 @@ import copy
 import ipaddress
 import threading
 from collections.abc import Callable
+from dataclasses import dataclass, field
 from functools import partial
 
 import numpy as np
 
 from oarlock._collectives.ring_transport import RingTransport, ring_pair
 from oarlock._collectives.socket_transport import SocketTransport
-from oarlock._health.status_table import HAS_LINKS
+from oarlock._health.status_table import HAS_LINKS, RUNS_ALONE
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.byte_stream import SLICE_S, ByteStream, Watch, pipe_pair, socket_pair
 from oarlock._io.chunks import narrow
@@ -26,7 +27,7 @@ from oarlock._protocol.health import Wait
 from oarlock._protocol.spec import Spec
 from oarlock.errors import ChannelError, Refused
 
-_COLLECTIVES, _MESSAGES = "collectives", "messages"
+_COLLECTIVES, _MESSAGES, _LISTENS, _ALERT = "collectives", "messages", "listens", "alert"
 _MakePair = Callable[[], tuple[ByteStream, ByteStream]]
 
 
@@ -35,12 +36,28 @@ def is_far(spec: Spec, rank: int) -> bool:
     return not ipaddress.ip_address(split_address(spec.node_of(rank).address)[0]).is_loopback
 
 
+@dataclass
+class Partners:
+    """The peers with which one stream has messages to do."""
+
+    listeners: set[int] = field(default_factory=set)
+    """Those that it has sent to, or that have waited for it to."""
+    senders: set[int] = field(default_factory=set)
+    """Those whose links to it have arrived."""
+    awaited: set[int] = field(default_factory=set)
+    """Those that it has told that it listens."""
+    alerts: dict[int, int] = field(default_factory=dict)
+    """By peer, a command that has failed there."""
+    on_change: Callable[[], object] = bool
+
+
 class Links:
     def __init__(self, health: StreamHealth, secret: bytes, neighbours: dict[int, FdSocket]) -> None:
         self._health, self._secret, self._neighbours = health, secret, neighbours
         self._accepted: dict[tuple[int, int, str], ByteStream] = {}
         """By peer, stream and purpose. Like the condition below, all streams share it."""
         self._arrived = threading.Condition()
+        self._partners: dict[int, Partners] = {}
         self._dialled: list[ByteStream] = []
 
     def for_stream(self, health: StreamHealth) -> Links:
@@ -49,11 +66,39 @@ class Links:
         links._health = health
         return links
 
+    def partners(self) -> Partners:
+        return self._partners.setdefault(self._health.stream, Partners())
+
     def accept(self, hello: Hello, connection: ByteStream) -> None:
-        peer, stream, purpose = hello.body.decode().split()
-        with self._arrived:
-            self._accepted[int(peer), int(stream), purpose] = connection
-            self._arrived.notify_all()
+        rank, stream, purpose, *command = hello.body.decode().split()
+        peer, partners = int(rank), self._partners.setdefault(int(stream), Partners())
+        if purpose == _LISTENS:
+            connection.close()
+            partners.listeners.add(peer)
+        elif purpose == _ALERT:
+            connection.close()
+            partners.alerts[peer] = max(partners.alerts.get(peer, 0), int(command[0]))
+        else:
+            with self._arrived:
+                self._accepted[peer, int(stream), purpose] = connection
+                self._arrived.notify_all()
+            if purpose == _MESSAGES:
+                partners.senders.add(peer)
+        partners.on_change()
+
+    def listen_to(self, peer: int) -> None:
+        """Tells a peer that has never sent to this worker that it is awaited, in case it has failed."""
+        if peer not in (partners := self.partners()).awaited:
+            partners.awaited.add(peer)
+            self._tell(peer, _LISTENS)
+            partners.on_change()
+
+    def alert(self, peer: int, failed_command: int) -> None:
+        self._tell(peer, f"{_ALERT} {failed_command}")
+
+    def _tell(self, peer: int, words: str) -> None:
+        self._dial(peer, words, socket_pair).close()
+        self._health.stop_waiting()
 
     def for_collectives(self, peer: int, watch: Watch) -> ByteStream:
         """The lower rank dials, and the other calls `watch` while it waits. Call it once for a peer."""
@@ -73,7 +118,13 @@ class Links:
 
     def inbound(self, peer: int, watch: Watch) -> SocketTransport | RingTransport:
         """The other end of `peer`'s `outbound`. Call it once."""
-        connection = self._await(peer, _MESSAGES, watch)
+
+        def listen_and_watch() -> None:
+            self.listen_to(peer)
+            watch()
+
+        is_script = self._health.words[RUNS_ALONE]  # Its failure ends the generation.
+        connection = self._await(peer, _MESSAGES, watch if is_script else listen_and_watch)
         if self._health.spec.transport != "auto" or peer not in self._neighbours:
             return SocketTransport(connection)
         with contextlib.closing(connection):

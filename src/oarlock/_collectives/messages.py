@@ -13,6 +13,8 @@ from __future__ import annotations
 
 import functools
 import pickle
+import struct
+from collections.abc import Callable
 from typing import Any, Literal, NamedTuple, NoReturn, TypeAlias
 
 import numpy as np
@@ -23,6 +25,7 @@ from oarlock._codec.values import allocate
 from oarlock._collectives.buffers import new_tensor
 from oarlock._collectives.communicator import break_off
 from oarlock._collectives.links import Links
+from oarlock._collectives.revocation import Stamp
 from oarlock._collectives.ring_transport import RingTransport
 from oarlock._collectives.socket_transport import CHUNK_BYTES, SocketTransport
 from oarlock._health.rounds import Round
@@ -34,7 +37,8 @@ from oarlock._protocol.timing import now_ns
 
 Kind: TypeAlias = Literal["array", "tensor", "pickle"]
 _BYTE = np.dtype(np.uint8)
-_LENGTH_BYTES = 4
+_OPENING = struct.Struct("<qqq?")
+"""A stamp, and whether a last byte will say that the value counts."""
 
 
 class Header(NamedTuple):
@@ -110,10 +114,21 @@ class _Direction:
 class Writer(_Direction):
     verb, reads = "send to", False
 
-    def write(self, scope: str, tag: int, kind: Kind, body: Any, origin: bytes) -> None:
-        """`body` is a C-contiguous array or, for a pickle, a `Serialized`. `origin` goes with the header."""
+    def write(
+        self,
+        scope: str,
+        tag: int,
+        kind: Kind,
+        body: Any,
+        stamp: Stamp,
+        is_intact: Callable[[], bool] | None = None,
+    ) -> None:
+        """`body` is a C-contiguous array or, for a pickle, a `Serialized`.
+
+        `is_intact` is asked at the end, for a body that its owner may have reused meanwhile.
+        """
         health, on_progress = self._health, self._on_progress
-        opening = len(origin).to_bytes(_LENGTH_BYTES) + origin
+        opening = _OPENING.pack(*stamp, is_intact)
         try:
             self._begin_message()
             if (stream := self._stream) is None:
@@ -137,6 +152,8 @@ class Writer(_Direction):
                     opening + pickle.dumps(len(long_header)), tag, number, long_header, on_progress
                 )
                 stream.send_message(b"", tag, number, body, on_progress)
+            if is_intact:
+                stream.send_message(b"", tag, number, np.array([is_intact()], np.uint8), on_progress)
             health.row.unwritten_ns[self._peer] = 0
         except BaseException as error:
             self.break_off(error)
@@ -147,27 +164,42 @@ class Reader(_Direction):
 
     def __init__(self, health: StreamHealth, links: Links, peer: int) -> None:
         super().__init__(health, links, peer)
-        self._awaited = 1
+        self._awaited, self._has_last_byte = 1, False
+        self.is_only_draining: Callable[[], bool] = bool
 
-    def read_header(self) -> tuple[int, Header, bytes]:
-        """The next message's tag, header and origin. `read_body` must follow."""
+    def moved(self) -> None:
+        """What no receive wants is no progress, or a peer could hide this worker's hang."""
+        if self.is_only_draining():
+            self._moved_ns = self._looked_ns = now_ns()
+        else:
+            super().moved()
+
+    def has_bytes(self) -> bool:
+        """For any thread, once the link has arrived."""
+        return self._stream is None or self._stream.has_bytes()
+
+    def read_header(self) -> tuple[int, Header, Stamp]:
+        """The next message's tag, header and stamp. `read_body` must follow."""
         try:
             self._begin_message()
             if (stream := self._stream) is None:
                 stream = self._stream = self._links.inbound(self._peer, self._on_progress)
             tag, packed = stream.receive_header(self._on_progress)
-            end = _LENGTH_BYTES + int.from_bytes(packed[:_LENGTH_BYTES])
-            if type(header := _unpack(packed[end:])) is int:
+            command, failed_in, marker, self._has_last_byte = _OPENING.unpack_from(packed)
+            if type(header := _unpack(packed[_OPENING.size :])) is int:
                 stream.receive_chunks(
                     self._awaited, long_header := np.empty(header, np.uint8), self._on_progress
                 )
                 header = pickle.loads(long_header.data)
-            return tag, header, packed[_LENGTH_BYTES:end]
+            return tag, header, (command, failed_in, marker)
         except BaseException as error:
             self.break_off(error)
 
     def read_body(self, header: Header, into: np.ndarray | None) -> Any:
-        """The array, the tensor or a pickle's bytes. That is `into`, if it can be filled directly."""
+        """The array, the tensor or a pickle's bytes. That is `into`, if it can be filled directly.
+
+        None if the sender has taken it back.
+        """
         assert self._stream is not None
         try:
             if header.kind == "pickle":
@@ -179,7 +211,9 @@ class Reader(_Direction):
             else:
                 value = array = np.empty(header.shape, header.dtype)
             self._stream.receive_chunks(self._awaited, array, self._on_progress)
+            if self._has_last_byte:
+                self._stream.receive_chunks(self._awaited, last := np.empty(1, np.uint8), self._on_progress)
             self._awaited += 1
-            return value
+            return None if self._has_last_byte and not last[0] else value
         except BaseException as error:
             self.break_off(error)

@@ -1,9 +1,7 @@
-"""Sends and receives, blocking or not: matches each message with its receive, and decides who does the work.
+"""Sends and receives, blocking or not: moves each message, and decides who does the work.
 
-Messages from one worker to another are written and read in order. Each belongs to a *scope*. In Oarlock's
-own, `recv` takes the next message and only checks its tag. Every `torch.distributed` group has a scope too,
-and there a receive takes the first message with its tag, as in MPI. A message that is read before its receive
-was posted waits in memory. Nothing is read from a peer unless a receive wants that peer.
+Messages from one worker to another are written and read in order. Nothing is read from a peer unless a
+receive wants that peer, or a command has failed (notices.py).
 
 A blocking call with nothing ahead of it uses the connection directly, since queueing would triple a small
 message's time.
@@ -14,13 +12,12 @@ from __future__ import annotations
 import math
 import operator
 import os
-import threading
 import time
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import partial
-from typing import Any, NamedTuple, NoReturn
+from typing import Any, NoReturn
 
 import numpy as np
 
@@ -28,44 +25,24 @@ from oarlock._codec.tensors import is_tensor, to_array
 from oarlock._codec.values import Serialized, load
 from oarlock._collectives.buffers import deliver, describe, is_plain, to_overwrite
 from oarlock._collectives.links import Links
+from oarlock._collectives.matching import OWN_SCOPE, Matching, Message, Transfer
 from oarlock._collectives.messages import Header, Kind, Reader, Writer
-from oarlock._collectives.nonblocking import Driver, Request
-from oarlock._collectives.pairing import Pairing, Posting
+from oarlock._collectives.nonblocking import Driver
+from oarlock._collectives.notices import Tender
+from oarlock._collectives.revocation import Doubts, Revocation, Stamp, Targets, explain_taken_back
+from oarlock._health.status_table import IDLE
 from oarlock._health.stream_health import StreamHealth
+from oarlock._health.thread_waits import on_helper_thread
 from oarlock._io.byte_stream import SLICE_S
 from oarlock._protocol.health import Wait
 from oarlock._protocol.timing import now_ns
-from oarlock.errors import CollectiveMismatch
+from oarlock.errors import CollectiveMismatch, MessageRefused
 
-_OWN_SCOPE = ""
+__all__ = ["PointToPoint", "Transfer"]
+
+_NOTICE_SCOPE, _NOTHING = "\0", np.empty(0, np.uint8)
 _SELDOM_BLOCKS_BYTES = 32 << 10
 """Every link buffers this much, so waiting for such a send need not hurry the other transfers."""
-
-
-class Transfer(Request):
-    """A send or a receive that has been started."""
-
-    def __init__(
-        self, is_send: bool, peers: Sequence[int], scope: str, tag: int, kind: Kind, buffer: Any
-    ) -> None:
-        super().__init__()
-        self.is_send, self.scope, self.tag, self.kind, self.buffer = is_send, scope, tag, kind, buffer
-        self.peers = peers
-        """Once a receive has found its message, this is only the sender."""
-        self.origin = b""
-        self.posting: Posting | None = None
-        """For `Pairing`, a send has the one and a receive the other."""
-
-    def accepts(self, peer: int, scope: str, tag: int) -> bool:
-        return self.scope == scope and peer in self.peers and (tag == self.tag or scope == _OWN_SCOPE)
-
-
-class _Message(NamedTuple):
-    peer: int
-    tag: int
-    header: Header
-    origin: bytes
-    value: Any
 
 
 @dataclass(slots=True)
@@ -77,7 +54,13 @@ class _Peer:
     sends: deque[Transfer]
     reader: Reader
     reading: Driver
-    pairing: Pairing
+    told: Stamp | None = None
+    """That of the latest notice."""
+    is_draining: bool = False
+    is_awaited: bool = False
+    """Whether the message that is being read has its receive."""
+    marker: Transfer | None = None
+    """While `recover` waits for the peer's."""
 
 
 class PointToPoint:
@@ -86,14 +69,16 @@ class PointToPoint:
     def __init__(self, health: StreamHealth, links: Links) -> None:
         self._health, self._links = health, links
         self._peers: dict[int, _Peer] = {}
-        self._matching = threading.Lock()
-        self._posted: list[Transfer] = []
-        """Receives that have no message yet, oldest first."""
-        self._unexpected: list[_Message] = []
+        self._revocation, self._partners = Revocation(health.rank), links.partners()
+        self._matching = Matching(self._revocation)
         self._started: set[Driver] = set()
         """Those that may have work which nobody has begun."""
+        self._ended_in = 0
+        """The latest command that raised."""
         self._is_forked = False
         os.register_at_fork(after_in_child=lambda: setattr(self, "_is_forked", True))
+        self._tender = Tender(health, links, self._revocation, self._tend)
+        self._tender.wake()
 
     def send(self, value: Any, rank: int, tag: int) -> None:
         health, peer, tag = self._health, self._peer(rank, "send to"), _checked(tag)
@@ -102,16 +87,16 @@ class PointToPoint:
             kind, value = "pickle", Serialized(value, on_progress=peer.writer.moved)
         elif type(value) is not np.ndarray:
             kind, value = "tensor", to_array(value)
-        origin = peer.pairing.origin()
+        stamp = self._stamp(rank)
         if not peer.writing.acquire_idle():
-            transfer = Transfer(True, (rank,), _OWN_SCOPE, tag, kind, value)
-            transfer.origin = origin
+            transfer = Transfer(True, (rank,), OWN_SCOPE, tag, kind, value)
+            transfer.stamp = stamp
             peer.sends.append(transfer)
             self.wait(transfer)
             return
         try:
             entered_ns = health.enter_exchange()
-            peer.writer.write(_OWN_SCOPE, tag, kind, value, origin)
+            peer.writer.write(OWN_SCOPE, tag, kind, value, stamp)
         finally:
             peer.writing.release()
         health.leave_exchange("send", entered_ns, peer.writer.note_caller())
@@ -125,33 +110,38 @@ class PointToPoint:
             return value if out is None else out
         if (array := _array_in(value)) is None:
             self._refuse(rank, describe(into.dtype, into.shape), "something that is not a plain array")
-        self._check(rank, tag, into, tag, Header(_OWN_SCOPE, "array", array.dtype, array.shape))
+        self._check(rank, tag, into, tag, Header(OWN_SCOPE, "array", array.dtype, array.shape))
         return deliver(array, out, peer.reader.moved)
 
     def _receive(self, peer: _Peer, rank: int, tag: int, into: np.ndarray | None) -> tuple[Kind, Any]:
+        health, revocation = self._health, self._revocation
+        command, targets = health.command, health.targets
         if peer.reading.acquire_idle():
             try:
-                if not self._unexpected:
-                    entered_ns = self._health.enter_exchange()
-                    sent_tag, header, origin = peer.reader.read_header()
-                    while header.scope != _OWN_SCOPE:
-                        self._dispatch(rank, sent_tag, header, origin)
-                        sent_tag, header, origin = peer.reader.read_header()
-                    self._check(rank, tag, into, sent_tag, header)
-                    self._check_pairing(peer.pairing, origin, peer.pairing.posting(), _OWN_SCOPE, tag)
-                    value = peer.reader.read_body(header, into)
-                    self._health.leave_exchange("recv", entered_ns, peer.reader.note_caller())
-                    return header.kind, value
+                if not self._matching.unexpected and not (
+                    revocation.may_refuse() and revocation.refuse_receive((rank,), command, targets)
+                ):
+                    entered_ns, value = health.enter_exchange(), None
+                    sent_tag, header, stamp = peer.reader.read_header()
+                    if header.scope == OWN_SCOPE and revocation.may_take(rank, stamp, command):
+                        self._check(rank, tag, into, sent_tag, header)
+                        revocation.note_taken(rank, stamp, command, targets)
+                        value = peer.reader.read_body(header, into)
+                    else:
+                        self._dispatch(rank, sent_tag, header, stamp)
+                    health.leave_exchange("recv", entered_ns, peer.reader.note_caller())
+                    if value is not None:
+                        return header.kind, value
             finally:
                 peer.reading.release()
-        self.wait(transfer := self._post_receive(into, (rank,), _OWN_SCOPE, tag))
+        self.wait(transfer := self._post_receive(into, (rank,), OWN_SCOPE, tag, command, targets))
         return transfer.kind, transfer.buffer
 
     def isend(self, array: np.ndarray, rank: int, scope: str, tag: int) -> Transfer:
         """Starts to send a C-contiguous array, which must not change until the transfer is done."""
         peer, tag = self._peer(rank, "send to"), _checked(tag)
         transfer = Transfer(True, (rank,), scope, tag, "array", array)
-        transfer.origin = peer.pairing.origin()
+        transfer.stamp = self._stamp(rank)
         peer.sends.append(transfer)
         peer.writer.note_caller()
         self._start(peer.writing)
@@ -160,14 +150,20 @@ class PointToPoint:
     def irecv(self, into: np.ndarray, ranks: Sequence[int], scope: str, tag: int) -> Transfer:
         """Starts to receive from any one of `ranks`. `into` is the transfer's `buffer`."""
         peers, tag = [self._peer(rank, "recv from") for rank in ranks], _checked(tag)
-        if not (transfer := self._post_receive(into, ranks, scope, tag)).done:
+        transfer = self._post_receive(into, ranks, scope, tag, self._health.command, self._health.targets)
+        if not transfer.done:
             for peer in peers:
                 peer.reader.note_caller()
                 self._start(peer.reading)
         return transfer
 
     def wait(self, transfer: Transfer, timeout_s: float = math.inf) -> bool:
-        """Returns whether the transfer finished in time. Raises `SessionEnded`."""
+        """Returns whether the transfer finished in time. Raises `SessionEnded` or `MessageRefused`."""
+        if (is_done := self._wait(transfer, timeout_s)) and transfer.refusal:
+            raise MessageRefused(transfer.refusal)
+        return is_done
+
+    def _wait(self, transfer: Transfer, timeout_s: float) -> bool:
         health, peer = self._health, self._peers[transfer.peers[0]]
         driver, direction = (peer.writing, peer.writer) if transfer.is_send else (peer.reading, peer.reader)
         driver.note_wait(transfer)
@@ -217,100 +213,201 @@ class PointToPoint:
         if self._is_forked:
             raise RuntimeError("a forked child of a worker cannot use a collective, send or recv")
         health.check()
-        if peer := self._peers.get(rank):
-            return peer
         if rank == health.rank:
             raise ValueError(f"rank {rank} cannot {verb} itself")
-        sends, writer, reader = (
-            deque[Transfer](),
-            Writer(health, self._links, rank),
-            Reader(health, self._links, rank),
-        )
+        return self._peers.get(rank) or self._link(rank)
+
+    def _link(self, rank: int) -> _Peer:
+        if found := self._peers.get(rank):
+            return found
+        health, matching, sends = self._health, self._matching, deque[Transfer]()
+        writer, reader = Writer(health, self._links, rank), Reader(health, self._links, rank)
         writing = Driver(health, sends.__len__, partial(self._write_next, writer, sends))
-        posted = self._posted
         reading = Driver(
             health,
-            lambda: posted and any(rank in transfer.peers for transfer in posted[:]),
-            partial(self._read_next, reader, rank),
+            lambda: peer.is_draining or peer.marker or (matching.posted and matching.is_wanted(rank)),
+            partial(self._read_next, rank),
         )
-        return self._peers.setdefault(
-            rank, _Peer(writer, writing, sends, reader, reading, Pairing(health, rank))
+        reader.is_only_draining = lambda: (
+            on_helper_thread() and not (peer.is_awaited or peer.marker or matching.is_wanted(rank))
         )
+        peer: _Peer = _Peer(writer, writing, sends, reader, reading)
+        return self._peers.setdefault(rank, peer)
+
+    def _stamp(self, rank: int) -> Stamp:
+        """For a value that the caller is about to send, if it may."""
+        health, revocation = self._health, self._revocation
+        if revocation.failed_in and (refusal := revocation.refuse_send(rank, health.targets)):
+            raise MessageRefused(refusal)
+        if rank not in self._partners.listeners:
+            self._partners.listeners.add(rank)
+            self._tender.wake()
+        return health.command, revocation.failed_in, revocation.marker
 
     # A waiting thread may run these steps. If a signal handler raises in one, its message is lost.
 
     def _write_next(self, writer: Writer, sends: deque[Transfer]) -> None:
         try:
-            transfer = sends.popleft()
-            writer.write(transfer.scope, transfer.tag, transfer.kind, transfer.buffer, transfer.origin)
-            writer.moved()
-            transfer.buffer = None
+            transfer = sends[0]
+            is_unattended = transfer.scope not in (OWN_SCOPE, _NOTICE_SCOPE) and (
+                transfer.refusal or on_helper_thread()
+            )
+            is_intact = (lambda: not transfer.refusal) if is_unattended else None
+            writer.write(
+                transfer.scope, transfer.tag, transfer.kind, transfer.buffer, transfer.stamp, is_intact
+            )
+            if transfer.scope != _NOTICE_SCOPE:
+                writer.moved()
+            sends.popleft().buffer = None
             transfer.complete()
         except BaseException as error:
             writer.break_off(error)
 
-    def _read_next(self, reader: Reader, rank: int) -> None:
+    def _read_next(self, rank: int) -> None:
+        peer = self._peers[rank]
         try:
-            self._dispatch(rank, *reader.read_header())
+            self._dispatch(rank, *peer.reader.read_header())
+            peer.is_draining = peer.is_draining and self._may_drain(rank)
         except BaseException as error:
-            reader.break_off(error)
+            peer.reader.break_off(error)
+
+    # Failures. The public methods are for the thread that runs commands.
+
+    def revoke(self) -> None:
+        """The running command has failed."""
+        health, revocation = self._health, self._revocation
+        with self._matching.lock:
+            revocation.fail(health.command, health.targets)
+            self._ended_in = health.command
+            self._matching.drop_stale(self._next_command())
+            self._matching.refuse_hopeless()
+        for rank, peer in list(self._peers.items()):
+            for send in list(peer.sends):
+                # That command may have been about to wait for it, and the next may reuse its array.
+                send.refusal = revocation.explain(f"a send to rank {rank}", [])
+        self._tender.wake()
+
+    def send_markers(self) -> list[int]:
+        """Begins a `recover`. Returns the ranks that must read up to this worker's marker."""
+        with self._matching.lock:
+            self._revocation.marker, self._revocation.is_recovering = self._health.command, True
+            self._matching.refuse_hopeless()
+        self._tender.wake()
+        return list(self._partners.listeners)
+
+    def drain(self, senders: Sequence[int], doubts: Doubts) -> int:
+        """Reads up to their markers. Returns one of `doubts` that has failed or left a value, or zero."""
+        revocation, markers = self._revocation, []
+        with self._matching.lock:
+            for rank in senders:
+                if revocation.heard[rank].marker < revocation.marker:
+                    markers.append(marker := Transfer(False, (rank,), _NOTICE_SCOPE, 0, "array", None))
+                    self._link(rank).marker = marker
+        for marker in markers:
+            self.wait(marker)
+        with self._matching.lock:
+            return revocation.find_unsettled(doubts, [each.stamp[0] for each in self._matching.unexpected])
+
+    def end_recovery(self, is_allowed: bool) -> None:
+        revocation, unexpected = self._revocation, self._matching.unexpected
+        with self._matching.lock:
+            revocation.is_recovering = False
+            if is_allowed:
+                revocation.recover()
+                unexpected[:] = [each for each in unexpected if each.stamp[0] > revocation.marker]
+
+    def _tend(self, rank: int) -> None:
+        peer, revocation = self._link(rank), self._revocation
+        with self._matching.lock:
+            stamp = self._next_command(), revocation.failed_in, revocation.marker
+        is_due = rank in self._partners.listeners and stamp != peer.told
+        if is_due and all(each.scope != _NOTICE_SCOPE for each in list(peer.sends)):
+            notice = Transfer(True, (rank,), _NOTICE_SCOPE, 0, "array", _NOTHING)
+            notice.stamp = peer.told = stamp
+            peer.sends.append(notice)
+            peer.writing.wake()
+        if self._may_drain(rank) and peer.reading.acquire_idle():
+            peer.is_draining = peer.reader.has_bytes()  # Again, now that no receive can take them.
+            peer.reading.release()
+
+    def _may_drain(self, rank: int) -> bool:
+        """Until `recover`, it stops at a value that may yet be taken, so a sender cannot fill the memory."""
+        with self._matching.lock:
+            self._matching.drop_stale(self._next_command())
+            is_held = any(each.peer == rank for each in self._matching.unexpected)
+        has_room = self._revocation.is_recovering or not is_held
+        return has_room and rank in self._partners.senders and self._peers[rank].reader.has_bytes()
+
+    def _next_command(self) -> int:
+        """The first that may yet send or receive. `command` is read first, so this is never too high."""
+        return max(self._health.command + self._health.words[IDLE], self._ended_in + 1)
 
     # Matching
 
-    def _post_receive(self, into: np.ndarray | None, ranks: Sequence[int], scope: str, tag: int) -> Transfer:
+    def _post_receive(
+        self,
+        into: np.ndarray | None,
+        ranks: Sequence[int],
+        scope: str,
+        tag: int,
+        command: int,
+        targets: Targets,
+    ) -> Transfer:
         transfer = Transfer(False, ranks, scope, tag, "array", into)
-        if len(ranks) == 1:  # One that takes any rank's value counts on no order.
-            transfer.posting = self._peers[ranks[0]].pairing.posting()
-        with self._matching:
-            for index, message in enumerate(self._unexpected):
-                if transfer.accepts(message.peer, message.header.scope, message.tag):
-                    del self._unexpected[index]
-                    break
-            else:
-                self._posted.append(transfer)
-                return transfer
-        self._finish(transfer, message)
+        transfer.command, transfer.targets = command, targets
+        with self._matching.lock:
+            message = self._matching.post(transfer)
+        if message:
+            self._finish(transfer, message)
+        self._spread_failure()
         return transfer
 
-    def _dispatch(self, rank: int, tag: int, header: Header, origin: bytes) -> None:
+    def _dispatch(self, rank: int, tag: int, header: Header, stamp: Stamp) -> None:
         """Reads a message's body, for the oldest receive that accepts it or for a later one."""
-        with self._matching:
-            transfer = self._take_posted(rank, header.scope, tag)
+        matching, peer, message = self._matching, self._peers[rank], Message(rank, tag, header, stamp, None)
+        with matching.lock:
+            transfer = matching.take_posted(message)
         if transfer:
             self._check(rank, transfer.tag, transfer.buffer, tag, header)
-        reader = self._peers[rank].reader
-        value = reader.read_body(header, transfer.buffer if transfer else None)
-        reader.moved()
-        with self._matching:  # A receive may have been posted while the bytes were arriving.
-            if not (transfer := transfer or self._take_posted(rank, header.scope, tag)):
-                self._unexpected.append(_Message(rank, tag, header, origin, value))
-                return
-        self._finish(transfer, _Message(rank, tag, header, origin, value))
+        peer.is_awaited = bool(transfer)
+        message = Message(
+            rank, tag, header, stamp, peer.reader.read_body(header, transfer.buffer if transfer else None)
+        )
+        peer.reader.moved()
+        with matching.lock:  # A receive may have been posted while the bytes were arriving.
+            if not (transfer := transfer or matching.take_posted(message)) and header.scope != _NOTICE_SCOPE:
+                matching.unexpected.append(message)
+                if self._revocation.is_stale(stamp, next_command := self._next_command()):
+                    matching.drop_stale(next_command)
+            self._revocation.hear(rank, stamp)
+            matching.refuse_hopeless()
+            if (marker := peer.marker) and stamp[2] >= self._revocation.marker:
+                peer.marker = None
+                marker.complete()
+        if transfer:
+            peer.is_awaited = True
+            self._finish(transfer, message)
+        peer.is_awaited = False
+        self._spread_failure()
 
-    def _take_posted(self, rank: int, scope: str, tag: int) -> Transfer | None:
-        for index, transfer in enumerate(self._posted):
-            if transfer.accepts(rank, scope, tag):
-                del self._posted[index]
-                transfer.peers = (rank,)
-                return transfer
-        return None
+    def _spread_failure(self) -> None:
+        """A receive that has just been refused may be this worker's first failure."""
+        if self._revocation.failed_in:
+            self._tender.start()
 
-    def _finish(self, transfer: Transfer, message: _Message) -> None:
+    def _finish(self, transfer: Transfer, message: Message) -> None:
+        if message.value is None:
+            with self._matching.lock:
+                self._matching.refuse(transfer, explain_taken_back(message.peer))
+                self._matching.refuse_hopeless()
+            return
         self._check(message.peer, transfer.tag, transfer.buffer, message.tag, message.header)
-        pairing = self._peers[message.peer].pairing
-        self._check_pairing(pairing, message.origin, transfer.posting, transfer.scope, transfer.tag)
-        if transfer.scope == _OWN_SCOPE:
+        if transfer.scope == OWN_SCOPE:
             transfer.buffer = message.value
         elif message.value is not transfer.buffer:  # It came before its receive, for which nobody need wait.
             deliver(message.value, transfer.buffer, self._peers[message.peer].reader.moved)
-        transfer.peers, transfer.kind = (message.peer,), message.header.kind
+        transfer.kind = message.header.kind
         transfer.complete()
-
-    def _check_pairing(
-        self, pairing: Pairing, origin: bytes, posting: Posting | None, scope: str, tag: int
-    ) -> None:
-        if shift := pairing.find_shift(origin, posting, (scope, tag)):
-            self._health.fail(shift, CollectiveMismatch)
 
     def _check(self, rank: int, tag: int, into: np.ndarray | None, sent_tag: int, header: Header) -> None:
         if tag != sent_tag:

@@ -49,6 +49,10 @@ class RingTransport(RingStream):
             on_progress(at > before)
             before = at
 
+    def has_bytes(self) -> bool:
+        written, read = self._positions
+        return written != read
+
     def receive_header(self, on_progress: OnProgress) -> tuple[int, bytes]:
         ring, yield_ns = self.ring, SPIN_NS
         while not (ring.wait(False, yield_ns, 0, SLICE_NS) and (frames := ring.frames(1))):

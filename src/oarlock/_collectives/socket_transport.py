@@ -40,6 +40,9 @@ class SocketTransport:
             _persist(frame.advance, self._stream.wait_writable, on_progress)
             opening = b""
 
+    def has_bytes(self) -> bool:
+        return self._stream.rest(0)
+
     def receive_header(self, on_progress: OnProgress) -> tuple[int, bytes]:
         """Returns its detail too."""
         frame = Inbound(self._stream, limit_bytes=MAX_PAYLOAD_BYTES)

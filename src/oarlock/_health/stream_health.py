@@ -21,7 +21,6 @@ from typing import NoReturn, TypeAlias
 from msgspec.structs import replace
 
 from oarlock._compat.threads import is_daemon
-from oarlock._health.failed_commands import FailedCommands
 from oarlock._health.origins import Origin, caller
 from oarlock._health.rounds import Round
 from oarlock._health.status_table import (
@@ -89,7 +88,6 @@ class StreamHealth:
         """Whether that thread is a daemon, and no thread that is not one has had to wait for the work."""
         self.spans: deque[Span] | None = None
         """While a trace is being recorded: what this stream has done."""
-        self.failed = FailedCommands()
         self._origin = Origin(stream, 0)
         """The latest command that started a thread or a job."""
         self.failed_origin: Origin | None = None

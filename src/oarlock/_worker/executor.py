@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
 import functools
 import logging
 import marshal
@@ -13,8 +12,7 @@ from types import CoroutineType
 from typing import Any
 
 from oarlock._codec.decoder import POSITIONAL, Decoder, Stale
-from oarlock._collectives.reach import Finding, Reach, reach_of_call, reach_of_error
-from oarlock._health.failed_commands import FailedCommand, mark_of
+from oarlock._collectives.context import this_worker
 from oarlock._health.status_table import ENTERED_IN
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.frames import Payload
@@ -70,8 +68,6 @@ class Executor:
         self.event_loop = EventLoop()
         self._called_in = 0
         """The latest command whose function was called."""
-        self._skipped: tuple[int, Finding] = 0, (Reach.SEEN, None)
-        """The latest command whose input failed and whose function is known, and what that could reach."""
         self._span: tuple[str, int] | None = None
         """While a trace is recorded: the name of the function that is running, and when it began."""
         self._handlers: dict[int, Callable[[int, int, Payload], None]] = {
@@ -104,7 +100,7 @@ class Executor:
                 wait(is_eager)
                 frames = receive()
                 health.end_idle()
-            batch, frames = frames, frames[::-1]
+            frames = frames[::-1]
             while frames:
                 kind, detail, number, payload = frame = frames.pop()
                 if number != health.command + 1:
@@ -121,7 +117,6 @@ class Executor:
                             self._complete(result)
                             del result
                     except BaseException as error:
-                        self._note_call(error, detail, batch[health.command - batch[0][2]][3])
                         self._report_unnamed(health.command, error)
                 else:
                     handlers[kind](detail, number, payload)
@@ -146,18 +141,10 @@ class Executor:
                 self._decoder.on_call = self._begin_span
             result = self._decoder.call(detail, payload)
             return self._complete(result) if type(result) is CoroutineType or health.pending else result
-        except BaseException as error:
-            self._note_call(error, detail, payload)
-            raise
         finally:
             self._decoder.on_call = None
             if self._span:
                 self._end_span(*self._span)
-
-    def _note_call(self, error: BaseException, form: int, payload: Any) -> None:
-        with contextlib.suppress(Exception):  # Another stream may have removed its function.
-            if isinstance(error, InputFailed) and (call := self._decoder.peek(form, payload)):
-                self._skipped = self._health.command, reach_of_call(*call)
 
     def _before_call(self) -> None:
         """The lease is checked again after decoding, which can take any time."""
@@ -234,8 +221,6 @@ class Executor:
                 key, streams = key
                 if not _is_last_to_free(key, streams):
                     continue
-            elif key < 0:
-                self._health.failed.note_told(*commands.split_told_key(key), number)
             held.pop(key, None)
             if key in failed:
                 del failed[key]
@@ -285,8 +270,6 @@ class Executor:
             health.targets = _ranks_in(mask if type(mask) is bytes else bytes(mask))
             self._handlers[payload[width]](detail, number, payload[width + 1 :])
             health.targets = None
-        elif health.failed and payload[width] in (SEND, CALL, commands.BUSY):
-            health.failed.note_work_elsewhere(_ranks_in(bytes(payload[:width])))
 
     def _busy(self, detail: int, number: int, payload: Payload) -> None:
         timeout_s, kind = commands.BUSY_PREFIX.unpack_from(payload)
@@ -314,20 +297,12 @@ class Executor:
         health, raised = self._health, self._describe(number, error)
         health.note_failure(number)
         if not is_value:
-            reach, code = self._reach(number, error)
-            if reach is not Reach.NONE:
-                unseen_in = mark_of(code) * (reach is Reach.UNSEEN)
-                health.failed.add(FailedCommand(number, raised.root, unseen_in, number != self._called_in))
+            this_worker().context(health).p2p.revoke()
         self._tell_monitor(number, raised, bool(exhaustion(error)))
         self._replier.failure(commands.FAILURE, self._first_key + number, raised)
         if health.pending:
             health.pending()
         return raised
-
-    def _reach(self, number: int, error: BaseException) -> Finding:
-        if number == self._called_in:
-            return reach_of_error(error)
-        return self._skipped[1] if number == self._skipped[0] else (Reach.SEEN, None)
 
     def _report_value(self, number: int, error: BaseException) -> Raised:
         if not isinstance(error, InputFailed) or error.key in unloaded:

@@ -15,7 +15,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from oarlock._collectives import context, pairing
+from oarlock._collectives import context
 from oarlock._health import origins
 from oarlock._worker import late_work, places
 
@@ -57,14 +57,13 @@ class _Job:
     def __init__(self, function: Callable[..., Any], is_needed: bool = False) -> None:
         """A close that breaks off a job which `is_needed` has lost work."""
         self._function, self._health, self._is_needed = function, context.current_health(), is_needed
-        self._command, self._directory = pairing.calling_command(self._health), places.directory_for_job()
+        self._directory = places.directory_for_job()
         self._origin = self._health.origin()
         # A task that a failed command left submits inside a later one, which `_origin` then names.
         self._barred_by = command if (command := context.async_command.get()) and command.has_failed else None
 
     def __call__(self, /, *args: Any, **kwargs: Any) -> Any:
         context.work_for(self._health)
-        pairing.started.command = self._command
         if not self._health.calling_stream():
             origins.caller.origin = self._origin
             context.async_command.set(self._barred_by)

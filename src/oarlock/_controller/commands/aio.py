@@ -8,9 +8,12 @@ were first awaited. One that is cancelled has either been issued by then, or nev
 from __future__ import annotations
 
 import contextlib
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
 from functools import partial
 from typing import TYPE_CHECKING, Any
+
+from oarlock._compat.tasks import calling_task
+from oarlock._controller.commands.steps import Step
 
 if TYPE_CHECKING:
     from oarlock._controller.commands.queue import CommandQueue
@@ -65,6 +68,14 @@ class AsyncStream(AsyncWorkers):
 
     async def sync(self) -> None:
         await self._sync([self._queue], self._queue.index)
+
+    def step(self) -> Step:
+        return Step(self._queue)
+
+    def recover(self) -> Coroutine[Any, Any, None]:
+        from oarlock._controller.commands import recovery
+
+        return recovery.recover_in_task(self._target._queues(), calling_task())
 
     async def _sync(self, queues: list[CommandQueue], stream: int | None) -> None:
         fetches, sequencers = self._queue.fetches, [queue.sequencer for queue in queues]

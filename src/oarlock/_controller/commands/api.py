@@ -14,6 +14,7 @@ from functools import partial
 from typing import TYPE_CHECKING, Any, NoReturn
 
 from oarlock._controller.commands.aio import AsyncSession, AsyncStream, AsyncWorkers
+from oarlock._controller.commands.steps import Step
 from oarlock._controller.exhaustion import naming_limits
 from oarlock._controller.log_levels import LevelTracker, up_to_date
 from oarlock._protocol.commands import CALL, SEND, key_of
@@ -146,6 +147,26 @@ class Stream(Workers):
         """Blocks until this stream's earlier commands have finished. Raises their first unseen error."""
         self._queue.fetches.sync([self._queue.sequencer], self._queue.index, timeout_s)
 
+    def step(self) -> Step:
+        """For `with` or `async with`: the commands that this thread or task issues inside are one step.
+
+        A stream's blocks take turns, so entering waits for those that are open. It waits for no worker.
+        """
+        return Step(self._queue)
+
+    def recover(self, timeout_s: float | None = None) -> None:
+        """After an error: discards undelivered values, fails waiting receives, and allows all messages again.
+
+        Blocks for open `step` blocks and for earlier commands. A session's also covers its other streams on
+        which a command has failed. Raises `Refused` where a step may be half issued.
+        """
+        from oarlock._controller.commands import recovery
+
+        recovery.recover(self._queues(), timeout_s)
+
+    def _queues(self) -> list[CommandQueue]:
+        return [self._queue]
+
     @property
     def aio(self) -> AsyncStream:
         return AsyncStream(self, self._queue)
@@ -186,10 +207,25 @@ class SessionCommands(Stream):
     def aio(self) -> AsyncSession:
         return AsyncSession(self, self._queue)
 
+    def _queues(self) -> list[CommandQueue]:
+        """Those to recover. A sound stream may be in a lasting command, or have values on their way."""
+        refusals = self._streams.generation.results.failures.refusals
+        return [
+            each for each in self._streams.queues if each is self._queue or refusals.is_revoked(each.index)
+        ]
+
+    def _end_if_never_recovered(self) -> None:
+        """For a supervisor to call regularly."""
+        from oarlock._controller.commands import recovery
+
+        for queue in self._queues():
+            recovery.end_if_never_recovered(queue)
+
     @staticmethod
     def _import_commands() -> None:
         """Loads what commands need, while the caller has time, and a descriptor, to spare."""
         import oarlock._collectives.api
+        import oarlock._controller.commands.recovery
         import oarlock._controller.transfer.put_and_scatter  # noqa: F401
 
     def _start_commands(

@@ -18,6 +18,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from oarlock._codec.values import load
+from oarlock._controller.commands.refusals import Refusals
 from oarlock._protocol.commands import Raised, split_key
 from oarlock.errors import CommandError
 
@@ -77,9 +78,11 @@ class Failures:
         """Claimed by futures that nobody will read. Appending takes no lock, so a finalizer may do it."""
         self.released: set[int] = set()
         """Keys of failed commands that no ref names any longer."""
+        self.refusals = Refusals()
         self._detailed: deque[Failure] = deque()
 
     def add(self, key: int, failure: Failure) -> None:
+        self.refusals.note(key, failure, self.by_key.get(key))
         if key in self.by_key:
             return
         if earlier := self.unseen.get(root := failure.raised.root):

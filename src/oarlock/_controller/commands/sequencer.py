@@ -25,9 +25,12 @@ from itertools import repeat, starmap
 from types import SimpleNamespace
 from typing import Any
 
+from oarlock._compat.tasks import calling_task
 from oarlock._controller.commands.exclusive_and_busy import Busy, Exclusive
+from oarlock._controller.commands.issuers import NOT_ISSUING, Issuers
 from oarlock._controller.commands.ranks import Ranks, RankSets
 from oarlock._controller.commands.results import Request
+from oarlock._controller.commands.steps import inside
 from oarlock._controller.generation import Generation
 from oarlock._native import Numbering
 from oarlock._os.latch import Latch
@@ -67,6 +70,9 @@ class Ticket:
 
     is_cancelled = is_pushing = False
 
+    def __init__(self) -> None:
+        self.task = calling_task()
+
     def check(self) -> None:
         if self.is_cancelled:
             raise WouldBlock
@@ -94,6 +100,8 @@ class Sequencer:
         self._exclusive, self._busy, self._busy_blocks = exclusive, busy, busy.open_blocks
         self.sets = RankSets(stream, generation.spec.size)
         self.everyone = self.sets.everyone
+        self.issuers: Issuers = Issuers()
+        self._of_thread = self.issuers.of_thread
         self.numbering = Numbering()
         self.numbering.least_cost, self.numbering.barred = MIN_COST_BYTES, generation.loop_ident or 0
         self.numbering.generation = generation
@@ -152,12 +160,21 @@ class Sequencer:
         outer, noted = kind, ranks if kind <= CALL or kind == SCATTER else None
         if ranks.mask or self._busy_blocks:
             outer, payload = self._wrap(kind, payload, ranks)
-        # A call that can be cancelled must be numbered under the lock.
-        if (
-            ticket.get()
-            or (number := self.numbering.post(self.write, outer, detail, payload, noted, None)) < 0
-        ):
-            number = self._post_slowly(outer, detail, payload, noted, kind in _USERS_KINDS, expiry_s, look)
+        own, numbering = ticket.get(), self.numbering
+        task = own.task if own else calling_task()
+        if task or inside.get() or not (issuer := self._of_thread.issuer):
+            issuer = self.issuers.of(task)
+        try:
+            issuer.issuing_after = numbering.number
+            # A call that can be cancelled must be numbered under the lock.
+            if own or (number := numbering.post(self.write, outer, detail, payload, noted, None)) < 0:
+                number = self._post_slowly(
+                    outer, detail, payload, noted, kind in _USERS_KINDS, expiry_s, look
+                )
+            if kind <= CALL:
+                issuer.numbers.append(number)
+        finally:
+            issuer.issuing_after = NOT_ISSUING
         if is_prefetch:
             self.prefetching = number
         elif noted is None:

@@ -1,0 +1,122 @@
+"""Pairs one stream's messages with its receives, and refuses the receives that can have none. No I/O.
+
+Each message belongs to a *scope*. In Oarlock's own, `recv` takes the next message and only checks its tag.
+Every `torch.distributed` group has a scope too, and there a receive takes the first message with its tag, as
+in MPI. A message that is read before its receive was posted waits in memory.
+"""
+
+from __future__ import annotations
+
+import threading
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+from oarlock._collectives.messages import Header, Kind
+from oarlock._collectives.nonblocking import Request
+from oarlock._collectives.revocation import Revocation, Stamp, Targets
+
+OWN_SCOPE = ""
+
+
+class Transfer(Request):
+    """A send or a receive that has been started."""
+
+    stamp: Stamp = 0, 0, 0
+    """A send's."""
+    command = 0
+    targets: Targets = None
+    """Those of the command in which a receive began."""
+    refusal: str | None = None
+
+    def __init__(
+        self, is_send: bool, peers: Sequence[int], scope: str, tag: int, kind: Kind, buffer: Any
+    ) -> None:
+        super().__init__()
+        self.is_send, self.scope, self.tag, self.kind, self.buffer = is_send, scope, tag, kind, buffer
+        self.peers = peers
+        """Once a receive has found its message, this is only the sender."""
+
+
+class Message(NamedTuple):
+    peer: int
+    tag: int
+    header: Header
+    stamp: Stamp
+    value: Any
+
+
+class Matching:
+    """Hold `lock` to change anything here, or in `revocation`."""
+
+    def __init__(self, revocation: Revocation) -> None:
+        self._revocation = revocation
+        self.lock = threading.Lock()
+        self.posted: list[Transfer] = []
+        """Receives that have no message yet, oldest first."""
+        self.unexpected: list[Message] = []
+
+    def is_wanted(self, rank: int) -> bool:
+        return any(rank in transfer.peers for transfer in self.posted[:])
+
+    def post(self, transfer: Transfer) -> Message | None:
+        """Returns its message, if that has come."""
+        self._follow_failed_senders(transfer)
+        for index, message in enumerate(self.unexpected):
+            if self._pair(transfer, message):
+                return self.unexpected.pop(index)
+        if not self._refuse_if_hopeless(transfer):
+            self.posted.append(transfer)
+        return None
+
+    def take_posted(self, message: Message) -> Transfer | None:
+        for index, transfer in enumerate(self.posted):
+            if self._pair(transfer, message):
+                return self.posted.pop(index)
+        return None
+
+    def _pair(self, transfer: Transfer, message: Message) -> bool:
+        peer, tag, header, stamp, _ = message
+        if is_match := (
+            transfer.scope == header.scope
+            and peer in transfer.peers
+            and (tag == transfer.tag or header.scope == OWN_SCOPE)
+            and self._revocation.may_take(peer, stamp, transfer.command)
+        ):
+            self._revocation.note_taken(peer, stamp, transfer.command, transfer.targets)
+            transfer.peers = (peer,)
+        return is_match
+
+    def refuse_hopeless(self) -> None:
+        """Each refusal is a failure, which may doom other receives."""
+        count = None
+        while self._revocation.may_refuse() and count != len(self.posted):
+            count = len(self.posted)
+            self.posted[:] = [each for each in self.posted if not self._refuse_if_hopeless(each)]
+
+    def _refuse_if_hopeless(self, transfer: Transfer) -> bool:
+        if not self._revocation.may_refuse():
+            return False
+        self._follow_failed_senders(transfer)
+        if refusal := self._revocation.refuse_receive(transfer.peers, transfer.command, transfer.targets):
+            self.refuse(transfer, refusal)
+        return bool(refusal)
+
+    def _follow_failed_senders(self, transfer: Transfer) -> None:
+        """Or a receive from any rank would take another sender's next value in place of the missing one."""
+        if len(transfer.peers) > 1:
+            self._revocation.follow(transfer.peers)
+
+    def refuse(self, transfer: Transfer, refusal: str) -> None:
+        """It counts as a failure even if the command catches it, or never waits."""
+        self._revocation.fail(transfer.command, transfer.targets)
+        transfer.refusal, transfer.buffer = refusal, None
+        transfer.complete()
+
+    def drop_stale(self, next_command: int) -> None:
+        kept = []
+        for message in self.unexpected:
+            if self._revocation.is_stale(message.stamp, next_command):
+                self._revocation.note_dropped(message.peer, message.stamp)
+            else:
+                kept.append(message)
+        self.unexpected[:] = kept

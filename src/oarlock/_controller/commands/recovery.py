@@ -1,0 +1,93 @@
+"""`recover`, which allows a stream's messages again, and what becomes of a supervised session without it."""
+
+from __future__ import annotations
+
+import contextlib
+import math
+import time
+from collections.abc import Iterator, Sequence
+from functools import partial
+from typing import TYPE_CHECKING, Any
+
+from oarlock._collectives import recovery
+from oarlock._controller.commands.steps import Step
+from oarlock._protocol.commands import CALL
+from oarlock.errors import Cause, CollectiveMismatch, Refused
+
+if TYPE_CHECKING:
+    from oarlock._controller.commands.queue import CommandQueue
+    from oarlock._controller.commands.refs import Ref
+
+_MOST_REFUSALS, _UNRECOVERED_S = 2, 5.0
+
+
+def recover(queues: Sequence[CommandQueue], timeout_s: float | None) -> None:
+    expiry_s, refs = time.monotonic() + (math.inf if timeout_s is None else timeout_s), []
+    with _under_way(queues):
+        for queue in queues:
+            with Step(queue, expiry_s):
+                refs.append(_issue(queue))
+        left_s = (None if timeout_s is None else max(expiry_s - time.monotonic(), 0) for _ in refs)
+        _conclude(queues, refs, [ref.get(timeout_s=next(left_s)) for ref in refs])
+
+
+async def recover_in_task(queues: Sequence[CommandQueue], caller: Any) -> None:
+    """`caller` is the task that made the call, which `wait_for` or `shield` may hand to another."""
+    refs = []
+    with _under_way(queues):
+        for queue in queues:
+            queue.sequencer.issuers.note_between_steps(caller)
+            async with Step(queue):
+                refs.append(await queue.bridge.run(partial(_issue, queue)))
+        _conclude(queues, refs, [await ref.fetch() for ref in refs])
+
+
+@contextlib.contextmanager
+def _under_way(queues: Sequence[CommandQueue]) -> Iterator[None]:
+    if any(queue.sequencer.issuers.steps.callers_step() for queue in queues):
+        raise Refused("`recover()` must be called between steps: leave the `step()` block first")
+    caller = object()
+    try:
+        for queue in queues:
+            queue.sequencer.issuers.steps.recovering.add(caller)
+        yield
+    finally:
+        for queue in queues:
+            queue.sequencer.issuers.steps.recovering.discard(caller)
+
+
+def _issue(queue: CommandQueue) -> Ref:
+    recovered_in = queue.streams.generation.results.failures.refusals.recovered_in[queue.index]
+    doubts = queue.sequencer.issuers.doubts(recovered_in, queue.sequencer.number)
+    ref: Ref = queue.command(CALL, queue.sets.everyone, recovery.recover, (doubts,), {})
+    return ref
+
+
+def _conclude(queues: Sequence[CommandQueue], refs: list[Ref], unsettled: list[int]) -> None:
+    refusal = None
+    for queue, ref, command in zip(queues, refs, unsettled, strict=True):
+        results = queue.streams.generation.results
+        with results.lock:
+            if not command:
+                results.failures.refusals.note_recovery(queue.index, ref.command)
+            else:
+                refusal = refusal or f"command {command}" + f" of stream {queue.index}" * bool(queue.index)
+    if refusal:
+        raise Refused(
+            f"`recover()` cannot know that it is between steps: {refusal} has failed or left a value behind, "
+            "and another thread or task issued it outside a `step()` block. Have that one call `recover()`, "
+            "or issue each step inside `with stream.step():`"
+        )
+
+
+def end_if_never_recovered(queue: CommandQueue) -> None:
+    """Never blocks."""
+    generation = queue.streams.generation
+    times_s = list(generation.results.failures.refusals.times_s[queue.index].values())
+    is_overdue = len(times_s) > _MOST_REFUSALS and time.monotonic() - times_s[_MOST_REFUSALS] > _UNRECOVERED_S
+    if is_overdue and not queue.sequencer.issuers.steps.recovering:
+        text = (
+            f"stream {queue.index} kept refusing messages after a command had failed, and was not recovered "
+            f"within {_UNRECOVERED_S:g} s: call `recover()` between steps, after an error"
+        )
+        generation.fault(Cause.of(CollectiveMismatch, text))

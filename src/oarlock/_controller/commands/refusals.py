@@ -1,0 +1,48 @@
+"""Which commands have failed only because their messages were refused. No I/O. Hold the results' lock."""
+
+from __future__ import annotations
+
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from oarlock._protocol.commands import MAX_STREAMS, Raised, split_key
+from oarlock.errors import MessageRefused
+
+_KEPT = 64
+
+
+class Failure(Protocol):
+    raised: Raised
+    host: str
+    ripe_at_s: float
+
+
+class Refusals:
+    def __init__(self) -> None:
+        self.latest_failure, self.recovered_in = [0] * MAX_STREAMS, [0] * MAX_STREAMS
+        self.times_s: list[dict[int, float]] = [{} for _ in range(MAX_STREAMS)]
+        """By stream, the first such commands since `recover`, and when each one's error is ripe."""
+
+    def note(self, key: int, failure: Failure, earlier: Failure | None) -> None:
+        """`earlier` is another rank's error of that command. A refusal gives way to what caused it."""
+        stream, command = split_key(key)
+        self.latest_failure[stream] = max(self.latest_failure[stream], command)
+        times_s, is_own = self.times_s[stream], failure.raised.root == key
+        if not _is_refusal(failure):
+            times_s.pop(command, None)
+            if earlier and _is_refusal(earlier) and earlier.raised.root == key:
+                earlier.raised, earlier.host = replace(failure.raised, root=key), failure.host
+        elif is_own and not earlier and len(times_s) < _KEPT:
+            times_s[command] = failure.ripe_at_s
+
+    def is_revoked(self, stream: int) -> bool:
+        return self.latest_failure[stream] > self.recovered_in[stream]
+
+    def note_recovery(self, stream: int, recovered_in: int) -> None:
+        self.recovered_in[stream] = max(self.recovered_in[stream], recovered_in)
+        self.times_s[stream] = {each: at for each, at in self.times_s[stream].items() if each > recovered_in}
+
+
+def _is_refusal(failure: Failure) -> bool:
+    return failure.raised.type_name == MessageRefused.__name__

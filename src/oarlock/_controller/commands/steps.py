@@ -1,0 +1,145 @@
+"""`step` blocks, which take turns on a stream, and `recover`, which takes its turn between them.
+
+A block covers its thread, or its task and those that the task starts. One that is opened inside another takes
+turns only with its siblings, and holds the outer one's turn until it ends.
+"""
+
+from __future__ import annotations
+
+import math
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import Future
+from contextvars import ContextVar
+from typing import Any, TypeAlias
+
+from oarlock._compat.finalizers import native_method
+from oarlock._compat.tasks import calling_task
+from oarlock._os.locks import interruptible
+
+CommandQueue: TypeAlias = Any
+"""That of queue.py, which imports this module."""
+_LOOK_S, _FIRST_POLL_S, _POLL_S = 0.1, 0.00002, 0.001
+_PATIENCE_IN_EXCLUSIVE_S = 1.0
+inside: ContextVar[tuple[Step, ...]] = ContextVar("oarlock_steps", default=())
+
+
+class Turns:
+    """A line of blocks, each of which knows the one ahead of it."""
+
+    def __init__(self) -> None:
+        self.last: Step | None = None
+
+
+class Steps(Turns):
+    """One stream's outermost blocks."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.lock = interruptible(threading.RLock())
+        """Held to join a line, or to look along one. Its holder never waits."""
+        self.recovering: set[object] = set()
+        """The calls of `recover` that are under way."""
+
+    def callers_step(self) -> Step | None:
+        return next((each for each in reversed(inside.get()) if each.steps is self and each.is_open()), None)
+
+
+class Step(Turns):
+    """One `with` or `async with` statement's. Leaving the first is one native call, safe from Ctrl-C."""
+
+    def __init__(self, queue: CommandQueue, expiry_s: float = math.inf) -> None:
+        super().__init__()
+        self.steps, self._expiry_s = queue.sequencer.issuers.steps, expiry_s
+        self._queue: CommandQueue | None = queue
+        """Only until it is entered, since contexts keep a block for longer than its session."""
+        self._ahead: Step | None = None
+        self._thread = 0
+        self._gate, self._waiting = threading.Lock(), threading.Lock()
+        self._gate.acquire()
+        self._waiting.acquire()
+        self._exit, self.is_open = self._gate.__exit__, self._gate.locked
+        self._closed: Future[None] | None = None
+        """For tasks to await, if this is a task's."""
+
+    def __enter__(self) -> None:
+        queue = self._take_queue()
+        try:
+            sleep_s = _FIRST_POLL_S
+            for ahead in self._await_turn(queue, blocks_thread=True):
+                queue.fetches.callbacks.settle_while_blocked()
+                if ahead._ahead:  # Only the next in line polls, since leaving a block wakes nobody.
+                    ahead._waiting.acquire(timeout=_LOOK_S)
+                else:
+                    time.sleep(sleep_s)
+                    sleep_s = min(1.2 * sleep_s, _POLL_S)
+        except BaseException:
+            self._gate.release()
+            raise
+
+    __exit__ = native_method("_exit")
+
+    async def __aenter__(self) -> None:
+        import asyncio  # Slow to import, and already loaded wherever something is awaited.
+
+        queue, self._closed = self._take_queue(), Future()
+        self._closed.set_running_or_notify_cancel()  # So that no waiter can cancel it.
+        try:
+            for ahead in self._await_turn(queue, blocks_thread=False):
+                if ahead._closed:
+                    await asyncio.wait([asyncio.wrap_future(ahead._closed)], timeout=_LOOK_S)
+                else:
+                    await asyncio.sleep(_POLL_S)
+        except BaseException:
+            await self.__aexit__()
+            raise
+
+    async def __aexit__(self, *_: object) -> None:
+        assert self._closed
+        self._gate.release()
+        self._closed.set_result(None)
+
+    def _take_queue(self) -> CommandQueue:
+        queue, self._queue = self._queue, None
+        if not queue:
+            raise RuntimeError("each `with` needs its own call of step()")
+        return queue
+
+    def _await_turn(self, queue: CommandQueue, blocks_thread: bool) -> Iterator[Step]:
+        """Joins the line, and yields the nearest open block ahead for as long as there is one."""
+        streams, began_s = queue.streams, time.monotonic()
+        streams.generation.refuse_if_forked()
+        streams.generation.check()
+        with self.steps.lock:
+            line, self._thread = self.steps.callers_step() or self.steps, threading.get_ident()
+            self._ahead, line.last = line.last, self
+            if blocks_thread and any(each._thread == self._thread for each in _open_from(self._ahead)):
+                raise RuntimeError("another task on this thread is in a step: use `async with`, or `aio`")
+        while ahead := self._nearest_ahead():
+            if (now_s := time.monotonic()) >= self._expiry_s:
+                raise TimeoutError("another thread or task was still inside `step()`")
+            if streams.exclusive.callers_block and now_s - began_s > _PATIENCE_IN_EXCLUSIVE_S:
+                raise RuntimeError(
+                    "another's step cannot end while this `exclusive` block keeps its commands out: "
+                    "call `step()` or `recover()` outside that block"
+                )
+            yield ahead
+            streams.generation.check()
+        self._ahead = None
+        self._waiting.release()
+        queue.sequencer.issuers.note_between_steps(calling_task())
+        inside.set((*(each for each in inside.get() if each.is_open()), self))
+
+    def _nearest_ahead(self) -> Step | None:
+        with self.steps.lock:
+            return next(_open_from(self._ahead), None)
+
+
+def _open_from(step: Step | None) -> Iterator[Step]:
+    """Among that block, those inside it, and those ahead of it."""
+    while step:
+        if step.is_open():
+            yield step
+        yield from _open_from(step.last)
+        step = step._ahead
