@@ -98,7 +98,7 @@ def test_a_class_that_is_registered_after_its_first_use_is_registered_on_the_wor
 
 def test_a_class_that_only_its_statement_can_make_is_refused_with_the_remedy(session):
     request = run("import msgspec\nclass Request(msgspec.Struct):\n n: int = 1")["Request"]
-    with pytest.raises(oarlock.CommandError, match=r"Request cannot be sent.*Move the class to a module"):
+    with pytest.raises(TypeError, match=r"Request cannot be sent.*Move the class to the top level"):
         session.call(request).get()
 
 

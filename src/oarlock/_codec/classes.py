@@ -196,6 +196,12 @@ def _is_copy(cls: type) -> bool:
     return registry.by_class.get(cls) is not None
 
 
+def is_half_built(cls: type) -> bool:
+    """Whether its first attributes are still arriving."""
+    record = registry.by_class.get(cls)
+    return record is not None and record._is_applying and record._applied_serial < 0
+
+
 def record_of(cls: type) -> ClassRecord:
     """A class that has no record yet is this process's own."""
     if record := registry.by_class.get(cls):

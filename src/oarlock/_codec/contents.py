@@ -7,40 +7,19 @@ from __future__ import annotations
 
 import collections
 import dataclasses
-import enum
 import functools
-import logging
-import re
 import sys
 import types
 from collections.abc import Iterable
 from typing import Any
 
-import numpy as np
-
 from oarlock._codec import methods, module_functions
 from oarlock._codec.functions import DISPATCHING_CODE
+from oarlock._codec.immutables import is_immutable
 from oarlock._codec.names import name_of
 from oarlock._codec.pickler import Handle
 from oarlock._compat.classes import CLASS_TABLES, CLOSURE_CACHES
-from oarlock._native import is_plain
 
-_IMMUTABLE = (
-    type,
-    str,
-    bytes,
-    complex,
-    range,
-    enum.Enum,
-    types.ModuleType,
-    types.GenericAlias,
-    types.UnionType,
-    types.EllipsisType,
-    Handle,
-    re.Pattern,
-    np.number,
-    logging.Logger,
-)
 _DESCRIPTORS: tuple[type, ...] = (
     staticmethod,
     classmethod,
@@ -55,8 +34,6 @@ _DESCRIPTORS: tuple[type, ...] = (
     types.WrapperDescriptorType,
 )
 """They hold nothing that travels but their functions."""
-_MODULES_OF_LABELS = frozenset({"typing", "typing_extensions", "annotationlib", "dataclasses"})
-"""Their objects describe types and fields."""
 
 
 def mutable_parts(name: str, value: Any) -> list[Any]:
@@ -80,7 +57,7 @@ def _parts_of(value: Any) -> Iterable[Any] | None:
     kind = type(value)
     if kind in (tuple, frozenset):
         return tuple(value)
-    if is_plain(value) or kind is object or issubclass(kind, _IMMUTABLE) or name_of(value):
+    if is_immutable(value) or issubclass(kind, Handle) or name_of(value):
         return ()
     if kind is types.FunctionType:
         return (
@@ -92,11 +69,9 @@ def _parts_of(value: Any) -> Iterable[Any] | None:
         return value.__self__, getattr(value, "__func__", None)
     if kind is dataclasses.Field:
         return value.default, value.default_factory, value.metadata or None
-    if (module := kind.__module__.partition(".")[0]) in sys.stdlib_module_names and issubclass(
-        kind, _DESCRIPTORS
-    ):
+    if kind.__module__.partition(".")[0] in sys.stdlib_module_names and issubclass(kind, _DESCRIPTORS):
         return [getattr(value, name, None) for name in ("__wrapped__", "func", "fget", "fset", "fdel")]
-    return () if module in _MODULES_OF_LABELS else None
+    return None
 
 
 def _sent_with(method: types.FunctionType) -> list[Any]:

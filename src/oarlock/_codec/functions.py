@@ -15,10 +15,10 @@ from collections.abc import Iterable
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any
 
-from oarlock._codec import compiled, namespaces
+from oarlock._codec import compiled, copied_modules, namespaces
 from oarlock._codec.names import BY_VALUE_MODULES, load_module, name_of
 from oarlock._codec.transactions import Empty
-from oarlock._compat.bytecode import attributes_of, nested_code, variables_of
+from oarlock._compat.bytecode import attributes_of, is_generated, nested_code, variables_of
 from oarlock._compat.classes import annotations_of
 from oarlock._native import build_function
 
@@ -109,8 +109,16 @@ def library_of(function: FunctionType) -> str:
     return str(name) if is_standard and vars(sys.modules.get(str(name), sys)) is function.__globals__ else ""
 
 
+def _check_if_a_modules(function: FunctionType) -> None:
+    if not (is_generated(function) or library_of(function)):
+        info, cells = code_info(function.__code__), list(map(contents_of, function.__closure__ or ()))
+        copied_modules.check(function, info.globals, info.assigned, cells)
+
+
 def describe(function: FunctionType) -> tuple[Any, ...]:
     """The arguments of the function's `Definition`."""
+    if BY_VALUE_MODULES:
+        _check_if_a_modules(function)
     namespace = function.__globals__
     module_globals = {name: namespace[name] for name in _MODULE_GLOBALS if name in namespace}
     annotations = annotations_of(function)
@@ -180,6 +188,8 @@ def capture(
 
     `also` is unpickled along with them.
     """
+    if BY_VALUE_MODULES and function.__module__ != "__main__":
+        _check_if_a_modules(function)
     namespace, values, cells, attributes = function.__globals__, {}, [], None
     for name in names:
         if name in namespace:

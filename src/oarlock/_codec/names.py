@@ -39,7 +39,11 @@ def head_of(name: str | int) -> bytes:
 def is_importable(module: str) -> bool:
     if module in _SCRIPTS or module not in sys.modules:
         return False
-    return not (BY_VALUE_MODULES and any(each in BY_VALUE_MODULES for each in _packages(module)))
+    return not (BY_VALUE_MODULES and is_sent_by_value(module))
+
+
+def is_sent_by_value(module: str) -> bool:
+    return module not in _SCRIPTS and not BY_VALUE_MODULES.isdisjoint(_packages(module))
 
 
 def _packages(module: str) -> Iterator[str]:

@@ -15,12 +15,12 @@ from typing import Any, ClassVar
 
 import numpy as np
 
-from oarlock._codec import closures, functions, hints, module_functions
+from oarlock._codec import closures, copied_modules, functions, generic_models, hints, module_functions
 from oarlock._codec.arrays import Bundle, LazyArray, Strided, is_simple, reduce_subclass, unbundle, view_array
 from oarlock._codec.blocks import Body, Progress
 from oarlock._codec.exceptions import reduce_exception
 from oarlock._codec.identity import reduce_unique
-from oarlock._codec.names import look_up, name_of
+from oarlock._codec.names import is_importable, is_sent_by_value, look_up, name_of
 from oarlock._codec.tensors import is_tensor, reduce_tensor
 from oarlock._compat.classes import is_heap_type
 from oarlock._compat.enums import enum_members
@@ -118,6 +118,8 @@ class Pickler(pickle.Pickler):
                 return functions.reduce_dispatching(value)
             return module_functions.reduce(value, self.scope) or self.reduce_function(closures.current(value))
         if issubclass(kind, type):
+            if kind is not type and (reduced := generic_models.reduce(value)):
+                return reduced
             if name := name_of(value):
                 return self.reduce_name(value, name)
             return self.reduce_class(value) if is_heap_type(value) else NotImplemented
@@ -128,6 +130,8 @@ class Pickler(pickle.Pickler):
         may_have_name = callable(value) or issubclass(kind, ModuleType) or kind.__name__ in _SINGLETON_CLASSES
         if may_have_name and (name := name_of(value)):
             return self.reduce_name(value, name)
+        if kind is ModuleType:
+            return _reduce_unnamed_module(value)
         if reducer := _REDUCERS_BY_ID.get(id(kind)):
             return reducer(value)
         if may_have_name and (reduced := module_functions.reduce(value, self.scope)):
@@ -165,6 +169,16 @@ class Pickler(pickle.Pickler):
         buffer = pickle.PickleBuffer(bytearray())
         self.bodies[buffer] = parts, lengths
         return buffer
+
+
+def _reduce_unnamed_module(module: ModuleType) -> Any:
+    """A native module may keep another that is not in `sys.modules`, as `torch._C` does."""
+    if is_sent_by_value(module.__name__):
+        return copied_modules.reduce(module)
+    package, _, name = module.__name__.rpartition(".")
+    if is_importable(package) and vars(sys.modules[package]).get(name) is module:
+        return getattr, (sys.modules[package], name)
+    return _REDUCERS[ModuleType](module)
 
 
 def _freeze_bytearrays(text: list[Any]) -> None:

@@ -1,7 +1,7 @@
 """Makes a class without its attributes, which are set afterwards because they may refer to the class.
 
 A script's own metaclass and `__init_subclass__` have already run, on the sender, and what they did arrives
-with the attributes. So they do not run again. A library's do, since they may record the class in its module.
+with the attributes. So they do not run again. Those of the libraries that `class_hooks` allows do.
 """
 
 from __future__ import annotations
@@ -9,15 +9,12 @@ from __future__ import annotations
 import abc
 import contextlib
 import enum
-import functools
 import types
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from oarlock._codec import enums, registries
-from oarlock._codec.listings import is_data
-from oarlock._compat.classes import CLASS_CACHES, is_heap_type
-from oarlock._native import is_plain
+from oarlock._codec import class_hooks, enums
+from oarlock._compat.classes import CLASS_CACHES
 
 _FIXED = ("__module__", "__slots__", "__orig_bases__", "__doc__")
 _HOOK = "__init_subclass__"
@@ -25,17 +22,13 @@ _HOOK = "__init_subclass__"
 
 def describe(cls: type) -> tuple[Any, ...]:
     """The arguments of `build`."""
+    class_hooks.check(cls)
     own = vars(cls)
     namespace = {name: own[name] for name in _FIXED if name in own} | {"__qualname__": cls.__qualname__}
     if isinstance(own.get("__dict__"), property):
         namespace["__dict__"] = property()
-    if isinstance(cls, enum.EnumType):
-        return type(cls), cls.__name__, cls.__bases__, namespace, enums.describe(cls), {}
-    # A library's hook may want to read them.
-    namespace |= {name: value for name, value in own.items() if name[:1] != "_" and is_plain(value)}
-    if registries.hooks_for(type(cls), cls.__bases__):
-        namespace |= {name: each for name, each in own.items() if name[-1:] != "_" and is_data(each)}
-    return type(cls), cls.__name__, cls.__bases__, namespace, [], registries.keys_of(cls)
+    members = enums.describe(cls) if isinstance(cls, enum.EnumType) else []
+    return type(cls), cls.__name__, cls.__bases__, namespace, members
 
 
 def build(
@@ -45,22 +38,11 @@ def build(
     bases: tuple[type, ...],
     namespace: dict[str, Any],
     members: enums.Members,
-    keys: registries.Keys,
 ) -> type:
     """`is_copy` tells the classes that travelled by value from those that were imported."""
-    make = functools.partial(_make, is_copy, metaclass, name, bases, namespace, members)
-    return registries.make_registered(make, metaclass, bases, keys)
-
-
-def _make(
-    is_copy: Callable[[type], bool],
-    metaclass: type,
-    name: str,
-    bases: tuple[type, ...],
-    namespace: dict[str, Any],
-    members: enums.Members,
-) -> type:
-    library: Any = next(each for each in metaclass.__mro__ if issubclass(each, type) and not is_copy(each))
+    imported = [each for each in metaclass.__mro__ if issubclass(each, type) and not is_copy(each)]
+    # Pydantic's only sets attributes. It would build a model with no fields, and call the script's hooks.
+    library: Any = next(each for each in imported if not each.__module__.startswith("pydantic."))
     ancestors = {id(each): each for base in bases for each in base.__mro__}.values()
     is_flag = id(enum.Flag) in map(id, ancestors)
 
@@ -75,15 +57,13 @@ def _make(
         maker.__init__(cls, name, bases, prepared)
         return cls
 
-    try:
-        with _hooks_replaced([each for each in ancestors if is_copy(each) and _HOOK in vars(each)], None):
+    with _without_hooks([each for each in ancestors if is_copy(each) and _HOOK in vars(each)]):
+        try:
             cls = make(library)
-    except Exception as refusal:
-        # The library wants the class's body or keywords. What it made of them arrives with the attributes.
-        plainest = next(each for each in (enum.EnumType, abc.ABCMeta, type) if issubclass(metaclass, each))
-        with _hooks_replaced([each for each in ancestors if _HOOK in vars(each)][:-1], classmethod(id)):
+        except Exception as refusal:
+            # As `TypedDict`'s does, it wants the class statement. What it made arrives with the attributes.
             try:
-                cls = make(plainest)
+                cls = make(next(each for each in (enum.EnumType, abc.ABCMeta, type) if each in imported))
             except Exception:
                 raise TypeError(
                     f"class {name} cannot be sent, because {library.__name__} needs its class statement "
@@ -95,14 +75,11 @@ def _make(
 
 
 @contextlib.contextmanager
-def _hooks_replaced(classes: list[type], replacement: Any) -> Iterator[None]:
-    hooks = [(cls, vars(cls)[_HOOK]) for cls in classes if is_heap_type(cls)]
+def _without_hooks(classes: list[type]) -> Iterator[None]:
+    hooks = [(cls, vars(cls)[_HOOK]) for cls in classes]
     try:
-        for cls, _ in hooks:
-            if replacement is None:
-                delete_attribute(cls, _HOOK)
-            else:
-                set_attribute(cls, _HOOK, replacement)
+        for cls in classes:
+            delete_attribute(cls, _HOOK)
         yield
     finally:
         for cls, hook in hooks:
@@ -112,7 +89,8 @@ def _hooks_replaced(classes: list[type], replacement: Any) -> Iterator[None]:
 def is_made_with_class(cls: type, name: str, value: Any) -> bool:
     """Whether an entry of the class's `__dict__` is one that its skeleton makes for itself."""
     is_slot = isinstance(value, types.MemberDescriptorType | types.GetSetDescriptorType)
-    return name in CLASS_CACHES or name == "__dict__" or (is_slot and value.__objclass__ is cls)
+    is_pythons = name in CLASS_CACHES or name == "__dict__" or (is_slot and value.__objclass__ is cls)
+    return is_pythons or class_hooks.stays_behind(cls, name)
 
 
 def _native_metaclass(cls: type) -> Any:

@@ -23,7 +23,7 @@ from oarlock._codec.blocks import Block
 from oarlock._codec.classes import ClassRecord, Update, record_of, registry
 from oarlock._codec.contents import mutable_parts
 from oarlock._codec.identity import all_classes
-from oarlock._codec.names import name_of
+from oarlock._codec.names import is_sent_by_value, name_of
 from oarlock._codec.pickler import Call, Handle, Pickler
 from oarlock._codec.tensors import is_tensor, reduce_tensor
 from oarlock._compat.classes import CLASS_CACHES, CLASS_TABLES, annotations_of, virtual_subclasses
@@ -272,7 +272,13 @@ class Snapshot:
             if versions.get(name, 0) > _FIRST_VERSION
         }
         """With their versions, those that may join the class while workers are using it."""
-        self.guard = joined([of_class, of_record, make_guard((*self.methods,), None)])
+        # A new snapshot checks again that these modules keep no state.
+        copied = {
+            id(each.__globals__): each.__globals__
+            for each in self.methods
+            if is_sent_by_value(each.__module__)
+        }
+        self.guard = joined([of_class, of_record, make_guard((*self.methods, *zip(copied.values())), None)])
         self.size_bytes = sum(len(update.block) for update in self.record.updates)
         self._idle: list[_FingerprintPickler] = []
 

@@ -13,10 +13,6 @@ from typing import Any
 _GLOBAL_READS = frozenset({"LOAD_GLOBAL", "LOAD_NAME", "LOAD_FROM_DICT_OR_GLOBALS"})
 _GLOBAL_WRITES = frozenset({"STORE_GLOBAL", "DELETE_GLOBAL"})
 _CELL_WRITES = frozenset({"STORE_DEREF", "DELETE_DEREF"})
-_REMOVERS = frozenset(
-    {"pop", "heappop", "popleft", "popitem", "clear", "remove", "discard", "difference_update"}
-)
-_ADDERS = frozenset({"add", "append", "extend", "update"})
 _RESUMABLE = sum(flag for flag, name in dis.COMPILER_FLAG_NAMES.items() if name.endswith(("ATOR", "ROUTINE")))
 
 
@@ -61,59 +57,6 @@ def attributes_of(code: types.CodeType) -> set[tuple[str, str]]:
             if instruction.opname != "EXTENDED_ARG":
                 owner = instruction.argval if instruction.opname == "LOAD_GLOBAL" else ""
     return found
-
-
-def _steps(code: types.CodeType) -> Iterator[tuple[dis.Instruction, dis.Instruction]]:
-    """Each instruction, in it and in the code inside it, after the one before."""
-    for each in nested_code(code):
-        yield from itertools.pairwise(
-            one for one in dis.get_instructions(each) if one.opname != "EXTENDED_ARG"
-        )
-
-
-def has_branches(code: types.CodeType) -> bool:
-    return any("_IF_" in step.opname or step.opname == "FOR_ITER" for _, step in _steps(code))
-
-
-def _is_subscript(step: dis.Instruction) -> bool:
-    return step.opname == "BINARY_SUBSCR" or (step.opname, step.argrepr) == ("BINARY_OP", "[]")
-
-
-def _names(code: types.CodeType) -> set[str]:
-    return {one for each in nested_code(code) for one in (*each.co_names, *each.co_freevars)}
-
-
-def keys_added_to(code: types.CodeType, name: str) -> Iterator[str]:
-    """If it mentions the name, the constants in the likes of `table["key"].add`."""
-    for (key, step), (_, method) in itertools.pairwise(_steps(code)) if name in _names(code) else ():
-        if key.opname == "LOAD_CONST" and _is_subscript(step) and str(method.argval) in _ADDERS:
-            yield str(key.argval)
-
-
-def fixed_keys(function: types.FunctionType) -> Iterator[str]:
-    """The texts, or globals in capitals, that are a whole subscript or the key of a `setdefault`."""
-    for before, step in _steps(function.__code__):
-        is_subscript = _is_subscript(step)
-        if step.is_jump_target or not (is_subscript or before.argrepr.split(" ").count("setdefault")):
-            continue
-        key = before if is_subscript else step
-        is_named = key.opname == "LOAD_GLOBAL" and key.argval.isupper()
-        value = function.__globals__.get(key.argval) if is_named else key.argval
-        if (is_named or key.opname == "LOAD_CONST") and type(value) is str:
-            yield value
-
-
-def may_take_out(code: types.CodeType, name: str) -> bool:
-    """Whether it mentions the name, and removes something, or assigns it, a slice or a constant key."""
-    names = _names(code)
-    if name not in names or code.co_name == "__init__":
-        return False
-    return not names.isdisjoint(_REMOVERS) or any(
-        step.opname in ("DELETE_SUBSCR", "STORE_SLICE")
-        or (step.opname == "STORE_SUBSCR" and before.opname in ("LOAD_CONST", "BUILD_SLICE"))
-        or (step.opname in ("STORE_GLOBAL", "STORE_ATTR", "STORE_DEREF") and step.argval == name)
-        for before, step in _steps(code)
-    )
 
 
 def results_assigned(body: types.CodeType, prefix: str = "") -> list[str]:
