@@ -134,6 +134,23 @@ def test_a_wait_sees_a_key_that_came_and_went_while_it_was_away(server):
         server.client().wait(["go"], 0.2)
 
 
+def test_a_wait_takes_effect_when_its_request_reaches_the_store(server):
+    def lose(*delivery):
+        other.multi_set({"gone": b"", "kept": b""})
+        other.delete("gone")
+        cut(*delivery)
+
+    with Proxy(server.address) as proxy:
+        other, store = server.client(timeout_s=60), server.client(proxy.address, timeout_s=60)
+        proxy.on_request = lose
+        store.wait(["kept"], 30)
+        other.delete("kept")
+        proxy.on_request = lose
+        with pytest.raises(TimeoutError):
+            store.wait(["gone"], 0.5)
+        other.wait(["kept"], 30)
+
+
 def test_a_wait_that_may_have_missed_its_key_says_so():
     def churn(other):
         for key in ["go", *"abcdefgh"]:

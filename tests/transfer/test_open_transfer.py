@@ -9,20 +9,8 @@ from safetensors.numpy import save
 
 import oarlock
 from tests.support.sessions import works
-from tests.transfer.test_right_weights import MIB, download, layers, write_sparsely
+from tests.transfer.test_right_weights import MIB, write_sparsely
 from tests.transfer.test_unloaded_values import Model, Weights, serving
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="safetensors has no checksums")
-@pytest.mark.parametrize(
-    ("gap", "how"),
-    [((MIB, MIB + 65536), "hole"), ((1_234_567, 7_654_321), "copied")],
-    ids=["a short hole", "written zeros at odd offsets"],
-)
-def test_any_missing_part_of_a_download_is_refused(tmp_path, gap, how):
-    download(tmp_path / "model.safetensors", save(layers()), gap, how)
-    with oarlock.Session(1) as session, pytest.raises(ValueError, match="hole"):
-        session.load_checkpoint(tmp_path)
 
 
 @pytest.mark.xfail(strict=True, raises=oarlock.OutOfResources, reason="opening a stream cannot be undone")

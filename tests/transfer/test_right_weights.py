@@ -138,6 +138,19 @@ def test_a_hole_that_ends_close_to_a_tensors_end_is_refused(session, tmp_path, f
         session.load_checkpoint(tmp_path)
 
 
+@pytest.mark.parametrize(
+    ("gap", "how"),
+    [((MIB, MIB + 65536), "hole"), ((1_234_567, 7_654_321), "copied")],
+    ids=["a short hole", "written zeros at odd offsets"],
+)
+def test_zeros_that_a_good_file_could_have_are_refused_only_by_its_digest(session, tmp_path, gap, how):
+    download(file := tmp_path / "model.safetensors", data := save(layers()), gap, how)
+    assert save(session.load_checkpoint(tmp_path).get()) == file.read_bytes()
+    (tmp_path / "model.safetensors.sha256").write_text(hashlib.sha256(data).hexdigest())
+    with pytest.raises(ValueError, match="download it again"):
+        session.load_checkpoint(tmp_path)
+
+
 def test_a_zero_tensors_neighbours_may_have_a_few_zeros_of_their_own(session, tmp_path):
     tensors = {name: np.ones(2 * MIB, "uint8") for name in "abc"}
     tensors["a"][-1000:] = tensors["b"][:] = tensors["c"][:1000] = 0
