@@ -81,15 +81,12 @@ def test_a_scripts_handler_runs_once_the_call_has_finished(tmp_path):
     )
 
 
-def test_a_commands_handler_gets_the_sum_that_it_waits_for_or_an_error(torch_session):
+def test_a_commands_handler_gets_the_sum_that_it_waits_for(torch_session):
     def run():
         seen = []
 
         def save(*_):
-            try:
-                seen.append(work.wait() and x.item())
-            except RuntimeError as error:
-                seen.append(str(error).rpartition(": ")[2])
+            seen.append(work.wait() and x.item())
 
         previous = signal.signal(signal.SIGUSR1, save)
         for is_late in [False] * 5 + [True]:  # After prompt waits, the caller runs the collective itself.
@@ -105,7 +102,7 @@ def test_a_commands_handler_gets_the_sum_that_it_waits_for_or_an_error(torch_ses
         signal.signal(signal.SIGUSR1, previous)
         return seen[0]
 
-    assert set(torch_session.call(run).gather()) <= {4, "set a flag instead"}
+    assert set(torch_session.call(run).gather()) == {4}
 
 
 def test_a_signal_breaks_no_compiled_graph(tmp_path):
@@ -152,35 +149,30 @@ dist.get_rank() or print(all(seen))
     assert run_script(tmp_path, source) == "[rank 0] True\n"
 
 
-STUCK_PEER = """
+LATE_PEER = """
 def save(*_):
-    print(x.item())
+    print("failed" if oarlock._collectives.context.current().health.cause else x.item())
     saved.set()
 def signal_and_tell():
-    time.sleep(1)
+    while not oarlock._collectives.context.current().health.is_waiting():
+        time.sleep(0.01)
     os.kill(os.getpid(), signal.SIGTERM)
-    print(saved.wait(20))
-    oarlock.store().set("go", b"")
+    saved.wait(late_s) or oarlock.store().set("go", b"")
 saved, x = threading.Event(), torch.ones(1)
-signal.signal(signal.SIGTERM, save)
+dist.get_rank() or signal.signal(signal.SIGTERM, save)
 oarlock.store().wait(["go"], 60) if dist.get_rank() else threading.Thread(target=signal_and_tell).start()
 dist.all_reduce(x)
 """
 
 
-@pytest.fixture(scope="module")
-def beside_a_stuck_peer(tmp_path_factory):
-    """What the handler saved, and whether it ran while the peer was still away."""
-    return run_script(tmp_path_factory.mktemp("job"), STUCK_PEER).replace("[rank 0]", "").split()
+def test_a_stuck_peer_keeps_no_handler_from_running(tmp_path):
+    with pytest.raises(subprocess.CalledProcessError) as caught:
+        run_script(tmp_path, "late_s = 20" + LATE_PEER)
+    assert caught.value.stdout == "[rank 0] failed\n" and "after it got SIGTERM" in caught.value.stderr
 
 
-def test_a_stuck_peer_keeps_no_handler_from_running(beside_a_stuck_peer):
-    assert beside_a_stuck_peer[1:] == ["True"]
-
-
-@pytest.mark.xfail(strict=True, reason="holding it any longer would lose the save")
-def test_a_handler_sees_no_unfinished_result_of_a_long_call(beside_a_stuck_peer):
-    assert "2.0" in beside_a_stuck_peer
+def test_a_handler_sees_no_unfinished_result_of_a_long_call(tmp_path):
+    assert run_script(tmp_path, "late_s = 7" + LATE_PEER) == "[rank 0] 2.0\n"
 
 
 def test_a_native_event_loop_counts_a_signal_once_in_a_long_call(tmp_path):

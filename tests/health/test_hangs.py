@@ -6,6 +6,7 @@ The limits are short here, so that real processes can show each case quickly. Th
 import contextlib
 import os
 import signal
+import sys
 import threading
 import time
 
@@ -219,7 +220,9 @@ def test_a_thread_that_hangs_while_it_shows_a_wait_is_the_one_that_is_blamed(tra
 
     def sum_late():
         if oarlock.rank() == 2:
-            signal.signal(signal.SIGUSR1, lambda *_: hang_inside())
+            sys.setprofile(
+                lambda at, event, _: (at.f_code.co_name, event) == ("stall", "return") and hang_inside()
+            )
         else:
             with oarlock.busy(60):
                 gate.wait()
@@ -230,7 +233,6 @@ def test_a_thread_that_hangs_while_it_shows_a_wait_is_the_one_that_is_blamed(tra
         ref = session.call(sum_late)
         until(lambda: session.status()[2].command == ref.command)  # Or a wait may be the first sum's.
         rig.waiting_in_a_collective(session, [2])
-        os.kill(session.members[2].pid, signal.SIGUSR1)
         session.store.wait(["hung"], 60)
         gate.open()
         with pytest.raises(oarlock.WorkerStuck, match="hang_inside") as caught:

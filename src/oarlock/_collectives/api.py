@@ -9,7 +9,7 @@ from typing import Any
 from oarlock._collectives.context import current as current
 from oarlock._collectives.context import current_health, this_worker
 from oarlock._collectives.group import Group
-from oarlock._collectives.handles import handle_for, uninterrupted
+from oarlock._collectives.handles import communicating, handle_for
 from oarlock._store.client import Store
 
 
@@ -33,7 +33,7 @@ def busy(timeout_s: float) -> AbstractContextManager[None]:
     return current_health().busy(timeout_s)
 
 
-@uninterrupted
+@communicating
 def allreduce(x: Any, op: str = "sum", *, out: Any = None) -> Any:
     """Combines every worker's `x`, and gives each the same bits. Blocks until all have called it.
 
@@ -48,19 +48,19 @@ def group(ranks: Iterable[int]) -> Group:
     return handle_for(ranks)
 
 
-@uninterrupted
+@communicating
 def reduce(x: Any, op: str = "sum", root: int = 0, *, out: Any = None) -> Any:
     """`allreduce(x, op)` at the root, and None elsewhere. Blocks and raises as `allreduce` does."""
     return current().world.reduce(x, op, root, out=out)
 
 
-@uninterrupted
+@communicating
 def reduce_scatter(x: Any, op: str = "sum", *, out: Any = None) -> Any:
     """`allreduce(x, op)[rank()]`, bit for bit. Blocks and raises as `allreduce` does."""
     return current().world.reduce_scatter(x, op, out=out)
 
 
-@uninterrupted
+@communicating
 def broadcast(x: Any, root: int = 0, *, out: Any = None) -> Any:
     """A copy of the root's `x`. Elsewhere `x` gives only the dtype and shape, and may be None if `out` does.
 
@@ -69,43 +69,43 @@ def broadcast(x: Any, root: int = 0, *, out: Any = None) -> Any:
     return current().world.broadcast(x, root, out=out)
 
 
-@uninterrupted
+@communicating
 def scatter(x: Any, root: int = 0, *, out: Any = None) -> Any:
     """Row `rank()` of the root's `x`. Elsewhere `x` is as in `broadcast`. Blocks until all have called it."""
     return current().world.scatter(x, root, out=out)
 
 
-@uninterrupted
+@communicating
 def gather(x: Any, root: int = 0, *, out: Any = None) -> Any:
     """Every worker's `x`, stacked, at the root, and None elsewhere. Blocks until all have called it."""
     return current().world.gather(x, root, out=out)
 
 
-@uninterrupted
+@communicating
 def allgather(x: Any, *, out: Any = None) -> Any:
     """Every worker's `x`, stacked. Blocks until all have called it."""
     return current().world.allgather(x, out=out)
 
 
-@uninterrupted
+@communicating
 def alltoall(x: Any, *, out: Any = None) -> Any:
     """Row `rank()` of every worker's `x`, stacked. Blocks until all have called it."""
     return current().world.alltoall(x, out=out)
 
 
-@uninterrupted
+@communicating
 def allgatherv(x: Any) -> tuple[Any, list[int]]:
     """Every worker's `x`, concatenated, and how many rows came from each. The numbers may differ."""
     return current().world.allgatherv(x)
 
 
-@uninterrupted
+@communicating
 def gatherv(x: Any, root: int = 0) -> tuple[Any, list[int]] | None:
     """`allgatherv(x)` at the root, and None elsewhere."""
     return current().world.gatherv(x, root)
 
 
-@uninterrupted
+@communicating
 def scatterv(x: Any, counts: Iterable[int] | None, root: int = 0) -> Any:
     """This worker's part of the root's `x`, which is cut into runs of `counts[rank]` rows.
 
@@ -114,55 +114,55 @@ def scatterv(x: Any, counts: Iterable[int] | None, root: int = 0) -> Any:
     return current().world.scatterv(x, counts, root)
 
 
-@uninterrupted
+@communicating
 def alltoallv(x: Any, counts: Iterable[int]) -> tuple[Any, list[int]]:
     """Sends each worker the next `counts[rank]` rows of `x`. Returns the rows received, and their counts."""
     return current().world.alltoallv(x, counts)
 
 
-@uninterrupted
+@communicating
 def broadcast_object(value: Any, root: int = 0) -> Any:
     """A copy of the root's `value`, which may be anything that pickles. Elsewhere `value` is ignored."""
     return current().world.broadcast_object(value, root)
 
 
-@uninterrupted
+@communicating
 def allgather_object(value: Any) -> list[Any]:
     """A copy of every worker's `value`, in a list."""
     return current().world.allgather_object(value)
 
 
-@uninterrupted
+@communicating
 def gather_object(value: Any, root: int = 0) -> list[Any] | None:
     """`allgather_object(value)` at the root, and None elsewhere."""
     return current().world.gather_object(value, root)
 
 
-@uninterrupted
+@communicating
 def scatter_object(values: Sequence[Any] | None, root: int = 0) -> Any:
     """A copy of item `rank()` of the root's `values`. Elsewhere `values` is ignored."""
     return current().world.scatter_object(values, root)
 
 
-@uninterrupted
+@communicating
 def alltoall_object(values: Sequence[Any]) -> list[Any]:
     """A copy of item `rank()` of every worker's `values`, in a list."""
     return current().world.alltoall_object(values)
 
 
-@uninterrupted
+@communicating
 def barrier() -> None:
     """Blocks until every worker has called it."""
     current().world.barrier()
 
 
-@uninterrupted
+@communicating
 def send(x: Any, to: int, *, tag: int = 0) -> None:
     """Sends any value to one worker. Blocks only while their link is full; afterwards `x` may be reused."""
     current().world.send(x, to, tag=tag)
 
 
-@uninterrupted
+@communicating
 def recv(source: int, *, tag: int = 0, out: Any = None) -> Any:
     """Blocks for the next value from `source`, which may send it in any command.
 

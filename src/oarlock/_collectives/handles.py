@@ -4,67 +4,42 @@ from __future__ import annotations
 
 import functools
 import inspect
-import itertools
-import signal
-import traceback
 import weakref
 from collections.abc import Callable, Iterable
-from types import FrameType
 from typing import Any, ParamSpec, TypeVar
 
 from oarlock._collectives.communicator import break_off
-from oarlock._collectives.context import Context, current, current_health
+from oarlock._collectives.context import Context, current, current_health, this_worker
 from oarlock._collectives.group import Group
+from oarlock._collectives.held_signals import holding_signals
+from oarlock._health.status_table import RUNS_ALONE
 
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
 
 
-def uninterrupted(operation: Callable[_P, _T]) -> Callable[_P, _T]:
-    """Ends the generation if a signal handler raises anywhere in `operation`.
+def communicating(operation: Callable[_P, _T]) -> Callable[_P, _T]:
+    """For every public collective, send and receive. This must be the outermost frame."""
+    return holding_signals(operation, None, _end_if_interrupted)
 
-    The caller could not tell whether it had taken effect. Going on could lose a message, and trying again
-    could meet the others' next collective. This must be the outermost frame, so that none is left uncovered.
+
+def communicating_for_torch(operation: Callable[_P, _T]) -> Callable[_P, _T]:
+    """The same, except that a script may go on after a handler's error, as it may with gloo."""
+    return holding_signals(operation, None, _end_unless_a_script)
+
+
+def _end_if_interrupted(name: str, error: BaseException) -> None:
+    """The caller could not tell whether its call had taken effect.
+
+    Going on could lose a message, and trying again could meet the others' next collective.
     """
-
-    @functools.wraps(operation)
-    def call(*args: _P.args, **kwargs: _P.kwargs) -> _T:
-        try:
-            return operation(*args, **kwargs)
-        except BaseException as error:
-            if _is_from_signal_handler(error) and (health := current_health()).is_original:
-                break_off(health, f"{operation.__name__}, in which a signal handler raised", error)
-            raise
-
-    return call
+    if (health := current_health()).is_original:
+        break_off(health, f"{name}, in which a signal handler raised", error)
 
 
-def _is_from_signal_handler(error: BaseException) -> bool:
-    """A handler is known by being installed or, if it has removed itself, by its arguments."""
-    frames = [frame for frame, _ in traceback.walk_tb(error.__traceback__)]
-    if isinstance(error, KeyboardInterrupt) or _installed_handlers() & {frame.f_code for frame in frames}:
-        return True
-    return any(
-        type(number) is int and interrupted is caller
-        for caller, frame in itertools.pairwise(frames)
-        for number, interrupted in itertools.pairwise(_arguments(frame))
-    )
-
-
-def _installed_handlers() -> set[object]:
-    """The code with which each one starts."""
-    found = set()
-    for handler in filter(callable, map(signal.getsignal, signal.valid_signals())):
-        while isinstance(handler, functools.partial):
-            handler = handler.func
-        found.add(getattr(handler, "__code__", None) or getattr(type(handler).__call__, "__code__", None))
-    return found
-
-
-def _arguments(frame: FrameType) -> list[object]:
-    names, rest, _, values = inspect.getargvalues(frame)
-    more = values.get(rest or "")
-    return [*map(values.get, names), *(more if type(more) is tuple else ())]
+def _end_unless_a_script(name: str, error: BaseException) -> None:
+    if not this_worker().health.words[RUNS_ALONE]:
+        _end_if_interrupted(name, error)
 
 
 class GroupHandle(Group):
@@ -95,7 +70,7 @@ def _on_callers_stream(method: Callable[..., Any]) -> Callable[..., Any]:
     def call(self: GroupHandle, *args: Any, **kwargs: Any) -> Any:
         return method(self._resolve(), *args, **kwargs)
 
-    return uninterrupted(call)
+    return communicating(call)
 
 
 for _name, _method in inspect.getmembers(Group, inspect.isfunction):

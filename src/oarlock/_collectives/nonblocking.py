@@ -20,6 +20,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from oarlock._collectives.communicator import break_off
+from oarlock._collectives.held_signals import holding_signals
 from oarlock._compat.threads import is_daemon
 from oarlock._health.origins import Origin, caller
 from oarlock._health.stream_health import StreamHealth
@@ -229,6 +230,7 @@ class CollectiveQueue:
         while self._tasks and not is_done():
             self._run_next()
 
+    @holding_signals
     def wait(self, request: Request, timeout_s: float = math.inf) -> bool:
         """Returns whether `request` finished in time. For a callback, its task has."""
         if self.is_running_here:

@@ -17,6 +17,7 @@ from oarlock._native.last_reference import *
 from oarlock._native.open_files import *
 from oarlock._native.p2p_ring import *
 from oarlock._native.packing import *
+from oarlock._native.permits import *
 from oarlock._native.plan import *
 from oarlock._native.quiet_write import *
 from oarlock._native.ring import *

@@ -11,10 +11,10 @@ from typing import Any
 
 import torch
 
+from oarlock._collectives.handles import communicating_for_torch
 from oarlock._compat.torch_distributed import profiler_test
 from oarlock._compat.torch_tensors import lacks_elements, recording_test
 from oarlock._torch.arrays import NotInMemory
-from oarlock._torch.held_signals import holding_signals
 from oarlock._torch.work import Finished
 
 _OWN_NAMES = {
@@ -41,7 +41,7 @@ def operation(method: Callable[..., Any]) -> Callable[..., Any]:
     """
     own = inspect.signature(method).parameters
 
-    @holding_signals
+    @communicating_for_torch
     @functools.wraps(method)
     def call(*args: Any, timeout: timedelta | None = None, **named: Any) -> Any:
         if is_recording() and method.__name__ != "barrier":

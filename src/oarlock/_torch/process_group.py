@@ -24,6 +24,7 @@ import torch.distributed as dist
 from oarlock._collectives.communicator import Communicator
 from oarlock._collectives.context import Context, current
 from oarlock._collectives.group import Group
+from oarlock._collectives.handles import communicating_for_torch
 from oarlock._collectives.nonblocking import Request
 from oarlock._collectives.plan import Plan
 from oarlock._compat.torch_compiler import hide_from_compiler
@@ -34,7 +35,6 @@ from oarlock._torch import operations
 from oarlock._torch.arrays import copied, memory_of, readable, target
 from oarlock._torch.call_forms import is_profiling, is_recording, operation
 from oarlock._torch.group_streams import GroupStreams
-from oarlock._torch.held_signals import holding_signals
 from oarlock._torch.operations import Collective, Members, Read
 from oarlock._torch.reduce_ops import SUMS
 from oarlock._torch.work import BlockWork, CollectiveWork, Finished, TransferWork
@@ -366,7 +366,7 @@ def _all_reduce(tensor: Any, op: Any = _SUM, group: Any = None, async_op: bool =
     return _torch_all_reduce(tensor, op, group, async_op)
 
 
-_run_at = holding_signals(Communicator.run_at)
+_run_at = communicating_for_torch(Communicator.run_at)
 _is_transformed = gradient_wrapper_test()
 _has_torch_function = torch.overrides.has_torch_function_unary
 hide_from_compiler(ProcessGroup, _all_reduce)

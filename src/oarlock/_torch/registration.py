@@ -16,6 +16,7 @@ from oarlock._codec.closures import find_current
 from oarlock._collectives import api
 from oarlock._collectives.context import current
 from oarlock._collectives.handles import GroupHandle
+from oarlock._collectives.held_signals import run_or_hold
 from oarlock._compat.imports import when_imported
 from oarlock._compat.torch_checkpoints import SAVER_MODULE, reroute_background_saves
 from oarlock._compat.torch_compiler import TRACER_MODULE, guard_copied_globals, hide_from_compiler
@@ -30,7 +31,6 @@ from oarlock._compat.torch_tensors import LAZY_RESULTS_MODULE, complete_before_p
 from oarlock._health.worker_store import WorkerStore
 from oarlock._store.client import Store
 from oarlock._torch.group_streams import GroupStreams
-from oarlock._torch.held_signals import run_or_hold
 from oarlock._torch.object_pickler import ObjectPickler
 
 BACKEND = "oarlock"

@@ -13,12 +13,12 @@ import torch.distributed as dist
 
 from oarlock._collectives.communicator import break_off
 from oarlock._collectives.context import Context
+from oarlock._collectives.held_signals import holding_signals
 from oarlock._collectives.nonblocking import Request, waiting_with_timeout
 from oarlock._collectives.p2p import PointToPoint, Transfer
 from oarlock._compat.torch_compiler import hide_from_compiler
 from oarlock._torch import work_registry
 from oarlock._torch.futures import new_future
-from oarlock._torch.held_signals import holding_signals
 
 
 class Finished(dist.Work):  # type: ignore[misc]
@@ -92,9 +92,7 @@ class CollectiveWork(dist.Work):  # type: ignore[misc]
             raise self._error
         if not self._finished:
             self._health.check()  # It may have been broken off before it began.
-            raise RuntimeError(
-                "a signal handler cannot wait for the collective that it has interrupted: set a flag instead"
-            )
+            raise RuntimeError("a finalizer cannot wait for the collective that it has interrupted")
         work_registry.note_waited(self)
         return True
 

@@ -13,6 +13,8 @@ import zlib
 
 from oarlock._codec import transactions
 from oarlock._collectives.context import bind_stream, current_health, require_streams
+from oarlock._collectives.held_signals import run_or_hold
+from oarlock._compat.signals import route_handlers
 from oarlock._health.stream_health import StreamHealth
 from oarlock._health.thread_waits import track_waits
 from oarlock._io.byte_stream import ByteStream
@@ -60,6 +62,7 @@ class Streams:
         _choose_home(self._health)
         track_waits()
         pass_streams_on()
+        route_handlers(run_or_hold)
         self._first.run()
 
     def open(self, hello: Hello, channel: ByteStream) -> None:

@@ -25,14 +25,12 @@ from typing import Any, NoReturn
 from oarlock import _native
 from oarlock._collectives.context import current
 from oarlock._compat.program import join_threads, run_as_main, run_exit_functions
-from oarlock._compat.signals import route_handlers
 from oarlock._health.status_table import ENDED, IDLE, MOVED_NS, RUNS_ALONE, ScriptStage
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.handshake import split_address
 from oarlock._os.threads import start_thread
 from oarlock._torch import registration
 from oarlock._torch.group_streams import GroupStreams
-from oarlock._torch.held_signals import resend_overdue, run_or_hold
 from oarlock._worker.open_files import flush_files
 from oarlock._worker.preload import signal_handlers
 from oarlock._worker.script_input import take_input
@@ -73,8 +71,6 @@ def run_script(script: Script, restart_count: int) -> NoReturn:
     os._exit = functools.partial(_exit, health, streams)
     signal.signal(signal.SIGINT, signal_handlers.get(signal.SIGINT, signal.default_int_handler))
     signal.signal(signal.SIGHUP, signal_handlers.get(signal.SIGHUP, signal.SIG_DFL))
-    route_handlers(run_or_hold)
-    start_thread("oarlock-signals", resend_overdue, lambda: health.cause)
     status = _run(script, health)
     # Within the command, so that threads and exit handlers can use collectives.
     try:

@@ -1,0 +1,86 @@
+/* The part of _collectives/permits.py that every command and every collective pays for. */
+#include "permits.h"
+#include <structmember.h>
+
+typedef struct {
+    PyObject_HEAD
+    PyObject *health;
+    long long command;
+    unsigned long thread;
+    char has_expired, has_failed, has_guests;
+} Permit;
+
+static PyObject *current_permit, *command_name;
+static bool is_one_command;
+
+static void destroy(Permit *self) {
+    Py_DECREF(self->health);
+    PyObject_Free(self);
+}
+
+static PyMemberDef members[] = {{"health", T_OBJECT_EX, offsetof(Permit, health), READONLY},
+                                {"command", T_LONGLONG, offsetof(Permit, command), READONLY},
+                                {"has_expired", T_BOOL, offsetof(Permit, has_expired), READONLY},
+                                {"has_failed", T_BOOL, offsetof(Permit, has_failed)},
+                                {"has_guests", T_BOOL, offsetof(Permit, has_guests)},
+                                {NULL}};
+static PyTypeObject PermitType = {PyVarObject_HEAD_INIT(NULL, 0) "oarlock._native.Permit", sizeof(Permit),
+                                  .tp_dealloc = (destructor)destroy, .tp_members = members};
+
+/* Borrowed from the caller's context. NULL, with no error, if that has none. */
+static Permit *callers_permit(void) {
+    PyObject *found = NULL;
+    PyContextVar_Get(current_permit, NULL, &found);
+    Py_XDECREF(found);
+    return found && Py_IS_TYPE(found, &PermitType) ? (Permit *)found : NULL;
+}
+
+bool begin_command(PyObject *health, PyObject *number) {
+    Permit *permit =
+        PyObject_SetAttr(health, command_name, number) ? NULL : PyObject_New(Permit, &PermitType);
+    if (!permit) return false;
+    permit->health = Py_NewRef(health), permit->command = PyLong_AsLongLong(number);
+    permit->thread = PyThread_get_thread_ident();
+    permit->has_expired = permit->has_failed = permit->has_guests = false;
+    PyObject *undo = PyContextVar_Set(current_permit, (PyObject *)permit);
+    Py_DECREF(permit), Py_XDECREF(undo);
+    return undo;
+}
+
+bool expire_permit(void) {
+    Permit *permit = callers_permit();
+    if (permit) permit->has_expired = true;
+    return permit && permit->has_guests;
+}
+
+bool works_for(PyObject *health, int64_t command) {
+    Permit *permit = callers_permit();
+    return is_one_command || (permit && permit->health == health && permit->command == command);
+}
+
+static PyObject *py_begin_command(PyObject *module, ARGUMENTS) {
+    REQUIRE(arg_count == 2 && PyLong_CheckExact(args[1]));
+    return begin_command(args[0], args[1]) ? Py_NewRef(Py_None) : NULL;
+}
+
+static PyObject *py_expire_permit(PyObject *module, ARGUMENTS) { return PyBool_FromLong(expire_permit()); }
+
+static PyObject *py_is_in_command(PyObject *module, ARGUMENTS) {
+    Permit *permit = callers_permit();
+    return PyBool_FromLong(is_one_command ||
+                           (permit && !permit->has_expired && permit->thread == PyThread_get_thread_ident()));
+}
+
+static PyObject *py_permit_all_threads(PyObject *module, ARGUMENTS) {
+    is_one_command = true;
+    Py_RETURN_NONE;
+}
+
+static PyMethodDef functions[] = {
+    EXPORT(begin_command), EXPORT(expire_permit), EXPORT(is_in_command), EXPORT(permit_all_threads), {NULL}};
+ON_IMPORT(module) {
+    return !(command_name = PyUnicode_InternFromString("command")) ||
+           !(current_permit = PyContextVar_New("oarlock_permit", NULL)) ||
+           PyModule_AddObjectRef(module, "current_permit", current_permit) ||
+           PyModule_AddType(module, &PermitType) || PyModule_AddFunctions(module, functions);
+}

@@ -1,0 +1,8 @@
+/* A command's permit to communicate. ../_native/permits.pyi documents the first two. */
+#pragma once
+#include "native.h"
+
+bool begin_command(PyObject *health, PyObject *number);
+bool expire_permit(void);
+/* Whether the caller works for that command of that stream. */
+bool works_for(PyObject *health, int64_t command);

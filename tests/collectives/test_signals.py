@@ -1,0 +1,63 @@
+"""A signal's handler runs only once the collective or message that it came in has ended or failed."""
+
+import os
+import signal
+import threading
+
+import numpy as np
+import pytest
+
+import oarlock
+from oarlock._collectives.context import current
+from oarlock._collectives.held_signals import held_longer_than
+from tests.support.processes import until
+
+
+def signal_once_waiting(seen, then):
+    health, main = current().health, threading.get_ident()
+
+    def run():
+        until(health.is_waiting)
+        signal.pthread_kill(main, signal.SIGUSR1)
+        until(lambda: seen or held_longer_than(0))
+        then()
+
+    threading.Thread(target=run).start()
+
+
+CALLS = {
+    "a sum": (lambda x: oarlock.allreduce(x, out=x), 3),
+    "a kept group's broadcast": (lambda x: oarlock.group([0, 1]).broadcast(x, 1, out=x), 2),
+    "a recv": (lambda x: oarlock.send(x, 0) if oarlock.rank() else oarlock.recv(1, out=x), 2),
+    "a sum that only the command's end waits for": (
+        lambda x: current().queue.submit(lambda: oarlock.allreduce(x, out=x)),
+        3,
+    ),
+}
+
+
+@pytest.mark.parametrize("name", CALLS)
+def test_a_commands_handler_sees_only_a_finished_result(name, gate):
+    def step():
+        x, seen = np.full(4, oarlock.rank() + 1), []
+        signal.signal(signal.SIGUSR1, lambda *_: seen.append(x.tolist()))
+        gate.wait() if oarlock.rank() else signal_once_waiting(seen, gate.open)
+        CALLS[name][0](x)
+        return seen
+
+    with oarlock.Session(2) as session:
+        assert session.call(step).gather() == [[[CALLS[name][1]] * 4], []]
+
+
+def test_a_handler_runs_once_its_collective_has_failed(gate, tmp_path):
+    def step():
+        if oarlock.rank():
+            gate.wait()
+            os._exit(1)
+        signal.signal(signal.SIGUSR1, lambda *_: (tmp_path / "cause").write_text(current().health.cause.kind))
+        signal_once_waiting([], gate.open)
+        oarlock.barrier()
+
+    with oarlock.Session(2) as session, pytest.raises(oarlock.WorkerLost):
+        session.call(step).gather()
+    assert (tmp_path / "cause").read_text() == "WorkerLost"
