@@ -152,6 +152,7 @@ class Scheduler(Generic[_T]):
         roster.publish()
         for each in roster.replicas:
             each.blocks.count()  # Or the closed ones would pile up.
+            each.session._end_if_never_recovered()
         endings, roster.endings = roster.endings, []
         for ending, replica in endings:
             self._unreported.append(ending)
