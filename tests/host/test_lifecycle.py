@@ -300,18 +300,23 @@ def test_100_sessions_leave_descriptors_threads_and_memory_level(layout):
         counts = [(len(each.descriptors()), len(os.listdir(f"/proc/{each.pid}/task"))) for each in watched]
         return counts, [each.memory_bytes() for each in watched]
 
+    def resting_counts():
+        """The lowest of many: a template opens /proc for a moment after each session, to find strays."""
+        samples, until_s = [], time.monotonic() + 5
+        while time.monotonic() < until_s:
+            samples.append(levels()[0])
+            time.sleep(0.1)
+        return min(samples, key=lambda counts: sum(map(sum, counts)))
+
     def run(count):
         with ThreadPoolExecutor(2) as pool:
             list(pool.map(use, (rig.TRANSPORTS * count)[:count]))
 
     with rig.fleet_of(2, 2) if layout == "hosts" else contextlib.nullcontext() as hosts:
         run(12)
-        time.sleep(1)
-        counts, memory = levels()
+        counts, memory = resting_counts(), levels()[1]
         run(88)
-        with contextlib.suppress(AssertionError):
-            until(lambda: levels()[0] == counts, 5)
-        assert levels()[0] == counts
+        assert resting_counts() == counts
         assert max(now - was for now, was in zip(levels()[1], memory, strict=True)) < 30 * MB
 
 
