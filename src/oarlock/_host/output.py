@@ -41,8 +41,10 @@ _CHECK_S = 0.1
 
 
 class OutputSender:
-    def __init__(self, loop: Loop) -> None:
-        self._loop = loop
+    def __init__(self, loop: Loop, report_printed: Callable[[int], object]) -> None:
+        """`report_printed` takes the total to the controller by a way that no backlog holds up."""
+        self._loop, self._report_printed = loop, report_printed
+        self._printed_bytes = 0
         self._sources: dict[ByteStream, Callable[..., int]] = {}
         self._link: Connection | None = None
         self._spool = Spool()
@@ -58,7 +60,12 @@ class OutputSender:
         self._is_leaving = False
         loop.every(PING_S, self._beat)
 
+    def _report_total(self) -> None:
+        if self._printed_bytes:
+            self._report_printed(self._printed_bytes)
+
     def _beat(self) -> None:
+        self._report_total()
         if self._link and not (self._backlog_bytes or self._spool or self._is_leaving):
             self._link.post(encode(ALIVE, 0, 0, b""))
 
@@ -154,6 +161,7 @@ class OutputSender:
             source.close()
         if not data or not self._link:
             return 0
+        self._printed_bytes += len(data)
         if kept := self._drop_excess(source, data):
             self._post(encode(SPOOLED if self._must_spool else TEXT, rank, fd, kept))
         is_behind = self._spool.overflow_bytes if self._spool else self._backlog_bytes > _BACKLOG_BYTES
@@ -188,7 +196,8 @@ class OutputSender:
     def say(self, rank: int, text: str) -> None:
         """Adds a line to a worker's standard error."""
         if self._link:
-            self._post(encode(TEXT, rank, 2, f"oarlock: {text}\n".encode()))
+            self._printed_bytes += len(line := f"oarlock: {text}\n".encode())
+            self._post(encode(TEXT, rank, 2, line))
 
     def report_exit(self, rank: int, code: int) -> None:
         if self._link:
@@ -211,6 +220,7 @@ class OutputSender:
             while left_bytes > 0 and (count := read()):
                 left_bytes -= count
         self._report_dropped()
+        self._report_total()
 
     def after_spool(self, action: Callable[[], object]) -> None:
         """Calls it now, or once a controller that is still taking output has had it all."""

@@ -45,6 +45,7 @@ class RelayHandle:
         self.spec, self.node, self.forwarder = spec, node, Forwarder(loop, socket)
         self.pid, self.killed = 0, False
         self.times: list[RankTimes] = []
+        self.printed_bytes = 0
         self._heard_at = now_s()
         self._dying: set[int] | None = None
         self._cause: Cause | None = None
@@ -93,6 +94,8 @@ class RelayHandle:
                     self.spec.store = self.spec.store or body.decode(errors="replace")
                 elif word == "times":
                     self.times = msgspec.msgpack.decode(body, type=list[RankTimes])
+                elif word == "printed":
+                    self.printed_bytes = int(body)
                 elif word == "started":
                     self.pid, self._has_workers = int(body), True
                 elif word == "exiting":

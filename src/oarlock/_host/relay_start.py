@@ -38,6 +38,10 @@ class RelayStart:
     host_fds: dict[str, int]
     """What the agent shares with every worker on the host, by name."""
 
+    def report_printed(self, total_bytes: int) -> None:
+        with contextlib.suppress(ChannelError):
+            self.agent.try_send(Hello("printed", body=b"%d" % total_bytes))
+
     def report_ending(self, cause: Cause) -> None:
         """For the agent's log."""
         with contextlib.suppress(ChannelError):

@@ -57,7 +57,7 @@ class WorkerPool:
         self.verdict_fd = -1
         """The monitor's connection to the workers. Set before any starts."""
         self.started = 0
-        self._output = OutputSender(loop)
+        self._output = OutputSender(loop, start.report_printed)
         self.stacks = StackReader(loop, table, self._signal_for_stack)
         self._scripts = ScriptSignals(loop, table, self._ranks)
         self._on_gone: Callable[[], object] | None = None

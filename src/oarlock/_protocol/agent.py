@@ -52,6 +52,8 @@ class Held(Struct, tag=True):
     """The host's operator wants it empty, so a supervised session should move."""
     problem: str = ""
     """Why the agent cannot start workers, if it cannot."""
+    printed_bytes: dict[str, int] = {}
+    """Under the name of the reservation's latest generation, how much its workers here have printed."""
 
 
 class RankTimes(Struct):
