@@ -20,6 +20,11 @@ _old_keys: dict[int, list[str]] = {}
 """By stream, those of its last meeting."""
 
 
+def revoke() -> None:
+    """Follows a step that may be half issued."""
+    current().p2p.revoke()
+
+
 def recover(doubts: Doubts) -> int:
     """Returns zero, or a command among `doubts` whose step may be half issued. Then nothing is discarded."""
     context = current()

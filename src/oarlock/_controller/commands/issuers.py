@@ -44,7 +44,7 @@ class Issuers:
 
     def of(self, task: Any) -> Issuer:
         """The caller's, given the task that it is or works for, if any."""
-        if inside.get() and self.steps.callers_step():
+        if inside.get() and self.steps.note_command():
             return self._in_steps
         if not (issuer := self._all.get(key := weakref.ref(task or threading.current_thread()))):
             with self.steps.lock:

@@ -25,6 +25,8 @@ from itertools import repeat, starmap
 from types import SimpleNamespace
 from typing import Any
 
+from oarlock._codec.decoder import POSITIONAL
+from oarlock._codec.names import head_of
 from oarlock._compat.tasks import calling_task
 from oarlock._controller.commands.exclusive_and_busy import Busy, Exclusive
 from oarlock._controller.commands.issuers import NOT_ISSUING, Issuers
@@ -51,6 +53,7 @@ _LOCK_GRACE_S = 0.05
 _FREE_AT_ONCE = 10_000
 _USERS_KINDS = frozenset({SEND, CALL, SCATTER, FETCH, commands.DEFINE, commands.CONFIGURE})
 """The others are the runtime's own. Neither an `exclusive` block nor a cancellation holds them back."""
+_REVOKE = head_of("oarlock._collectives.recovery:revoke") + marshal.dumps(())
 _INTERRUPTED = "a signal handler or a finalizer cannot wait for a queue that it interrupted"
 
 Freed = int | tuple[int, int] | bytes | str
@@ -131,6 +134,7 @@ class Sequencer:
     def disown(self) -> None:
         """In a forked child: commands are refused, and no lock stays held by a thread that has gone."""
         self._generation.results.lock = interruptible(threading.RLock())
+        self.issuers.steps.lock = interruptible(threading.RLock())
         self.stop()
 
     def stop(self) -> None:
@@ -163,6 +167,9 @@ class Sequencer:
         own, numbering = ticket.get(), self.numbering
         task = own.task if own else calling_task()
         if task or inside.get() or not (issuer := self._of_thread.issuer):
+            if (steps := self.issuers.steps).last and not steps.callers_step():
+                with steps.lock:
+                    steps.revoke_if_broken(self.revoke)
             issuer = self.issuers.of(task)
         try:
             issuer.issuing_after = numbering.number
@@ -198,6 +205,12 @@ class Sequencer:
         """Never waits. The reserve has room for it, since each follows a command that had to find its own."""
         self._generation.refuse_if_forked()
         number = self.numbering.post(self.write, commands.END_TRACE, 0, b"", None, _UNLIMITED)
+        if number > 0 and not self._links.batching:
+            self._links.start_batching()
+
+    def revoke(self) -> None:
+        """Has the workers refuse messages, as after a failure. Like `end_trace`, it never waits."""
+        number = self.numbering.post(self.write, SEND, POSITIONAL, _REVOKE, self.everyone, _UNLIMITED)
         if number > 0 and not self._links.batching:
             self._links.start_batching()
 
@@ -373,6 +386,11 @@ class Sequencer:
             _ = [*hand_overs]
 
     def _tick(self) -> None:
+        if (steps := self.issuers.steps).lock.acquire(False):
+            try:
+                steps.revoke_if_broken(self.revoke)
+            finally:
+                steps.lock.release()
         self._free_when_idle()
         reached, uncounted = self.everyone.lowest(self._generation.results.done), self._uncounted
         while uncounted and uncounted[0] <= reached:

@@ -2,6 +2,8 @@
 
 A block covers its thread, or its task and those that the task starts. One that is opened inside another takes
 turns only with its siblings, and holds the outer one's turn until it ends.
+
+A block that an exception ends after its first command may be half issued, so it counts as a failure.
 """
 
 from __future__ import annotations
@@ -9,9 +11,10 @@ from __future__ import annotations
 import math
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from contextvars import ContextVar
+from queue import SimpleQueue
 from typing import Any, TypeAlias
 
 from oarlock._compat.finalizers import native_method
@@ -41,6 +44,20 @@ class Steps(Turns):
         """Held to join a line, or to look along one. Its holder never waits."""
         self.recovering: set[object] = set()
         """The calls of `recover` that are under way."""
+        self._begun: set[Step] = set()
+        """Those that have issued a command, until their ends have been looked at."""
+
+    def note_command(self) -> bool:
+        """The caller is about to issue one. Returns whether it is in a block."""
+        self._begun.update(blocks := [each for each in inside.get() if each.steps is self and each.is_open()])
+        return bool(blocks)
+
+    def revoke_if_broken(self, revoke: Callable[[], None]) -> None:
+        """Hold `lock`."""
+        for step in [each for each in list(self._begun) if not each.is_open()]:
+            if step.has_raised():
+                revoke()
+            self._begun.discard(step)
 
     def callers_step(self) -> Step | None:
         return next((each for each in reversed(inside.get()) if each.steps is self and each.is_open()), None)
@@ -56,10 +73,11 @@ class Step(Turns):
         """Only until it is entered, since contexts keep a block for longer than its session."""
         self._ahead: Step | None = None
         self._thread = 0
-        self._gate, self._waiting = threading.Lock(), threading.Lock()
-        self._gate.acquire()
+        self._ending = SimpleQueue[object]()
+        """Gets the type of the exception that ends the block, or None. From then on it is never empty."""
+        self._exit, self.is_open = self._ending.put, self._ending.empty
+        self._waiting = threading.Lock()
         self._waiting.acquire()
-        self._exit, self.is_open = self._gate.__exit__, self._gate.locked
         self._closed: Future[None] | None = None
         """For tasks to await, if this is a task's."""
 
@@ -75,7 +93,7 @@ class Step(Turns):
                     time.sleep(sleep_s)
                     sleep_s = min(1.2 * sleep_s, _POLL_S)
         except BaseException:
-            self._gate.release()
+            self._exit(None)
             raise
 
     __exit__ = native_method("_exit")
@@ -95,10 +113,15 @@ class Step(Turns):
             await self.__aexit__()
             raise
 
-    async def __aexit__(self, *_: object) -> None:
+    async def __aexit__(self, kind: object = None, *_: object) -> None:
         assert self._closed
-        self._gate.release()
+        self._exit(kind)
         self._closed.set_result(None)
+
+    def has_raised(self) -> bool:
+        """Of a block that has ended. It says so only once."""
+        self._ending.put(None)
+        return self._ending.get() is not None
 
     def _take_queue(self) -> CommandQueue:
         queue, self._queue = self._queue, None
@@ -126,6 +149,8 @@ class Step(Turns):
                 )
             yield ahead
             streams.generation.check()
+        with self.steps.lock:
+            self.steps.revoke_if_broken(queue.sequencer.revoke)
         self._ahead = None
         self._waiting.release()
         queue.sequencer.issuers.note_between_steps(calling_task())

@@ -1,0 +1,127 @@
+"""A failed command shifts no tensor of `torch.distributed` onto another, and leaves nobody waiting."""
+
+import contextlib
+
+import pytest
+import torch
+import torch.distributed as dist
+
+import oarlock
+
+REFUSED = "MessageRefused"
+
+
+@pytest.fixture(scope="module", params=["auto", "tcp"])
+def workers(request):
+    session = oarlock.Session(
+        3, preload=["torch"], transport=request.param, stall_timeout_s=60, on_error=bool
+    )
+    session.call(dist.init_process_group, "oarlock").gather()
+    yield session
+    with contextlib.suppress(oarlock.CommandError):
+        session.close()
+
+
+@pytest.fixture
+def session(workers):
+    yield workers
+    workers.recover()
+    workers.on(0).send(send_step, 9)
+    assert outcome(workers.on(1).call(receive_step)) == 9
+
+
+def outcome(ref, rank=None):
+    try:
+        return ref.get(rank, timeout_s=30)
+    except oarlock.CommandError as error:
+        return error.type_name
+
+
+def check(is_bad):
+    if is_bad:
+        raise ValueError("a bad step")
+
+
+def send_step(step, is_bad=False, tag=0):
+    check(is_bad)
+    dist.send(torch.tensor([step]), 1, tag=tag)
+
+
+def receive_step(is_bad=False, tag=0, source=0):
+    check(is_bad)
+    dist.recv(into := torch.tensor([-1]), source, tag=tag)
+    return int(into)
+
+
+@pytest.mark.parametrize("source", [0, None])
+@pytest.mark.parametrize("bad_rank", [0, 1])
+def test_a_stage_that_fails_before_torchs_send_or_recv_shifts_nothing(session, bad_rank, source):
+    answers = []
+    for step in range(3):
+        session.on(0).send(send_step, step, (step, bad_rank) == (1, 0))
+        answers.append(session.on(1).call(receive_step, (step, bad_rank) == (1, 1), source=source))
+    assert list(map(outcome, answers)) == [0, "ValueError" if bad_rank else REFUSED, REFUSED]
+
+
+def test_recover_discards_tensors_of_every_tag(session):
+    for tag in (1, 2):
+        session.on(0).send(send_step, tag, tag=tag)
+    assert outcome(session.on(1).call(receive_step, tag=2)) == 2
+    session.recover()
+    session.on(0).send(send_step, 5, tag=1)
+    assert outcome(session.on(1).call(receive_step, tag=1)) == 5
+
+
+@pytest.mark.parametrize("bad_rank", [0, 1, None])
+def test_an_irecv_of_an_earlier_command_fails_and_is_never_filled(session, bad_rank):
+    into = session.on(1).call(torch.tensor, [-1])
+    work = session.on(1).call(dist.irecv, into, 0)
+    if bad_rank is None:
+        session.recover()
+    else:
+        session.on(bad_rank).send(check, True)
+    assert outcome(session.on(1).call(lambda work: work.wait(), work)) == REFUSED
+    session.recover()
+    session.on(0).send(send_step, 1)
+    assert (outcome(session.on(1).call(receive_step)), int(into.get())) == (1, -1)
+
+
+@pytest.mark.parametrize("count", [1, 1 << 20])
+def test_a_ring_of_batched_operations_in_one_command_goes_on_by_itself(session, count):
+    def turn(step, bad_rank):
+        rank, into = dist.get_rank(), torch.empty(count, dtype=torch.int64)
+        check(rank == bad_rank)
+        send = dist.P2POp(dist.isend, torch.full([count], step), (rank + 1) % 3)
+        for work in dist.batch_isend_irecv([dist.P2POp(dist.irecv, into, (rank - 1) % 3), send]):
+            work.wait()
+        return int(into.min()), int(into.max())
+
+    refs = [session.call(turn, step, step // 2 if step % 2 else None) for step in range(7)]
+    assert [each.gather() for each in refs[::2]] == [[(step, step)] * 3 for step in (0, 2, 4, 6)]
+    assert list(map(outcome, refs[1::2])) == ["ValueError"] * 3
+
+
+def test_a_receive_from_any_rank_in_one_command_goes_on_by_itself(session):
+    def collect(step, bad_rank):
+        if dist.get_rank() == 1:
+            return [receive_step(source=None) for _ in range(2)]
+        return send_step(step, dist.get_rank() == bad_rank)
+
+    assert outcome(session.call(collect, 0, 2), 1) == "ValueError"
+    refs = [session.call(collect, step, None) for step in range(1, 5)]
+    assert [outcome(each, 1) for each in refs] == [[step] * 2 for step in range(1, 5)]
+
+
+def test_a_tensor_that_is_reused_while_a_failed_commands_isend_is_half_sent_is_not_delivered(session):
+    def fail(tensor):
+        dist.isend(tensor, 1).is_completed()
+        check(True)
+
+    def receive():
+        dist.recv(into := torch.empty(1 << 23), 0)
+        return int(into.max())
+
+    tensor = session.on(0).call(torch.ones, 1 << 23)
+    session.on(0).send(fail, tensor)
+    session.on(0).call(lambda tensor: len(tensor.fill_(2)), tensor).get()
+    assert outcome(session.on(1).call(receive)) == REFUSED

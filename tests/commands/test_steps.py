@@ -1,0 +1,243 @@
+"""`step` blocks take turns, and `recover` happens only between steps."""
+
+import asyncio
+import contextlib
+import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import oarlock
+from tests.collectives.test_revoked_messages import REFUSED, assert_recovers, failing_session, outcome, stage
+from tests.support.processes import until
+
+STAGES = 3
+
+
+def part(text):
+    rank = oarlock.rank()
+    value = oarlock.recv(rank - 1) if rank else text
+    if value == f"bad at {rank}":
+        raise ValueError(value)
+    return value if rank == STAGES - 1 else oarlock.send(value, rank + 1)
+
+
+def requests(client):
+    choices = random.Random(client)
+    for number in range(25):
+        kind = choices.random()
+        yield f"bad at {number % STAGES}" if kind < 0.1 else "leaves" if kind < 0.2 else f"{client} {number}"
+
+
+def is_answered(text, futures):
+    """False if it must be issued again."""
+    errors = {error.type_name for each in futures if (error := each.exception())}
+    if errors != {"MessageRefused"}:
+        assert errors - {"MessageRefused"} == ({"ValueError"} if "bad" in text else set())
+        assert errors or futures[-1].result() == text
+    return errors != {"MessageRefused"}
+
+
+@pytest.mark.parametrize("layout", ["auto", "hosts"])
+def test_threads_serve_on_through_bad_requests_and_clients_that_leave(layout):
+    def serve(client):
+        for text in requests(client):
+            while True:
+                with session.step():
+                    refs = [session.on(rank).call(part, text) for rank in range(STAGES)]
+                if text == "leaves":
+                    break
+                futures = [ref.fetch() for ref in refs]
+                if futures[-1].exception():
+                    session.recover()
+                if is_answered(text, futures):
+                    break
+
+    with failing_session(STAGES, layout) as session, ThreadPoolExecutor(6) as pool:
+        assert [session.on(rank).call(part, "warm-up") for rank in range(STAGES)][-1].get() == "warm-up"
+        clients = [pool.submit(serve, client) for client in range(6)]
+        while not all(each.done() for each in clients):
+            session.on(0).call(oarlock.rank).get()  # A health check, outside any step.
+        assert [each.exception() for each in clients] == [None] * 6
+
+
+@pytest.mark.parametrize("layout", ["auto", "hosts"])
+def test_tasks_serve_on_through_bad_requests_and_clients_that_leave_halfway_through_a_step(layout):
+    async def answer(text, leaves_at):
+        while True:
+            futures = []
+            async with stream.step():
+                for rank in range(STAGES):
+                    futures.append((await stream.aio.on(rank).call(part, text)).fetch())
+                    if text == "leaves" and rank == leaves_at:
+                        asyncio.current_task().cancel()
+                    await asyncio.sleep(0)
+            await asyncio.gather(*map(asyncio.wrap_future, futures), return_exceptions=True)
+            if futures[-1].exception():
+                await asyncio.wait_for(stream.aio.recover(), 30)
+            if is_answered(text, futures):
+                return
+
+    async def serve(client):
+        for number, text in enumerate(requests(client)):
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.create_task(answer(text, number % STAGES))
+
+    async def serve_all():
+        await asyncio.gather(*map(serve, range(6)))
+
+    with failing_session(STAGES, layout) as session:
+        stream = session.stream()
+        asyncio.run(serve_all())
+        assert_recovers(session, stream)
+
+
+@pytest.mark.parametrize("layout", ["auto", "hosts"])
+def test_queued_steps_of_one_command_need_no_recover_and_a_bad_one_raises_its_own_error(layout, gate):
+    def issue(client):
+        return [(text, session.call(part, text).fetch(STAGES - 1)) for text in requests(client)]
+
+    with failing_session(STAGES, layout) as session, ThreadPoolExecutor(4) as pool:
+        session.send(gate.wait)
+        queued = [each for client in pool.map(issue, range(4)) for each in client]
+        gate.open()
+        assert all(is_answered(text, [future]) for text, future in queued)
+
+
+@pytest.mark.parametrize("issued", ["s1", "r1"])
+def test_a_step_that_an_error_breaks_off_shifts_nothing(issued):
+    with failing_session(2) as session:
+        with pytest.raises(TypeError), session.step():
+            session.on("sr".index(issued[0])).send(stage, issued)
+            session.send(stage, (each for each in "cannot be pickled"))
+        with session.step():
+            session.on(0).send(stage, "s2")
+            answer = session.on(1).call(stage, "r2")
+        assert outcome(answer) == REFUSED
+        assert_recovers(session)
+
+
+def test_a_broken_steps_recv_does_not_wait_for_the_next_step():
+    with failing_session(2) as session:
+        with pytest.raises(ValueError), session.step():
+            waiting = session.on(1).call(stage, "r1").fetch()
+            int("no number")
+        assert waiting.exception(10).type_name == "MessageRefused"
+
+
+def test_a_step_that_raises_before_its_first_command_revokes_nothing():
+    with failing_session(2) as session:
+        with pytest.raises(ValueError), session.step():
+            int("no number")
+        session.on(0).send(stage, "s2")
+        assert outcome(session.on(1).call(stage, "r2")) == 2
+
+
+def test_recover_waits_for_an_open_step():
+    def issue():
+        with session.step():
+            session.on(0).send(stage, "s1")
+            begun.set()
+            resume.wait()
+            return session.on(1).call(stage, "r1")
+
+    begun, resume = threading.Event(), threading.Event()
+    with failing_session(2) as session, ThreadPoolExecutor(2) as pool:
+        try:
+            answer = pool.submit(issue)
+            begun.wait()
+            with pytest.raises(TimeoutError, match="step"):
+                session.recover(timeout_s=0.05)
+            recovered = pool.submit(session.recover)
+        finally:
+            resume.set()
+        assert (recovered.result(), outcome(answer.result())) == (None, 1)
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "value"), [("s1", "r1", 1), ("s1!", "r1", REFUSED), ("r1", "r1", REFUSED)]
+)
+def test_recover_refuses_while_another_threads_step_may_be_half_issued(first, second, value):
+    def issue(word):
+        return session.on("sr".index(word[0])).call(stage, word)
+
+    with failing_session(2) as session, ThreadPoolExecutor(1) as other:
+        other.submit(issue, first).result()
+        with pytest.raises(oarlock.Refused, match=r"stream\.step\(\)"):
+            session.recover()
+        assert outcome(other.submit(issue, second).result()) == value
+        other.submit(session.recover).result()
+        assert_recovers(session)
+
+
+@pytest.mark.parametrize(("tasks", "commands"), [(0, 0), (3000, 0), (0, 5000)])
+def test_nor_is_another_tasks_step_forgotten_however_much_follows_it(tasks, commands):
+    async def begin():
+        await session.aio.on(0).send(stage, "s1")
+        for _ in range(commands):
+            await session.aio.send(int)
+
+    async def run():
+        await asyncio.create_task(begin())
+        for _ in range(tasks):
+            await asyncio.create_task(session.aio.send(int))
+        await session.aio.recover()
+
+    with failing_session(2) as session, pytest.raises(oarlock.Refused, match="another thread or task"):
+        asyncio.run(run())
+
+
+def test_a_sessions_recover_covers_failed_streams_and_leaves_sound_ones_alone(gate):
+    with failing_session(2) as session:
+        failed, sound = session.stream(), session.stream()
+        assert outcome(failed.on(0).call(stage, "s0!")) == "ValueError"
+        sound.on(0).send(stage, "s1")
+        sound.send(gate.wait)
+        session.recover()
+        gate.open()
+        failed.on(0).send(stage, "s2")
+        assert [outcome(each.on(1).call(oarlock.recv, 0)) for each in (sound, failed)] == [1, 2]
+
+
+def test_what_would_wait_for_ever_for_a_step_raises():
+    async def hold():
+        async with session.step():
+            await asyncio.sleep(60)
+
+    async def run():
+        holder = asyncio.create_task(hold())
+        await asyncio.sleep(0)
+        with pytest.raises(RuntimeError, match="async with"):
+            session.recover()
+        with pytest.raises(RuntimeError, match="exclusive"):
+            async with session.aio.exclusive():
+                await session.aio.recover()
+        holder.cancel()
+
+    with failing_session(2) as session:
+        with session.step(), session.step(), pytest.raises(oarlock.Refused, match="between steps"):
+            session.recover()
+        asyncio.run(run())
+        assert_recovers(session)
+
+
+def test_a_supervisor_replaces_only_a_session_that_keeps_refusing_messages():
+    def refuse(session):
+        assert outcome(session.on(0).call(stage, "s0!")) == "ValueError"
+        assert [outcome(session.on(1).call(stage, "r0")) for _ in range(3)] == [REFUSED] * 3
+
+    endings = []
+    with contextlib.ExitStack() as stack:
+        options = {"workers": 2, "on_error": bool, "on_failure": endings.append}
+        supervisors = [
+            stack.enter_context(oarlock.Supervisor(lambda each: each, **options)) for _ in range(2)
+        ]
+        sound, stuck = (each.current() for each in supervisors)
+        refuse(sound)
+        sound.recover()
+        assert [outcome(sound.call(stage, "b0!<"), 1) for _ in range(5)] == ["ValueError"] * 5
+        refuse(stuck)
+        until(lambda: endings)
+        assert "recover()" in str(endings[0]) and supervisors[0].current() is sound
+        assert outcome(supervisors[1].current().call(stage, "b1"), 1) == 1
