@@ -2,7 +2,6 @@
 
 import subprocess
 import sys
-import threading
 
 import pytest
 import torch
@@ -82,31 +81,6 @@ def status_of(source, tmp_path):
     (script := tmp_path / "s.py").write_text(head + source)
     command = [sys.executable, "-m", "oarlock", "run", "-n", "2", "--preload", "torch", script]
     return subprocess.run(command, capture_output=True, timeout=120).returncode
-
-
-def start_sum_in_background():
-    group, total = dist.new_group(), torch.ones(1)
-
-    def add():
-        oarlock.store().wait([f"go {oarlock.rank()}"], 60)
-        oarlock.store().set(f"went {oarlock.rank()}", b"")
-        dist.all_reduce(total, group=group)
-
-    (thread := threading.Thread(target=add)).start()
-    return thread, total
-
-
-@pytest.mark.xfail(strict=True, reason="a collective belongs to the command that its stream is in")
-def test_a_thread_may_use_its_own_group_across_commands():
-    with oarlock.Session(2, preload=["torch"], stall_timeout_s=60) as session:
-        session.send(dist.init_process_group, "oarlock")
-        started = session.call(start_sum_in_background)
-        for rank in range(2):
-            session.sync()
-            session.store.set(f"go {rank}", b"")
-            session.store.wait([f"went {rank}"], 60)
-            session.call(lambda: threading.Event().wait(1)).gather()
-        assert session.call(lambda pair: pair[0].join() or pair[1].item(), started).gather() == [2, 2]
 
 
 @pytest.mark.xfail(strict=True, reason="torch frees an operation only in a wait, which may block")

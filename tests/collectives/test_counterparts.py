@@ -3,6 +3,7 @@
 import _thread
 import asyncio
 import collections
+import contextvars
 import functools
 import queue
 import signal
@@ -105,22 +106,16 @@ def test_a_pools_callback_works_for_the_stream_that_submitted_it():
         assert [each.call(stream_of_callback, pool).get() for each in (session.stream(), session)] == [1, 0]
 
 
-def test_a_thread_of_no_known_stream_is_refused_once_there_are_several():
-    def on_a_raw_thread():
-        def run():
-            try:
-                outcome.put((oarlock.rank(), total(1)))
-            except RuntimeError as error:
-                outcome.put((oarlock.rank(), str(error)))
-
-        outcome = queue.Queue()
-        _thread.start_new_thread(run, ())
+def test_a_thread_that_python_did_not_start_needs_a_commands_context():
+    def on_a_raw_thread(has_context):
+        outcome, context = queue.Queue(), contextvars.copy_context() if has_context else contextvars.Context()
+        _thread.start_new_thread(lambda: outcome.put((oarlock.rank(), context.run(total, 1))), ())
         return outcome.get()
 
     with oarlock.Session(2) as session:
-        assert session.call(on_a_raw_thread).gather() == [(0, 2), (1, 2)]
-        assert "start it with threading.Thread" in str(session.stream().call(on_a_raw_thread).get()[1])
-        rig.works(session)
+        assert session.stream().call(on_a_raw_thread, True).gather() == [(0, 2), (1, 2)]
+        with pytest.raises(oarlock.CollectiveMismatch, match="that no command started"):
+            session.call(on_a_raw_thread, False).gather()
 
 
 BYTES = np.zeros(4, np.uint8)
@@ -297,19 +292,20 @@ def test_a_thread_that_a_later_stream_starts_is_waited_for_at_close(tmp_path):
     assert [path.read_text() for path in tmp_path.iterdir()] == ["False"] * 2
 
 
-def crosswise_in_a_home_made_pool(session, job):
-    """The pool's one thread belongs to the session's own stream, which stays in one command meanwhile."""
+def crosswise_in_a_home_made_pool(session, job, threads):
+    """The pool's threads come from the session's own stream, which stays in one command meanwhile."""
 
     def serve(jobs):
         def run():
-            for x, future in (jobs.get() for _ in range(2)):
-                future.set_result(job(x))
+            for context, x, future in (jobs.get() for _ in range(2 // threads)):
+                future.set_result(job(context, x))
 
-        (thread := threading.Thread(target=run)).start()
-        thread.join()
+        pool = [threading.Thread(target=run) for _ in range(threads)]
+        for act in (threading.Thread.start, threading.Thread.join):
+            list(map(act, pool))
 
     def step(jobs, x):
-        jobs.put((x, future := Future()))
+        jobs.put((contextvars.copy_context(), x, future := Future()))
         return future.result()
 
     jobs = session.call(queue.SimpleQueue)
@@ -317,13 +313,12 @@ def crosswise_in_a_home_made_pool(session, job):
     return crosswise(session, step, jobs)
 
 
-def test_a_programs_own_thread_may_sum_over_whichever_streams_items_come_first():
-    """Its calls are those of a home-made pool that two streams share, so refusing that would refuse this."""
-    sums = []
+def test_a_home_made_pool_that_two_streams_share_never_pairs_their_sums():
+    with oarlock.Session(2) as session, pytest.raises(oarlock.CollectiveMismatch, match="several streams"):
+        crosswise_in_a_home_made_pool(session, lambda _, x: total(x), threads=1)
 
-    def add_up(x):
-        sums.append(total(x))
-        return sum(sums)
 
+def test_a_home_made_pool_sums_on_the_stream_whose_context_it_is_given():
     with oarlock.Session(2) as session:
-        assert max(map(max, crosswise_in_a_home_made_pool(session, add_up))) == 202
+        sums = crosswise_in_a_home_made_pool(session, lambda context, x: context.run(total, x), threads=2)
+        assert sums == [[2, 2], [200, 200]]

@@ -1,16 +1,19 @@
-"""What a failed command leaves running never meets a later command's collective, and may meet its like."""
+"""Only a running command communicates: what it leaves behind never meets a later command's calls."""
 
 import asyncio
+import contextvars
 import functools
 import queue
 import threading
 from concurrent.futures import Future, ThreadPoolExecutor
 from multiprocessing.pool import ThreadPool
 
+import numpy as np
 import pytest
 
 import oarlock
 from oarlock._collectives.context import current
+from oarlock._native import current_permit
 from tests.support.processes import until
 
 
@@ -49,25 +52,31 @@ def queued_total(x):
 
 
 class Engine:
-    """Sums whatever it is asked to, on the thread or job that `start` gave it."""
+    """Calls whatever it is asked to, on the thread or job that `start` gave it."""
 
     def __init__(self):
         self._requests = queue.SimpleQueue()
 
-    def start(self, hand_over, fails=False, add=total):
+    def start(self, hand_over=on_a_thread, fails=False):
         def serve():
             while request := self._requests.get():
-                request[1].set_result(add(request[0]))
+                try:
+                    request[1].set_result(request[0]())
+                except Exception as error:
+                    request[1].set_exception(error)
 
         self._kept = hand_over(serve)
         if fails:
             raise ValueError("no such layer")
 
-    def ask(self, x, is_last=True):
-        self._requests.put((x, answer := Future()))
+    def ask(self, *call, is_last=True):
+        self._requests.put((functools.partial(*call), answer := Future()))
         if is_last:
             self.stop()
         return answer.result()
+
+    def ask_in_context(self, *call, is_last=True):
+        return self.ask(contextvars.copy_context().run, *call, is_last=is_last)
 
     def stop(self):
         self._requests.put(None)
@@ -79,62 +88,92 @@ def started(session, *args, **options):
     return engine
 
 
-def old_meets_new(engine, add=total):
+def old_meets_new(engine):
     """Rank 0 is late with the last step's 100, and rank 1 has gone on to this step's 1."""
-    if not oarlock.rank():
-        return engine.ask(100)
-    engine.stop()
-    return add(1)
+    if oarlock.rank():
+        engine.stop()
+    else:
+        with pytest.raises(RuntimeError, match="left running when it failed"):
+            engine.ask(total, 100)
+    return total(1)
 
 
-def in_a_new_job(x):
-    with ThreadPoolExecutor(1) as pool:
-        return pool.submit(total, x).result()
+HAND_OVERS = [in_an_executor, on_a_thread, in_a_thread_pool, through_asyncio, at_second_hand]
+LEFT_RUNNING = r"left running when it ended.*copy_context"
 
 
-@pytest.mark.parametrize(
-    ("hand_over", "old", "new", "transport"),
-    [
-        (in_an_executor, total, in_a_new_job, "auto"),
-        (on_a_thread, total, total, "tcp"),
-        (in_a_thread_pool, total, total, "auto"),
-        (through_asyncio, total, total, "auto"),
-        (at_second_hand, total, total, "auto"),
-        (on_a_thread, queued_total, total, "auto"),
-    ],
-)
-def test_what_a_failed_step_left_running_enters_no_later_sum(hand_over, old, new, transport):
-    with oarlock.Session(2, transport=transport) as session:
-        engine = started(session, hand_over, fails=True, add=old)
-        with pytest.raises(oarlock.CollectiveMismatch, match="left running when it failed"):
-            session.call(old_meets_new, engine, new).gather()
+@pytest.mark.parametrize("hand_over", HAND_OVERS)
+def test_what_a_failed_step_left_running_gets_an_error_and_enters_no_later_sum(hand_over):
+    with oarlock.Session(2, transport="tcp" if hand_over is on_a_thread else "auto") as session:
+        assert session.call(old_meets_new, started(session, hand_over, fails=True)).gather() == [2, 2]
+
+
+@pytest.mark.parametrize("hand_over", HAND_OVERS)
+def test_a_job_that_a_successful_step_did_not_wait_for_enters_no_later_sum(hand_over):
+    with oarlock.Session(2) as session, pytest.raises(oarlock.CollectiveMismatch, match=LEFT_RUNNING):
+        session.call(old_meets_new, started(session, hand_over)).gather()
+
+
+CALLS = {
+    "send": lambda: functools.partial(oarlock.send, "old", 1),
+    "recv": lambda: functools.partial(oarlock.recv, 1),
+    "a kept group's barrier": lambda: oarlock.group([0]).barrier,
+    "a kept group's send": lambda: functools.partial(oarlock.group([0, 1]).send, "old", 1),
+}
+
+
+@pytest.mark.parametrize("name", CALLS)
+def test_a_lasting_thread_is_refused_every_kind_of_call(name):
+    with oarlock.Session(2) as session, pytest.raises(oarlock.CollectiveMismatch, match=LEFT_RUNNING):
+        first = session.on(0)
+        first.call(Engine.ask, started(first), first.call(CALLS[name])).get()
+
+
+def start_or_ask(engine, starts):
+    engine.start() if starts else engine.ask(total, 1)
+
+
+def test_each_of_a_run_of_small_commands_ends_for_its_threads(gate):
+    with oarlock.Session(1) as session, pytest.raises(oarlock.CollectiveMismatch, match=LEFT_RUNNING):
+        engine, spare = session.call(Engine), session.call(Engine)
+        session.send(start_or_ask, spare, True)
+        session.send(gate.wait)
+        for each, starts in [(spare, True), (engine, True), (engine, False)]:
+            session.send(start_or_ask, each, starts)
+        gate.open()
+        session.sync()
 
 
 def test_what_two_failed_steps_left_running_does_not_meet():
     with oarlock.Session(2) as session:
-        engines = [started(session, on_a_thread, fails=True) for _ in range(2)]
-        with pytest.raises(oarlock.CollectiveMismatch, match="left running when it failed"):
-            session.call(lambda *engines: engines[oarlock.rank()].ask(1), *engines).gather()
+        engines = [started(session, fails=True) for _ in range(2)]
+        with pytest.raises(oarlock.CommandError, match="left running when it failed"):
+            session.call(lambda *engines: engines[oarlock.rank()].ask(total, 1), *engines).gather()
+        assert session.call(total, 1).gather() == [2, 2]
 
 
+@pytest.mark.parametrize("fails", [(False, False), (True, True), (True, False)])
 @pytest.mark.parametrize("hand_over", [on_a_thread, in_an_executor])
-def test_what_a_step_started_before_it_failed_may_serve_later_steps(hand_over):
+def test_a_lasting_thread_serves_any_command_that_passes_its_context(hand_over, fails):
     with oarlock.Session(2) as session:
-        engine = started(session, hand_over, fails=True)
-        for x in range(3):
-            assert session.call(Engine.ask, engine, x, is_last=x == 2).gather() == [2 * x] * 2
+        engine = started(session, hand_over, fails=session.scatter(list(fails)))
+        for x, stream in enumerate([session, session, session.stream()]):
+            assert (
+                stream.call(Engine.ask_in_context, engine, total, x, is_last=x == 2).gather() == [2 * x] * 2
+            )
             assert session.call(total, x).gather() == [2 * x] * 2
 
 
-@pytest.mark.parametrize("hand_over", [on_a_thread, in_an_executor])
-def test_ranks_may_start_their_threads_in_different_commands_or_have_none(hand_over):
+def test_ranks_may_start_their_threads_in_different_commands_or_have_none():
+    def step(engine):
+        return total(1) if oarlock.rank() == 2 else engine.ask_in_context(total, 1)
+
     with oarlock.Session(3) as session:
         engine = session.call(Engine)
         for rank in range(2):
-            session.on(rank).call(Engine.start, engine, hand_over).get()
+            session.on(rank).call(Engine.start, engine).get()
         assert session.call(lambda: on_a_thread(int) or 1 / 0).fetch().exception()
-        step = session.call(lambda engine: total(1) if oarlock.rank() == 2 else engine.ask(1), engine)
-        assert step.gather() == [3] * 3
+        assert session.call(step, engine).gather() == [3] * 3
 
 
 def test_threads_that_a_failed_step_happened_to_start_serve_later_steps_as_any_other():
@@ -156,18 +195,88 @@ def test_threads_that_a_failed_step_happened_to_start_serve_later_steps_as_any_o
         assert session.call(step, pool).gather() == [(2, 4)] * 2
 
 
-@pytest.mark.xfail(strict=True, reason="its calls are those of a thread that serves later steps on one rank")
-def test_a_job_that_a_successful_step_did_not_wait_for_enters_no_later_sum():
-    with oarlock.Session(2) as session:
-        engine = started(session, in_an_executor)
-        with pytest.raises(oarlock.CollectiveMismatch):
-            session.call(old_meets_new, engine).gather()
+def leave_a_thread_in_a_collective(seen, fails):
+    """That collective has two rounds, and rank 1 enters the first once rank 0's command has returned."""
+    if fails is None:
+        return seen.append(total(1))
+    if oarlock.rank():
+        oarlock.store().wait(["returned"], 60)
+        seen.append(oarlock.allgather_object(1))
+    else:
+        permit = current_permit.get()
+        on_a_thread(lambda: seen.append(oarlock.allgather_object(0)))
+        on_a_thread(lambda: (until(lambda: permit.has_expired), oarlock.store().set("returned", b"")))
+        until(current().health.is_waiting)
+    if fails:
+        raise ValueError("a bad request")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=oarlock.CollectiveMismatch, reason="it cannot be told from the failed step's own work"
-)
-def test_a_lasting_thread_may_come_from_a_command_that_failed_on_one_rank():
+@pytest.mark.parametrize(("verb", "fails"), [("call", False), ("call", True), ("send", False)])
+def test_a_command_ends_only_after_a_collective_that_its_thread_is_in(verb, fails, gate):
     with oarlock.Session(2) as session:
-        engine = started(session, on_a_thread, fails=session.scatter([True, False]))
-        assert session.call(Engine.ask, engine, 1).gather() == [2, 2]
+        seen = session.call(list)
+        session.send(gate.wait)
+        first = getattr(session, verb)(leave_a_thread_in_a_collective, seen, fails)
+        session.send(leave_a_thread_in_a_collective, seen, None)
+        gate.open()
+        assert bool(first is not None and first.fetch().exception()) == fails
+        session.call(lambda seen: until(lambda: len(seen) == 2), seen).gather()
+        assert [sorted(each, key=str) for each in seen.gather()] == [[2, [0, 1]]] * 2
+
+
+def test_a_send_or_recv_that_waits_as_its_command_ends_keeps_its_place():
+    def leave_waiting(*call):
+        job = ThreadPoolExecutor(1).submit(*call)
+        until(current().health.is_waiting)
+        return job
+
+    with oarlock.Session(2) as session:
+        first, second = session.on(0), session.on(1)
+        job = first.call(leave_waiting, oarlock.recv, 1)
+        session.sync()
+        later = first.call(oarlock.recv, 1)
+        second.send(lambda: [oarlock.send(word, 0) for word in ("old", "new")])
+        assert (first.call(Future.result, job).get(), later.get()) == ("old", "new")
+
+        first.send(lambda: leave_waiting(oarlock.send, np.zeros(1 << 22), 1))
+        session.sync()
+        first.send(oarlock.send, "new", 1)
+        assert second.call(lambda: [len(oarlock.recv(0)) for _ in range(2)]).get() == [1 << 22, 3]
+
+
+def test_a_send_that_is_still_pickling_as_its_command_ends_is_not_overtaken():
+    def leave_pickling():
+        permit, has_begun = oarlock._native.current_permit.get(), threading.Event()
+
+        class Slow:
+            def __reduce__(self):
+                has_begun.set()
+                until(lambda: permit.has_expired)
+                return str, ("old",)
+
+        on_a_thread(lambda: oarlock.send(Slow(), 1))
+        has_begun.wait()
+
+    with oarlock.Session(2) as session:
+        session.on(0).send(leave_pickling)
+        session.on(0).send(oarlock.send, "new", 1)
+        assert session.on(1).call(lambda: [oarlock.recv(0), oarlock.recv(0)]).get() == ["old", "new"]
+
+
+def test_a_recv_that_a_failed_step_left_waiting_takes_no_later_steps_value():
+    def fail():
+        ThreadPoolExecutor(1).submit(oarlock.recv, 0)
+        until(current().health.is_waiting)
+        raise ValueError("a bad request")
+
+    def step():
+        return [oarlock.recv(0) if oarlock.rank() else oarlock.send(x, 1) for x in range(3)]
+
+    with oarlock.Session(2) as session:
+        assert session.on(1).call(fail).fetch().exception().type_name == "ValueError"
+        assert session.call(step).get(1) == [0, 1, 2]
+
+
+def test_a_collective_that_bypasses_the_public_calls_gets_no_later_commands_tag():
+    with oarlock.Session(1) as session, pytest.raises(oarlock.CollectiveMismatch, match="does not work for"):
+        session.call(lambda engine: engine.ask(current().world.barrier), started(session)).get()

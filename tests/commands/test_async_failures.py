@@ -1,6 +1,7 @@
 """The tasks that an `async def` command leaves go on inside later ones."""
 
 import asyncio
+import contextvars
 import gc
 import queue
 import threading
@@ -86,7 +87,6 @@ def test_nor_does_a_job_that_it_submits_and_the_pool_serves_later_steps():
         assert [session.call(step, state).gather() for _ in range(2)] == [[2, 2]] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only `async def` commands mark their tasks")
 def test_a_failed_steps_task_on_the_programs_own_loop_enters_no_later_sum():
     async def step(state):
         if oarlock.rank():
@@ -118,9 +118,6 @@ def test_a_failed_stages_task_shifts_no_pipeline(fail):
         assert session.on(1).call(oarlock.recv, 0).get() == "good"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="its value passes for one sent before the error"
-)
 def test_a_failed_stages_thread_shifts_no_pipeline():
     def fail(state):
         state.resume = threading.Event()
@@ -144,12 +141,12 @@ def test_a_failed_stages_thread_shifts_no_pipeline():
 def test_a_lasting_sender_may_come_from_a_stage_that_failed():
     def fail(state):
         state.outbox = queue.Queue()
-        state.thread = threading.Thread(target=lambda: oarlock.send(state.outbox.get(), 1))
+        state.thread = threading.Thread(target=lambda: state.outbox.get().run(oarlock.send, "good", 1))
         state.thread.start()
         raise ValueError("a bad request")
 
     def stage(state):
-        state.outbox.put("good")
+        state.outbox.put(contextvars.copy_context())
         state.thread.join()
 
     with oarlock.Session(2) as session:
@@ -171,7 +168,7 @@ def test_a_failed_commands_task_may_finish_its_other_work(tmp_path):
 async def start_engine(state, fails=False):
     async def serve():
         await state.resume.wait()
-        return oarlock.allreduce(1).item()
+        return state.context.run(oarlock.allreduce, 1).item()
 
     state.engine = asyncio.create_task(serve())
     if fails:
@@ -179,6 +176,7 @@ async def start_engine(state, fails=False):
 
 
 async def ask_engine(state):
+    state.context = contextvars.copy_context()
     state.resume.set()
     return await state.engine
 
@@ -191,7 +189,6 @@ def test_a_lasting_task_outlives_the_failure_of_another_command():
         assert session.call(ask_engine, state).gather() == [2, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=oarlock.CommandError, reason="it looks like part of the failed step")
 def test_a_lasting_task_may_come_from_a_command_that_failed():
     with oarlock.Session(2) as session:
         state = session.call(new_state)
@@ -199,7 +196,6 @@ def test_a_lasting_task_may_come_from_a_command_that_failed():
         assert session.call(ask_engine, state).gather() == [2, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a lasting task")
 def test_a_task_that_a_successful_step_did_not_await_enters_no_later_sum():
     async def leave(state):
         state.task = asyncio.create_task(later(state, oarlock.allreduce, -1000))
@@ -213,7 +209,8 @@ def test_a_task_that_a_successful_step_did_not_await_enters_no_later_sum():
 
     with oarlock.Session(2) as session:
         session.send(leave, state := session.call(new_state))
-        assert session.call(step, state).gather() == [2, 2]
+        with pytest.raises(oarlock.CollectiveMismatch, match="left running when it ended"):
+            session.call(step, state).gather()
 
 
 def test_a_failed_async_command_does_not_keep_its_arguments():

@@ -286,9 +286,9 @@ def test_a_busy_command_may_be_waited_for_by_the_rank_that_its_thread_listens_to
 
 def test_another_threads_messages_do_not_put_off_the_command_timeout():
     with three_workers(command_timeout_s=STALL_S) as session:
-        session.on(1).send(lambda: start(report, 2))
+        ref = session.on(1).call(lambda: (start(report, 2), work.block_forever()))
         with pytest.raises(oarlock.WorkerStuck, match="command_timeout_s"):
-            session.on(1).call(work.block_forever).get(timeout_s=rig.PROMISE_S)
+            ref.get(timeout_s=rig.PROMISE_S)
 
 
 async def in_a_loop(*call):
@@ -317,7 +317,7 @@ def test_the_messages_of_a_thread_that_the_command_waits_for_are_its_own(way, se
         assert session.on([0, 1]).call(step).gather() == [2, 2]
 
 
-@pytest.mark.parametrize("command", ["idle", "computes", "waits for the receiver"])
+@pytest.mark.parametrize("command", ["computes", "waits for the receiver"])
 def test_a_thread_that_passes_values_on_answers_to_its_own_peer(command, gate):
     def forward():
         oarlock.send("ready", 0)
@@ -331,7 +331,7 @@ def test_a_thread_that_passes_values_on_answers_to_its_own_peer(command, gate):
 
     def run():
         start(forward)
-        {"idle": int, "computes": gate.wait, "waits for the receiver": lambda: oarlock.recv(0)}[command]()
+        {"computes": gate.wait, "waits for the receiver": lambda: oarlock.recv(0)}[command]()
 
     with three_workers(stall_timeout_s=STALL_S) as session:
         session.on(2).send(work_and_send, 1, LONG_S)

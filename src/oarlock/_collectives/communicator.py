@@ -29,7 +29,6 @@ from oarlock._collectives.links import Links, LinkTable
 from oarlock._collectives.node_memory import NodeMemory
 from oarlock._collectives.plan import Plan, Planner, Schedule
 from oarlock._collectives.topology import Topology, fewest_shared_cores
-from oarlock._health.origins import failed_origin
 from oarlock._health.status_table import ENTERED
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.byte_stream import SLICE_S
@@ -166,10 +165,6 @@ class Communicator(Runner):
         health.show_entered_in(self._members, command)
         cursor[1], cursor[0] = command * _MIX & _MASK, command
 
-    def _mark(self) -> int:
-        """What sets the tag apart, if a failed command left the caller running."""
-        return failed_origin(self.health.stream, self._resources.command) * _MIX & _MASK
-
     def _prepare(self, tag: int) -> None:
         """For a plan that needs new links, or borrowed slots."""
         if unlinked := self.running.schedules[self._resources.cores[0]].unlinked:
@@ -221,8 +216,6 @@ class Communicator(Runner):
 
     def _show_wait(self, peers: list[int], read_ns: dict[int, int] | None = None) -> None:
         command, what, entered = self._resources.command, self.running.what, self.health.row.entered()
-        if origin := failed_origin(self.health.stream, command):
-            what += f" by a thread or job that command {origin} left running when it failed"
         wait = Wait(
             command, what, peers, entered, self._members, read_ns=read_ns or {}, since_ns=self.entered_ns
         )

@@ -1,4 +1,4 @@
-"""The collectives' state for each stream of a worker, and which stream a thread uses.
+"""The collectives' state for each stream of a worker, and which stream a caller uses.
 
 A context is made on first use, and shares nothing with another: it has its own communicators, links,
 shared-memory slots and scratch memory. So collectives on different streams run at once, in any order.
@@ -6,13 +6,11 @@ shared-memory slots and scratch memory. So collectives on different streams run 
 
 from __future__ import annotations
 
-import logging
 import operator
 import os
 import threading
 import weakref
 from collections.abc import Iterable
-from contextvars import ContextVar
 
 from oarlock._collectives.communicator import Communicator, Resources
 from oarlock._collectives.group import Group
@@ -20,9 +18,10 @@ from oarlock._collectives.links import Links
 from oarlock._collectives.node_memory import NodeMemory
 from oarlock._collectives.nonblocking import CollectiveQueue
 from oarlock._collectives.p2p import PointToPoint
+from oarlock._collectives.permits import is_inherited
 from oarlock._collectives.uniform import Plans
-from oarlock._compat.threads import is_foreign_thread
 from oarlock._health.stream_health import StreamHealth
+from oarlock._native import begin_command, current_permit
 from oarlock._store.client import Store
 
 
@@ -61,49 +60,27 @@ class _Worker:
 
     def __init__(self, health: StreamHealth, store: Store, links: Links, memory_fd: int) -> None:
         self.health, self.store, self._links, self._memory_fd = health, store, links, memory_fd
-        self._contexts: dict[StreamHealth, Context] = {}
         self._making = threading.Lock()
         os.register_at_fork(after_in_child=self._bar_collectives)
 
     def context(self, health: StreamHealth) -> Context:
-        if found := self._contexts.get(health):
+        if found := _contexts.get(health):
             return found
         if not health.is_original:
             raise RuntimeError("a forked child of a worker cannot use its streams")
         with self._making:
-            if health not in self._contexts:
+            if health not in _contexts:
                 links, memory = self._links.for_stream(health), NodeMemory(self._memory_fd, health)
-                self._contexts[health] = Context(health, self.store, links, memory)
-        return self._contexts[health]
+                _contexts[health] = Context(health, self.store, links, memory)
+        return _contexts[health]
 
     def _bar_collectives(self) -> None:
-        for context in self._contexts.values():
+        for context in _contexts.values():
             context.resources.in_collective[0] = True
 
 
-class _Binding(threading.local):
-    health: StreamHealth | None = None
-    runs_commands = False
-    context: Context | None = None
-    """Kept only for a thread that runs commands, whose stream never changes."""
-
-
-class AsyncCommand:
-    """Its tasks and callbacks inherit it. If it fails, their collectives would pass for a later command's."""
-
-    has_failed = False
-
-
 _worker: _Worker | None = None
-_binding = _Binding()
-_task_health: ContextVar[StreamHealth | None] = ContextVar("oarlock_stream", default=None)
-"""It goes with work that is handed to an event loop on another thread."""
-async_command: ContextVar[AsyncCommand | None] = ContextVar("oarlock_async_command", default=None)
-_streams_required = _has_failed_async_command = False
-_LEFT_BY_A_FAILURE = (
-    "an async command that has failed left this task behind, so it cannot use collectives, send or recv: "
-    "start a lasting task in a command of its own"
-)
+_contexts: dict[StreamHealth, Context] = {}
 
 
 def install(health: StreamHealth, store: Store, links: Links, memory_fd: int) -> None:
@@ -116,26 +93,8 @@ def install(health: StreamHealth, store: Store, links: Links, memory_fd: int) ->
 
 def bind_stream(health: StreamHealth) -> None:
     """For the thread that runs that stream's commands."""
-    work_for(health)
-    _binding.runs_commands = True
-
-
-def work_for(health: StreamHealth) -> None:
-    """Makes any other thread use that stream's context from now on."""
-    if not _binding.runs_commands:
-        _binding.health = health
-        _task_health.set(health)
-
-
-def require_streams() -> None:
-    """From now on there are several streams, so a thread that Python did not start may be working for any."""
-    global _streams_required
-    _streams_required = True
-
-
-def bar_tasks_of(command: AsyncCommand) -> None:
-    global _has_failed_async_command
-    command.has_failed = _has_failed_async_command = True
+    begin_command(health, 0)
+    is_inherited.set(False)
 
 
 def this_worker() -> _Worker:
@@ -144,16 +103,9 @@ def this_worker() -> _Worker:
     return _worker
 
 
-def known_health() -> StreamHealth | None:
-    """The stream that the caller works for, if that can be known."""
-    if health := (not _binding.runs_commands and _task_health.get()) or _binding.health:
-        return health
-    return None if _streams_required and is_foreign_thread() else this_worker().health
-
-
 def current_health() -> StreamHealth:
     """The caller's stream, or else stream 0."""
-    return known_health() or this_worker().health
+    return permit.health if (permit := current_permit.get(None)) else this_worker().health
 
 
 def of_stream(index: int) -> Context:
@@ -163,17 +115,7 @@ def of_stream(index: int) -> Context:
 
 
 def current() -> Context:
-    """The context of the stream that the caller works for."""
-    if _has_failed_async_command and (command := async_command.get()) and command.has_failed:
-        logging.getLogger("oarlock").warning(_LEFT_BY_A_FAILURE)  # Perhaps nobody awaits the task.
-        raise RuntimeError(_LEFT_BY_A_FAILURE)
-    if (context := _binding.context) is None:
-        if (health := known_health()) is None:
-            raise RuntimeError(
-                "this worker has several streams, and nothing shows which one this thread works for: "
-                "start it with threading.Thread, from a command of that stream"
-            )
-        context = this_worker().context(health)
-        if _binding.runs_commands:
-            _binding.context = context
-    return context
+    """The context of the caller's stream, or else of stream 0. It does not check the caller's permit."""
+    if (permit := current_permit.get(None)) and (context := _contexts.get(permit.health)):
+        return context
+    return this_worker().context(current_health())

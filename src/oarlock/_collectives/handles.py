@@ -1,4 +1,4 @@
-"""Where user code enters the collectives: the groups that it keeps, and what an interruption does."""
+"""Where user code enters the collectives: who may, what an interruption does, and kept groups."""
 
 from __future__ import annotations
 
@@ -12,7 +12,10 @@ from oarlock._collectives.communicator import break_off
 from oarlock._collectives.context import Context, current, current_health, this_worker
 from oarlock._collectives.group import Group
 from oarlock._collectives.held_signals import holding_signals
+from oarlock._collectives.permits import call_as_guest
+from oarlock._compat.torch_autograd import context_of_backward
 from oarlock._health.status_table import RUNS_ALONE
+from oarlock._native import current_permit
 
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
@@ -20,12 +23,20 @@ _T = TypeVar("_T")
 
 def communicating(operation: Callable[_P, _T]) -> Callable[_P, _T]:
     """For every public collective, send and receive. This must be the outermost frame."""
-    return holding_signals(operation, None, _end_if_interrupted)
+    return holding_signals(operation, _as_guest, _end_if_interrupted)
 
 
 def communicating_for_torch(operation: Callable[_P, _T]) -> Callable[_P, _T]:
     """The same, except that a script may go on after a handler's error, as it may with gloo."""
-    return holding_signals(operation, None, _end_unless_a_script)
+    return holding_signals(operation, _as_guest, _end_unless_a_script)
+
+
+def _as_guest(operation: Callable[..., _T], args: Any, named: Any) -> _T:
+    if current_permit.get(None) is None:
+        variables = context_of_backward()
+        if variables.get(current_permit) is not None:
+            return variables.run(lambda: _as_guest(operation, args, named))
+    return call_as_guest(current_health(), operation, args, named)
 
 
 def _end_if_interrupted(name: str, error: BaseException) -> None:

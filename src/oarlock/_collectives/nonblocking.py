@@ -21,11 +21,12 @@ from typing import NamedTuple
 
 from oarlock._collectives.communicator import break_off
 from oarlock._collectives.held_signals import holding_signals
+from oarlock._collectives.permits import finish_call
 from oarlock._compat.threads import is_daemon
-from oarlock._health.origins import Origin, caller
 from oarlock._health.stream_health import StreamHealth
 from oarlock._health.thread_waits import HELPER_NAME
 from oarlock._io.byte_stream import SLICE_S
+from oarlock._native import Permit, current_permit
 from oarlock._os.threads import start_thread
 from oarlock._os.timer import Timer
 from oarlock.errors import SessionEnded
@@ -177,7 +178,7 @@ class CollectiveQueue:
 
     def __init__(self, health: StreamHealth) -> None:
         self._health = health
-        self._tasks: deque[tuple[Callable[[], None], Request, Origin | None]] = deque()
+        self._tasks: deque[tuple[Callable[[], None], Request, Permit | None]] = deque()
         self._last: Request | None = None
         self.submitted = 0
         self._begun = 0
@@ -207,7 +208,7 @@ class CollectiveQueue:
             self._last, self._health.pending = request, self.drain
             self._health.submitter, self._health.is_daemons_work = threading.get_ident(), is_daemon()
             self.submitted += 1
-            self._tasks.append((task, request, caller.origin))
+            self._tasks.append((task, request, current_permit.get(None)))
             self.driver.start()
         return request
 
@@ -271,13 +272,11 @@ class CollectiveQueue:
                 self._in_step.pop(0).complete()
 
     def _run_next(self) -> None:
-        task, request, origin = self._tasks.popleft()
+        task, request, permit = self._tasks.popleft()
         self._begun += 1
         self._in_step.append(request)
         outer, self._behind = self._behind, 0
-        own = caller.origin
         try:
-            caller.origin = origin  # Whichever thread runs it.
-            task()
+            finish_call(permit, task)
         finally:
-            self._behind, caller.origin = outer, own
+            self._behind = outer

@@ -21,7 +21,6 @@ from typing import NoReturn, TypeAlias
 from msgspec.structs import replace
 
 from oarlock._compat.threads import is_daemon
-from oarlock._health.origins import Origin, caller
 from oarlock._health.rounds import Round
 from oarlock._health.status_table import (
     ASIDE_COLLECTIVE_NS,
@@ -42,7 +41,7 @@ from oarlock._health.thread_waits import is_held_up_by, note_exchange, on_helper
 from oarlock._health.worker_health import WorkerHealth
 from oarlock._io.byte_stream import SLICE_S
 from oarlock._io.fd_passing import FdSocket
-from oarlock._native import set_stopwatch
+from oarlock._native import permit_all_threads, set_stopwatch
 from oarlock._protocol.health import Fault, Wait
 from oarlock._protocol.spec import Spec
 from oarlock._protocol.timing import now_ns
@@ -88,10 +87,6 @@ class StreamHealth:
         """Whether that thread is a daemon, and no thread that is not one has had to wait for the work."""
         self.spans: deque[Span] | None = None
         """While a trace is being recorded: what this stream has done."""
-        self._origin = Origin(stream, 0)
-        """The latest command that started a thread or a job."""
-        self.failed_origin: Origin | None = None
-        """The latest of those that failed. Until there is one, no collective needs a mark."""
         self._thread, self._local = 0, threading.local()
         self._waits: dict[int, Wait] = {}
         """By thread."""
@@ -116,18 +111,6 @@ class StreamHealth:
 
     def is_command_thread(self) -> bool:
         return threading.get_ident() == self._thread
-
-    def origin(self) -> Origin | None:
-        """For a thread or job that the caller is about to start."""
-        if not self.is_command_thread():
-            return caller.origin
-        if self._origin.command != self.command:
-            self._origin = Origin(self.stream, self.command)
-        return self._origin
-
-    def note_failure(self, command: int) -> None:
-        if self._origin.command == command:
-            self._origin.has_failed, self.failed_origin = True, self._origin
 
     def is_aside(self) -> bool:
         """Whether what the calling thread does is. All the threads of a script are part of it."""
@@ -166,8 +149,9 @@ class StreamHealth:
         return recorded
 
     def run_alone(self) -> None:
-        """From now on, peers that have finished a command do not count as waiting for this stream."""
+        """From now on all threads are part of this command, and peers that finish it do not wait for it."""
         self.words[RUNS_ALONE] = 1
+        permit_all_threads()
 
     def allow_stall(self, timeout_s: float) -> None:
         """Lets others wait for this stream for `timeout_s`, if that is longer than the session allows."""

@@ -5,6 +5,7 @@ It follows waits backwards: from a thread to its job's future, and from either t
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import sys
 import threading
@@ -112,6 +113,15 @@ def _track(cls: type, name: str, node_of: Callable[[Any], _Node]) -> None:
             del self  # Or a job's error would refer to itself, through this frame.
 
     setattr(cls, name, wait)
+
+
+@contextlib.contextmanager
+def waiting_for(thread: int) -> Iterator[None]:
+    try:
+        _awaited[threading.get_ident()] = thread
+        yield
+    finally:
+        _awaited.pop(threading.get_ident(), None)
 
 
 def _waiters(node: _Node) -> Iterator[_Node]:

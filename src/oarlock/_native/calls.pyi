@@ -46,6 +46,6 @@ def call_in_turn(*arguments: Any) -> Any:
     """Takes the first five of `call_positional`, then bindings, `health`, `finish`, a frame and later frames.
 
     Makes the call in the frame, and then those of its like that it pops from the end of the list. Between two
-    it calls `finish` and sets `health.command`. The last is left for the caller to finish: it may have
-    raised, given the coroutine that is returned, set `health.pending`, or left something in the bindings.
+    it calls `expire_permit`, `finish` and `begin_command`. The last is left for the caller to finish: it may
+    have raised, given the coroutine that is returned, or left work to wait for.
     """

@@ -17,7 +17,7 @@ class Permit:
     has_guests: bool
     """Whether any call has been made with it for which the command's end may have to wait."""
 
-current_permit: ContextVar[Permit]
+current_permit: ContextVar[Permit | None]
 
 def begin_command(health: Any, number: int, /) -> None:
     """Sets `health.command`, and gives the caller a new permit."""

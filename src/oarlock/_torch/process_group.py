@@ -1,6 +1,6 @@
 """A `torch.distributed` process group on Oarlock's collectives.
 
-In a session, an operation uses the stream of the thread that calls it, and making a group waits for nobody.
+In a session, an operation uses the stream of the command that calls it, and making a group waits for nobody.
 A script's groups have streams of their own (group_streams.py).
 
 The methods' names and arguments are torch's: besides lists of tensors and an options object, most also take
@@ -30,6 +30,7 @@ from oarlock._collectives.plan import Plan
 from oarlock._compat.torch_compiler import hide_from_compiler
 from oarlock._compat.torch_distributed import replace_all_reduce, replace_native_fp16_hook, unbatch_messages
 from oarlock._compat.torch_tensors import gradient_wrapper_test
+from oarlock._native import is_in_command
 from oarlock._os.process_control import move_heap_to_huge_pages
 from oarlock._torch import operations
 from oarlock._torch.arrays import copied, memory_of, readable, target
@@ -294,6 +295,7 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         """Nothing is held back, since operations start in order anyway."""
         self._blocks[threading.get_ident()] = []
 
+    @communicating_for_torch
     def _end_coalescing(self, device: Any) -> Any:
         messages, collectives = self._blocks.pop(threading.get_ident(), []), self._launch(None, [])
         return BlockWork([*messages, collectives]) if messages else collectives
@@ -355,6 +357,7 @@ def _all_reduce(tensor: Any, op: Any = _SUM, group: Any = None, async_op: bool =
     if (
         op is _SUM
         and not async_op
+        and is_in_command()
         and type(chosen := dist.group.WORLD if group is None else group) is ProcessGroup
         and not _coalescing
         and not is_profiling()

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import contextlib
-import contextvars
 import inspect
 import sys
 import time
@@ -12,7 +11,6 @@ from collections.abc import Callable
 from concurrent.futures import CancelledError
 from typing import Any
 
-from oarlock._collectives.context import AsyncCommand, async_command, bar_tasks_of
 from oarlock._compat.asyncio_futures import (
     cancel_once,
     closes_a_generator,
@@ -36,8 +34,7 @@ class EventLoop:
         import asyncio
 
         loop = self._loop = self._loop or asyncio.new_event_loop()
-        (variables := contextvars.copy_context()).run(async_command.set, origin := AsyncCommand())
-        task, stray = variables.run(loop.create_task, command), None
+        task, stray = loop.create_task(command), None
         task.add_done_callback(lambda _: loop.stop())
         while not task.done():
             try:
@@ -53,7 +50,6 @@ class EventLoop:
                 raise stray
             return task.result()
         except BaseException:
-            bar_tasks_of(origin)
             del task, stray  # Or the error would refer to itself, and keep the command's arguments.
             raise
 

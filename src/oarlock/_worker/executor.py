@@ -12,11 +12,12 @@ from types import CoroutineType
 from typing import Any
 
 from oarlock._codec.decoder import POSITIONAL, Decoder, Stale
+from oarlock._collectives import permits
 from oarlock._collectives.context import this_worker
 from oarlock._health.status_table import ENTERED_IN
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.frames import Payload
-from oarlock._native import SPIN_NS
+from oarlock._native import SPIN_NS, begin_command, expire_permit
 from oarlock._os.limits import exhaustion
 from oarlock._protocol import commands
 from oarlock._protocol.commands import (
@@ -105,7 +106,7 @@ class Executor:
                 kind, detail, number, payload = frame = frames.pop()
                 if number != health.command + 1:
                     health.fail(f"got command {number} after command {health.command}")
-                health.command = number
+                begin_command(health, number)
                 if kind == SEND and detail < STAGED and health.spans is None:
                     # The commonest command. A run of positional ones takes no Python but the user's.
                     try:
@@ -113,24 +114,19 @@ class Executor:
                             result = call_in_turn(health, finish, frame, frames)
                         else:
                             result = self._decoder.call(detail, payload)
-                        if result is not None or health.pending:
-                            self._complete(result)
+                        if result is not None:
+                            if type(result) is CoroutineType:
+                                self.event_loop.run(result)
                             del result
                     except BaseException as error:
                         self._report_unnamed(health.command, error)
                 else:
                     handlers[kind](detail, number, payload)
+                if expire_permit() or health.pending:
+                    permits.end_command(health)
                 # Each check of the lease covers one command's result and the next one's start.
                 if not finish(health.command):
                     health.finish(health.command)
-
-    def _complete(self, result: Any) -> Any:
-        """Runs an `async def` command, on a loop that lasts, and waits for unfinished collectives."""
-        if type(result) is CoroutineType:
-            result = self.event_loop.run(result)
-        if self._health.pending:
-            self._health.pending()
-        return result
 
     def _evaluate(self, detail: int, payload: Any) -> Any:
         if detail & STAGED:
@@ -140,7 +136,11 @@ class Executor:
             if health.spans is not None:
                 self._decoder.on_call = self._begin_span
             result = self._decoder.call(detail, payload)
-            return self._complete(result) if type(result) is CoroutineType or health.pending else result
+            if type(result) is CoroutineType:
+                result = self.event_loop.run(result)
+            if expire_permit() or health.pending:  # Before the result leaves, since they may be filling it.
+                permits.end_command(health)
+            return result
         finally:
             self._decoder.on_call = None
             if self._span:
@@ -295,13 +295,12 @@ class Executor:
 
     def _report(self, number: int, error: BaseException, is_value: bool = False) -> Raised:
         health, raised = self._health, self._describe(number, error)
-        health.note_failure(number)
+        permits.note_failure()
         if not is_value:
             this_worker().context(health).p2p.revoke()
         self._tell_monitor(number, raised, bool(exhaustion(error)))
         self._replier.failure(commands.FAILURE, self._first_key + number, raised)
-        if health.pending:
-            health.pending()
+        permits.end_command(health)
         return raised
 
     def _report_value(self, number: int, error: BaseException) -> Raised:

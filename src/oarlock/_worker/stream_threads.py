@@ -1,7 +1,6 @@
-"""Makes user code's other threads work for the right stream.
+"""Passes a command's permit to communicate (_collectives/permits.py) on to its threads and pool jobs.
 
-Otherwise threads that work for two streams would use the same one, and could pair each other's sums. A thread
-belongs to the stream that started it, and a job in one of Python's pools to the stream that submitted it.
+A thread works for the command that started it, and a job in one of Python's pools for its submitter.
 Python has no hook for either, so this wraps the methods.
 """
 
@@ -16,7 +15,8 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from oarlock._collectives import context
-from oarlock._health import origins
+from oarlock._collectives.permits import is_inherited
+from oarlock._native import current_permit
 from oarlock._worker import late_work, places
 
 _POOL_METHODS = "apply_async", "imap", "imap_unordered", "map", "map_async", "starmap", "starmap_async"
@@ -33,7 +33,7 @@ def pass_streams_on() -> None:
         # That module is slow to import. Its pools start their threads as they are made.
         if pool_type := getattr(sys.modules.get("multiprocessing.pool"), "ThreadPool", None):
             _wrap_pool(pool_type)
-        run = _Job(thread.run, is_needed=not thread.daemon)
+        run = _Job(thread.run, is_needed=not thread.daemon, is_thread=True)
 
         def bind_and_run() -> None:
             vars(thread).pop("run", None)  # Or the thread would refer to itself.
@@ -52,21 +52,20 @@ def pass_streams_on() -> None:
 
 
 class _Job:
-    """Its thread stays with its stream afterwards, for the callbacks of its future."""
+    """Its thread keeps its permit afterwards, for the callbacks of its future."""
 
-    def __init__(self, function: Callable[..., Any], is_needed: bool = False) -> None:
+    def __init__(
+        self, function: Callable[..., Any], is_needed: bool = False, is_thread: bool = False
+    ) -> None:
         """A close that breaks off a job which `is_needed` has lost work."""
         self._function, self._health, self._is_needed = function, context.current_health(), is_needed
         self._directory = places.directory_for_job()
-        self._origin = self._health.origin()
-        # A task that a failed command left submits inside a later one, which `_origin` then names.
-        self._barred_by = command if (command := context.async_command.get()) and command.has_failed else None
+        self._permit, self._is_inherited = current_permit.get(None), is_thread or is_inherited.get()
 
     def __call__(self, /, *args: Any, **kwargs: Any) -> Any:
-        context.work_for(self._health)
         if not self._health.calling_stream():
-            origins.caller.origin = self._origin
-            context.async_command.set(self._barred_by)
+            current_permit.set(self._permit)
+            is_inherited.set(self._is_inherited)
         places.enter_for_job(self._directory)
         try:
             return self._function(*args, **kwargs)

@@ -1,5 +1,6 @@
 /* Marshals calls and values that are plain. */
 #include "functions.h"
+#include "permits.h"
 #include <marshal.h>
 
 enum { MARSHAL_VERSION = 2 }; /* The last that keeps no table of repeated objects. */
@@ -30,7 +31,7 @@ static PyObject *py_marshal_value(PyObject *module, ARGUMENTS) {
     return plain(value) ? marshal_within(value, limit_bytes) : Py_NewRef(Py_None);
 }
 
-static PyObject *key_name, *holders_name, *inputs_name, *command_name, *pending_name;
+static PyObject *key_name, *holders_name, *inputs_name, *pending_name;
 
 static PyObject *by_address(PyObject *table, void *address) {
     PyObject *key = PyLong_FromVoidPtr(address), *entry = key ? Py_XNewRef(PyDict_GetItem(table, key)) : NULL;
@@ -163,6 +164,8 @@ static PyObject *py_call_in_turn(PyObject *module, ARGUMENTS) {
     for (Py_INCREF(frame); (result = call_positional(args, PyTuple_GET_ITEM(frame, 3), Py_None));) {
         Py_ssize_t last = PyList_GET_SIZE(later) - 1;
         if (PyCoro_CheckExact(result) || last < 0 || !follows(PyList_GET_ITEM(later, last), frame)) break;
+        Py_SETREF(result, Py_NewRef(Py_None));
+        if (expire_permit()) break;
         Py_SETREF(result, PyObject_GetAttr(health, pending_name));
         if (result != Py_None || PyDict_GET_SIZE(own)) break;
         Py_SETREF(result, PyObject_CallOneArg(finish, PyTuple_GET_ITEM(frame, 2)));
@@ -170,7 +173,7 @@ static PyObject *py_call_in_turn(PyObject *module, ARGUMENTS) {
         Py_SETREF(frame, PyList_GET_ITEM(later, last));
         Py_SET_SIZE(later, last);
         Py_CLEAR(result);
-        if (PyObject_SetAttr(health, command_name, PyTuple_GET_ITEM(frame, 2))) break;
+        if (!begin_command(health, PyTuple_GET_ITEM(frame, 2))) break;
     }
     Py_DECREF(frame);
     return result;
@@ -185,6 +188,6 @@ static PyMethodDef functions[] = {EXPORT(marshal_positional),
                                   {NULL}};
 #define INTERN(name) !(name##_name = PyUnicode_InternFromString(#name))
 ON_IMPORT(module) {
-    return INTERN(key) || INTERN(holders) || INTERN(inputs) || INTERN(command) || INTERN(pending) ||
+    return INTERN(key) || INTERN(holders) || INTERN(inputs) || INTERN(pending) ||
            PyModule_AddFunctions(module, functions) || ADD_NUMBER(module, MARSHAL_VERSION);
 }

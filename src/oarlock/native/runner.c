@@ -1,5 +1,6 @@
 /* What every collective does around its steps. A model's layer evicts the interpreter's code and data from
    the caches, so that in Python this cost more than a small sum. What is rare stays in the subclass. */
+#include "permits.h"
 #include "plan.h"
 #include "stopwatch.h"
 #include "waiting.h"
@@ -9,7 +10,7 @@ enum { WHAT, MAKE_STEPS, SCHEDULES, RECOUNTS, PLAN_FIELDS }; /* As in plan.py. *
 enum { STEPS, SCRATCH_MEMORY, FINGERPRINT, UNLINKED, SCHEDULE_FIELDS };
 /* As in status_table.py. */
 enum { MOVED_NS = 8, IDLE = 9, WAITING = 10, THREAD = 26, RUNS_ALONE = 27, IN_COLLECTIVE = 47 };
-enum { DTYPE, SHAPE, COMMAND, PENDING, SPANS, CAUSE, FAILED_ORIGIN, NAMES };
+enum { DTYPE, SHAPE, COMMAND, PENDING, SPANS, CAUSE, NAMES };
 static PyObject *names[NAMES];
 #define Owned __attribute__((cleanup(disown))) PyObject
 static void disown(PyObject **object) { Py_XDECREF(*object); }
@@ -76,10 +77,9 @@ static bool run_alone(Runner *self, PyObject *const *plan, Py_buffer *source, Py
     PyObject **fields = &PyTuple_GET_ITEM(schedule, 0);
     if (!parse(fields + SCRATCH_MEMORY, 2, "wn", &scratch, &call.tag)) return false;
     if (cursor[0] != PyLong_AsLongLong(command) && !call_hook(self, "_first_in_command", NULL)) return false;
-    if (!is_none(self->health, FAILED_ORIGIN)) {
-        Owned *mark = PyObject_CallMethod((PyObject *)self, "_mark", NULL);
-        if (!mark) return false;
-        call.tag ^= PyLong_AsLongLong(mark);
+    if (!works_for(self->health, cursor[0])) {
+        PyErr_SetString(PyExc_RuntimeError, "its caller does not work for the command that is running");
+        return break_off(self);
     }
     call.tag ^= cursor[1], cursor[1]++;
 
@@ -174,7 +174,7 @@ static PyTypeObject RunnerType = {PyVarObject_HEAD_INIT(NULL, 0) "oarlock._nativ
                                   .tp_methods = methods,
                                   .tp_members = members};
 ON_IMPORT(module) {
-    const char *texts[] = {"dtype", "shape", "command", "pending", "spans", "cause", "failed_origin"};
+    const char *texts[] = {"dtype", "shape", "command", "pending", "spans", "cause"};
     for (int i = 0; i < NAMES; i++)
         if (!(names[i] = PyUnicode_InternFromString(texts[i]))) return -1;
     return PyModule_AddType(module, &RunnerType) || ADD_NUMBER(module, MAX_MEMBERS);
