@@ -1,13 +1,20 @@
-"""Workers that fork from a template with PyTorch in it behave as if each had imported it."""
+"""Workers that fork from a template with libraries in it behave as if each had imported them."""
 
+import gc
+import os
+import random
 import sys
-import threading
 
+import numpy as np
+import pytest
+import torch
 import tqdm
 import transformers
 
 import oarlock
+from oarlock._protocol.environment import SHARED_LIBRARIES
 
+LIBRARIES = ["numpy.random", "torch", "transformers.models.gpt2.modeling_gpt2"]
 MODEL = """
 import torch
 torch.set_num_threads(2)
@@ -23,43 +30,12 @@ def test_a_preload_that_has_computed_leaves_working_threads_and_unshared_random_
 
     (tmp_path / "computed_model.py").write_text(MODEL)
     monkeypatch.syspath_prepend(tmp_path)
-    with oarlock.Session(2, preload=["computed_model"]) as first:
+    with oarlock.Session(2, preload=["torch", "computed_model"]) as first:
         results = first.call(step).gather(30)
         with first.restart() as second:
             results += second.call(step).gather(30)
     assert [mean for mean, _ in results] == [3] * 4
     assert len({tuple(draws) for _, draws in results}) == 4
-
-
-def test_a_torch_generator_that_a_preload_seeded_from_the_system_differs_among_workers(tmp_path, monkeypatch):
-    (tmp_path / "drawing.py").write_text("""if True:
-        import copy
-        from torch import Generator, initial_seed, rand
-        one, other, reset = Generator(), Generator(), Generator()
-        twin = Generator().manual_seed(one.seed())
-        other.seed(), reset.seed(), rand(5, generator=other)
-        own = [one, other, other.clone_state(), copy.deepcopy(other), Generator().manual_seed(initial_seed())]
-        given = [Generator(), reset.manual_seed(2**63 + 5), copy.deepcopy(reset)]
-        def draws(): return [rand(2, generator=each).tolist() for each in (twin, *own, *given)]
-    """)
-    monkeypatch.syspath_prepend(tmp_path)
-    with oarlock.Session(3, preload=["drawing"]) as session:
-        rows = session.call(lambda: sys.modules["drawing"].draws()).gather()
-        assert session.call(lambda: type(sys.modules["torch"].Generator.seed) is type(str.join)).get()
-    assert [len(set(map(tuple, each))) for each in zip(*rows, strict=True)] == [3] * 6 + [1] * 3
-    assert all(row[0] == row[1] != row[2] == row[3] == row[4] for row in rows)
-
-
-def test_a_worker_exits_though_its_own_threads_have_the_stacks_of_a_preloads_pool(tmp_path, monkeypatch):
-    def occupy():
-        for _ in range(20):
-            threading.Thread(target=threading.Event().wait, daemon=True).start()
-        return sys.modules["torch"].get_num_threads()
-
-    (tmp_path / "pooled.py").write_text("import torch\ntorch.set_num_threads(8)")
-    monkeypatch.syspath_prepend(tmp_path)
-    with oarlock.Session(1, preload=["pooled"]) as session:
-        assert session.call(occupy).get() == 8
 
 
 def test_a_preload_may_load_a_model_with_a_progress_bar(tmp_path, monkeypatch):
@@ -75,5 +51,41 @@ def test_a_preload_may_load_a_model_with_a_progress_bar(tmp_path, monkeypatch):
         model = transformers.GPT2Model.from_pretrained({str(tmp_path / "model")!r})
     """)
     monkeypatch.syspath_prepend(tmp_path)
-    with oarlock.Session(2, preload=["pretrained"]) as session:
+    with oarlock.Session(2, preload=[*LIBRARIES, "pretrained"]) as session:
         assert session.call(step).gather() == [(model.wte.weight.sum().item(), True)] * 2
+
+
+@pytest.fixture(scope="module")
+def start():
+    with oarlock.local_fleet(1, 2) as fleet:
+        yield lambda: oarlock.Session(2, hosts=fleet.hosts, preload=LIBRARIES, env={"OMP_NUM_THREADS": "2"})
+
+
+def test_generations_share_the_libraries_but_none_of_their_generators(start, caplog):
+    def look():
+        gc.unfreeze()
+        kinds = random.Random, np.random.RandomState, np.random.Generator
+        sys.modules["tempfile"].mktemp()  # It makes a new generator at its first use after a fork.
+        draws = [each.random() for each in gc.get_objects() if issubclass(type(each), kinds)]
+        gc.freeze()
+        draws.append(torch.rand(1, dtype=torch.float64).item())
+        products = (torch.ones(500, 500) @ torch.ones(500, 500)).mean(), np.ones((500, 500)) @ np.ones(500)
+        return transformers.utils.hub.SESSION_ID, draws, [float(each.max()) for each in products]
+
+    assert [each.partition(".")[0] for each in LIBRARIES] == list(SHARED_LIBRARIES)
+    with start() as first:
+        rows = first.call(look).gather()
+        with first.restart() as second:
+            rows += second.call(look).gather()
+    imports, draws, products = zip(*rows, strict=True)
+    assert len(set(imports)) == 1 and "cannot share" not in caplog.text
+    assert len(set(np.concatenate(draws))) == sum(map(len, draws)) >= 4 * 5
+    assert list(products) == [[500, 500]] * 4
+
+
+def test_a_library_that_remembers_its_directory_has_the_sessions(start, tmp_path, monkeypatch):
+    for folder in (os.getcwd(), tmp_path):
+        monkeypatch.chdir(folder)
+        with start() as session:
+            debugging = session.call(lambda: sys.modules["torch._dynamo"].config.debug_dir_root).get()
+        assert os.path.dirname(debugging) == str(folder)

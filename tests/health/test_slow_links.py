@@ -13,6 +13,7 @@ from tests.support import sessions as rig
 from tests.support import work
 from tests.support.health_model import Command, Work, World
 from tests.support.proxy import proxied_session
+from tests.support.startup import at_startup
 
 
 def delay(link, delay_s):
@@ -97,21 +98,19 @@ def test_a_start_outlasts_connections_that_each_take_as_long_as_placement_allows
         time.sleep(2.8 * (hello.route == "output"))
         return open_(connector, hello, watch)
 
-    (tmp_path / "slow_relays.py").write_text(SLOW_RELAYS * (who == "a relay"))
-    monkeypatch.syspath_prepend(tmp_path)
+    env = at_startup(tmp_path, SLOW_RELAYS * (who == "a relay"))
     if who == "the controller":
         dial, open_ = Generation._dial_store, Connector.open
         monkeypatch.setattr(Generation, "_dial_store", slow_dial)
         monkeypatch.setattr(Connector, "open", slow_open)
-    with rig.fleet_of(1, 1) as hosts, oarlock.Session(2, hosts=hosts, preload=["slow_relays"]) as session:
+    with rig.fleet_of(1, 1) as hosts, oarlock.Session(2, hosts=hosts, env=env) as session:
         assert session.call(oarlock.rank).gather() == [0, 1]
 
 
 @pytest.mark.long
-def test_a_relay_owes_no_output_before_it_has_connected(monkeypatch, tmp_path):
-    (tmp_path / "slow_relays.py").write_text(SLOW_RELAYS.replace("2.8", "3.5"))
-    monkeypatch.syspath_prepend(tmp_path)
-    with rig.fleet_of(1, 1) as hosts, oarlock.Session(2, hosts=hosts, preload=["slow_relays"]) as session:
+def test_a_relay_owes_no_output_before_it_has_connected(tmp_path):
+    env = at_startup(tmp_path, SLOW_RELAYS.replace("2.8", "3.5"))
+    with rig.fleet_of(1, 1) as hosts, oarlock.Session(2, hosts=hosts, env=env) as session:
         rig.works(session)
 
 

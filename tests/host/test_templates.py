@@ -5,7 +5,6 @@ import os
 import random
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 import textwrap
@@ -57,76 +56,13 @@ def test_the_agent_imports_nothing_that_user_code_uses():
 
 
 @pytest.mark.parametrize("where", ["auto", "hosts"])
-def test_each_generation_imports_once_on_each_host(where, write_module, tmp_path):
+def test_each_worker_of_each_generation_imports_a_users_module(where, write_module, tmp_path):
     write_module("counted", f"import os\nprint(os.getenv('WORD'), file=open({str(tmp_path / 'log')!r}, 'a'))")
     with rig.open_session(3, where, preload=["counted"], env={"WORD": "seen"}) as session:
         part_of(session, "worker", 1).kill()
         with session.restart() as second:
             assert evaluate(second, "counted", "__name__") == ["counted"] * 3
-    assert (tmp_path / "log").read_text().split() == ["seen"] * (2 if where == "auto" else 4)
-
-
-def test_a_template_is_dropped_when_its_code_changes_or_is_shadowed(write_module, tmp_path, monkeypatch):
-    def versions():
-        with oarlock.Session(1, hosts=fleet.hosts, preload=["model"]) as session:
-            return evaluate(session, "model", "VERSION, optional")[0]
-
-    (tmp_path / "ahead").mkdir()
-    monkeypatch.syspath_prepend(tmp_path / "ahead")
-    write_module(
-        "model", "from layer import *\ntry: from extra import optional\nexcept ImportError: optional = 0"
-    )
-    write_module("layer", "VERSION = 1")
-    with oarlock.local_fleet(1, 2) as fleet:
-        with oarlock.Session(1, hosts=fleet.hosts, preload=["model"]) as running:
-            write_module("layer", "VERSION = 2")
-            assert versions() == (2, 0)
-            assert evaluate(running, "model", "VERSION") == [1]
-        write_module("ahead/layer", "VERSION = 3")
-        assert versions() == (3, 0)
-        write_module("extra", "optional = 1")
-        (tmp_path / "extra-1.0.dist-info").mkdir()
-        assert versions() == (3, 1)
-        until(lambda: len(templates_of(fleet.pids[0])) == 1, what="stale templates to exit")
-
-
-def test_a_new_session_sees_a_change_to_a_file_that_a_preloaded_module_read(write_module, tmp_path):
-    write_module(
-        "model",
-        """
-        import os, pathlib
-        TEMPLATE = os.getpid()
-        try: SCALE = pathlib.Path(__file__).with_name("scale").read_text()
-        except FileNotFoundError: SCALE = None
-        """,
-    )
-    seen = []
-    with oarlock.local_fleet(1, 1) as fleet:
-        for scale in (None, "1", "22", None):
-            if scale:
-                (tmp_path / "scale").write_text(scale)
-            with oarlock.Session(1, hosts=fleet.hosts, preload=["model"]) as session:
-                seen += evaluate(session, "model", "SCALE, TEMPLATE, type(open).__name__")
-    assert [each[0] for each in seen] == [None, "1", "22", "22"]
-    assert len({each[1] for each in seen}) == 4
-    assert seen[3][2] == type(open).__name__
-
-
-def test_an_upgrade_during_the_imports_is_never_half_seen(write_module):
-    write_module("second", "VERSION = 1")
-    write_module(
-        "first",
-        """
-        VERSION = 1
-        import pathlib, time
-        time.sleep(0.05)
-        for path in pathlib.Path(__file__).parent.glob("*.py") if VERSION == 1 else ():
-            path.write_text(path.read_text().replace("VERSION = 1", "VERSION = 2", 1))
-        import second
-        """,
-    )
-    with oarlock.Session(1, preload=["first"]) as session:
-        assert evaluate(session, "first", "VERSION, second.VERSION") == [(2, 2)]
+    assert (tmp_path / "log").read_text().split() == ["seen"] * 6
 
 
 def test_a_library_that_oarlock_needs_comes_from_the_sessions_path_too(tmp_path, monkeypatch):
@@ -205,25 +141,13 @@ def test_files_that_a_preloaded_module_opened_work_in_every_worker(write_module,
                     session, "files", "source.read(2), log.write('x'), os.path.isdir(scratch.name)"
                 )
                 assert used == [(b"bc", 1, True)] * 2
-    assert (tmp_path / "log").read_text() == "loaded xxloaded xx"
+    assert (tmp_path / "log").read_text() == "loaded x" * 4
     assert not list(tmp_path.glob("scratch*"))
-
-
-def test_workers_never_share_a_connection_that_a_preloaded_module_made(write_module):
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        write_module("client", f"import socket; link = socket.create_connection({server.getsockname()})")
-        with oarlock.Session(2, preload=["client"]) as session, server.accept()[0] as accepted:
-            accepted.sendall(b"ab")
-            assert evaluate(session, "client", "link.recv(1)") == [b"", b""]
 
 
 @pytest.mark.parametrize(
     ("source", "text"),
     [
-        (
-            "import threading; threading.Thread(target=threading.Event().wait, name='poller').start()",
-            "poller",
-        ),
         ("import nowhere", "No module named 'nowhere'"),
         ("raise SystemExit(0)", "SystemExit"),
         ("import os; os._exit(3)", "exited with status 3"),
@@ -239,12 +163,13 @@ def test_a_bad_preload_is_refused_with_its_cause_and_harms_nobody(source, text, 
             rig.works(session)
 
 
-def test_a_preload_that_never_returns_is_given_up_and_killed(write_module):
-    write_module("stuck", "import time; time.sleep(600)")
+@pytest.mark.parametrize("hang", ["time.sleep(600)", "ctypes.PyDLL(None).sleep(600)"])
+def test_a_preload_that_never_returns_is_given_up_and_killed(hang, write_module):
+    write_module("stuck", f"import ctypes, time; {hang}")
     with oarlock.local_fleet(1, 1) as fleet:
         with pytest.raises(oarlock.Refused, match="command_timeout_s"):
             oarlock.Session(1, hosts=fleet.hosts, preload=["stuck"], command_timeout_s=1)
-        until(lambda: len(templates_of(fleet.pids[0])) == 1, what="the stuck template to be killed")
+        assert all("templ" in each.name for each in descendants(fleet.pids[0]))
 
 
 @pytest.mark.long

@@ -96,7 +96,7 @@ def test_two_authorities_are_trusted_side_by_side(places, tmp_path):
             works(session)
 
 
-@pytest.mark.parametrize("options", [{}, {"preload": ["json"]}], ids=["old template", "new template"])
+@pytest.mark.parametrize("options", [{}, {"preload": ["numpy"]}], ids=["old template", "new template"])
 def test_a_second_renewal_falls_back_on_the_latest_pair(places, tmp_path, options):
     folders, hosts = places
     oarlock.Session(2, hosts=hosts).close()
@@ -185,7 +185,7 @@ def leave_room(size_bytes):
 """
 
 
-@pytest.mark.parametrize("options", [{"preload": ["json"]}, {"env": {"NEW": "1"}}], ids=["preload", "env"])
+@pytest.mark.parametrize("options", [{"preload": ["numpy"]}, {"env": {"NEW": "1"}}], ids=["preload", "env"])
 def test_a_new_template_starts_while_reads_of_a_certificate_stall(places, options):
     source = f"""
 stall()

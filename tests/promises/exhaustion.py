@@ -17,6 +17,7 @@ import tempfile
 import threading
 import time
 from functools import partial
+from pathlib import Path
 
 import numpy as np
 
@@ -25,6 +26,7 @@ from oarlock._io import tls
 from tests.support.fleet import leased
 from tests.support.processes import Process, adopt_orphans, descendants, part_of, until
 from tests.support.sessions import MB, PROMISE_S, works
+from tests.support.startup import at_startup
 
 LIMITS = ["RLIMIT_NOFILE", "RLIMIT_NPROC", "RLIMIT_AS", "RLIMIT_FSIZE"]
 _SLACK_BYTES = 4 * MB
@@ -36,7 +38,6 @@ _ENTRIES = {
     "store": ("oarlock._host.relay", "Service"),
     "worker": ("oarlock._host.worker_pool", "run_worker"),
 }
-_ORDER = "LOWER_AT_START"
 _NOFILE, _NPROC, _AS, _FSIZE = LIMITS
 _NEEDED = {
     # To start, and to serve. With none of these to spare some call must fail, or the limit did not bite.
@@ -122,7 +123,7 @@ def assert_bites(limit):
 
 
 def lower_on_entry(kind, limit, spare):
-    """In a template that preloads this module."""
+    """In a template."""
     module, name = importlib.import_module(_ENTRIES[kind][0]), _ENTRIES[kind][1]
     enter = getattr(module, name)
 
@@ -180,7 +181,9 @@ def templates():
 def at_the_start(limit, kind, start, fleet, spare):
     hosts, options, pids = fleet and fleet.hosts, {}, []
     if kind in _ENTRIES:
-        options = {"preload": [__name__], "env": {_ORDER: f"{kind} {limit} {spare}"}}
+        folder = tempfile.TemporaryDirectory()
+        source = f"from {__name__} import lower_on_entry; lower_on_entry{kind, limit, spare}"
+        options = {"env": at_startup(Path(folder.name), source)}
     elif kind == "agent":  # With other variables, it must make a new template.
         options, pids = {"env": {"SPARE": str(spare)}}, fleet.pids
     else:
@@ -323,7 +326,3 @@ def main(limit, kind, moment, layout, *spares):
             print(f"with {spare} to spare")
             errors = scenario(limit, kind, start, fleet, int(spare))
             assert any(errors) or int(spare) or not is_needed, "the limit did not bite"
-
-
-if _ORDER in os.environ:
-    lower_on_entry(*os.environ[_ORDER].split())

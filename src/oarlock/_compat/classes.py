@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import abc
 import contextlib
-import ctypes
 import gc
 import operator
 import sys
@@ -24,12 +23,6 @@ CLOSURE_CACHES = frozenset({"repr_running"})
 
 def is_heap_type(cls: type) -> bool:
     return bool(cls.__flags__ & 1 << 9)
-
-
-def replace_methods(cls: type, methods: dict[str, Any]) -> None:
-    """Also in a native class, which refuses assignments."""
-    gc.get_referents(vars(cls))[0].update(methods)
-    ctypes.PYFUNCTYPE(None, ctypes.py_object)(("PyType_Modified", ctypes.pythonapi))(cls)
 
 
 def reorder_attributes(cls: type, names: Sequence[str]) -> None:

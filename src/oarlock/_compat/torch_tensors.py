@@ -105,9 +105,3 @@ def outside_gradient_transforms(tensor: Any) -> Any:
     while functorch.is_gradtrackingtensor(tensor):
         tensor = functorch.get_unwrapped(tensor)
     return tensor
-
-
-def forget_thread_pool() -> None:
-    """After a fork, torch abandons its parent's pool only at its next use. An exit before that joins it."""
-    torch = sys.modules["torch"]
-    torch.set_num_threads(torch.get_num_threads())

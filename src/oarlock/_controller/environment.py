@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import logging
 import os
 import select
 import site
@@ -11,6 +12,7 @@ import sysconfig
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextvars import ContextVar
+from functools import partial
 
 import msgspec
 
@@ -20,12 +22,20 @@ from oarlock._io.channel import Channel
 from oarlock._io.frames import MAX_PAYLOAD_BYTES, pack, unpack
 from oarlock._io.handshake import Hello, PeerExhausted
 from oarlock._os.thread_pool import Pool
-from oarlock._protocol.environment import PREPARING, Environment, LogLevels, hash_seed, site_folders
-from oarlock._protocol.spec import Node
+from oarlock._protocol.environment import (
+    PREPARING,
+    Environment,
+    LogLevels,
+    hash_seed,
+    is_shared,
+    site_folders,
+)
+from oarlock._protocol.spec import Node, Spec
 from oarlock.errors import Cause, ChannelError, HostLost, OutOfResources, Refused, SessionEnded
 
 _SILENCE_S, _OWN_IMPORTS_S = 5.0, 60
-_POLL_S = 0.1
+POLL_S = 0.1
+_log = logging.getLogger("oarlock")
 _LIBRARY = sysconfig.get_path("stdlib")
 """Read now, since `sysconfig` stays broken if its first use finds no free descriptor."""
 
@@ -58,9 +68,11 @@ def check_settings(
             raise TypeError(f"preload must hold module names, not {module!r}")
         if not all(module.split(".")) or module == "__main__":
             raise ValueError(f"preload needs the full name of an importable module, not {module!r}")
-    return Environment(
-        os.path.abspath(interpreter) if b"/" in interpreter else interpreter, variables, modules
-    )
+    interpreter = os.path.abspath(interpreter) if b"/" in interpreter else interpreter
+    settings = Environment(interpreter, variables, modules)
+    if late := list(filter(is_shared, modules[len(settings.libraries) :])):
+        _log.warning("each worker will import %s itself: to start sooner, put that first in preload", late)
+    return settings
 
 
 def complete(settings: Environment, secret: bytes, levels: LogLevels) -> Environment:
@@ -117,26 +129,51 @@ may_import_for: ContextVar[Callable[[float], bool] | None] = ContextVar(
 """If set, is asked again and again whether a preload that has taken so many seconds may go on."""
 
 
-def _refusal(node: Node, text: str) -> Refused:
-    refusal = Refused(text)
-    vars(refusal)["host"] = node.host  # For a supervisor, which may try another.
-    return refusal
+def refusal(node: Node, text: str) -> Refused:
+    error = Refused(text)
+    vars(error)["host"] = node.host  # For a supervisor, which may try another.
+    return error
+
+
+def start_failure(
+    generation: str, node: Node, problem: object, kind: type[SessionEnded] = HostLost
+) -> Exception:
+    text = f"{node.host} could not start its workers: {problem}"
+    return Cause.of(kind, text, rank=node.first, host=node.host).error(generation)
+
+
+class ImportTimer:
+    """Bounds a generation's imports: first its templates', and then its workers'."""
+
+    def __init__(self, spec: Spec, has_preload: bool) -> None:
+        self._spec, self._may_go_on = spec, may_import_for.get() if has_preload else None
+        # The runtime's own imports are no work of the user's, so a short limit is only for a preload.
+        self._limit_s = max(spec.command_timeout_s, 0 if has_preload else _OWN_IMPORTS_S)
+        self._checked_at, self.taken_s = time.monotonic(), 0.0
+
+    def check(self, importing: Sequence[Node]) -> None:
+        """Due every `POLL_S`. Raises if the wait for those hosts must end."""
+        # Time for which this process was paused counts against nobody.
+        before, self._checked_at = self._checked_at, time.monotonic()
+        self.taken_s += min(self._checked_at - before, 2 * POLL_S)
+        if importing and self.taken_s > self._limit_s:
+            names, timeout_s = ", ".join(node.host for node in importing), self._spec.command_timeout_s
+            text = f"importing took more than command_timeout_s, {timeout_s:g} s, on {names}"
+            raise refusal(importing[0], text)
+        if importing and self._may_go_on and not self._may_go_on(self.taken_s):
+            text = f"its preload was given up after {self.taken_s:.0f} s"
+            raise start_failure(self._spec.generation, importing[0], text)
 
 
 def prepare(
-    environment: Environment,
-    generation: str,
-    hosts: Sequence[tuple[Node, Reservation]],
-    timeout_s: float,
+    environment: Environment, generation: str, hosts: Sequence[tuple[Node, Reservation]], timer: ImportTimer
 ) -> None:
     """Blocks until every host has a template. Raises `Refused`, or `HostLost`."""
     if len(request := pack(environment)) > MAX_PAYLOAD_BYTES:
         raise Refused(f"env and sys.path take {len(request)} bytes, and the limit is {MAX_PAYLOAD_BYTES}")
     waiting: dict[Node, Channel] = {}
-
-    def lost(node: Node, problem: object, kind: type[SessionEnded] = HostLost) -> Exception:
-        text = f"{node.host} could not start its workers: {problem}"
-        return Cause.of(kind, text, rank=node.first, host=node.host).error(generation)
+    unshared: dict[str, str] = {}
+    lost = partial(start_failure, generation)
 
     def ask(node: Node, reservation: Reservation) -> None:
         watch, hello = deadline(_SILENCE_S, "its answer"), Hello("prepare", body=reservation.name.encode())
@@ -158,38 +195,33 @@ def prepare(
             raise lost(node, f"its agent was silent for {_SILENCE_S:g} s")
         for answer in answers:
             if answer.refusal:
-                raise _refusal(node, f"{node.host} cannot start workers with {answer.refusal}")
+                raise refusal(node, f"{node.host} cannot start workers with {answer.refusal}")
             if answer.exhausted:
                 raise lost(node, answer.exhausted, OutOfResources)
             if answer.failure:
                 raise lost(node, answer.failure)
+            if answer.unshared:
+                unshared.setdefault(answer.unshared, node.host)
             if answer.ready:
                 waiting.pop(node).close()
 
     try:
         with Pool(32, "oarlock-prepare") as pool:
             list(pool.map(ask, *zip(*hosts, strict=True)))
-        silent_s, now = dict.fromkeys(waiting, 0.0), time.monotonic()
-        # The runtime's own imports are no work of the user's, so a short limit is only for a preload.
-        overdue = now + max(timeout_s, 0 if environment.preload else _OWN_IMPORTS_S)
-        may_go_on, taken_s = may_import_for.get(), 0.0
+        silent_s = dict.fromkeys(waiting, 0.0)
         while waiting:
-            if now > overdue:
-                names = ", ".join(node.host for node in waiting)
-                text = f"importing took more than command_timeout_s, {timeout_s:g} s, on {names}"
-                raise _refusal(next(iter(waiting)), text)
-            if environment.preload and may_go_on and not may_go_on(taken_s):
-                raise lost(next(iter(waiting)), f"its preload was given up after {taken_s:.0f} s")
             poller = select.poll()
             for channel in waiting.values():
                 poller.register(channel.stream.read_fd, select.POLLIN)
-            poller.poll(_POLL_S * 1000)
-            # Time for which this process was paused counts against nobody.
-            before, now = now, time.monotonic()
-            elapsed_s = min(now - before, 2 * _POLL_S)
-            taken_s += elapsed_s
+            poller.poll(POLL_S * 1000)
+            before_s = timer.taken_s
+            timer.check(list(waiting))
+            elapsed_s = timer.taken_s - before_s
             for node in list(waiting):
                 hear(node)
+        for why, host in unshared.items():
+            names = ", ".join(environment.libraries)
+            _log.warning("workers on %s start slowly, since they cannot share %s: %s", host, names, why)
     finally:
         for channel in waiting.values():
             channel.close()

@@ -75,7 +75,7 @@ def load_session_modules() -> None:
     """The slow imports, for a caller that is waiting for an agent anyway."""
     with naming_limits():
         import_numpy()
-        import oarlock._controller.generation  # noqa: F401
+        import oarlock._controller.preload  # noqa: F401
 
         Session._import_commands()
 
@@ -88,8 +88,8 @@ class Session(SessionCommands):
     `ResourceExhausted` or `SessionEnded`, and then holds nothing.
 
     `name` is shown by `oarlock status` and in agents' logs. Workers run the interpreter `python`, with the
-    variables in `env` added to their agent's. The modules in `preload` are imported once on each host, before
-    workers fork, and again for each generation.
+    variables in `env` added to their agent's. Each worker imports the modules in `preload` as it starts. NumPy,
+    PyTorch and transformers, where they lead that list, are imported once on each host, for all generations.
     """
 
     def __init__(
@@ -151,6 +151,7 @@ class Session(SessionCommands):
                     owner.start()
                 stop_threads_if_interrupted(partial(self._start, placement, settings, count))
                 owner.is_starting = False
+                self._load_modules()
                 self._at_exit.register()
                 return
             except BaseException as error:
@@ -197,7 +198,8 @@ class Session(SessionCommands):
             with self._doubting_lost_hosts():
                 wanted = environment.complete(self._places.start, placement.secret, self._log_levels.levels)
                 hosts = list(zip(spec.nodes, placement.reservations, strict=True))
-                environment.prepare(wanted, spec.generation, hosts, spec.command_timeout_s)
+                self._import_timer = environment.ImportTimer(spec, bool(wanted.preload))
+                environment.prepare(wanted, spec.generation, hosts, self._import_timer)
             self._generation = generation = Generation(spec, placement)
             health = generation.health
             undo.pop_all()
@@ -213,6 +215,13 @@ class Session(SessionCommands):
             undo.callback(self._places.close)
             self._places.open()
             undo.pop_all()
+
+    def _load_modules(self) -> None:
+        if modules := self._settings.environment.preload:
+            from oarlock._controller.preload import preload
+
+            with self._doubting_lost_hosts():
+                preload(self, self._generation, modules, self._import_timer)
 
     @contextlib.contextmanager
     def _doubting_lost_hosts(self) -> Iterator[None]:

@@ -15,7 +15,6 @@ import resource
 import secrets
 import signal
 import zlib
-from collections.abc import Iterator
 
 from oarlock._os.marks import RLIMIT_LOCKS, all_pids, limit_of
 from oarlock._os.reserves import spare_descriptors
@@ -26,11 +25,6 @@ def new_mark(generation: str) -> int:
     return 1 << 61 | zlib.crc32(generation.encode()) >> 3 << 32 | secrets.randbits(32)
 
 
-def new_preload_mark() -> int:
-    """For what a template's imports start. It is no session's, so it gets no share of the cores."""
-    return 1 << 60 | secrets.randbits(60)
-
-
 def session_of(mark: int) -> int:
     """The same for all of a generation's relays, of which simulated hosts put several on one machine."""
     return mark >> 32
@@ -39,19 +33,6 @@ def session_of(mark: int) -> int:
 def take_mark(mark: int) -> None:
     """Marks this process and all that it starts. Under a hard limit, only the process group is left."""
     os.setpgid(0, 0)
-    _set_limit(mark)
-
-
-@contextlib.contextmanager
-def marking_children(mark: int) -> Iterator[None]:
-    _set_limit(mark)
-    try:
-        yield
-    finally:
-        _set_limit(resource.RLIM_INFINITY)
-
-
-def _set_limit(mark: int) -> None:
     with contextlib.suppress(ValueError, OSError):
         resource.setrlimit(RLIMIT_LOCKS, (mark, resource.RLIM_INFINITY))
 

@@ -75,7 +75,7 @@ class Launcher:
 
         def answer(outcome: Preparing) -> None:
             if outcome.refusal:  # It may quote the session's variables, so only the controller sees it.
-                self._history.note("refused a session whose interpreter or preload does not work here")
+                self._history.note("refused a session whose interpreter does not work here")
             connection.post(pack(outcome))
 
         def show_life() -> None:

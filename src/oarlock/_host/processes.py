@@ -18,9 +18,6 @@ from oarlock._io.loop import Loop
 from oarlock._os.process_control import flush_c_streams, set_name, signal_on_parent_exit
 from oarlock.errors import ChannelError
 
-always_inherited: list[int] = []
-"""Descriptors that every child keeps, because preloaded modules own them."""
-
 
 def _outlive(parent: int) -> None:
     """Sleeps until adopted. If hundreds of children polled for that, they would starve the store."""
@@ -49,18 +46,6 @@ def _close_all_but(keep: Iterable[int]) -> None:
     os.closerange(start, max(map(int, os.listdir("/proc/self/fd"))) + 1)
 
 
-def _fork_keeping_numbers() -> int:
-    """A preloaded library may replace its descriptors in the child. They then get their old numbers."""
-    with contextlib.ExitStack() as plugs:
-        with contextlib.suppress(OSError):  # No number is free.
-            while always_inherited:
-                if (plug := os.dup(0)) > max(always_inherited):
-                    os.close(plug)
-                    break
-                plugs.callback(os.close, plug)
-        return os.fork()
-
-
 def fork(name: str, keep: Iterable[int], main: Callable[[], object], *, guardian: int = 0) -> int:
     """Runs `main` in a child that holds no descriptor but `keep` and the standard three.
 
@@ -68,7 +53,7 @@ def fork(name: str, keep: Iterable[int], main: Callable[[], object], *, guardian
     adopts orphans, and `main` starts only when the caller has exited.
     """
     parent = os.getpid()
-    if pid := _fork_keeping_numbers():
+    if pid := os.fork():
         return pid
     status = 1
     try:
@@ -79,7 +64,7 @@ def fork(name: str, keep: Iterable[int], main: Callable[[], object], *, guardian
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
         signal.signal(signal.SIGINT, signal.SIG_DFL)
-        _close_all_but([*keep, *always_inherited])
+        _close_all_but(keep)
         if guardian:
             if guardian != parent:
                 _outlive(parent)

@@ -143,19 +143,12 @@ class Reservations:
             reservation.claim = None
             self._templates.release(claim)
 
-    def _let_go(self, claim: Claim | None, relay: RelayHandle) -> bool:
-        """Releases an ended generation's claim. Returns whether any template of its own has gone too."""
-        if not claim:
-            return True
-        if relay.cause.kind == OutOfResources.__name__:
-            self._templates.distrust(claim)
-        self._templates.release(claim)
-        return self._templates.has_left_nothing(claim)
-
     def settle(self) -> None:
         """Call it whenever a process may have gone."""
         for reservation in self:
-            if (relay := reservation.relay) and relay.has_gone() and self._let_go(reservation.claim, relay):
+            if (relay := reservation.relay) and relay.has_gone():
+                if reservation.claim and relay.cause.kind == OutOfResources.__name__:
+                    self._templates.distrust(reservation.claim)
                 reservation.relay = None
                 self.release_template(reservation)
                 self._on_ended(reservation, relay)

@@ -1,9 +1,9 @@
-"""A template: an interpreter that has done a session's imports, from which relays, and so workers, fork.
+"""A template: an interpreter that has imported Oarlock and tested libraries. Relays fork from it.
 
-It has one thread and runs no commands. On descriptor 3 it tells the agent "ready", and then hears:
+It has one thread and runs no user code. On descriptor 3 it tells the agent "ready", and then hears:
 
 - "check": is this template still what a new interpreter would be? It answers "fresh" or "stale",
-  and with "stale" any limit that it has reached.
+  and with "stale" any limit that it has reached. Or it answers "unshared", and why.
 - "launch": fork a relay. The relay is forked twice over, so that it becomes the agent's child.
 - "quit": none of its generations is left.
 
@@ -16,24 +16,23 @@ from __future__ import annotations
 import contextlib
 import gc
 import importlib
-import io
 import os
 import signal
 import socket
 import sys
 import time
-import traceback
 from collections.abc import Callable, Iterator
+from dataclasses import dataclass
 from typing import Any, NoReturn
 
 import msgspec
 
-from oarlock._codec.module_files import choose_files
 from oarlock._host import containment, processes
-from oarlock._host.import_snapshot import ImportSnapshot
+from oarlock._host.import_snapshot import ImportSnapshot, Searches
 from oarlock._host.relay import run_relay
 from oarlock._host.relay_start import START_ERRORS, RelayOrder, RelayStart, read_memory_file, refuse_launch
 from oarlock._host.template_boot import SETTINGS_FD, has_site, refuse, search_path
+from oarlock._host.template_libraries import import_libraries
 from oarlock._io import tls
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.fd_passing import FdSocket
@@ -44,8 +43,8 @@ from oarlock._os import process_control
 from oarlock._os.reserves import check_descriptors, run_through_shortages, shortage, spare_descriptors
 from oarlock._protocol.environment import ENVIRONMENT, Environment
 from oarlock._protocol.timing import DEAD_RELAY_S, ORPHAN_S
-from oarlock._worker import places, preload
-from oarlock.errors import ChannelError, Refused
+from oarlock._worker import places
+from oarlock.errors import ChannelError
 
 _OwnPath = tuple[list[str], list[str]]
 _AGENT_FD = 3
@@ -56,30 +55,34 @@ _ALWAYS_NEEDED = ("ml_dtypes", "encodings.idna")
 """Imported late, by every worker that meets bfloat16 and every relay that looks up an address."""
 
 
-class Template:
-    def __init__(
-        self, agent: FdSocket, own_path: _OwnPath, snapshot: ImportSnapshot | None, had_site: bool | None
-    ) -> None:
-        """Without a snapshot, the template is stale from the start.
+@dataclass
+class _Imports:
+    """What a template's imports depended on."""
 
-        `had_site` says whether this host had the controller's environment, where that chose the import hooks.
-        """
-        self._had_site = had_site
+    snapshot: ImportSnapshot | None
+    """Without one, the template is stale from the start."""
+    had_site: bool | None
+    """Whether this host had the controller's environment, where that chose the import hooks."""
+    directory: bytes | None
+    """In which it imported libraries, if any."""
+    wanted: set[str]
+    """The modules that those looked for."""
+    added_path: list[str]
+    """What they added to `sys.path`."""
+
+
+class Template:
+    def __init__(self, agent: FdSocket, own_path: _OwnPath, imports: _Imports) -> None:
         self._loop, self._agent = Loop(), agent
-        self._own_path, self._snapshot = own_path, snapshot
+        self._own_path, self._imports = own_path, imports
         self._groups: dict[int, int] = {}
         """By the mark of each generation that it guards: the relay's process group, once known."""
         self._has_agent = True
 
-    def run(self, preload_mark: int) -> NoReturn:
+    def run(self) -> NoReturn:
         self._loop.on_readable(self._agent.fd, self._hear_agent)
         self._tell_agent("ready")
         run_through_shortages(self._loop.run, "a template", lambda _: None)
-        preload.clean_up()
-        if preload_mark:  # The agent may have gone.
-            with contextlib.suppress(OSError):
-                containment.kill_marked(preload_mark)
-        os.killpg(0, signal.SIGKILL)  # With any process that a preloaded module started.
         os._exit(0)
 
     def _tell_agent(self, word: str, text: str = "") -> None:
@@ -111,16 +114,23 @@ class Template:
     def _check(self, fds: list[int]) -> None:
         try:
             check_descriptors(_LAUNCH_DESCRIPTORS)
-            is_fresh = self._suits(ENVIRONMENT.decode(read_memory_file(fds[0])))
-            self._tell_agent("fresh" if is_fresh else "stale")
+            environment = ENVIRONMENT.decode(read_memory_file(fds[0]))
+            if own := self._imports.wanted.intersection(name for name, _ in environment.files):
+                self._tell_agent(
+                    "unshared", f"the session has its own module {min(own)}, which they look for"
+                )
+            else:
+                self._tell_agent("fresh" if self._suits(environment) else "stale")
         except (*START_ERRORS, IndexError) as error:
             self._tell_agent("stale", shortage(error, "a template"))
 
     def _suits(self, environment: Environment) -> bool:
-        entries = environment.path_before + environment.path_after
-        if self._had_site not in (None, has_site(entries, environment.site_folders)):
-            return False
-        return bool(self._snapshot and self._snapshot.holds_for(self._path_for(environment)))
+        imports, entries = self._imports, environment.path_before + environment.path_after
+        return (
+            imports.had_site in (None, has_site(entries, environment.site_folders))
+            and imports.directory in (None, _resolved(environment.directory))
+            and bool(imports.snapshot and imports.snapshot.holds_for(self._path_for(environment)))
+        )
 
     def _path_for(self, environment: Environment) -> list[str]:
         return search_path(environment.path_before, environment.path_after, self._own_path)
@@ -154,8 +164,7 @@ class Template:
         tls.adopt_pair(order.tls_pair)
         environment = order.environment
         places.begin(environment)
-        if not environment.preload:  # Otherwise the path is this session's already, with what modules added.
-            sys.path[:] = self._path_for(environment)
+        sys.path[:] = self._path_for(environment) + self._imports.added_path
         importlib.invalidate_caches()
         host_fds = dict(zip(order.host_fd_names, fds[1:], strict=False))
         link = ByteStream(fds[1 + shared :])
@@ -205,30 +214,13 @@ def _enter(directory: bytes) -> None:
         os.chdir(directory)
 
 
-class _AgentsLog(io.FileIO):
-    """Where a preload prints. Like the agent, it skips what a full disk or a closed pipe does not take."""
-
-    def write(self, data: Any, /) -> int:
-        with contextlib.suppress(OSError):
-            return super().write(data)
-        return memoryview(data).nbytes
-
-    @classmethod
-    def text_file(cls, fd: int) -> io.TextIOWrapper:
-        binary = io.BufferedWriter(cls(fd, "w", closefd=False))
-        return io.TextIOWrapper(binary, encoding="utf-8", errors="backslashreplace", line_buffering=True)
+def _resolved(directory: bytes) -> bytes:
+    return os.path.realpath(directory) if os.path.isdir(directory) else b""
 
 
-def _or_refuse(action: Callable[[], object]) -> None:
-    try:
-        action()
-    except Refused as error:
-        refuse(str(error))
-    except BaseException:
-        refuse(f"preloading failed:\n{traceback.format_exc()}")
-
-
-def load(settings: dict[str, Any], own_path: _OwnPath, started_at: float) -> Callable[[], NoReturn]:
+def load(
+    settings: dict[str, Any], own_path: _OwnPath, started_at: float, searches: Searches
+) -> Callable[[], NoReturn]:
     """Does the imports, and returns what then serves the agent."""
     process_control.set_name("oarlock-templ")
     for fd in (_AGENT_FD, SETTINGS_FD):
@@ -243,14 +235,14 @@ def load(settings: dict[str, Any], own_path: _OwnPath, started_at: float) -> Cal
     for module in _ALWAYS_NEEDED:
         importlib.import_module(module)
     tls.fork_tunnels(processes.fork)
-    if modules := settings["preload"]:
-        _enter(settings["directory"])
-        choose_files(settings["files"])
-        sys.stdout, sys.stderr = _AgentsLog.text_file(1), _AgentsLog.text_file(2)
-        with containment.marking_children(settings["preload_mark"]):
-            _or_refuse(lambda: processes.always_inherited.extend(preload.preload(modules)))
+    directory, own_searches = None, set(searches)
+    if libraries := settings["libraries"]:
+        _enter(directory := _resolved(settings["directory"]))
+        gc.freeze()
+        import_libraries(libraries)
+    wanted, added_path = searches.keys() - own_searches, [entry for entry in sys.path if entry not in path]
     importlib.invalidate_caches()  # Relays call it, and on newer Pythons the first call imports a lot.
-    snapshot = ImportSnapshot(path)
+    snapshot = ImportSnapshot(path, searches)
     # A second attempt trusts the files, since a file server's clock may be ahead of this host's.
     is_torn = settings["is_first_attempt"] and snapshot.changed_since(started_at)
     _enter(settings["agent_directory"])
@@ -258,6 +250,7 @@ def load(settings: dict[str, Any], own_path: _OwnPath, started_at: float) -> Cal
     process_control.move_heap_to_huge_pages()
     process_control.signal_on_parent_exit(0)
     had_site = settings["has_site"] if settings["other_site"] else None
-    template = Template(agent, own_path, None if is_torn else snapshot, had_site)
+    imports = _Imports(None if is_torn else snapshot, had_site, directory, wanted, added_path)
+    template = Template(agent, own_path, imports)
     os.close(SETTINGS_FD)
-    return lambda: template.run(settings["preload_mark"])
+    return template.run

@@ -1,6 +1,6 @@
 """The first code that a template runs. It is passed with `-c` and uses the standard library alone.
 
-It sets `sys.path` before anything else is imported, so that Oarlock, NumPy and the preloaded modules all
+It sets `sys.path` before anything else is imported, so that Oarlock, NumPy and other libraries all
 come from the session's own environment. It may find itself in any Python 3, so it keeps to old syntax.
 
 Descriptor 4 is a file that holds the settings. If the template fails, it then holds the reason.
@@ -14,7 +14,7 @@ import sys
 import time
 
 SETTINGS_FD = 4
-_PACKAGE_FOLDERS = ("site-packages", "dist-packages")
+PACKAGE_FOLDERS = ("site-packages", "dist-packages")
 _WORKERS_NEED = ("oarlock", "numpy", "msgspec", "cloudpickle", "xxhash", "ml_dtypes")
 
 
@@ -25,14 +25,14 @@ def search_path(
     ahead, behind = ([os.fsdecode(each) for each in part if os.path.exists(each)] for part in (before, after))
     last = own[1]
     if is_whole_here(before + after):
-        last = [entry for entry in last if not entry.endswith(_PACKAGE_FOLDERS)]
+        last = [entry for entry in last if not entry.endswith(PACKAGE_FOLDERS)]
     return list(dict.fromkeys(ahead + own[0] + behind + last))
 
 
 def is_whole_here(entries: "tuple[bytes, ...]") -> bool:
     """Whether this host has the controller's environment, which the agent's packages must then not join."""
     path = [os.fsdecode(entry) for entry in entries]
-    installed = [entry for entry in path if entry.endswith(_PACKAGE_FOLDERS)]
+    installed = [entry for entry in path if entry.endswith(PACKAGE_FOLDERS)]
     return all(map(os.path.isdir, installed)) and all(
         any(os.path.isdir(os.path.join(entry, name)) for entry in path) for name in _WORKERS_NEED
     )
@@ -69,6 +69,16 @@ def _take_site(folders: "tuple[bytes, ...]", boot_command: str) -> None:
         finish()
 
 
+class _Searches:
+    """An import hook that finds nothing, and notes each module that is looked for, with its package's path."""
+
+    def __init__(self) -> None:
+        self.paths: "dict[str, object]" = {}  # noqa: UP037
+
+    def find_spec(self, name: str, path: object = None, target: object = None) -> None:
+        self.paths[name] = path
+
+
 def refuse(reason: str) -> None:
     os.ftruncate(SETTINGS_FD, 0)
     os.pwrite(SETTINGS_FD, reason.encode(errors="backslashreplace"), 0)
@@ -87,6 +97,8 @@ def boot() -> None:
     own = own_path(settings["package_root"])
     sys.path[:] = search_path(settings["path_before"], settings["path_after"], own)
     gc.disable()  # Imports make little garbage.
+    searches = _Searches()
+    sys.meta_path.insert(0, searches)
     try:
         package = __import__("oarlock")
         if package.__version__ != settings["oarlock_version"]:
@@ -97,9 +109,10 @@ def boot() -> None:
         load = __import__("oarlock._host.template", fromlist=["load"]).load
         gc.freeze()
         gc.enable()
-        serve = load(settings, own, started_at)
+        serve = load(settings, own, started_at, searches.paths)
     except BaseException as error:
         refuse(f"it cannot import Oarlock: {error!r}")
+    sys.meta_path.remove(searches)
     serve()
 
 

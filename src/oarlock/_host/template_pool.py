@@ -4,8 +4,7 @@ A template serves a session only after it has confirmed that its imports are wha
 from a new interpreter. It stays for as long as any reservation claims it, because it guards their
 generations. Nothing here blocks.
 
-A template with a preload serves one claim, and so one generation. Its modules may have read, listed or made
-anything, so nothing could confirm that a new interpreter would come to the same state.
+A session whose libraries no template can share gets one without them, and its workers import them.
 """
 
 from __future__ import annotations
@@ -26,7 +25,7 @@ from pathlib import Path
 import msgspec
 
 from oarlock._host import template_boot
-from oarlock._host.containment import kill_marked, new_preload_mark, signal_group
+from oarlock._host.containment import signal_group
 from oarlock._host.processes import describe_exit, fork, is_stopped
 from oarlock._host.relay_start import START_ERRORS, RelayOrder, in_memory_file, read_memory_file
 from oarlock._io.fd_passing import FdSocket
@@ -64,8 +63,8 @@ class Claim:
     attempts: int = 0
     exhausted: str = ""
     """The limit at which its last template was."""
-    own_pid: int = 0
-    """Of the template that it shares with nobody, if it has a preload."""
+    unshared: str = ""
+    """Why its template must do without the libraries."""
 
 
 @dataclass(eq=False)
@@ -74,7 +73,6 @@ class _Template:
     pid: int
     socket: FdSocket
     settings_fd: int
-    preload_mark: int
     claims: set[Claim] = field(default_factory=set)
     checking: deque[Claim] = field(default_factory=deque)
     """Those whose check it has yet to answer, in order."""
@@ -91,7 +89,8 @@ def _key_of(environment: Environment) -> Hashable:
     return (
         environment.python,
         frozenset(environment.variables.items()),
-        environment.preload,
+        environment.libraries,
+        environment.libraries and environment.directory,  # PyTorch and transformers remember it.
         _other_site(environment),
     )
 
@@ -140,10 +139,6 @@ class TemplatePool:
         for template in idle[:-MAX_IDLE_TEMPLATES]:
             self._retire(template)
 
-    def has_left_nothing(self, claim: Claim) -> bool:
-        """For a released claim. A preload's locks, ports and finalizers must not meet the next one's."""
-        return claim.own_pid not in self._by_pid
-
     def launch(self, claim: Claim, order: RelayOrder, fds: Sequence[int]) -> None:
         """Asks for a relay. Raises `OSError`, or `ChannelError` if the template has gone."""
         if not claim.template:
@@ -190,10 +185,7 @@ class TemplatePool:
                 return self._fail(claim, exhausted=exhausted)
             self._on_failure(str(error))
             return self._fail(claim, failure=f"cannot start a template: {error}")
-        if claim.environment.preload:
-            claim.own_pid = template.pid
-        else:
-            self._current[key] = template
+        self._current[key] = template
         claim.template = template
         template.claims.add(claim)
         if template.is_loaded:
@@ -206,12 +198,10 @@ class TemplatePool:
         python = os.fsdecode(claim.environment.python) or sys.executable
         claim.answer(Preparing(False, refusal and clip(f"{python}: {refusal}"), failure, exhausted))
 
-    def _fail_at_limit(self, claim: Claim, exhausted: str, reason: str) -> None:
-        """A preload may have asked for too much, which says nothing about other sessions."""
-        if not claim.environment.preload:
-            return self._fail(claim, exhausted=exhausted)
-        self.release(claim)
-        claim.answer(Preparing(exhausted=clip(f"{exhausted}\n{reason}".strip())))
+    def _do_without_libraries(self, claim: Claim, reason: str) -> None:
+        claim.environment = msgspec.structs.replace(claim.environment, preload=())
+        claim.unshared, claim.attempts = clip(reason), 0
+        self._assign(claim)
 
     def _spawn(self, key: Hashable, claim: Claim) -> _Template:
         environment = claim.environment
@@ -222,8 +212,7 @@ class TemplatePool:
             theirs.callback(far.close)
             ours.callback(near.close)
             # The template finds them as 3 and 4, so they must not be there already.
-            mark = new_preload_mark() if claim.environment.preload else 0
-            settings = theirs.enter_context(in_memory_file(_settings(claim, mark)))
+            settings = theirs.enter_context(in_memory_file(_settings(claim)))
             ours.callback(os.close, settings_fd := fcntl.fcntl(settings, fcntl.F_DUPFD_CLOEXEC, 5))
             theirs.callback(os.close, socket_fd := fcntl.fcntl(far.fd, fcntl.F_DUPFD_CLOEXEC, 5))
             moves = {socket_fd: 3, settings_fd: template_boot.SETTINGS_FD}
@@ -234,7 +223,7 @@ class TemplatePool:
                 arguments = [python, b"-c", _BOOT_COMMAND.encode()]
                 pid = os.posix_spawnp(python, arguments, variables, file_actions=actions, setpgroup=0)
             ours.pop_all()
-        template = self._by_pid[pid] = _Template(key, pid, near, settings_fd, mark)
+        template = self._by_pid[pid] = _Template(key, pid, near, settings_fd)
         self._loop.on_readable(near.fd, lambda: self._hear(template))
         return template
 
@@ -266,7 +255,9 @@ class TemplatePool:
         elif (claim := template.checking.popleft()).template is template:
             if message[0].route == "fresh":
                 claim.is_ready = True
-                claim.answer(Preparing(ready=True))
+                claim.answer(Preparing(ready=True, unshared=claim.unshared))
+            elif message[0].route == "unshared":
+                self._do_without_libraries(claim, message[0].body.decode())
             else:
                 claim.exhausted = message[0].body.decode()
                 self._retire(template)
@@ -302,9 +293,6 @@ class TemplatePool:
         if not (template := self._by_pid.pop(pid, None)):
             return
         signal_group(pid, signal.SIGKILL)
-        if template.preload_mark:
-            with contextlib.suppress(OSError):
-                kill_marked(template.preload_mark)
         reason = read_memory_file(template.settings_fd).decode(errors="replace")
         os.close(template.settings_fd)
         self._loop.on_readable(template.socket.fd, None)
@@ -317,8 +305,10 @@ class TemplatePool:
                 self.release(claim)
             elif template.is_loaded or code == -signal.SIGKILL:
                 self._assign(claim)
+            elif claim.environment.libraries:
+                self._do_without_libraries(claim, reason or f"a template {describe_exit(code)} while loading")
             elif exhausted := _limit_behind(reason, code):
-                self._fail_at_limit(claim, exhausted, reason)
+                self._fail(claim, exhausted=exhausted)
             elif reason:
                 self._fail(claim, refusal=reason)
             else:
@@ -345,7 +335,7 @@ def _boot_here(moves: dict[int, int]) -> None:
     template_boot.boot()
 
 
-def _settings(claim: Claim, preload_mark: int) -> bytes:
+def _settings(claim: Claim) -> bytes:
     """What `template_boot` reads. Version 4 of `marshal` is one that every Python 3 since 3.4 knows."""
     environment, directory = claim.environment, b""
     with contextlib.suppress(OSError):
@@ -359,12 +349,10 @@ def _settings(claim: Claim, preload_mark: int) -> bytes:
         "directory": environment.directory,
         "path_before": environment.path_before,
         "path_after": environment.path_after,
-        "files": environment.files,
         "package_root": "" if environment.python else str(Path(__file__).parents[2]),
         "other_site": _other_site(environment),
         "boot_command": _BOOT_COMMAND,
-        "preload": environment.preload,
-        "preload_mark": preload_mark,
+        "libraries": environment.libraries,
         "is_first_attempt": claim.attempts <= 2,
     }
     return marshal.dumps(settings, 4)

@@ -9,6 +9,8 @@ Paths and variables are bytes, because Linux does not promise that they are UTF-
 from __future__ import annotations
 
 import hmac
+import importlib
+import itertools
 import logging
 import os
 import site
@@ -20,6 +22,8 @@ from msgspec import Struct
 
 from oarlock._io.frames import decoder_for
 
+SHARED_LIBRARIES = "numpy", "torch", "transformers"
+"""What a template may import for its workers. conformance/test_preload.py tests each."""
 _THREAD_VARIABLES = (b"OMP_NUM_THREADS", b"OPENBLAS_NUM_THREADS", b"MKL_NUM_THREADS")
 
 
@@ -34,6 +38,16 @@ def set_log_levels(by_logger: dict[str, int], disabled: int) -> None:
     for name, level in by_logger.items():
         logging.getLogger(name).setLevel(level)
     logging.disable(disabled)
+
+
+def import_modules(names: tuple[str, ...]) -> None:
+    """Runs in a worker, as a command."""
+    for name in names:
+        importlib.import_module(name)
+
+
+def is_shared(module: str) -> bool:
+    return module.partition(".")[0] in SHARED_LIBRARIES
 
 
 class Environment(Struct, frozen=True):
@@ -51,6 +65,11 @@ class Environment(Struct, frozen=True):
     site_folders: tuple[bytes, ...] = ()
     """The controller's folders of installed packages, whose `.pth` files may add import hooks."""
     logging: LogLevels = LogLevels()
+
+    @property
+    def libraries(self) -> tuple[str, ...]:
+        """The part of `preload` for a template. Any other module may set what later ones read as they load."""
+        return tuple(itertools.takewhile(is_shared, self.preload))
 
     def __repr__(self) -> str:
         return f"<Environment of {self.python or 'the agent'!r}, preloading {self.preload}>"
@@ -79,6 +98,8 @@ class Preparing(Struct):
     """What went wrong with the host."""
     exhausted: str = ""
     """The limit that the host has reached."""
+    unshared: str = ""
+    """With `ready`: why the template lacks the libraries."""
 
 
 ENVIRONMENT, PREPARING = decoder_for(Environment), decoder_for(Preparing)

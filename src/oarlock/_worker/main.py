@@ -8,6 +8,7 @@ import logging
 import os
 import signal
 import socket
+import sys
 import time
 from dataclasses import dataclass
 from typing import NoReturn
@@ -26,7 +27,7 @@ from oarlock._protocol.environment import LogLevels, set_log_levels
 from oarlock._protocol.spec import Member, Spec
 from oarlock._protocol.timing import KILL_AFTER_S
 from oarlock._torch import registration
-from oarlock._worker import late_work, open_files, preload, shutdown
+from oarlock._worker import late_work, open_files, shutdown
 from oarlock._worker.inbox import Inbox
 from oarlock._worker.receiver import Receiver
 from oarlock._worker.streams import Streams
@@ -111,15 +112,22 @@ def run_worker(start: WorkerStart) -> NoReturn:
 def _set_up_interpreter(start: WorkerStart) -> None:
     os.environ.update(start.spec.rank_variables(start.rank))
     open_files.watch_files()
-    preload.separate()
+    shutdown.survey.begin()
+    _reseed()
     faulthandler.enable()
     faulthandler.register(STACK_SIGNAL, start.stacks, all_threads=False, chain=False)
     guard_stack_dumps(STACK_SIGNAL)
-    levels = dict(start.logging.by_logger)
-    if levels.get("") == logging.WARNING:  # Python's default, which must not undo what a preload chose.
-        del levels[""]
-    set_log_levels(levels, start.logging.disabled)
+    set_log_levels(start.logging.by_logger, start.logging.disabled)
     # A handler on the root logger would make user code's own `basicConfig` do nothing.
     if fallback := logging.lastResort:
         fallback.setLevel(logging.NOTSET)
         fallback.setFormatter(logging.Formatter(logging.BASIC_FORMAT))
+
+
+def _reseed() -> None:
+    """The generators that a template's libraries have made. `random` and `tempfile` see to their own."""
+    for name in ("numpy.random", "sympy.core.random"):
+        if module := sys.modules.get(name):
+            module.seed()
+    if torch := sys.modules.get("torch"):
+        torch.default_generator.seed()

@@ -47,7 +47,7 @@ def run(
     gloo: Annotated[bool, typer.Option("--gloo", help="Keep gloo where the script asks for it.")] = False,
     preload: Annotated[
         list[str] | None,
-        typer.Option(help="A module to import once on each host, to start and restart sooner."),
+        typer.Option(help="A module to import before the script. With torch, restarts are much quicker."),
     ] = None,
 ) -> None:
     """Runs a script that was written for torchrun, and exits with its status."""

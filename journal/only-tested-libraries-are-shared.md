@@ -1,0 +1,59 @@
+# Only tested libraries are imported before the fork
+
+## The problem
+
+0.6.0 imported every `preload` in a template, and then tried to undo what a fork does to it: generators, descriptors, locks, temporary files, threads and
+rank variables each had a file of repairs, about 1,000 lines in all. The entries named `preload-*.md` record one hole after another, and two could not be closed:
+native code overwrote another worker's temporary file, and a native `flock` excluded nobody. Since nothing could say what a module had read, no such
+template was reused, and every restart imported PyTorch again.
+
+## The rule
+
+A template imports NumPy, PyTorch and transformers, and the submodules that the user names, and is cached. Each worker imports the rest.
+
+Only names that *lead* `preload` are shared. `["settings", "transformers"]` may set `HF_HOME` in the first, and hoisting the second would silently ignore that.
+
+## Where a worker imports
+
+| Option | Verdict |
+|---|---|
+| Before it joins | Not built. The join has its own 60 s limit, there is no route for a traceback, and the patches that tie threads to streams come later. |
+| **In the generation's first command** | Chosen. It is then an import like any in a command, with output, heartbeats and errors. It takes a command number. |
+
+The first version waited with `sync`, and a test found that the error reached `on_error` as well as the caller. A `fetch` claims it.
+
+A drain used to try new hosts by preparing a template there, which now proves nothing about a user's module. It starts a small session in the reserved slots instead.
+
+## What the libraries read and leave
+
+Found with an audit hook and wrappers on `os`, for torch 2.13 and the transformers of the conformance environment, with Qwen2's module.
+
+| Finding | Answer |
+|---|---|
+| 427 environment variables, and no rank variable | The variables are in the key. Reading a rank's stops the sharing. |
+| The directory: `torch._dynamo.config`, `torch._inductor.config`, transformers' `auto_docstring` | It is in the key, and each claim checks where it leads. |
+| About 75 modules that are looked for and missing, such as `wandb` and `scipy` | Each search is noted, and each claim repeats those that loaded nothing. |
+| Distributions' metadata, transformers' listing of its folders, and mapped libraries | In the snapshot |
+| Unseeded generators: PyTorch's, NumPy's, and two of SymPy's | Reseeded. A conformance test searches the heap for others. |
+| OpenBLAS's threads, which it stops at a fork. No open descriptor. | Any other thread or descriptor stops the sharing. |
+| transformers' random `SESSION_ID` for telemetry; whether accelerate's default configuration file exists, for its command line | Left shared. Neither affects a result. |
+
+The audit covers one installation, and transformers imports whatever else is installed. So sharing is only ever an optimization: at any doubt the template exits, and
+workers import the library themselves. That includes any code from outside `site-packages`, such as a user's `regex.py`, which is stopped before it runs. Merely finding such a
+module stops nothing, since many projects have a folder named `wandb` or `datasets`. A failed import takes the same route, so every error comes from a worker.
+
+## Caching alone missed the target
+
+I expected 0.2 s from a kill to the next step, as a trial had measured for `restart()`. It took 1.5 s. With 8 workers, on a busy machine:
+
+| Part | Seconds |
+|---|---|
+| Seeing the death | 0.015 |
+| Survivors' exit | 1.10 |
+| The new generation, of which checking the template is 0.02 | 0.13 to 0.16 |
+| Building a tiny model, and one step | 0.07 to 0.13 |
+
+Idle survivors spent their whole second tearing down 2,400 inherited modules, and were killed halfway through. Nothing that they had made needed it.
+Starting the next generation meanwhile would let old and new workers meet on a lock or a port. So after a fault, the template's libraries alone no longer
+call for a teardown. Exit handlers, results' finalizers and flushes still run, and anything else in worker-exit.md's list still causes one. What this gives up, only after a fault, is the destructor of a
+shared library's native object that a module's global holds.

@@ -1,0 +1,50 @@
+"""Has a new generation's workers import the modules of `preload`, in its first command.
+
+So such a module is like any that a command imports. Those that the template has imported cost nothing.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import signal
+
+from oarlock._controller.commands.api import SessionCommands
+from oarlock._controller.commands.refs import Ref
+from oarlock._controller.environment import POLL_S, ImportTimer, refusal, start_failure
+from oarlock._controller.generation import Generation
+from oarlock._os.limits import error_quoted_in
+from oarlock._protocol.environment import import_modules
+from oarlock._protocol.timing import END_S
+from oarlock.errors import CommandError, OutOfResources, WorkerLost
+
+_LONGEST_S = 1e6
+
+
+def preload(
+    session: SessionCommands, generation: Generation, modules: tuple[str, ...], timer: ImportTimer
+) -> None:
+    """Blocks until every worker has them. Raises `Refused` or `SessionEnded`."""
+    spec = generation.spec
+    try:
+        with session.busy(min(spec.command_timeout_s + END_S, _LONGEST_S)):  # The timer gives up first.
+            imported = session.call(import_modules, modules)
+        _wait(generation, imported, timer)
+    except CommandError as error:
+        node, text = spec.node_of(error.rank), f"preloading failed on rank {error.rank}:\n{error.traceback}"
+        if error_quoted_in(error.traceback):
+            raise start_failure(spec.generation, node, text, OutOfResources) from None
+        raise refusal(node, f"{node.host} cannot start workers: {text}") from None
+    except WorkerLost as error:
+        if error.returncode == -signal.SIGKILL:  # From outside, so another try may well work.
+            raise
+        raise refusal(spec.node_of(error.rank or 0), f"preloading failed: {error.cause}") from None
+
+
+def _wait(generation: Generation, ref: Ref, timer: ImportTimer) -> None:
+    outcome = ref.fetch()  # It fails as soon as any rank has, and keeps that error from `on_error`.
+    while True:
+        with contextlib.suppress(TimeoutError):
+            outcome.result(POLL_S)
+            return
+        late = (rank for rank, done in enumerate(generation.results.done[0]) if done < ref.command)
+        timer.check(list(dict.fromkeys(map(generation.spec.node_of, late))))
