@@ -1,8 +1,11 @@
 """Workers that fork from a template with libraries in it behave as if each had imported them."""
 
+import atexit
+import ctypes
 import gc
 import os
 import random
+import signal
 import sys
 
 import numpy as np
@@ -13,6 +16,7 @@ import transformers
 
 import oarlock
 from oarlock._protocol.environment import SHARED_LIBRARIES
+from tests.support.processes import until
 
 LIBRARIES = ["numpy.random", "torch", "transformers.models.gpt2.modeling_gpt2"]
 MODEL = """
@@ -89,3 +93,20 @@ def test_a_library_that_remembers_its_directory_has_the_sessions(start, tmp_path
         with start() as session:
             debugging = session.call(lambda: sys.modules["torch._dynamo"].config.debug_dir_root).get()
         assert os.path.dirname(debugging) == str(folder)
+
+
+def test_after_a_fault_a_survivor_saves_its_work_and_exits_cleanly(start, tmp_path):
+    def begin():
+        torch.kept = open(tmp_path / "log", "w")  # noqa: SIM115
+        atexit.register(torch.kept.write, str(torch.ones(4_000_000).sum().item()))
+        libc = ctypes.CDLL(None)
+        torch.path = ctypes.create_string_buffer(bytes(tmp_path / "native"))
+        libc["__cxa_atexit"](libc.unlink, torch.path, None)
+
+    (tmp_path / "native").touch()
+    with start() as session:
+        session.on(0).call(begin).get()
+        os.kill(session.members[1].pid, signal.SIGKILL)
+        until(lambda: session.ending and 0 in session._generation.output.exit_codes)
+        assert session._generation.output.exit_codes[0] == 0
+    assert (tmp_path / "log").read_text() == "4000000.0" and not (tmp_path / "native").exists()

@@ -30,17 +30,16 @@ import os
 if os.path.exists(sick := os.environ.get("SICK_IF", "")):
     exec(open(sick).read())
 """
-_IN_CHILDREN = "os.register_at_fork(after_in_child=lambda: os._exit(1) if {} else None)"
 _AILMENTS = {
     "an import fails": "raise ImportError('a broken installation')",
     "memory runs out": "raise MemoryError",
-    "workers die": _IN_CHILDREN.format("'relay' in open('/proc/self/comm').read()"),
+    "workers die": "os.kill(os.getpid(), 9)",
 }
 
 
 @pytest.fixture(scope="module")
 def pair(tmp_path_factory):
-    """Two agents, each of whose templates runs the file `ailment` if that exists."""
+    """Two agents, each of whose workers runs the file `ailment` if that exists."""
     folder = tmp_path_factory.mktemp("ailments")
     (folder / "ailment.py").write_text(_AILMENT)
     with (

@@ -28,6 +28,7 @@ from tests.support.fleet import (
     status_of,
 )
 from tests.support.processes import Process, descendants, part_of, until
+from tests.support.startup import at_startup
 
 pytestmark = pytest.mark.usefixtures("patient_placement")
 
@@ -338,7 +339,7 @@ socket.socket.connect_ex = connect_ex
 @pytest.mark.parametrize(
     ("workers", "cuts"), [(2, ["2 3 4", "1", "1", "1"]), (3, ["", "3", "2", ""])], ids=["first host", "pair"]
 )
-def test_hosts_that_cannot_reach_each_other_give_way_to_spare_ones(workers, cuts, tmp_path, monkeypatch):
+def test_hosts_that_cannot_reach_each_other_give_way_to_spare_ones(workers, cuts, tmp_path):
     """Host n is 127.0.1.n, and what it dials of its `cuts` is never answered."""
 
     def serves():
@@ -346,15 +347,14 @@ def test_hosts_that_cannot_reach_each_other_give_way_to_spare_ones(workers, cuts
             total = supervisor.current().call(lambda: oarlock.allreduce(np.ones(1 << 20))[0])
             return total.gather() == [workers] * workers
 
-    (tmp_path / "cut.py").write_text(_CUT)
-    monkeypatch.syspath_prepend(tmp_path)
+    cutting = at_startup(tmp_path, _CUT)
     with contextlib.ExitStack() as stack:
         hosts, port = [], stack.enter_context(silent_hosts(1))[0].split(":")[1]
         for number, cut in enumerate(cuts, 1):
             env = {"CUT_FROM": " ".join(f"127.0.1.{each}" for each in cut.split()), "SILENT_PORT": port}
             process = agent("--slots", "1", listen=f"127.0.1.{number}:0", env=os.environ | env)
             hosts.append(stack.enter_context(process).host)
-        supervisor = oarlock.Supervisor(SetUps(), workers, hosts=hosts, preload=["cut"], patience_s=90)
+        supervisor = oarlock.Supervisor(SetUps(), workers, hosts=hosts, env=cutting, patience_s=90)
         with supervisor:
             assert any(serves() for _ in range(6))
 

@@ -88,8 +88,8 @@ class Session(SessionCommands):
     `ResourceExhausted` or `SessionEnded`, and then holds nothing.
 
     `name` is shown by `oarlock status` and in agents' logs. Workers run the interpreter `python`, with the
-    variables in `env` added to their agent's. Each worker imports the modules in `preload` as it starts. NumPy,
-    PyTorch and transformers, where they lead that list, are imported once on each host, for all generations.
+    variables in `env` added to their agent's. Each worker imports the modules in `preload` as it starts.
+    NumPy, PyTorch and transformers, where they lead that list, are imported only once on each host.
     """
 
     def __init__(

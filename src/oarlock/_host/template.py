@@ -116,9 +116,7 @@ class Template:
             check_descriptors(_LAUNCH_DESCRIPTORS)
             environment = ENVIRONMENT.decode(read_memory_file(fds[0]))
             if own := self._imports.wanted.intersection(name for name, _ in environment.files):
-                self._tell_agent(
-                    "unshared", f"the session has its own module {min(own)}, which they look for"
-                )
+                self._tell_agent("unshared", f"they look for {min(own)}, and the session has its own")
             else:
                 self._tell_agent("fresh" if self._suits(environment) else "stale")
         except (*START_ERRORS, IndexError) as error:

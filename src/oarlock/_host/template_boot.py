@@ -70,7 +70,7 @@ def _take_site(folders: "tuple[bytes, ...]", boot_command: str) -> None:
 
 
 class _Searches:
-    """An import hook that finds nothing, and notes each module that is looked for, with its package's path."""
+    """An import hook that finds nothing, and notes each module that is looked for, and where."""
 
     def __init__(self) -> None:
         self.paths: "dict[str, object]" = {}  # noqa: UP037

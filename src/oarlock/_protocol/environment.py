@@ -68,7 +68,7 @@ class Environment(Struct, frozen=True):
 
     @property
     def libraries(self) -> tuple[str, ...]:
-        """The part of `preload` for a template. Any other module may set what later ones read as they load."""
+        """The part of `preload` for a template. Any other module may set what later ones read."""
         return tuple(itertools.takewhile(is_shared, self.preload))
 
     def __repr__(self) -> str:

@@ -8,20 +8,20 @@ import logging
 import os
 import signal
 import socket
-import sys
 import time
 from dataclasses import dataclass
 from typing import NoReturn
 
 from oarlock._collectives import api, context, tracing  # noqa: F401 (for commands: the template loads them)
 from oarlock._collectives.links import Links
+from oarlock._compat.generators import reseed_libraries
 from oarlock._health.rendezvous import join
 from oarlock._health.status_table import JOINED, StatusTable
 from oarlock._health.stream_health import start_health
 from oarlock._health.worker_store import WorkerStore
 from oarlock._io import tls
 from oarlock._io.fd_passing import FdSocket
-from oarlock._native import guard_stack_dumps
+from oarlock._native import guard_stack_dumps, mark_inherited_handlers, skip_inherited_handlers
 from oarlock._os.threads import start_thread
 from oarlock._protocol.environment import LogLevels, set_log_levels
 from oarlock._protocol.spec import Member, Spec
@@ -31,7 +31,7 @@ from oarlock._worker import late_work, open_files, shutdown
 from oarlock._worker.inbox import Inbox
 from oarlock._worker.receiver import Receiver
 from oarlock._worker.streams import Streams
-from oarlock.errors import ChannelError, SessionEnded
+from oarlock.errors import ChannelError, SessionClosed, SessionEnded
 
 STACK_SIGNAL = signal.SIGRTMIN + 7
 
@@ -106,14 +106,19 @@ def run_worker(start: WorkerStart) -> NoReturn:
         open_files.flush_disk_files()  # The exit handlers may not finish in so short a time.
     late_work.run_exit_handlers(health)
     status = os.EX_UNAVAILABLE if late_work.broken_off.is_set() else 0
-    shutdown.exit_normally(status if is_clean else os.EX_TEMPFAIL)
+    status = status if is_clean else os.EX_TEMPFAIL
+    # A restart waits for this exit, and taking the template's PyTorch apart would fill its whole second.
+    if cause and cause.kind != SessionClosed.__name__ and shutdown.survey.forget_template():
+        skip_inherited_handlers(status)
+    shutdown.exit_normally(status)
 
 
 def _set_up_interpreter(start: WorkerStart) -> None:
     os.environ.update(start.spec.rank_variables(start.rank))
     open_files.watch_files()
     shutdown.survey.begin()
-    _reseed()
+    mark_inherited_handlers()
+    reseed_libraries()
     faulthandler.enable()
     faulthandler.register(STACK_SIGNAL, start.stacks, all_threads=False, chain=False)
     guard_stack_dumps(STACK_SIGNAL)
@@ -122,12 +127,3 @@ def _set_up_interpreter(start: WorkerStart) -> None:
     if fallback := logging.lastResort:
         fallback.setLevel(logging.NOTSET)
         fallback.setFormatter(logging.Formatter(logging.BASIC_FORMAT))
-
-
-def _reseed() -> None:
-    """The generators that a template's libraries have made. `random` and `tempfile` see to their own."""
-    for name in ("numpy.random", "sympy.core.random"):
-        if module := sys.modules.get(name):
-            module.seed()
-    if torch := sys.modules.get("torch"):
-        torch.default_generator.seed()

@@ -51,7 +51,7 @@ _DATABASES = ("sqlite3", "dbm")
 
 
 class _Survey:
-    """Whether a teardown could do anything for the objects that preloads and commands have made."""
+    """Whether a teardown could do anything for the objects that libraries and commands have made."""
 
     def __init__(self) -> None:
         self._marker: list[None] = []
@@ -60,6 +60,11 @@ class _Survey:
     def begin(self) -> None:
         """Once all older objects are frozen. If user code freezes more, the marker is hidden with them."""
         self._marker = []
+
+    def forget_template(self) -> bool:
+        """From now on, only the worker's own objects and imports count. Returns whether any others did."""
+        was_needed, self._is_needed = self._is_needed, False
+        return was_needed
 
     def needs_teardown(self, harmless: Set[type] = _HOLD_NO_DATA) -> bool:
         """Once true, it stays true, also in the workers of a template that asked."""

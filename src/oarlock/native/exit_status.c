@@ -1,4 +1,5 @@
-/* Lets an `atexit` function fail the program. Python fixes the status before it runs them. */
+/* Lets an `atexit` function fail the program, although Python fixes the status before it runs them.
+   Also lets a forked process exit without the handlers that it inherited. */
 #include "native.h"
 #include <unistd.h>
 
@@ -20,5 +21,22 @@ static PyObject *py_fail_at_exit(PyObject *module, ARGUMENTS) {
     return REGISTER_FAIL() ? PyErr_NoMemory() : Py_NewRef(Py_None);
 }
 
-static PyMethodDef functions[] = {EXPORT(fail_at_exit), {NULL}};
+static uint64_t early_status = UINT64_MAX;
+
+/* Handlers run newest first, so this one comes between a process's own and its parent's. */
+static void exit_early(void) {
+    if (early_status != UINT64_MAX) fflush(NULL), _exit(early_status);
+}
+
+static PyObject *py_mark_inherited_handlers(PyObject *module, ARGUMENTS) {
+    return atexit(exit_early) ? PyErr_NoMemory() : Py_NewRef(Py_None);
+}
+
+static PyObject *py_skip_inherited_handlers(PyObject *module, ARGUMENTS) {
+    PARSE("n", &early_status);
+    Py_RETURN_NONE;
+}
+
+static PyMethodDef functions[] = {
+    EXPORT(fail_at_exit), EXPORT(mark_inherited_handlers), EXPORT(skip_inherited_handlers), {NULL}};
 ON_IMPORT(module) { return PyModule_AddFunctions(module, functions); }

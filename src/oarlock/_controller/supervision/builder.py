@@ -12,15 +12,12 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, Generic, TypeVar
 
-from msgspec.structs import replace
-
-from oarlock._controller import environment
 from oarlock._controller.environment import may_import_for
+from oarlock._controller.host_trial import try_hosts
 from oarlock._controller.placement.host_list import HostList
-from oarlock._controller.placement.placement import FleetPlacement, SupervisedHosts, lay_out
+from oarlock._controller.placement.placement import FleetPlacement, SupervisedHosts
 from oarlock._controller.placement.reservation import Reservation
 from oarlock._controller.placement.suspects import Suspects
-from oarlock._controller.places import PlaceTracker
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.blame import Blame
 from oarlock._controller.supervision.replica import Replica, Update, hosts_of
@@ -218,14 +215,9 @@ class Builder(Generic[_T]):
         """Raises unless those hosts can load the workers' environment, since a restart cannot be undone."""
         if not (room and (session := attempt.draining)):
             return
-        start = PlaceTracker(session._settings.environment).start
-        wanted = environment.complete(start, session._placement.secret, session._log_levels.levels)
-        hosts = list(zip(lay_out(room, [each.slots for each in room]), room, strict=True))
         may_import_for.set(partial(self._may_import_for, attempt))
         try:
-            # The second lets go of the preload, which the restart imports anew.
-            for each in (wanted, replace(wanted, preload=())):
-                environment.prepare(each, session.generation, hosts, session._settings.command_timeout_s)
+            try_hosts(session, room)
         except (Refused, SessionEnded) as error:
             self._suspected.add(getattr(error, "host", None) or "")
             raise
