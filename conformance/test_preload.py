@@ -100,8 +100,8 @@ def test_after_a_fault_a_survivor_saves_its_work_and_exits_cleanly(start, tmp_pa
         torch.kept = open(tmp_path / "log", "w")  # noqa: SIM115
         atexit.register(torch.kept.write, str(torch.ones(4_000_000).sum().item()))
         libc = ctypes.CDLL(None)
-        torch.path = ctypes.create_string_buffer(bytes(tmp_path / "native"))
-        libc["__cxa_atexit"](libc.unlink, torch.path, None)
+        libc.strdup.restype = ctypes.c_void_p
+        libc["__cxa_atexit"](libc.unlink, ctypes.c_void_p(libc.strdup(bytes(tmp_path / "native"))), None)
 
     (tmp_path / "native").touch()
     with start() as session:

@@ -145,18 +145,19 @@ class Session(SessionCommands):
         self._at_exit = AtExit(self.close)
         for attempts_left in reversed(range(_START_ATTEMPTS)):
             self._owner = owner = Owner()
-            suspected = set(placement.suspected)
+            suspected, has_workers = set(placement.suspected), False
             try:
                 with naming_limits():
                     owner.start()
                 stop_threads_if_interrupted(partial(self._start, placement, settings, count))
-                owner.is_starting = False
+                has_workers = True
                 self._load_modules()
+                owner.is_starting = False
                 self._at_exit.register()
                 return
             except BaseException as error:
                 was_held = owner.was_held and isinstance(error, SessionEnded | ChannelError | FleetFull)
-                if owner.is_starting:
+                if not has_workers:
                     owner.ask(bool)
                     placement.release()  # Ctrl-C may have come between two steps that would have undone it.
                     owner.wait()

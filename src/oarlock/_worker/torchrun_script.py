@@ -32,7 +32,6 @@ from oarlock._os.threads import start_thread
 from oarlock._torch import registration
 from oarlock._torch.group_streams import GroupStreams
 from oarlock._worker.open_files import flush_files
-from oarlock._worker.preload import signal_handlers
 from oarlock._worker.script_input import take_input
 from oarlock._worker.script_watch import watch_script
 from oarlock._worker.shutdown import exit_normally
@@ -69,8 +68,11 @@ def run_script(script: Script, restart_count: int) -> NoReturn:
     # What gloo raises, and so what a script catches in order to save its work.
     SessionEnded.__bases__ += (RuntimeError,)
     os._exit = functools.partial(_exit, health, streams)
-    signal.signal(signal.SIGINT, signal_handlers.get(signal.SIGINT, signal.default_int_handler))
-    signal.signal(signal.SIGHUP, signal_handlers.get(signal.SIGHUP, signal.SIG_DFL))
+    # Unless a preloaded module has installed its own.
+    if signal.getsignal(signal.SIGINT) == signal.SIG_DFL:
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+    if str(getattr(signal.getsignal(signal.SIGHUP), "__module__", "")).startswith("oarlock."):
+        signal.signal(signal.SIGHUP, signal.SIG_DFL)
     status = _run(script, health)
     # Within the command, so that threads and exit handlers can use collectives.
     try:
