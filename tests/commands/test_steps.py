@@ -222,7 +222,7 @@ def test_what_would_wait_for_ever_for_a_step_raises():
         assert_recovers(session)
 
 
-def test_a_supervisor_replaces_only_a_session_that_keeps_refusing_messages():
+def test_a_supervisor_replaces_only_a_session_that_keeps_refusing_messages(gate):
     def refuse(session):
         assert outcome(session.on(0).call(stage, "s0!")) == "ValueError"
         assert [outcome(session.on(1).call(stage, "r0")) for _ in range(3)] == [REFUSED] * 3
@@ -235,7 +235,10 @@ def test_a_supervisor_replaces_only_a_session_that_keeps_refusing_messages():
         ]
         sound, stuck = (each.current() for each in supervisors)
         refuse(sound)
-        sound.recover()
+        sound.send(gate.wait)
+        with pytest.raises(TimeoutError):  # It still takes effect.
+            sound.recover(timeout_s=0)
+        gate.open()
         assert [outcome(sound.call(stage, "b0!<"), 1) for _ in range(5)] == ["ValueError"] * 5
         refuse(stuck)
         until(lambda: endings)

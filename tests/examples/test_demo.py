@@ -362,3 +362,16 @@ def test_the_command_reports_bad_input_in_one_line(tmp_path, option, message):
     assert result.returncode == 1
     [line] = result.stderr.decode().splitlines()
     assert message in line
+
+
+def test_a_pipeline_serves_on_through_bad_requests_with_steps_queued(checkpoint):
+    def serve(number):
+        if number % 2:
+            return generate(engine, checkpoint)
+        with pytest.raises(oarlock.CommandError, match="IndexError"):
+            list(engine.generate([1.0] * 2 + [200.0], 4))  # Each worker of the first stage has a bad token.
+        return None
+
+    with oarlock.Session(4) as session, ThreadPoolExecutor(4) as pool:
+        engine = Engine(session, checkpoint, checkpoint.shards(4, 2), stages=2)
+        assert list(pool.map(serve, range(12))) == [None, reference(PROMPT)] * 6

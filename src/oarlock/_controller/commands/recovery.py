@@ -6,8 +6,9 @@ import contextlib
 import math
 import time
 from collections.abc import Iterator, Sequence
+from concurrent.futures import Future
 from functools import partial
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 from oarlock._collectives import recovery
 from oarlock._controller.commands.steps import Step
@@ -16,30 +17,40 @@ from oarlock.errors import Cause, CollectiveMismatch, Refused
 
 if TYPE_CHECKING:
     from oarlock._controller.commands.queue import CommandQueue
-    from oarlock._controller.commands.refs import Ref
 
 _MOST_REFUSALS, _UNRECOVERED_S = 2, 5.0
 
 
+class _Issued(NamedTuple):
+    queue: CommandQueue
+    command: int
+    verdict: Future[int]
+
+
 def recover(queues: Sequence[CommandQueue], timeout_s: float | None) -> None:
-    expiry_s, refs = time.monotonic() + (math.inf if timeout_s is None else timeout_s), []
+    expiry_s, issued = time.monotonic() + (math.inf if timeout_s is None else timeout_s), []
     with _under_way(queues):
         for queue in queues:
             with Step(queue, expiry_s):
-                refs.append(_issue(queue))
-        left_s = (None if timeout_s is None else max(expiry_s - time.monotonic(), 0) for _ in refs)
-        _conclude(queues, refs, [ref.get(timeout_s=next(left_s)) for ref in refs])
+                issued.append(_issue(queue))
+        for each in issued:
+            each.verdict.result(None if expiry_s == math.inf else max(expiry_s - time.monotonic(), 0))
+        _conclude(issued)
 
 
 async def recover_in_task(queues: Sequence[CommandQueue], caller: Any) -> None:
     """`caller` is the task that made the call, which `wait_for` or `shield` may hand to another."""
-    refs = []
+    import asyncio  # Slow to import, and already loaded wherever something is awaited.
+
+    issued = []
     with _under_way(queues):
         for queue in queues:
             queue.sequencer.issuers.note_between_steps(caller)
             async with Step(queue):
-                refs.append(await queue.bridge.run(partial(_issue, queue)))
-        _conclude(queues, refs, [await ref.fetch() for ref in refs])
+                issued.append(await queue.bridge.run(partial(_issue, queue)))
+        for each in issued:
+            await asyncio.shield(asyncio.wrap_future(each.verdict))
+        _conclude(issued)
 
 
 @contextlib.contextmanager
@@ -56,23 +67,27 @@ def _under_way(queues: Sequence[CommandQueue]) -> Iterator[None]:
             queue.sequencer.issuers.steps.recovering.discard(caller)
 
 
-def _issue(queue: CommandQueue) -> Ref:
+def _issue(queue: CommandQueue) -> _Issued:
     recovered_in = queue.streams.generation.results.failures.refusals.recovered_in[queue.index]
     doubts = queue.sequencer.issuers.doubts(recovered_in, queue.sequencer.number)
-    ref: Ref = queue.command(CALL, queue.sets.everyone, recovery.recover, (doubts,), {})
-    return ref
+    ref = queue.command(CALL, queue.sets.everyone, recovery.recover, (doubts,), {})
+    verdict = ref.fetch()
+    verdict.add_done_callback(partial(_note, queue, ref.command))  # Its caller may give up waiting.
+    return _Issued(queue, ref.command, verdict)
 
 
-def _conclude(queues: Sequence[CommandQueue], refs: list[Ref], unsettled: list[int]) -> None:
-    refusal = None
-    for queue, ref, command in zip(queues, refs, unsettled, strict=True):
-        results = queue.streams.generation.results
-        with results.lock:
-            if not command:
-                results.failures.refusals.note_recovery(queue.index, ref.command)
-            else:
-                refusal = refusal or f"command {command}" + f" of stream {queue.index}" * bool(queue.index)
-    if refusal:
+def _note(queue: CommandQueue, command: int, verdict: Future[int]) -> None:
+    if not verdict.exception() and not verdict.result():
+        with (results := queue.streams.generation.results).lock:
+            results.failures.refusals.note_recovery(queue.index, command)
+
+
+def _conclude(issued: list[_Issued]) -> None:
+    for each in issued:
+        _note(*each)
+    if refused := [each for each in issued if each.verdict.result()]:
+        queue, _, verdict = refused[0]
+        refusal = f"command {verdict.result()}" + (f" of stream {queue.index}" if queue.index else "")
         raise Refused(
             f"`recover()` cannot know that it is between steps: {refusal} has failed or left a value behind, "
             "and another thread or task issued it outside a `step()` block. Have that one call `recover()`, "
