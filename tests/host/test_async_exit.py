@@ -265,11 +265,11 @@ def test_a_job_may_last_until_its_tasks_clean_up_stops_it(on_a_stream, has_a_que
     assert (tmp_path / "saved").exists()
 
 
-@pytest.mark.xfail(strict=True, raises=EOFError, reason="after a fault, only the collector ends tasks")
-def test_a_fault_ends_the_tasks_of_a_loop_that_native_code_keeps(tmp_path):
+def test_a_fault_flushes_files_and_runs_exit_handlers_though_native_code_keeps_a_tasks_loop(tmp_path):
     async def write():
-        with gzip.open(tmp_path / "log.gz", "wt") as log:
-            log.write("kept")
+        with gzip.open(tmp_path / "log.gz", "wt") as packed, open(tmp_path / "log", "w") as plain:
+            atexit.register(packed.close)
+            packed.write("kept"), plain.write("kept")
             await asyncio.sleep(600)
 
     async def work(ready):
@@ -280,3 +280,4 @@ def test_a_fault_ends_the_tasks_of_a_loop_that_native_code_keeps(tmp_path):
 
     run_through_a_fault(tmp_path, work)
     assert gzip.decompress((tmp_path / "log.gz").read_bytes()) == b"kept"
+    assert (tmp_path / "log").read_text() == "kept"

@@ -15,6 +15,7 @@ import pytest
 import oarlock
 from tests.support.faults_in_commands import run_through_a_fault
 from tests.support.processes import Process, until
+from tests.support.sessions import PROMISE_S
 
 
 @pytest.mark.long
@@ -40,6 +41,20 @@ def test_a_worker_that_computes_through_a_fault_keeps_what_it_wrote(tmp_path):
         until(lambda: not survivor.alive)
         ref.gather()
     assert (tmp_path / "log0").read_text() == "kept"
+
+
+@pytest.mark.parametrize("library", [ctypes.CDLL, ctypes.PyDLL], ids=["without the GIL", "with the GIL"])
+def test_a_worker_that_stays_in_a_native_call_is_killed_in_time_and_keeps_what_it_flushed(tmp_path, library):
+    def work(_):
+        libc = library(None)
+        with open(tmp_path / "log", "w") as log:
+            print("kept", file=log, flush=True)
+            libc.creat(bytes(tmp_path / "ready"), 0o600)
+            libc.sleep(600)
+
+    run_through_a_fault(tmp_path, work)
+    assert time.time() - (tmp_path / "ready").stat().st_mtime < PROMISE_S
+    assert (tmp_path / "log").read_text() == "kept\n"
 
 
 def test_so_it_does_if_it_has_frozen_its_objects(tmp_path):

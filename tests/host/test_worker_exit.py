@@ -2,12 +2,10 @@
 
 import atexit
 import contextlib
-import copyreg
 import ctypes
 import functools
 import gzip
 import importlib.machinery
-import logging
 import os
 import subprocess
 import sys
@@ -92,19 +90,44 @@ def test_so_it_does_if_an_annotation_names_the_class(tmp_path, generic):
     assert gzip.decompress((tmp_path / "log.gz").read_bytes()) == b"kept"
 
 
-@pytest.mark.xfail(strict=True, raises=EOFError, reason="the teardown never frees these tables")
-@pytest.mark.parametrize("table", ["logging", "copyreg"])
-def test_a_close_finishes_a_compressed_file_that_a_table_of_pythons_holds(tmp_path, table):
-    def start():
-        (packed := gzip.open(tmp_path / "log.gz", "wt")).write("kept")  # noqa: SIM115
-        if table == "logging":
-            logging.getLogger("packed").addHandler(logging.StreamHandler(packed))
-        else:
-            copyreg.pickle(type("Log", (), {"packed": packed}), repr)
+HOLDERS = [
+    "logging.getLogger('log').addHandler(logging.StreamHandler(hold().packed))",
+    "copyreg.pickle(type(hold()), repr)",
+    "sys.excepthook = hold()",
+    "threading.excepthook = hold()",
+    "warnings.showwarning = hold()",
+    "signal.signal(signal.SIGUSR2, hold())",
+    "typing.kept = hold()",
+    "json.kept = hold()",
+    "builtins.kept = hold()",
+    "oarlock.kept = hold()",
+]
 
+
+def test_a_close_finishes_every_compressed_file_that_plain_python_does(tmp_path):
+    def source_of(holder):
+        return textwrap.dedent(f"""
+            import gzip, {holder.partition(".")[0]}
+            def hold():
+                (packed := gzip.open({str(tmp_path / f"{HOLDERS.index(holder)}.gz")!r}, "wt")).write("kept")
+                return type("Holder", (), {{"packed": packed, "__call__": print}})()
+            {holder}
+        """)
+
+    def take_finished():
+        for path in list(tmp_path.glob("*.gz")):
+            with contextlib.suppress(EOFError):
+                if gzip.decompress(path.read_bytes()) == b"kept":
+                    yield HOLDERS[int(path.stem)]
+            path.unlink()
+
+    for holder in HOLDERS:
+        subprocess.run([sys.executable, "-c", source_of(holder)], check=True)
+    by_python = set(take_finished())
     with oarlock.Session(1) as session:
-        session.send(start)
-    assert gzip.decompress((tmp_path / "log.gz").read_bytes()) == b"kept"
+        for holder in HOLDERS:
+            session.send(exec, source_of(holder), {})
+    assert by_python and by_python <= set(take_finished())
 
 
 KEEPERS = {

@@ -133,7 +133,7 @@ class Generation:
             except BaseException as error:
                 self.leave(f"the controller gave up starting the session: {error!r}")
                 raise
-        self.output, self._outputs = Output(self._outputs, self._lose_output), {}
+        self.output, self._outputs = Output(self._outputs, self._lose_output, self._printed_bytes), {}
         self._cleanup.callback(self.output.close, PING_S)
         self.soon(lambda: self.loop.every(PING_S, self.links.tick))
         if tls.folder():
@@ -147,11 +147,17 @@ class Generation:
     def _lose_output(self, rank: int, problem: str) -> None:
         self.fault(lost_link(self.spec.node_of(rank), problem))
 
+    def _printed_bytes(self, rank: int) -> int:
+        return self._reservation_of(rank).printed_bytes.get(self.spec.generation, 0)
+
     def _bounded(self, what: str) -> Watch:
         return deadline(LINK_SILENCE_S, what, self.check)
 
     def connector_of(self, rank: int) -> Connector:
-        return self._reservations[self.spec.nodes.index(self.spec.node_of(rank))].connector
+        return self._reservation_of(rank).connector
+
+    def _reservation_of(self, rank: int) -> Reservation:
+        return self._reservations[self.spec.nodes.index(self.spec.node_of(rank))]
 
     def _start_node(self, node: Node, reservation: Reservation) -> None:
         if node.first:

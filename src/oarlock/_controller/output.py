@@ -2,7 +2,7 @@
 
 A reader that keeps reading loses nothing: once `MAX_WAITING_BYTES` wait for it, this stops taking more, and
 workers that print are slowed. Once it has also taken nothing for `STALL_S`, they go on, and their output
-waits on disk. What exceeds that spool, or cannot be written, is counted.
+waits on disk. What exceeds that spool, cannot be written or has not arrived at the end is counted.
 """
 
 from __future__ import annotations
@@ -41,7 +41,7 @@ _CHECK_S = 0.02
 _QUIET_S = 0.1
 _REASSURE_S = STALL_S / 8
 _STDERR = CONSOLES[2]
-_CUT_SHORT = b"oarlock: output from rank %d's host was still on its way at the end, so some may be lost\n"
+_CUT_SHORT = b"oarlock: output from rank %d's host was still on its way at the end, so %b lost\n"
 _LABEL = re.compile(rb"^\[rank \d+\] ", re.MULTILINE)
 _LAST_CHARACTER = re.compile(rb".[\x80-\xbf]{0,3}\Z", re.DOTALL)
 
@@ -49,9 +49,17 @@ _LAST_CHARACTER = re.compile(rb".[\x80-\xbf]{0,3}\Z", re.DOTALL)
 class Output:
     """Has a thread of its own, which never blocks on the reader."""
 
-    def __init__(self, streams: Mapping[int, ByteStream], on_broken: Callable[[int, str], object]) -> None:
-        """`streams` is by each host's first rank. `on_broken` gets that, if one fails before the end."""
-        self._loop, self._on_broken = Loop(), on_broken
+    def __init__(
+        self,
+        streams: Mapping[int, ByteStream],
+        on_broken: Callable[[int, str], object],
+        printed_bytes: Callable[[int], int],
+    ) -> None:
+        """`streams` is by each host's first rank. `on_broken` gets that, if one fails before the end.
+
+        `printed_bytes` takes it too, and gives the total that the host's agent last reported.
+        """
+        self._loop, self._on_broken, self._printed_bytes = Loop(), on_broken, printed_bytes
         self._partial: dict[tuple[int, int], bytes] = {}
         self.stopped_ranks: set[int] = set()
         """The first rank of each host whose relay has said that its workers start no more commands."""
@@ -69,6 +77,8 @@ class Output:
         self._links = list(self._first_ranks)
         self._idle_at_bytes: dict[Connection, int] = {}
         """How much each link had carried when its relay last sent something other than output."""
+        self._heard_bytes, self._undelivered_bytes = dict.fromkeys(self._links, 0), 0
+        """Of what each host has printed, how much has come or is known to be dropped; and all the rest."""
         self._running, self._heard = set(self._links), threading.Event()
         self._holding_back, self._reassured_at = False, 0.0
         self._written_bytes = {console: console.written_bytes for console in CONSOLES.values()}
@@ -83,7 +93,7 @@ class Output:
 
     @property
     def dropped_bytes(self) -> int:
-        return self._dropped_bytes + sum(self._unwritten_bytes.values())
+        return self._dropped_bytes + self._undelivered_bytes + sum(self._unwritten_bytes.values())
 
     def _connect(self, rank: int, stream: ByteStream) -> Connection:
         link: Connection = Connection(
@@ -143,9 +153,11 @@ class Output:
             elif kind == EXITED:
                 self.exit_codes[rank] = int(bytes(data))
             elif kind == DROPPED:
+                self._heard_bytes[link] += number
                 self._dropped_bytes += number
                 self._report_dropped()
             else:
+                self._heard_bytes[link] += len(data)
                 *lines, rest = (self._partial.get((rank, number), b"") + data).split(b"\n")
                 if len(rest) > _MAX_LINE_BYTES:
                     cut = last.start() if (last := _LAST_CHARACTER.search(rest, len(rest) - 4)) else len(rest)
@@ -252,6 +264,11 @@ class Output:
         """What has arrived is still printed afterwards."""
         self.wait_for_exit(timeout_s)
         self._loop.stop()
-        for link in self._running.copy():
-            if link.channel.received_bytes > self._idle_at_bytes.get(link, 0) + HEADER_BYTES:
-                _STDERR.post(_CUT_SHORT % self._first_ranks[link])
+        self._thread.join(STALL_S)  # It may still be counting what it has read.
+        for link, rank in self._first_ranks.items():
+            is_busy = link.channel.received_bytes > self._idle_at_bytes.get(link, 0) + HEADER_BYTES
+            if (lost_bytes := self._printed_bytes(rank) - self._heard_bytes[link]) > 0:
+                self._undelivered_bytes += lost_bytes
+                _STDERR.post(_CUT_SHORT % (rank, b"%d bytes are" % lost_bytes))
+            elif is_busy and link in self._running:  # A host that is lost gives no last total.
+                _STDERR.post(_CUT_SHORT % (rank, b"some may be"))

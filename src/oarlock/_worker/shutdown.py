@@ -9,7 +9,9 @@ The relay kills a worker that takes longer than its generation's ending allows.
 from __future__ import annotations
 
 import atexit
+import builtins
 import contextlib
+import copyreg
 import ctypes
 import gc
 import inspect
@@ -97,8 +99,25 @@ def _acts_at_teardown(each: Any, harmless: Set[type]) -> bool:
         return True
 
 
+def _new_values_in_old_modules() -> list[tuple[weakref.ref[types.ModuleType], str]]:
+    new = {id(each) for each in gc.get_objects() if type(each) is not types.ModuleType}
+    return [
+        (weakref.ref(module), name)
+        for module in list(sys.modules.values())
+        if type(module) is types.ModuleType and module not in (sys, builtins) and id(vars(module)) not in new
+        for name, value in list(vars(module).items())
+        if id(value) in new and not _is_the_runtimes(value)
+    ]
+
+
+def _is_the_runtimes(value: Any) -> bool:
+    """Finalizers may yet call it, if it has replaced one of Python's functions."""
+    code = value if type(value) is types.FunctionType else type(value)
+    return str(getattr(code, "__module__", "")).startswith("oarlock.")
+
+
 class _AfterCollection:
-    """Frees the globals of `__main__`, if the teardown's collection has not.
+    """Frees what commands left in inherited modules and `__main__`, if the teardown's collection has not.
 
     Inherited frames keep modules such as `typing` alive, and so a script's classes in their caches.
     Python next empties the modules that are left, newest first, which is when this is finalized.
@@ -107,6 +126,8 @@ class _AfterCollection:
     holder = types.ModuleType("_oarlock_teardown")
 
     def __init__(self) -> None:
+        """While the inherited objects are still frozen."""
+        self._places = _new_values_in_old_modules()
         self._id = id(getattr(sys.modules.get("__main__"), "__dict__", None))
         ctypes.pythonapi.Py_IncRef(ctypes.py_object(self.holder))
         vars(self.holder)["finalizer"], sys.modules[self.holder.__name__] = self, self.holder
@@ -116,6 +137,11 @@ class _AfterCollection:
             for name in reversed(list(each)) if each.get("__name__") == "__main__" else ():
                 if not str(name).startswith("__"):
                     each[name] = None
+        for reference, name in self._places:
+            if (module := reference()) is not None:
+                module.__dict__[name] = None
+        copyreg.dispatch_table.clear()
+        gc.collect()
 
 
 _has_flushed, _watching = threading.Event(), threading.Lock()
@@ -138,10 +164,10 @@ class _AfterExitHandlers:
         gc.collect()
         await_threads_at_exit()
         if survey.needs_teardown(_HOLD_NO_DATA | {*BUFFERED_FILES}):
+            _AfterCollection()
             # The relay's objects stay referenced from this stack, so none closes a reused descriptor.
             gc.unfreeze()
             flush_files()
-            _AfterCollection()
         else:
             flush_files()
             exit_as_c_does(self._status)

@@ -58,6 +58,7 @@ class Reservation:
         self.slots, self.free, self.draining = 0, held.free, held.draining
         self.cores, self.machine = held.cores, held.machine
         self.open, self.went_silent, self.problem = True, False, ""
+        self.printed_bytes = held.printed_bytes
         self._channel, self._lock = Channel(stream, 1 << 16), interruptible(threading.RLock())
         self._asked = self._carried_out = 0
         self._sent_at = now_s()
@@ -92,6 +93,7 @@ class Reservation:
                     held = unpack(payload, FROM_AGENT)
                     self.slots, self.free, self.draining = held.slots, held.free, held.draining
                     self._carried_out, self._unanswered_since, self.problem = number, None, held.problem
+                    self.printed_bytes = held.printed_bytes
             except ChannelError:
                 self.close()
             if now_s() - self._sent_at >= RENEW_S and not self._channel.unsent:
