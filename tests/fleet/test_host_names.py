@@ -95,7 +95,7 @@ def test_a_standby_avoids_a_host_under_its_other_name_too(hosts, monkeypatch, ke
     listed = HostList([hosts[0], named("alias", hosts[0]), hosts[1]])
     with oarlock.Session(1, hosts=hosts[:1], placement_timeout_s=60) as serving:
         layout = serving._placement.nodes if keeps_layout else ()
-        standby = FleetPlacement(1, SupervisedHosts(listed, frozenset(hosts[:1]), layout), 60)
+        standby = FleetPlacement(1, SupervisedHosts(listed, {hosts[0]: 1}, layout), 60)
         try:
             standby.acquire()
             assert [node.host for node in standby.nodes] == hosts[1:]

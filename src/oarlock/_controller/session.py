@@ -137,7 +137,7 @@ class Session(SessionCommands):
             if hosts is None:
                 placement = LocalPlacement(workers, transport)
             else:
-                placement = FleetPlacement(workers, hosts, placement_timeout_s)
+                placement = FleetPlacement(workers, hosts, placement_timeout_s, name)
         self._begin(placement, settings, 1)
 
     def _begin(self, placement: Placement, settings: _Settings, count: int) -> None:

@@ -31,6 +31,9 @@ class Reservation:
     controller: str
     connection: Connection
     heard_at: float
+    label: str
+    """Stands for its session's name, if that has one."""
+    namesakes: int = 0
     slots: int = 0
     claim: Claim | None = None
     relay: RelayHandle | None = None
@@ -87,14 +90,15 @@ class Reservations:
     def _free(self) -> int:
         return 0 if self.draining or self.problem or self.unfitness else self.capacity - self.reserved
 
-    def open(self, controller: str, stream: ByteStream) -> None:
+    def open(self, greeting: str, stream: ByteStream) -> None:
+        controller, _, label = greeting.partition("\n")
         connection = Connection(
             self._loop,
             Channel(stream, MAX_MESSAGE_BYTES),
             lambda frames: self._hear(reservation, frames),
             lambda _: self.end(reservation),
         )
-        reservation = Reservation(secrets.token_hex(16), controller, connection, now_s())
+        reservation = Reservation(secrets.token_hex(16), controller, connection, now_s(), label)
         self._by_name[reservation.name] = reservation
         self._answer(reservation)
 
@@ -106,6 +110,7 @@ class Reservations:
             request, relay = unpack(payload, TO_AGENT), reservation.relay
             reservation.asked = max(reservation.asked, number)  # A renewal may have no number.
             if isinstance(request, Take):
+                self._count_namesakes(reservation)
                 in_use = relay.node.count if relay else 0
                 reservation.slots = max(in_use, min(request.slots, reservation.slots + self._free))
             elif isinstance(request, Stop):
@@ -117,7 +122,13 @@ class Reservations:
                     relay.kill()
         self._answer(reservation)
 
+    def _count_namesakes(self, reservation: Reservation) -> None:
+        """Later ones do not count, so of two that take slots at once, only the second looks elsewhere."""
+        if reservation.label and not reservation.slots:
+            reservation.namesakes = sum(each.slots > 0 and each.label == reservation.label for each in self)
+
     def _answer(self, reservation: Reservation) -> None:
+        self._count_namesakes(reservation)
         if not (reservation.relay and reservation.relay.is_going):
             reservation.carried_out = reservation.asked
             reservation.slots *= reservation.keeps_slots
@@ -129,6 +140,7 @@ class Reservations:
             *self._cores,
             self.draining,
             self.unfitness or self.problem,
+            namesakes=reservation.namesakes,
         )
         reservation.connection.post(pack(held, reservation.carried_out))
 

@@ -54,6 +54,8 @@ class Held(Struct, tag=True):
     """Why the agent cannot start workers, if it cannot."""
     printed_bytes: dict[str, int] = {}
     """Under the name of the reservation's latest generation, how much its workers here have printed."""
+    namesakes: int = 0
+    """Other reservations with slots for a session of the same name, when this one last held none."""
 
 
 class RankTimes(Struct):

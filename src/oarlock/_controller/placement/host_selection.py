@@ -15,7 +15,7 @@ import sys
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
 
 from oarlock._controller.placement.connectors import Connector, last_agents
 from oarlock._controller.placement.host_list import CappedHost
@@ -45,8 +45,8 @@ _random = random.SystemRandom()  # Forked or seeded controllers must not all cho
 class HostProbe:
     """Opens empty reservations in the background. It owns those in `offers`, and closes them at the end."""
 
-    def __init__(self, secret: bytes, timeout_s: float = ANSWER_S) -> None:
-        self._secret, self._timeout_s = secret, timeout_s
+    def __init__(self, secret: bytes, timeout_s: float = ANSWER_S, name: str = "") -> None:
+        self._secret, self._timeout_s, self._name = secret, timeout_s, name
         self._answers: queue.SimpleQueue[tuple[str, Reservation | Exception]] = queue.SimpleQueue()
         self._lock, self._closed = interruptible(threading.Lock()), False
         self.pending: set[str] = set()
@@ -85,7 +85,7 @@ class HostProbe:
         watch = deadline(self._timeout_s, "its answer", self._check)
         answer: Reservation | Exception
         try:
-            answer = Reservation(Connector(host, self._secret), watch)
+            answer = Reservation(Connector(host, self._secret), watch, self._name)
             answer.connector.pin(answer.ends[1])
         except PeerExhausted as error:
             answer = ChannelError(f"{host}: {error}")
@@ -160,6 +160,8 @@ class SlotSearch:
     are held on a draining host come last of all.
     `beside` are the session's other reservations, which count against a host's cap.
     The agents in `left_out` are not used under any other name either.
+    Of hosts that are otherwise alike, those with the fewest related sessions come first: sessions of this
+    `name`, or those that `shared` counts.
     """
 
     def __init__(
@@ -171,9 +173,11 @@ class SlotSearch:
         replacing: str = "",
         beside: Iterable[Reservation] = (),
         left_out: Iterable[str] = (),
+        name: str = "",
+        shared: Mapping[str, int] | None = None,
     ) -> None:
         self._hosts, self._slots, self._suspected, self._replacing = hosts, slots, suspected, replacing
-        self._probe = HostProbe(secret)
+        self._probe, self._shared = HostProbe(secret, name=name), shared or {}
         self._order, self._beside = list(hosts), list(beside)
         self._left_out = {last_agents.get(host) for host in left_out}
         if len(hosts) > FIRST_BATCH:
@@ -254,6 +258,12 @@ class SlotSearch:
             probe.give_up_on_pending()
             yield seen
 
+    def _doubts(self, host: str) -> tuple[bool, int, int]:
+        offer = self._probe.offers[host]
+        own = sum(each.connector.agent == offer.connector.agent for each in self._beside)
+        others = max(self._shared.get(host, 0), offer.namesakes - own)
+        return offer.draining, blame_of(host, self._suspected), others
+
     def _plan(self, seen: int, preference: list[str]) -> dict[str, int]:
         offers = self._probe.offers
         for reservation in offers.values():
@@ -263,7 +273,7 @@ class SlotSearch:
         rooms = {host: rooms[host] for host in held_first if rooms.get(host)}
         if self._replacing:
             rooms = {host: room for host, room in rooms.items() if room >= self._slots}
-        doubts = {host: (offers[host].draining, blame_of(host, self._suspected)) for host in rooms}
+        doubts = {host: self._doubts(host) for host in rooms}
         trusted = {host: room for host, room in rooms.items() if not any(doubts[host])}
         if self._replacing in trusted:
             return {self._replacing: self._slots}
@@ -282,12 +292,14 @@ class SlotSearch:
         """Takes the best of the offers. When a rival was quicker, it keeps what it got and plans again."""
         offers = self._probe.offers
         preference = [host for host in self._order if host in offers]
-        for _ in range(len(offers)):
+        for tries_left in reversed(range(len(offers))):
             if not (shares := self._plan(seen, preference)):
                 break
+            expected = sum(offers[host].namesakes for host in shares)
             involved = [host for host in offers if host in shares or offers[host].slots]
             ask_all((offers[host], Take(shares.get(host, 0))) for host in involved)
-            if all(offers[host].slots == share for host, share in shares.items()):
+            may_do_better = tries_left and sum(offers[host].namesakes for host in shares) > expected
+            if all(offers[host].slots == share for host, share in shares.items()) and not may_do_better:
                 return shares
             preference = _shuffled(preference)
         return {}

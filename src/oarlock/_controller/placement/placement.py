@@ -13,14 +13,15 @@ import ipaddress
 import math
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 
 from oarlock._controller.placement.connectors import Connector, LocalAgent, LocalConnector, local_secret
 from oarlock._controller.placement.host_list import CappedHost, HostList, Hosts
 from oarlock._controller.placement.host_selection import HostProbe, SlotSearch
 from oarlock._controller.placement.reservation import HostUnfit, Renewer, Reservation, ask_all, asked
-from oarlock._controller.placement.suspects import Suspects
+from oarlock._controller.placement.suspects import BLAME, Suspects, blame_of
 from oarlock._io.byte_stream import deadline
 from oarlock._io.handshake import join_address, split_address
 from oarlock._io.secret import load_secret
@@ -143,8 +144,8 @@ class SupervisedHosts:
     """What a supervisor gives its sessions as `hosts`. It updates the fields before it places one."""
 
     host_list: HostList
-    avoid: frozenset[str] = frozenset()
-    """Used only if the other hosts have no room, and `may_share`."""
+    avoid: Mapping[str, int] = field(default_factory=dict)
+    """How many of its other sessions each host has. Used only if the rest have no room, and `may_share`."""
     may_share: bool = True
     layout: Sequence[Node] = ()
     """That of the session that serves, which a new one keeps if it can."""
@@ -157,10 +158,13 @@ class SupervisedHosts:
 
 
 class FleetPlacement(Placement):
-    def __init__(self, workers: int, hosts: Hosts | SupervisedHosts, timeout_s: float) -> None:
+    def __init__(
+        self, workers: int, hosts: Hosts | SupervisedHosts, timeout_s: float, name: str = ""
+    ) -> None:
         self._supervised = hosts if isinstance(hosts, SupervisedHosts) else None
         self._host_list = hosts.host_list if isinstance(hosts, SupervisedHosts) else HostList(hosts)
-        self._timeout_s = timeout_s
+        self._timeout_s, self._name = timeout_s, name
+        self._search = partial(SlotSearch, name=name)
         super().__init__(workers, load_secret())
         if self._supervised:
             self.suspected = self._supervised.suspected
@@ -170,7 +174,7 @@ class FleetPlacement(Placement):
         hosts = self._host_list.read()
         staying = [each for each in self._held(hosts).values() if not each.draining]
         slots = self._workers - sum(each.slots for each in staying)
-        search = SlotSearch(hosts, self.secret, slots, self.suspected, beside=staying)
+        search = self._search(hosts, self.secret, slots, self.suspected, beside=staying)
         room = search.run(time.monotonic()) if slots else []
         self.reservations += room
         return room
@@ -199,7 +203,9 @@ class FleetPlacement(Placement):
             self._keep_only((held := self._held(self.hosts)).values())
             self._keep_layout(self.hosts, held, overdue)
         else:
-            self._take_any_layout(SlotSearch(self.hosts, self.secret, self._workers, self.suspected), overdue)
+            self._take_any_layout(
+                self._search(self.hosts, self.secret, self._workers, self.suspected), overdue
+            )
         if self.suspected.intersection(node.host for node in self.nodes):
             # No others would do. Whichever fails now is the only suspect, so the rest get their turn.
             self.suspected.clear()
@@ -223,6 +229,10 @@ class FleetPlacement(Placement):
         room, held = self.reservations[len(self.nodes) :], self._held(self.hosts)
         self._keep_only([each for each in held.values() if supervised.is_outage or not each.draining] + room)
         others = [host for host in self.hosts if host not in supervised.avoid]
+        if (
+            supervised.avoid and supervised.may_share
+        ):  # To share a host is better than to keep failing on one.
+            others = [host for host in others if blame_of(host, self.suspected) < 2 * BLAME]
         if supervised.layout:
             if [node.count for node in supervised.layout] != [node.count for node in self.nodes]:
                 self.nodes, held = list(supervised.layout), {}
@@ -233,7 +243,7 @@ class FleetPlacement(Placement):
                     room.remove(held.setdefault(node, fitting[0]))
             with contextlib.suppress(Refused):
                 return self._keep_layout(trusted, held, time.monotonic())
-        search = SlotSearch(others, self.secret, self._workers, self.suspected, left_out=supervised.avoid)
+        search = self._search(others, self.secret, self._workers, self.suspected, left_out=supervised.avoid)
         try:
             self._take_any_layout(search, overdue)
         except Refused as error:
@@ -241,8 +251,10 @@ class FleetPlacement(Placement):
                 raise
             if not supervised.may_share:
                 raise FleetFull(str(error)) from None
-            last_resort = self.suspected | supervised.avoid
-            self._take_any_layout(SlotSearch(self.hosts, self.secret, self._workers, last_resort), overdue)
+            search = self._search(
+                self.hosts, self.secret, self._workers, self.suspected, shared=supervised.avoid
+            )
+            self._take_any_layout(search, overdue)
 
     def _take_any_layout(self, search: SlotSearch, overdue: float) -> None:
         held, self.reservations[:] = list(self.reservations), []
@@ -255,7 +267,7 @@ class FleetPlacement(Placement):
         for node in sorted(self.nodes, key=lambda node: -node.count):
             if node not in held:
                 others = held.values(), {*self.hosts} - {*hosts}
-                search = SlotSearch(hosts, self.secret, node.count, self.suspected, node.host, *others)
+                search = self._search(hosts, self.secret, node.count, self.suspected, node.host, *others)
                 held[node] = search.run(overdue)[0]
                 self.reservations.append(held[node])
         self._keep_only(held[node] for node in self.nodes)
@@ -272,7 +284,7 @@ class FleetPlacement(Placement):
     def _reclaim(self, lost: list[Node], held: dict[Node, Reservation]) -> None:
         """Asks their own hosts first. One whose reservation lapsed may still keep shards."""
         wanted = {node.host: node for node in lost if node.host not in self.suspected}
-        with contextlib.closing(HostProbe(self.secret, _RECLAIM_S)) as probe:
+        with contextlib.closing(HostProbe(self.secret, _RECLAIM_S, self._name)) as probe:
             for host in wanted:
                 probe.ask(host)
             probe.settle(wanted, _RECLAIM_S)

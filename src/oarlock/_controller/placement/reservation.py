@@ -7,6 +7,7 @@ Silence alone never closes a reservation, because that would end workers that a 
 from __future__ import annotations
 
 import contextlib
+import hashlib
 import math
 import os
 import select
@@ -43,9 +44,10 @@ class HostUnfit(ChannelError):
 class Reservation:
     """A connection to an agent, holding no slots at first. Thread-safe. Only creating one blocks."""
 
-    def __init__(self, connector: Connector, watch: Watch) -> None:
+    def __init__(self, connector: Connector, watch: Watch, session_name: str = "") -> None:
         controller = f"{socket.gethostname()}:{os.getpid()}".encode(errors="replace")
-        stream = connector.open(Hello("reserve", body=controller), watch)
+        label = hashlib.sha256(session_name.encode()).hexdigest().encode() if session_name else b""
+        stream = connector.open(Hello("reserve", body=b"%b\n%b" % (controller, label)), watch)
         try:
             held: Held = unpack(read_frame(Inbound(stream, limit_bytes=1 << 16), watch), FROM_AGENT)
             if held.problem:
@@ -56,7 +58,7 @@ class Reservation:
             raise
         self.connector, self.name, self.capacity = connector, held.reservation, held.capacity
         self.slots, self.free, self.draining = 0, held.free, held.draining
-        self.cores, self.machine = held.cores, held.machine
+        self.cores, self.machine, self.namesakes = held.cores, held.machine, held.namesakes
         self.open, self.went_silent, self.problem = True, False, ""
         self.printed_bytes = held.printed_bytes
         self._channel, self._lock = Channel(stream, 1 << 16), interruptible(threading.RLock())
@@ -92,6 +94,7 @@ class Reservation:
                 for _, _, number, payload in self._channel.receive() if self.open else ():
                     held = unpack(payload, FROM_AGENT)
                     self.slots, self.free, self.draining = held.slots, held.free, held.draining
+                    self.namesakes = held.namesakes
                     self._carried_out, self._unanswered_since, self.problem = number, None, held.problem
                     self.printed_bytes = held.printed_bytes
             except ChannelError:

@@ -7,7 +7,7 @@ import logging
 import math
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, Generic, TypeVar
@@ -60,7 +60,9 @@ class Attempt(Job, Generic[_T]):
     version: int
     session: Session | None
     """At first a spent one to restart, if there is any, and then the one that is being set up."""
-    avoid: frozenset[str]
+    avoid: Mapping[str, int]
+    is_spare: bool
+    """No replica is missing, or waits to be replaced."""
     is_outage: bool
     can_wait: bool
     """Slots will soon be free, or it is only to better a standby. So it settles for no less than it wants."""
@@ -121,7 +123,7 @@ class Builder(Generic[_T]):
             try:
                 attempt.replica = self._build(attempt)
             except FleetFull:
-                if attempt.can_wait and not attempt.is_outage and attempt.avoid:
+                if attempt.can_wait and attempt.is_spare:
                     return
                 if attempt.can_wait or not self._reserve_room(attempt):
                     raise
@@ -141,7 +143,7 @@ class Builder(Generic[_T]):
             self._hosts = self._options["hosts"] = SupervisedHosts(host_list, suspected=self._suspected)
         if hosts := self._hosts:
             hosts.avoid, hosts.is_outage = attempt.avoid, attempt.is_outage
-            hosts.may_share = not attempt.can_wait
+            hosts.may_share = not (attempt.can_wait and attempt.is_spare)
         may_import_for.set(partial(self._may_import_for, attempt))
         try:
             session = attempt.session = self._start_somewhere(attempt.session)
@@ -151,7 +153,7 @@ class Builder(Generic[_T]):
         if self.is_closed:
             raise RuntimeError("the supervisor is closed")
         if hosts:
-            _note_placement(hosts, session._placement.nodes)
+            _note_placement(hosts, session._placement.nodes, "standby" if attempt.is_spare else "replica")
         began, used = time.monotonic(), hosts_of(session)
         try:
             with attempt.in_users_code():
@@ -225,7 +227,7 @@ class Builder(Generic[_T]):
             may_import_for.set(None)
 
 
-def _note_placement(hosts: SupervisedHosts, nodes: Sequence[Node]) -> None:
+def _note_placement(hosts: SupervisedHosts, nodes: Sequence[Node], role: str) -> None:
     old, new = ([node.count for node in each] for each in (hosts.layout, nodes))
     if old and old != new:
         _log.warning(
@@ -235,5 +237,5 @@ def _note_placement(hosts: SupervisedHosts, nodes: Sequence[Node]) -> None:
             new,
         )
     hosts.layout = list(nodes)
-    if shared := hosts.avoid.intersection(node.host for node in nodes):
-        _log.warning("the fleet is too small for a standby on other hosts: it shares %s", sorted(shared))
+    if shared := hosts.avoid.keys() & {node.host for node in nodes}:
+        _log.warning("the fleet is too small for a %s on other hosts: it shares %s", role, sorted(shared))

@@ -6,6 +6,7 @@ import weakref
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import Any, Generic, TypeVar
 
 from oarlock._controller.session import Session
@@ -15,7 +16,7 @@ _T = TypeVar("_T")
 
 
 class Loan:
-    """One call of `current`. It lasts until its thread or task asks again, or ends."""
+    """One call of `current`. It lasts until its thread or task asks again."""
 
     on_drop: weakref.ref[Loan] | None = None
 
@@ -37,6 +38,9 @@ class Loans:
         self.open.add(weakref.ref(loan, self.open.discard))
         loan.on_drop = weakref.ref(loan, self.dropped.append)
         return loan
+
+    def are_out(self) -> bool:
+        return bool(self.open or self.dropped)
 
 
 def hosts_of(session: Session) -> list[str]:
@@ -61,6 +65,8 @@ class Replica(Generic[_T]):
     update: Update | None = None
     """The last one that succeeded on it."""
     is_updating: bool = False
+    seat: int = 0
+    """Decides which keys it serves. Whichever takes its place takes that too."""
     blocks: Blocks = field(default_factory=Blocks)
     loans: Loans = field(default_factory=Loans)
     is_lent: bool = False
@@ -77,9 +83,12 @@ class Replica(Generic[_T]):
     def is_draining(self) -> bool:
         return self.session._placement.is_draining
 
-    @property
-    def hosts(self) -> list[str]:
-        return hosts_of(self.session)
+    @cached_property
+    def hosts(self) -> frozenset[str]:
+        return frozenset(hosts_of(self.session))
+
+    def overlaps(self, other: Replica[_T]) -> bool:
+        return not self.hosts.isdisjoint(other.hosts)
 
     @property
     def is_sound(self) -> bool:

@@ -33,10 +33,10 @@ class Rollout(Generic[_T]):
     def advance(self, now: float, *, may_finish: bool) -> Replica[_T] | None:
         """Returns a session to run the update on. `end_run` or `fail` must follow."""
         roster = self._roster
-        updated = [each for each in roster.replicas if each.update is self.update]
-        if updated and len(updated) >= sum(each.update is roster.latest for each in roster.replicas):
+        updated = [each for each in roster.serving if each.update is self.update]
+        if updated and len(updated) >= sum(each.update is roster.latest for each in roster.serving):
             roster.shown = self.update  # Half way, so that as many as possible serve before and after.
-        lacking = [each for each in (*roster.standbys, *roster.replicas) if each.update is not self.update]
+        lacking = [each for each in (*roster.standbys, *roster.serving) if each.update is not self.update]
         if roster.paused not in lacking:
             roster.paused, self._since = next(iter(lacking), None), now
         roster.publish()  # Before the count, which then has every block that can still begin.

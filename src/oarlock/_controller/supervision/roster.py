@@ -1,15 +1,18 @@
-"""Which of a supervisor's sessions serves, which stand by, and whether another is needed.
+"""Which of a supervisor's sessions serve, which stand by, and whether another is needed.
 
 Nothing here blocks, and only the scheduler's thread changes it. A session only moves down this list: standby,
 serving, retiring, spent. It may skip steps. One that was set up before the latest `replace` never
-starts to serve.
+starts to serve. One that an update is running on stays where it is, unless that update fails.
 """
 
 from __future__ import annotations
 
+import itertools
+from collections import Counter
 from typing import Generic, TypeVar
 
 from oarlock._controller.session import Session
+from oarlock._controller.supervision import routing
 from oarlock._controller.supervision.replica import Replica, Update
 from oarlock._controller.supervision.retirement import Retiree
 from oarlock.errors import SessionClosed, SessionEnded
@@ -18,13 +21,15 @@ _T = TypeVar("_T")
 
 
 class Roster(Generic[_T]):
-    def __init__(self, standbys_wanted: int) -> None:
-        self._standbys_wanted = standbys_wanted
+    def __init__(self, replicas_wanted: int, standbys_wanted: int) -> None:
+        self.replicas_wanted, self._standbys_wanted = replicas_wanted, standbys_wanted
+        self._turns = itertools.count()
         self.version = 0
         """How many times `replace` has been called."""
         self.replacements: set[int] = set()
         """The versions that calls of `replace` still wait for."""
-        self.serving: Replica[_T] | None = None
+        self.serving: list[Replica[_T]] = []
+        """The one that has served longest comes first. The list is replaced, and never changed."""
         self.standbys: list[Replica[_T]] = []
         self.retiring: list[Retiree] = []
         """No longer handed out, but their commands may still be running."""
@@ -37,17 +42,20 @@ class Roster(Generic[_T]):
         self.shown: Update | None = None
         """The update that requests see: that one, or the one that is under way."""
         self.paused: Replica[_T] | None = None
-        """An update runs on it, or waits for its blocks. While one runs, only the update may drop it."""
+        """An update runs on it, or waits for its blocks."""
         self.open: tuple[Replica[_T], ...] = ()
-        """All that may be handed out. The program's threads read this."""
-
-    @property
-    def replicas(self) -> list[Replica[_T]]:
-        return [self.serving] if self.serving else []
+        """All that may be handed out."""
 
     def publish(self) -> None:
-        shown = (each for each in self.replicas if each.update is self.shown)
+        shown = (each for each in self.serving if each.update is self.shown)
         self.open = tuple(each for each in shown if each is not self.paused)
+
+    def pick(self, key_hash: int | None, *, is_block: bool) -> Replica[_T] | None:
+        """For any thread. Only blocks show how busy a replica is, so other callers stay with the first."""
+        fit = routing.fittest(self.open)
+        if is_block and len(fit) > 1:
+            return routing.choose(fit, key_hash, next(self._turns))
+        return fit[0] if fit else None
 
     def keep_only_latest(self) -> None:
         """Drops each session that another update has touched, or that was set up too early for this one."""
@@ -55,51 +63,73 @@ class Roster(Generic[_T]):
         if paused and paused.is_updating:
             if (ending := paused.session.ending) and not isinstance(ending, SessionClosed):
                 self.endings.append((ending, paused))
-            self.spent.append(paused.session)
-            self.standbys = [each for each in self.standbys if each is not paused]
-            self.serving = None if self.serving is paused else self.serving
-        self._discard_standbys([each for each in self.standbys if each.update is not self.latest])
-        if self.serving and self.serving.update is not self.latest:
-            self.switch_to(None)
-            self.retiring[-1].hurry(is_outage=True)
+            self._discard([paused])
+        self._discard([each for each in self.standbys if each.update is not self.latest])
+        for each in self.serving:
+            if each.update is not self.latest:
+                self.retire(each)
         self.publish()
 
     def review(self) -> None:
-        """Drops what has ended or is out of date, and switches to a standby if that would serve better."""
-        if self.serving and not self.serving.is_updating and self.discard_if_ended(self.serving):
-            self.serving = None
-        ended = [each for each in self._ready if self.discard_if_ended(each)]
-        self.standbys = [each for each in self.standbys if each not in ended]
-        self._discard_standbys([each for each in self._ready if each.version < self.version])
-        if self._ready and (successor := self._successor()):
-            self.standbys.remove(successor)
-            self.switch_to(successor)
-        self._discard_standbys([each for each in self._ready if each.is_draining])
+        """Drops what has ended or is out of date, and switches to standbys where they would serve better."""
+        for each in (*self._movable, *self._ready):
+            if self.discard_if_ended(each):
+                self._remove(each)
+        self._discard([each for each in self._ready if each.version < self.version])
+        # In the middle of an update, those that stayed might all be closed to requests.
+        while len(self.serving) > self.replicas_wanted and self._are_all_open:
+            self.retire(max(self.serving, key=self._reasons_to_go))
+        for standby in self._ready:
+            self._promote(standby)
+        self._discard([each for each in self._ready if each.is_draining])
         self.standbys = sorted(self.standbys, key=self.shares_a_host)
-        surplus = self.standbys[self._standbys_wanted + self._must_move :]
-        self._discard_standbys([each for each in surplus if not each.is_updating])
+        surplus = self.standbys[self._standbys_wanted + self._successors_wanted :]
+        self._discard([each for each in surplus if not each.is_updating])
+
+    @property
+    def _are_all_open(self) -> bool:
+        return all(each.update is self.shown and each is not self.paused for each in self.serving)
+
+    @property
+    def _movable(self) -> list[Replica[_T]]:
+        return [each for each in self.serving if not each.is_updating]
 
     @property
     def _ready(self) -> list[Replica[_T]]:
-        """The standbys that no update is running on. Those that could serve at once come first."""
-        idle = (each for each in self.standbys if not each.is_updating)
-        return sorted(idle, key=lambda each: each.update is not self.shown)
+        """The standbys that could take over, the best first."""
 
-    def switch_to(self, successor: Replica[_T] | None) -> None:
-        if old := self.serving:
-            self.retiring.append(Retiree(old))
-        self.serving = successor
+        def drawbacks(each: Replica[_T]) -> tuple[bool, ...]:
+            return not each.is_sound, each.update is not self.shown, self.shares_a_host(each)
 
-    def shares_a_host(self, standby: Replica[_T]) -> bool:
-        return self.serving is not None and not set(self.serving.hosts).isdisjoint(standby.hosts)
+        return sorted((each for each in self.standbys if not each.is_updating), key=drawbacks)
 
-    def _successor(self) -> Replica[_T] | None:
-        if self.serving and self.serving.is_updating:
-            return None
-        sound = next((each for each in self._ready if each.is_sound), None)
-        if not self.serving or self._is_outdated(self.serving):
-            return sound or self._ready[0]
-        return None if self.serving.is_sound else sound
+    def _reasons_to_go(self, replica: Replica[_T]) -> tuple[int, ...]:
+        return not replica.is_sound, self._is_outdated(replica), self.shares_a_host(replica), replica.seat
+
+    def _promote(self, standby: Replica[_T]) -> None:
+        if self.vacancies:
+            standby.seat = min({*range(self.replicas_wanted)} - {each.seat for each in self.serving})
+        elif worse := [each for each in self._movable if self._serves_better(standby, each)]:
+            old = max(worse, key=lambda each: (each.overlaps(standby), self._reasons_to_go(each)))
+            standby.seat = old.seat
+            self.retire(old)
+        else:
+            return
+        self._remove(standby)
+        self.serving = [*self.serving, standby]
+
+    def _serves_better(self, standby: Replica[_T], replica: Replica[_T]) -> bool:
+        spreads_out = self.shares_a_host(replica) and not self.shares_a_host(standby)
+        return self._is_outdated(replica) or (standby.is_sound and (spreads_out or not replica.is_sound))
+
+    def retire(self, replica: Replica[_T]) -> Retiree:
+        self._remove(replica)
+        self.retiring.append(retiree := Retiree(replica))
+        return retiree
+
+    def shares_a_host(self, replica: Replica[_T]) -> bool:
+        """With another that serves."""
+        return any(each is not replica and each.overlaps(replica) for each in self.serving)
 
     def _is_outdated(self, replica: Replica[_T]) -> bool:
         return replica.version < max(self.replacements, default=0)
@@ -110,24 +140,48 @@ class Roster(Generic[_T]):
             self.spent.append(replica.session)
         return ending is not None
 
-    def _discard_standbys(self, replicas: list[Replica[_T]]) -> None:
+    def _remove(self, replica: Replica[_T]) -> None:
+        self.standbys = [each for each in self.standbys if each is not replica]
+        self.serving = [each for each in self.serving if each is not replica]
+
+    def _discard(self, replicas: list[Replica[_T]]) -> None:
         for replica in replicas:
-            self.standbys.remove(replica)
+            self._remove(replica)
             self.spent.append(replica.session)
 
     @property
-    def _must_move(self) -> bool:
-        return not self.serving or self._is_outdated(self.serving) or self.serving.is_draining
+    def vacancies(self) -> int:
+        return max(0, self.replicas_wanted - len(self.serving))
+
+    @property
+    def _next_to_leave(self) -> Replica[_T] | None:
+        """Replicas are replaced one at a time, which needs room for only one more."""
+        leaving = (each for each in self.serving if self._is_outdated(each) or each.is_draining)
+        return max(leaving, key=self._reasons_to_go, default=None)
+
+    @property
+    def draining(self) -> Replica[_T] | None:
+        return next((each for each in self.serving if each.is_draining), None)
+
+    @property
+    def _successors_wanted(self) -> int:
+        return self.vacancies + bool(self._next_to_leave)
 
     @property
     def needs_successor(self) -> bool:
-        return self._must_move and not self.standbys
+        return self._successors_wanted > len(self.standbys)
 
     @property
     def missing(self) -> int:
         """How many more sessions are needed."""
-        return max(0, self._standbys_wanted + self._must_move - len(self.standbys))
+        return max(0, self._standbys_wanted + self._successors_wanted - len(self.standbys))
 
-    def hosts_in_use(self) -> frozenset[str]:
-        replicas = filter(None, [self.serving, *self.standbys])
-        return frozenset(host for each in replicas for host in each.hosts)
+    @property
+    def is_crowded(self) -> bool:
+        return any(map(self.shares_a_host, (*self.serving, *self.standbys)))
+
+    def hosts_to_avoid(self) -> Counter[str]:
+        """For the next session: how many of those that it will run beside are on each host."""
+        leaving = self._next_to_leave if self.needs_successor and not self.vacancies else None
+        staying = (each for each in (*self.serving, *self.standbys) if each is not leaving)
+        return Counter(host for each in staying for host in each.hosts)

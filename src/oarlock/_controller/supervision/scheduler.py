@@ -55,7 +55,7 @@ class Scheduler(Generic[_T]):
         """For a set-up that is in the way of another. It doubles, so one that is only slow gets through."""
         self._inbox: queue.SimpleQueue[Callable[[], object]] = queue.SimpleQueue()
         self._owning = threading.Lock()
-        self._outage_backoff, self._spare_backoff = Backoff(), Backoff()
+        self._outage_backoff, self._vacancy_backoff, self._spare_backoff = Backoff(), Backoff(), Backoff()
         self._unreported: list[SessionEnded] = []
         self._may_move: Session | None = None
         """It has room to leave a draining host, and retires as soon as no update runs on it."""
@@ -74,6 +74,14 @@ class Scheduler(Generic[_T]):
     def ask(self, waiter: Waiter[_T]) -> None:
         """For any thread. The waiter is woken for certain only if the builder is still open afterwards."""
         self._inbox.put(partial(self._admit, waiter))
+        self.start()
+
+    def resize(self, replicas: int) -> None:
+        """For any thread."""
+        self._inbox.put(partial(self._resize, replicas))
+        self.start()
+
+    def start(self) -> None:
         if not self.thread:
             start_thread("oarlock-supervisor", self._run)
 
@@ -82,8 +90,10 @@ class Scheduler(Generic[_T]):
 
     @property
     def _backoff(self) -> Backoff:
-        """Failures to build a further session must not delay the restart of the only one."""
-        return self._spare_backoff if self._roster.serving else self._outage_backoff
+        """Failures to build a further session must not delay the restart of one that is needed more."""
+        if not self._roster.serving:
+            return self._outage_backoff
+        return self._vacancy_backoff if self._roster.vacancies else self._spare_backoff
 
     @property
     def _attempts(self) -> list[Attempt[_T]]:
@@ -136,6 +146,11 @@ class Scheduler(Generic[_T]):
                 self._hurry_retiring()
         waiter.arrived_at_version = self._roster.version
 
+    def _resize(self, replicas: int) -> None:
+        if replicas != self._roster.replicas_wanted:
+            self._vacancy_backoff.reset()
+        self._roster.replicas_wanted, self.is_suspended = replicas, False
+
     def _hurry_retiring(self) -> None:
         for retiree in self._roster.retiring:
             retiree.hurry(is_outage=not self._roster.serving)
@@ -150,7 +165,7 @@ class Scheduler(Generic[_T]):
         is_one_near = any(each.is_catching_up and not self._seems_hung(each) for each in self._set_ups)
         self.updater.advance(self.waiters, time.monotonic(), may_finish=not is_one_near)
         roster.publish()
-        for each in roster.replicas:
+        for each in roster.serving:
             each.blocks.count()  # Or the closed ones would pile up.
             each.session._end_if_never_recovered()
         endings, roster.endings = roster.endings, []
@@ -158,6 +173,7 @@ class Scheduler(Generic[_T]):
             self._unreported.append(ending)
             if time.monotonic() - replica.ready_at >= _STABLE_S:
                 self._outage_backoff.reset()
+                self._vacancy_backoff.reset()
                 self._spare_backoff.reset()
             self._builder.blame.ended(ending, hosts_of(replica.session))
             self._note_failure(ending)
@@ -173,45 +189,19 @@ class Scheduler(Generic[_T]):
 
     def _begin_move(self) -> None:
         roster = self._roster
-        replica = next((each for each in roster.replicas if each.session is self._may_move), None)
+        replica = next((each for each in roster.serving if each.session is self._may_move), None)
         if replica and replica.is_updating:
             return
         self._may_move = None
         if replica:
-            roster.switch_to(None)
-            self._moving = roster.retiring[-1]
+            self._moving = roster.retire(replica)
             self._hurry_retiring()
 
     def _attend(self, waiter: Waiter[_T]) -> None:
-        roster = self._roster
         outdated = [each for each in self._attempts if each.version < waiter.arrived_at_version]
         if not all(map(self._seems_hung, outdated)):
             waiter.since = time.monotonic()
-        if waiter.update:
-            if roster.replicas or roster.standbys:  # Each of its steps has a limit of its own.
-                waiter.since = time.monotonic()
-        elif roster.open and roster.open[0].version >= waiter.version:
-            roster.open[0].hold(waiter.gate)
-            waiter.settle(roster.open[0])
-        elif not waiter.replaces:
-            self._let_through(waiter)
-
-    def _let_through(self, waiter: Waiter[_T]) -> None:
-        """Nothing is open, perhaps because of a block that in turn waits for this caller."""
-        roster, paused = self._roster, self._roster.paused
-        if not waiter.gate and paused in roster.replicas:
-            assert paused
-            if paused.update is roster.shown and not paused.is_updating:
-                paused.hold(None)
-                return waiter.settle(paused)
-        for each in (*roster.replicas, *(old.replica for old in roster.retiring)) if waiter.outer else ():
-            is_fit = each and each.update is roster.latest and not each.session.ending
-            if each and is_fit and each.blocks.has_any(waiter.outer):
-                each.hold(waiter.gate)
-                if each.blocks.has_any(waiter.outer):  # Or its retirement may just have begun.
-                    waiter.is_inner = True
-                    return waiter.settle(each)
-                each.blocks.discard(waiter.gate)
+        waiter.look_at(self._roster, time.monotonic())
 
     def _wanted_update(self) -> Update | None:
         """For a builder's thread. The last update may no longer work, and the next be meant to mend that."""
@@ -291,7 +281,7 @@ class Scheduler(Generic[_T]):
             self._unreported += [retiree.loss] if retiree.loss else []
         if retiree is self._moving:
             self._moving = None
-        elif not retiree.is_hurried:
+        elif not retiree.is_hurried or self._roster.replacements:
             self._spare_backoff.reset()
 
     def _hung_after_s(self, longest_s: float | None) -> float:
@@ -302,9 +292,9 @@ class Scheduler(Generic[_T]):
         roster, limit_s = self._roster, self._hung_after_s(self._builder.longest_import_s)
         if attempt.version < roster.version:
             return limit_s
-        if attempt.avoid:  # A standby's.
+        if attempt.is_spare:
             return limit_s if self._unreported or roster.needs_successor else math.inf
-        if roster.serving and not roster.serving.is_draining and attempt.version in roster.replacements:
+        if not (roster.vacancies or roster.draining) and attempt.version in roster.replacements:
             return math.inf
         return math.ldexp(limit_s, self._builder.imports_given_up)
 
@@ -333,22 +323,25 @@ class Scheduler(Generic[_T]):
             self._start(job := Job(), partial(self._builder.report, job, self._unreported))
             self._unreported = []
         elif self._wants_attempt():
-            serving = roster.serving
+            draining = roster.draining
             attempt = Attempt[_T](
                 version=roster.version,
                 session=roster.spent.pop() if roster.spent else None,
-                avoid=frozenset() if roster.needs_successor else roster.hosts_in_use(),
-                is_outage=not serving,
+                avoid=roster.hosts_to_avoid(),
+                is_spare=not roster.needs_successor,
+                is_outage=not roster.serving,
                 wanted_update=self._wanted_update,
                 can_wait=bool(roster.retiring) or not roster.missing,
                 # A set-up that is only slow has the room for a second session, and needs no restart.
-                draining=serving.session if serving and serving.is_draining and not self._set_ups else None,
+                draining=draining.session if draining and not self._set_ups else None,
             )
             self._start(attempt, partial(self._builder.attempt, attempt))
 
     def _wants_attempt(self) -> bool:
         roster = self._roster
-        if self.is_suspended or not self._backoff.is_over or self._may_move or self._moving:
+        if self.is_suspended or not self._backoff.is_over or self._may_move:
+            return False
+        if self._moving and roster.vacancies <= 1:
             return False
         if len(self._set_ups) >= _MAX_SET_UPS:
             return False
@@ -357,8 +350,10 @@ class Scheduler(Generic[_T]):
             return bool(self.waiters or not self._attempts or self._builder.longest_set_up_s is not None)
         if len(self.enders) > len(roster.retiring):  # A discarded session's slots are about to be free.
             return False
+        if not (roster.spent or roster.vacancies) and any(each.is_about_to_go for each in roster.retiring):
+            return False
         if not self._builder.is_local:
-            return roster.missing > 0 or (any(map(roster.shares_a_host, roster.standbys)) and not self.jobs)
+            return roster.missing > 0 or (roster.is_crowded and not self.jobs)
         # No slots limit one machine, so a standby leaves the old session time to give its memory back.
         has_room = len(roster.retiring) <= 1 and all(each.is_lingering for each in roster.retiring)
         return roster.needs_successor or (roster.missing > 0 and has_room)
@@ -405,11 +400,11 @@ class Scheduler(Generic[_T]):
 
     def _make_room(self, attempt: Attempt[_T], is_replacement: bool) -> None:
         serving = self._roster.serving
-        if attempt.is_outage or is_replacement:
+        if attempt.is_outage or is_replacement or self._roster.vacancies:
             self._hurry_retiring()
             for retiree in self._roster.retiring:
                 retiree.note_in_the_way(self._hurry_s, is_outage=not serving)
-        is_move = serving and serving.is_draining and not self._roster.replacements
+        is_move = self._roster.draining and not self._roster.replacements
         if is_move or (attempt.is_outage and self._builder.longest_set_up_s is not None):
             self._give_up_on_oldest_set_up()
 

@@ -1,4 +1,4 @@
-"""Keeps a session set up and serving. It repeats the set-up, and never a command.
+"""Keeps sessions set up and serving. It repeats the set-up, and never a command.
 
 This is the side that the program's threads run. They take no lock: they read which session is open and note
 their hold on it, or else send the scheduler one message and wait on a bare lock.
@@ -43,13 +43,19 @@ def _log_failure(error: OarlockError) -> None:
     _log.warning("%s", error)
 
 
+def _checked_replicas(replicas: int) -> int:
+    if (count := operator.index(replicas)) < 1:
+        raise ValueError(f"a supervisor needs at least one replica, not {count}: to stop serving, close it")
+    return count
+
+
 class Supervisor(Generic[_T]):
     """Runs `set_up(session)` once in each generation of `Session(workers, **options)`. Thread-safe.
 
-    Nothing starts until a call needs a session. Then it restarts what ends, leaves draining hosts, and
-    keeps `standby` more sessions set up. `on_failure` gets the error that ended each generation, and that of
-    each attempt to start one that will be retried. It and `set_up` run on the supervisor's threads, one at a
-    time unless one seems to have hung.
+    Nothing starts until it is first used. Then it keeps `replicas` sessions serving and `standby` more
+    set up, restarts what ends, and leaves draining hosts. `on_failure` gets the error that ended each
+    generation, and that of each attempt to start one that will be retried. It and `set_up` run on the
+    supervisor's threads, one at a time unless one seems to have hung.
     """
 
     def __init__(
@@ -57,6 +63,7 @@ class Supervisor(Generic[_T]):
         set_up: Callable[[Session], _T],
         workers: int,
         *,
+        replicas: int = 1,
         standby: int = 0,
         patience_s: float = 300,
         retire_timeout_s: float = 60,
@@ -69,31 +76,47 @@ class Supervisor(Generic[_T]):
         if operator.index(standby) < 0:
             raise ValueError(f"standby must be a number of sessions, not {standby!r}")
         self._patience_s, self._longest_wait_s = patience_s, max(patience_s, _LEAST_WAIT_S)
-        self._roster, self._builder = Roster[_T](standby), Builder(set_up, on_failure, workers, options)
+        self._roster = Roster[_T](_checked_replicas(replicas), standby)
+        self._builder = Builder(set_up, on_failure, workers, options)
         self._scheduler = Scheduler(self._roster, self._builder, self._longest_wait_s, retire_timeout_s)
         self._loan: ContextVar[Loan | None] = ContextVar("oarlock_loan")
+
+    @property
+    def serving(self) -> int:
+        """How many replicas are set up and alive, including any that an update holds. Never blocks."""
+        if self._builder.is_closed or self._is_forked():
+            return 0
+        self._scheduler.start()  # A program may send no request until enough of them serve.
+        return sum(not each.session.ending for each in self._roster.serving)
+
+    def resize(self, n: int) -> None:
+        """Sets how many replicas should serve, and returns at once. Those that go finish their blocks."""
+        self._check_usable()
+        self._scheduler.resize(_checked_replicas(n))
 
     def use(self, key: Hashable = None, timeout_s: float | None = None) -> Use[_T]:
         """A block for one request, for `with` or `async with`. It gives what `set_up` returned for a session.
 
-        While it lasts, no update runs on that session, and a switch leaves it for `retire_timeout_s`.
+        That is the replica of `key`, unless it is much busier than the rest, and otherwise the least busy.
+        While the block lasts, no update runs on that session, and a switch leaves it for `retire_timeout_s`.
         Entering waits and raises as `current` does, or raises `TimeoutError` after `timeout_s`.
         """
         if timeout_s is not None and not timeout_s >= 0:
             raise ValueError(f"timeout_s must be a number of seconds, or None, not {timeout_s!r}")
-        return Use(partial(self._take, timeout_s), partial(self._take_async, timeout_s))
+        wishes = None if key is None else hash(key), timeout_s
+        return Use(partial(self._take, *wishes), partial(self._take_async, *wishes))
 
     def current(self) -> _T:
-        """What `set_up` returned for the session that serves. If there is none, blocks until there is.
+        """What `set_up` returned for the replica that has served longest. Blocks until there is one.
 
         Waits through endings and a full fleet for `patience_s`, then raises the last error, or `TimeoutError`
         if a `set_up` is still running. Any other error is raised at once. The next call tries again.
         """
-        return self._take(None, None)
+        return self._take(None, None, None)
 
     async def current_async(self) -> _T:
         """`current`, without blocking the event loop."""
-        return await self._take_async(None, None)
+        return await self._take_async(None, None, None)
 
     def update(self, fn: Callable[[_T], object]) -> None:
         """Runs `fn` with what `set_up` returned, on each session between its `use` blocks, and on later ones.
@@ -112,16 +135,16 @@ class Supervisor(Generic[_T]):
     def _update_call(self, fn: Callable[[_T], object]) -> Waiter[_T]:
         if not callable(fn):
             raise TypeError(f"update needs a function that takes what set_up returned, not {fn!r}")
-        if any(each.blocks.has_any(callers_gates()) for each in self._roster.replicas):
+        if any(each.blocks.has_any(callers_gates()) for each in self._roster.serving):
             raise RuntimeError(
                 "update() would wait for the use() block that it is in: call it after the block"
             )
         return Waiter(self._patience_s, update=Update(fn))
 
     def replace(self) -> _T:
-        """Discards the standbys, runs `set_up` on a new session, and switches to it. Returns as `current`.
+        """Discards the standbys, and switches each replica in turn to a new session. Returns as `current`.
 
-        The old session serves until then, and goes on serving if this raises.
+        An old session serves until its switch. If this raises, those that it has not reached go on serving.
         """
         return self._hand_over(self._wait(Waiter(self._patience_s, replaces=True)), None)
 
@@ -129,20 +152,20 @@ class Supervisor(Generic[_T]):
         """`replace`, without blocking the event loop."""
         return self._hand_over(await self._wait_async(Waiter(self._patience_s, replaces=True)), None)
 
-    def _take(self, timeout_s: float | None, gate: Gate | None) -> _T:
-        if replica := self._hold_open_replica(gate):
+    def _take(self, key_hash: int | None, timeout_s: float | None, gate: Gate | None) -> _T:
+        if replica := self._hold_open_replica(key_hash, gate):
             return self._hand_over(replica, gate)
-        waiter = self._request(timeout_s, gate)
+        waiter = self._request(key_hash, timeout_s, gate)
         return self._hand_over(self._wait(waiter), gate, waiter.is_inner)
 
-    async def _take_async(self, timeout_s: float | None, gate: Gate | None) -> _T:
-        if replica := self._hold_open_replica(gate):
+    async def _take_async(self, key_hash: int | None, timeout_s: float | None, gate: Gate | None) -> _T:
+        if replica := self._hold_open_replica(key_hash, gate):
             return self._hand_over(replica, gate)
-        waiter = self._request(timeout_s, gate)
+        waiter = self._request(key_hash, timeout_s, gate)
         return self._hand_over(await self._wait_async(waiter), gate, waiter.is_inner)
 
-    def _request(self, timeout_s: float | None, gate: Gate | None) -> Waiter[_T]:
-        return Waiter(self._patience_s if timeout_s is None else math.inf, gate, timeout_s)
+    def _request(self, key_hash: int | None, timeout_s: float | None, gate: Gate | None) -> Waiter[_T]:
+        return Waiter(self._patience_s if timeout_s is None else math.inf, gate, timeout_s, key_hash)
 
     def _hand_over(self, replica: Replica[_T], gate: Gate | None, is_inner: bool = False) -> _T:
         if not gate:
@@ -156,12 +179,12 @@ class Supervisor(Generic[_T]):
             last.give_back()
         self._loan.set(loan)
 
-    def _hold_open_replica(self, gate: Gate | None) -> Replica[_T] | None:
+    def _hold_open_replica(self, key_hash: int | None, gate: Gate | None) -> Replica[_T] | None:
         """Returns None if the scheduler may have something to do about it."""
         self._check_open()
         roster = self._roster
-        replica = next(iter(roster.open), None)
-        if not replica or replica.session.ending or self._scheduler.is_suspended:
+        replica = roster.pick(key_hash, is_block=gate is not None)
+        if not replica or self._scheduler.is_suspended:
             return None
         if roster.standbys and not replica.is_sound:
             return None
@@ -174,6 +197,11 @@ class Supervisor(Generic[_T]):
     def _check_open(self) -> None:
         if self._builder.is_closed:
             raise RuntimeError("the supervisor is closed")
+
+    def _check_usable(self) -> None:
+        self._check_open()
+        if self._is_forked():
+            raise RuntimeError("a supervisor cannot be used in a process that was forked after it started")
 
     def _wait(self, waiter: Waiter[_T]) -> Replica[_T]:
         (woken := threading.Lock()).acquire()
@@ -204,18 +232,14 @@ class Supervisor(Generic[_T]):
 
     @contextlib.contextmanager
     def _asking(self, waiter: Waiter[_T], wake: Callable[[], object]) -> Iterator[None]:
-        self._check_open()
-        if self._is_forked():
-            raise RuntimeError("a supervisor cannot be used in a process that was forked after it started")
+        self._check_usable()
         if self._scheduler.updater.is_caller_inside:
             raise RuntimeError(
                 "an update's function cannot wait for its supervisor: use the state that it gets"
             )
-        if any(job.thread is threading.current_thread() for job in list(self._scheduler.jobs)):
-            serving = self._roster.serving
-            has_one = (serving and not serving.session.ending) or self._roster.standbys
-            if waiter.replaces or waiter.update or not has_one:
-                raise RuntimeError("set_up and on_failure cannot wait for the session that they hold up")
+        is_a_job = any(job.thread is threading.current_thread() for job in list(self._scheduler.jobs))
+        if is_a_job and (waiter.replaces or waiter.update or not (self.serving or self._roster.standbys)):
+            raise RuntimeError("set_up and on_failure cannot wait for the session that they hold up")
         self._replace_loan(None)
         waiter.wake = wake
         try:
@@ -281,7 +305,7 @@ class Supervisor(Generic[_T]):
             steps.callback(self._await_threads, with_jobs=error is None)
             for retiree in self._roster.retiring:
                 steps.push(partial(_close_retiring, retiree, error))
-            if serving := self._roster.serving:
+            for serving in self._roster.serving:
                 steps.callback(serving.session.__exit__, kind, error, traceback)
 
     def _await_threads(self, *, with_jobs: bool) -> None:

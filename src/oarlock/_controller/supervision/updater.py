@@ -86,7 +86,7 @@ class Updater(Generic[_T]):
     @property
     def awaits_a_session(self) -> bool:
         """Any thread may ask."""
-        return bool(self._call) and not (self._roster.replicas or self._roster.standbys)
+        return bool(self._call) and not (self._roster.serving or self._roster.standbys)
 
     @property
     def is_caller_inside(self) -> bool:
@@ -130,7 +130,7 @@ class Updater(Generic[_T]):
             self._start(rollout, replica)
         if rollout.is_over:  # The next begins a turn later, so the requests that have waited go first.
             self._call, self._run, waiter.error = None, _Run(), rollout.error
-            waiter.settle(roster.replicas[0] if rollout.error is None else None)
+            waiter.settle(roster.serving[0] if rollout.error is None else None)
             self._wake()
 
     def _start(self, rollout: Rollout[_T], replica: Replica[_T]) -> None:

@@ -9,6 +9,7 @@ from typing import Generic, TypeVar
 
 from oarlock._controller.supervision.blocks import Gate, callers_gates
 from oarlock._controller.supervision.replica import Replica, Update
+from oarlock._controller.supervision.roster import Roster
 from oarlock.errors import OarlockError
 
 _T = TypeVar("_T")
@@ -25,6 +26,7 @@ class Waiter(Generic[_T]):
     patience_s: float
     gate: Gate | None = None
     timeout_s: float | None = None
+    key_hash: int | None = None
     replaces: bool = False
     update: Update | None = None
     wake: Callable[[], object] = bool
@@ -49,3 +51,32 @@ class Waiter(Generic[_T]):
     def settle(self, replica: Replica[_T] | None = None) -> None:
         self.replica, self.is_final = replica, True
         self.wake()
+
+    def look_at(self, roster: Roster[_T], now: float) -> None:
+        """For the scheduler's thread. Takes a replica, if one will do."""
+        if self.update:
+            if roster.serving or roster.standbys:  # Each of its steps has a limit of its own.
+                self.since = now
+        elif any(each.version < self.version for each in roster.serving):
+            new = (each.ready_at for each in roster.serving if each.version >= self.version)
+            self.since = max([self.since, *new])  # It has as much patience for each replica.
+        elif replica := roster.pick(self.key_hash, is_block=self.gate is not None):
+            replica.hold(self.gate)
+            self.settle(replica)
+        elif not self.replaces:
+            self._slip_in(roster)
+
+    def _slip_in(self, roster: Roster[_T]) -> None:
+        """Nothing is open, perhaps because of a block that in turn waits for this caller."""
+        paused = roster.paused if roster.paused in roster.serving else None
+        if not self.gate and paused and paused.update is roster.shown and not paused.is_updating:
+            paused.hold(None)
+            return self.settle(paused)
+        for each in (*roster.serving, *(old.replica for old in roster.retiring)) if self.outer else ():
+            is_fit = each and each.update is roster.latest and not each.session.ending
+            if each and is_fit and each.blocks.has_any(self.outer):
+                each.hold(self.gate)
+                if each.blocks.has_any(self.outer):  # Or its retirement may just have begun.
+                    self.is_inner = True
+                    return self.settle(each)
+                each.blocks.discard(self.gate)
