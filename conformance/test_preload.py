@@ -3,6 +3,7 @@
 import atexit
 import ctypes
 import gc
+import gzip
 import os
 import random
 import signal
@@ -95,8 +96,12 @@ def test_a_library_that_remembers_its_directory_has_the_sessions(start, tmp_path
         assert os.path.dirname(debugging) == str(folder)
 
 
-def test_after_a_fault_a_survivor_saves_its_work_and_exits_cleanly(start, tmp_path):
+@pytest.mark.parametrize("has_finalizer", [False, True])
+def test_after_a_fault_a_survivor_saves_its_work_and_exits_cleanly(has_finalizer, start, tmp_path):
     def begin():
+        (torch.__dict__ if has_finalizer else {}).setdefault(
+            "zip", gzip.GzipFile(tmp_path / "zip", "w")
+        ).write(b"x")
         torch.kept = open(tmp_path / "log", "w")  # noqa: SIM115
         atexit.register(torch.kept.write, str(torch.ones(4_000_000).sum().item()))
         libc = ctypes.CDLL(None)
@@ -110,3 +115,4 @@ def test_after_a_fault_a_survivor_saves_its_work_and_exits_cleanly(start, tmp_pa
         until(lambda: session.ending and 0 in session._generation.output.exit_codes)
         assert session._generation.output.exit_codes[0] == 0
     assert (tmp_path / "log").read_text() == "4000000.0" and not (tmp_path / "native").exists()
+    assert gzip.decompress((tmp_path / "zip").read_bytes()) == b"x"

@@ -34,7 +34,7 @@ Found with an audit hook and wrappers on `os`, for torch 2.13 and the transforme
 | The directory: `torch._dynamo.config`, `torch._inductor.config`, transformers' `auto_docstring` | It is in the key, and each claim checks where it leads. |
 | About 75 modules that are looked for and missing, such as `wandb` and `scipy` | Each search is noted, and each claim repeats those that loaded nothing. |
 | Distributions' metadata, transformers' listing of its folders, and mapped libraries | In the snapshot |
-| Unseeded generators: PyTorch's, NumPy's, and two of SymPy's | Reseeded. A conformance test searches the heap for others. |
+| Unseeded generators: PyTorch's, NumPy's, and three of SymPy's | Reseeded. A conformance test searches the heap for others. It found the third, which I had missed. |
 | OpenBLAS's threads, which it stops at a fork. No open descriptor. | Any other thread or descriptor stops the sharing. |
 | transformers' random `SESSION_ID` for telemetry; whether accelerate's default configuration file exists, for its command line | Left shared. Neither affects a result. |
 
@@ -54,6 +54,14 @@ I expected 0.2 s from a kill to the next step, as a trial had measured for `rest
 | Building a tiny model, and one step | 0.07 to 0.13 |
 
 Idle survivors spent their whole second tearing down 2,400 inherited modules, and were killed halfway through. Nothing that they had made needed it.
-Starting the next generation meanwhile would let old and new workers meet on a lock or a port. So after a fault, the template's libraries alone no longer
-call for a teardown. Exit handlers, results' finalizers and flushes still run, and anything else in worker-exit.md's list still causes one. What this gives up, only after a fault, is the destructor of a
-shared library's native object that a module's global holds.
+Starting the next generation meanwhile would let old and new workers meet on a lock or a port. So after a fault, and only then, a worker leaves the template's libraries standing.
+The survivors' exit, at loads between 15 and 55 on 32 cores:
+
+| Change, each on top of the last | Seconds |
+|---|---|
+| The libraries alone no longer call for a teardown | 0.46 to 0.51 |
+| C's exit stops short of the handlers that it inherited, which took 0.22 s in libtorch | 0.31 to 0.34, and 0.14 to 0.18 in a later run |
+| A teardown that the worker's own objects call for leaves inherited ones frozen. A process group did, through pybind11's weak references. | 0.39, from 1.11 |
+
+Those weak references now count as harmless too. Exit handlers, the worker's own C handlers, flushes and finalizers still run. What this gives up after a fault is the destructor of
+a shared library's native object in a global, and the finalizer of an object that only a library's inner structures hold.

@@ -48,6 +48,8 @@ _INERT_PACKAGES = sys.stdlib_module_names | {"numpy", "oarlock"}
 _TIDYING_MODULES = ("weakref", "_weakrefset", Finalizer.__module__)
 _TIDYING_BUILTINS = "_destroy", "_localdummy_destroyed", "clear_locals"
 """Their callbacks only remove an entry from a weak container, an ABC's cache or a `threading.local`."""
+_CACHED_CLASS = "pybind11_type"
+"""The callback for such a class only removes it from pybind11's cache."""
 _DATABASES = ("sqlite3", "dbm")
 """The only parts of `_INERT_PACKAGES` whose native objects write as they are freed."""
 
@@ -57,7 +59,7 @@ class _Survey:
 
     def __init__(self) -> None:
         self._marker: list[None] = []
-        self._is_needed = False
+        self._is_needed = self.spares_template = False
 
     def begin(self) -> None:
         """Once all older objects are frozen. If user code freezes more, the marker is hidden with them."""
@@ -65,8 +67,8 @@ class _Survey:
 
     def forget_template(self) -> bool:
         """From now on, only the worker's own objects and imports count. Returns whether any others did."""
-        was_needed, self._is_needed = self._is_needed, False
-        return was_needed
+        self.spares_template, self._is_needed = self._is_needed, False
+        return self.spares_template
 
     def needs_teardown(self, harmless: Set[type] = _HOLD_NO_DATA) -> bool:
         """Once true, it stays true, also in the workers of a template that asked."""
@@ -90,7 +92,8 @@ def _acts_at_teardown(each: Any, harmless: Set[type]) -> bool:
             return each.name.partition(".")[0] not in _INERT_PACKAGES
         if issubclass(kind, weakref.ref) and (callback := each.__callback__) is not None:
             return getattr(callback, "__module__", None) not in _TIDYING_MODULES and not (
-                inspect.isbuiltin(callback) and callback.__name__ in _TIDYING_BUILTINS
+                inspect.isbuiltin(callback)
+                and (callback.__name__ in _TIDYING_BUILTINS or type(each()).__name__ == _CACHED_CLASS)
             )
         return kind in weakref.ProxyTypes or (  # A proxy does not show its callback.
             hasattr(kind, "__del__") and kind not in harmless and not kind.__module__.startswith("oarlock.")
@@ -166,7 +169,8 @@ class _AfterExitHandlers:
         if survey.needs_teardown(_HOLD_NO_DATA | {*BUFFERED_FILES}):
             _AfterCollection()
             # The relay's objects stay referenced from this stack, so none closes a reused descriptor.
-            gc.unfreeze()
+            if not survey.spares_template:
+                gc.unfreeze()
             flush_files()
         else:
             flush_files()
