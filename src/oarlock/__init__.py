@@ -10,6 +10,7 @@ from oarlock._version import VERSION as __version__
 from oarlock.errors import (
     ChannelError,
     CollectiveMismatch,
+    CollectiveRefused,
     CommandError,
     ControllerLost,
     FleetFull,
@@ -101,6 +102,7 @@ __all__ = [
     "SKIP",
     "ChannelError",
     "CollectiveMismatch",
+    "CollectiveRefused",
     "CommandError",
     "ControllerLost",
     "FleetFull",

@@ -19,6 +19,10 @@ class FleetFull(Refused):
     """The hosts did not have enough free slots within the time allowed."""
 
 
+class CollectiveRefused(OarlockError):
+    """On every member: a command failed on only some of them, and the program had not got that error."""
+
+
 class MessageRefused(OarlockError):
     """On a worker: a `send` or `recv` could pair wrongly, since a command has failed. See `recover`."""
 

@@ -1,6 +1,5 @@
 """Known faults of pushes and loads."""
 
-import contextlib
 import threading
 
 import numpy as np
@@ -10,7 +9,6 @@ from safetensors.numpy import save
 import oarlock
 from tests.support.sessions import works
 from tests.transfer.test_right_weights import MIB, write_sparsely
-from tests.transfer.test_unloaded_values import Model, Weights, serving
 
 
 @pytest.mark.xfail(strict=True, raises=oarlock.OutOfResources, reason="opening a stream cannot be undone")
@@ -29,23 +27,3 @@ def test_a_sparse_copy_of_a_vector_with_a_long_run_of_zeros_loads(tmp_path):
     write_sparsely(tmp_path / "model.safetensors", save({"vector": vector}))
     with oarlock.Session(1) as session:
         assert np.array_equal(session.load_checkpoint(tmp_path).get()["vector"], vector)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing ties the commands together")
-def test_a_swap_of_a_separate_value_for_each_rank_mixes_nothing():
-    totals = []
-    with contextlib.suppress(oarlock.OarlockError), oarlock.Session(3, on_error=lambda _: None) as session:
-        model = serving(session)
-        for rank in range(3):
-            session.on(rank).send(Model.swap, model, Weights(100, 1, [1]))
-        totals.append(session.call(Model.step, model).get())
-    assert set(totals) <= {3, 300}
-
-
-@pytest.mark.xfail(strict=True, raises=oarlock.SessionEnded, reason="agreeing on it makes a cycle of waits")
-def test_a_call_that_nobody_can_load_ends_no_pipeline():
-    with contextlib.suppress(oarlock.CommandError), oarlock.Session(2, stall_timeout_s=2) as session:
-        received = session.on(1).call(oarlock.recv, 0, tag=5)
-        session.send(len, Weights(100, 1, [0, 1]))
-        session.on(0).send(oarlock.send, "value", 1, tag=5)
-        assert received.get() == "value"

@@ -46,7 +46,7 @@ def serving(session):
 
 
 @contextlib.contextmanager
-def ends_over_a_load(ranks, layout="auto"):
+def ends_over_a_load(ranks, layout="auto", words="could not load"):
     """The block must not get its answer."""
     with (
         contextlib.suppress(oarlock.CommandError),
@@ -55,7 +55,7 @@ def ends_over_a_load(ranks, layout="auto"):
     ):
         yield session
     assert isinstance(session.ending, oarlock.CollectiveMismatch) and session.ending.rank in ranks
-    assert "could not load" in str(session.ending) and "this host lacks the module" in str(session.ending)
+    assert words in str(session.ending) and "this host lacks the module" in str(session.ending)
 
 
 def forget_errors(session):
@@ -85,7 +85,8 @@ PUSHES = {
     ],
 )
 def test_no_step_succeeds_after_a_swap_that_some_workers_skipped(push, layout, swap, ranks):
-    with ends_over_a_load(ranks, layout) as session:
+    words = "could not load" if swap is Model.swap else "without entering its allreduce"
+    with ends_over_a_load(ranks, layout, words) as session:
         model = serving(session)
         session.send(swap, model, PUSHES[push](session, ranks))
         session.call(Model.step, model).get()
@@ -280,7 +281,6 @@ def test_a_value_that_nobody_can_load_ends_no_session_with_more_commands_behind_
 
 
 @pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="nobody has reached the sum, or knows of it")
 def test_a_value_that_nobody_can_load_hides_no_hang(gate):
     with open_session(3, "auto", stall_timeout_s=2, on_error=lambda _: None) as session:
         session.on(0).send(gate.wait)
@@ -299,14 +299,38 @@ def test_a_command_that_raises_on_one_worker_after_loading_a_large_argument_ends
         works(session)
 
 
-def test_a_request_that_one_replica_cannot_load_ends_nothing():
-    """Its commands are those of a swap with a value for each rank."""
-    with open_session(3, "auto", on_error=lambda _: None) as session:
+@pytest.mark.parametrize("order", [(0, 2, 1), (1, 0, 2)])
+def test_a_swap_of_a_separate_value_for_each_rank_mixes_nothing(order):
+    with ends_over_a_load([1], words="nobody can fetch") as session:
         model = serving(session)
+        for rank in order:
+            session.on(rank).send(Model.swap, model, Weights(100, 1, [1]))
+        session.call(Model.step, model).get()
+
+
+def test_a_request_that_one_replica_cannot_load_ends_nothing():
+    """Its commands are those of a swap with a value for each rank, so a sum needs its error to be seen."""
+    with open_session(3, "auto", on_error=lambda _: None) as session:
+        model, stream = serving(session), session.stream()
+        session.sync()
         for rank in range(3):
             session.on(rank).send(lambda model, request: None, model, Weights(100, 1, [1]))
-        assert session.call(Model.step, model).get() == 3
+        assert stream.call(Model.step, model).get() == 3
         forget_errors(session)
+        assert session.call(Model.step, model).get() == 3
+
+
+def test_a_call_that_nobody_can_load_ends_no_pipeline():
+    with open_session(2, "auto", on_error=lambda _: None) as session:
+        received = session.on(1).call(oarlock.recv, 0, tag=5)
+        session.send(len, Weights(100, 1, [0, 1]))
+        session.on(0).send(oarlock.send, "value", 1, tag=5)
+        with pytest.raises(oarlock.CommandError, match="MessageRefused"):
+            received.get()
+        forget_errors(session)
+        session.recover()
+        session.on(0).send(oarlock.send, "again", 1, tag=5)
+        assert session.on(1).call(oarlock.recv, 0, tag=5).get() == "again"
 
 
 def test_a_swap_that_a_sender_skipped_gives_a_waiting_recv_nothing_of_the_old_weights():

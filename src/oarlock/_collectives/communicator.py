@@ -12,6 +12,7 @@ from __future__ import annotations
 
 import enum
 import errno
+import marshal
 import os
 import time
 import traceback
@@ -25,6 +26,8 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from oarlock._codec.values import allocate
+from oarlock._collectives import agreement
+from oarlock._collectives.data_movement import ALLGATHER, move_steps
 from oarlock._collectives.links import Links, LinkTable
 from oarlock._collectives.node_memory import NodeMemory
 from oarlock._collectives.plan import Plan, Planner, Schedule
@@ -36,10 +39,12 @@ from oarlock._io.frames import hangup
 from oarlock._native import COLLECTIVE_SPIN_NS, Runner, Step
 from oarlock._protocol.health import Wait
 from oarlock._protocol.timing import now_ns
-from oarlock.errors import ChannelError, CollectiveMismatch, CorruptFrame, SessionEnded
+from oarlock.errors import ChannelError, CollectiveMismatch, CollectiveRefused, CorruptFrame, SessionEnded
 
 _MIX = 0x9E3779B97F4A7C15
 _MASK = (1 << 62) - 1
+_SHORT_BYTES = 256
+"""Members' failures nearly always fit this, and so take one exchange to compare."""
 _STEPS_A_MOVE = 256
 """Planning so many steps is progress."""
 _NETWORK_SPINS_NS = 5_000_000, 0
@@ -123,7 +128,9 @@ class Communicator(Runner):
         spins_ns = _NETWORK_SPINS_NS if topology.is_far else (COLLECTIVE_SPIN_NS, COLLECTIVE_SPIN_NS)
         counts = health.row.pairs_entered if self._members else health.words[ENTERED:]
         members = np.array(self._members or [0], np.int64)
-        shared = health.words, health.table.head, resources.in_collective, resources.cores, self._cursor
+        self._is_comparing, self._gathers = False, dict[int, Plan]()
+        of_stream = resources.in_collective, resources.cores, health.ledger.version
+        shared = health.words, health.table.head, *of_stream, self._cursor
         super().__init__(health, health.worker, *shared, counts, members, *spins_ns, bool(self._borrower))
 
     def plan(
@@ -180,6 +187,31 @@ class Communicator(Runner):
         if self._borrower:
             self._resources.memory.leave()
         self.health.leave_exchange(self.running.what, self.entered_ns)
+
+    def _compare(self, what: str) -> None:
+        """After a collective in which some member had failures that are new to the group."""
+        if self._is_comparing:
+            return
+        try:
+            self._is_comparing, version = True, self.health.ledger.version[0]
+            if agreement.compare(self.health, what, self._gather):
+                self.compared = version
+        except CollectiveRefused:
+            raise
+        except BaseException as error:
+            break_off(self.health, what, error)
+        finally:
+            self._is_comparing = False
+
+    def _gather(self, value: Any, size_bytes: int = _SHORT_BYTES) -> dict[int, Any]:
+        if not (plan := self._gathers.get(size_bytes)):
+            what = "comparison of failed commands"
+            plan = self._gathers[size_bytes] = self.plan(what, move_steps, ALLGATHER, 0, size_bytes)
+        data, rows = marshal.dumps(value), np.empty((len(self.ranks), size_bytes // 8), np.int64)
+        self.run(plan, (len(data).to_bytes(8, "little") + data).ljust(size_bytes), rows)
+        if (longest := 8 + int(rows[:, 0].max())) > size_bytes:
+            return self._gather(value, 1 << longest.bit_length())
+        return {rank: marshal.loads(row.data) for rank, row in zip(self.ranks, rows[:, 1:], strict=True)}
 
     def _break_off(self, error: BaseException) -> NoReturn:
         break_off(self.health, self.running.what, error)

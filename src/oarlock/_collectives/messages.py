@@ -37,8 +37,9 @@ from oarlock._protocol.timing import now_ns
 
 Kind: TypeAlias = Literal["array", "tensor", "pickle"]
 _BYTE = np.dtype(np.uint8)
-_OPENING = struct.Struct("<qqq?")
-"""A stamp, and whether a last byte will say that the value counts."""
+_OPENING = struct.Struct("<qqq?B")
+"""A stamp, whether a last byte will say that the value counts, and the size of the standing that follows."""
+_SHORT_STANDING_BYTES = 255
 
 
 class Header(NamedTuple):
@@ -46,6 +47,8 @@ class Header(NamedTuple):
     kind: Kind
     dtype: np.dtype
     shape: tuple[int, ...]
+    standing: bytes = b""
+    """The sender's (_health/misses.py)."""
 
 
 @functools.lru_cache(512)
@@ -128,7 +131,9 @@ class Writer(_Direction):
         `is_intact` is asked at the end, for a body that its owner may have reused meanwhile.
         """
         health, on_progress = self._health, self._on_progress
-        opening = _OPENING.pack(*stamp, is_intact)
+        standing = health.misses.pack_standing()
+        is_short = len(standing) <= _SHORT_STANDING_BYTES
+        opening = _OPENING.pack(*stamp, is_intact, len(standing) * is_short) + standing * is_short
         try:
             self._begin_message()
             if (stream := self._stream) is None:
@@ -136,22 +141,21 @@ class Writer(_Direction):
             health.row.unwritten_ns[self._peer] = 1
             health.row.sent[self._peer] = number = health.row.sent[self._peer] + 1
             health.words[HAS_SENT] = 1
+            dtype, shape = (_BYTE, (body.size_bytes,)) if kind == "pickle" else (body.dtype, body.shape)
+            if is_short and dtype.names is None and dtype.metadata is None:
+                header = opening + _pack(scope, kind, dtype, shape)
+            else:
+                header, long = b"", pickle.dumps(Header(scope, kind, dtype, shape, standing))
+                stream.send_message(
+                    opening + pickle.dumps(len(long)), tag, number, np.frombuffer(long, np.uint8), on_progress
+                )
             if kind == "pickle":
-                header = opening + _pack(scope, kind, _BYTE, (body.size_bytes,))
                 for start in range(0, body.size_bytes, CHUNK_BYTES):
                     chunk = np.asarray(body.read(start, min(start + CHUNK_BYTES, body.size_bytes)))
                     stream.send_message(b"" if start else header, tag, number, chunk, on_progress)
                     on_progress(True)
-            elif (dtype := body.dtype).names is None and dtype.metadata is None:
-                stream.send_message(
-                    opening + _pack(scope, kind, dtype, body.shape), tag, number, body, on_progress
-                )
             else:
-                long_header = np.frombuffer(pickle.dumps(Header(scope, kind, dtype, body.shape)), np.uint8)
-                stream.send_message(
-                    opening + pickle.dumps(len(long_header)), tag, number, long_header, on_progress
-                )
-                stream.send_message(b"", tag, number, body, on_progress)
+                stream.send_message(header, tag, number, body, on_progress)
             if is_intact:
                 stream.send_message(b"", tag, number, np.array([is_intact()], np.uint8), on_progress)
             health.row.unwritten_ns[self._peer] = 0
@@ -185,12 +189,15 @@ class Reader(_Direction):
             if (stream := self._stream) is None:
                 stream = self._stream = self._links.inbound(self._peer, self._on_progress)
             tag, packed = stream.receive_header(self._on_progress)
-            command, failed_in, marker, self._has_last_byte = _OPENING.unpack_from(packed)
-            if type(header := _unpack(packed[_OPENING.size :])) is int:
+            command, failed_in, marker, self._has_last_byte, standing_bytes = _OPENING.unpack_from(packed)
+            end = _OPENING.size + standing_bytes
+            if type(header := _unpack(packed[end:])) is int:
                 stream.receive_chunks(
                     self._awaited, long_header := np.empty(header, np.uint8), self._on_progress
                 )
                 header = pickle.loads(long_header.data)
+            elif standing_bytes:
+                header = Header._make((*header[:-1], packed[_OPENING.size : end]))
             return tag, header, (command, failed_in, marker)
         except BaseException as error:
             self.break_off(error)

@@ -254,7 +254,8 @@ class CollectiveQueue:
         if not self.is_running_here:
             while (last := self._last) is not None and not last.done:
                 self.wait(last)
-            self._health.pending = None
+            if not self._health.unheard:
+                self._health.pending = None
         else:
             behind = self._behind
             self._run_until(lambda: self._begun >= behind)

@@ -23,6 +23,7 @@ import numpy as np
 
 from oarlock._codec.tensors import is_tensor, to_array
 from oarlock._codec.values import Serialized, load
+from oarlock._collectives.agreement import check_message
 from oarlock._collectives.buffers import deliver, describe, is_plain, to_overwrite
 from oarlock._collectives.links import Links
 from oarlock._collectives.matching import OWN_SCOPE, Matching, Message, Transfer
@@ -131,6 +132,8 @@ class PointToPoint:
                         self._dispatch(rank, sent_tag, header, stamp)
                     health.leave_exchange("recv", entered_ns, peer.reader.note_caller())
                     if value is not None:
+                        if header.standing or health.misses.known:
+                            check_message(health, rank, stamp[0], header.standing)
                         return header.kind, value
             finally:
                 peer.reading.release()
@@ -402,6 +405,7 @@ class PointToPoint:
                 self._matching.refuse_hopeless()
             return
         self._check(message.peer, transfer.tag, transfer.buffer, message.tag, message.header)
+        check_message(self._health, message.peer, message.stamp[0], message.header.standing)
         if transfer.scope == OWN_SCOPE:
             transfer.buffer = message.value
         elif message.value is not transfer.buffer:  # It came before its receive, for which nobody need wait.

@@ -9,7 +9,8 @@ from collections import defaultdict
 
 from oarlock._health.causes import blame, command_text, ranks_text
 from oarlock._health.stream_history import StreamHistory
-from oarlock._protocol.health import UNLOADED_LABEL, Failure, Wait
+from oarlock._protocol.commands import Miss, split_key
+from oarlock._protocol.health import Failure, Wait
 from oarlock._protocol.spec import Spec
 from oarlock.errors import Cause, CollectiveMismatch, OutOfResources
 
@@ -32,6 +33,33 @@ def note_failure(members: list[StreamHistory], failure: Failure) -> None:
         failures[failure.command] = failure
 
 
+def command_name(key: int) -> str:
+    stream, command = split_key(key)
+    return f"command {command}" + (f" of stream {stream}" if stream else "")
+
+
+def missed_change(spec: Spec, miss: Miss, traceback: str) -> Cause:
+    name = command_name(miss.key)
+    text = (
+        f"could not load what {name} needed, though other workers could, so their states may differ. To keep "
+        "the session, `put` or `scatter` a value, and `sync` before using it"
+        if miss.state
+        else f"failed in {name}, inside `exclusive` or an update that other workers went on with, so their "
+        "states may differ. To keep the session, do whatever can fail beforehand, and get its result"
+    )
+    text += f". It raised:\n{traceback}" if traceback else ""
+    return blame(spec, CollectiveMismatch, miss.rank, split_key(miss.key)[1], text)
+
+
+def lost_error(spec: Spec, rank: int, key: int, traceback: str) -> Cause:
+    text = (
+        f"failed in {command_name(key)}, unlike other members of a later collective, and nobody can fetch "
+        "that error any more. Get such an error before the next collective, or catch it inside its command, "
+        f"and return it:\n{traceback}"
+    )
+    return blame(spec, CollectiveMismatch, rank, split_key(key)[1], text)
+
+
 def _collective_of(member: StreamHistory) -> Wait | None:
     return next((wait for wait, _ in member.waits if wait.entered), None)
 
@@ -44,12 +72,7 @@ class MismatchFinder:
     def find(self, members: list[StreamHistory], now: float) -> Cause | None:
         """`members` has one stream of every rank."""
         waits = {member.rank: wait for member in members if member.waits and (wait := _collective_of(member))}
-        if not (cause := self._find(members, waits, now)):
-            return None
-        for rank, wait in waits.items():
-            if wait.command == cause.command and wait.what.endswith(UNLOADED_LABEL):
-                return self._unloaded(members[rank], wait.command)
-        return cause
+        return self._find(members, waits, now)
 
     def _find(self, members: list[StreamHistory], waits: dict[int, Wait], now: float) -> Cause | None:
         for rank, wait in waits.items():
@@ -77,16 +100,6 @@ class MismatchFinder:
             text += f", because it raised:\n{failure.traceback}"
         kind = OutOfResources if failure and failure.is_exhaustion else CollectiveMismatch
         return blame(self._spec, kind, member.rank, wait.command, text)
-
-    def _unloaded(self, member: StreamHistory, command: int) -> Cause:
-        text = (
-            f"could not load what {command_text(member, command)} needed, though other workers could, so "
-            "their states may differ. To keep the session, `put` or `scatter` a value, and `sync` before "
-            "using it"
-        )
-        if failure := member.failures.get(command):
-            text += f". It raised:\n{failure.traceback}"
-        return blame(self._spec, CollectiveMismatch, member.rank, command, text)
 
     def _differed(self, member: StreamHistory, waits: dict[int, Wait], now: float) -> Cause | None:
         wait, passed = waits[member.rank], defaultdict(list)

@@ -21,6 +21,8 @@ from typing import NoReturn, TypeAlias
 from msgspec.structs import replace
 
 from oarlock._compat.threads import is_daemon
+from oarlock._health.ledger import Ledger
+from oarlock._health.misses import Misses
 from oarlock._health.rounds import Round
 from oarlock._health.status_table import (
     ASIDE_COLLECTIVE_NS,
@@ -85,6 +87,12 @@ class StreamHealth:
         """The thread that added to that work last."""
         self.is_daemons_work = False
         """Whether that thread is a daemon, and no thread that is not one has had to wait for the work."""
+        self.unheard: list[BaseException] = []
+        """The refusals of that work for which nobody has waited. They fail the command."""
+        self.ledger = Ledger(self.size)
+        self.misses: Misses = streams[0].misses if stream else Misses(self.rank, self._touch_ledgers)
+        self.on_refusal: Callable[[int, int], object] = lambda _key, _root: None
+        """Gets the key and the root of a failure in `ledger` that has had a collective refused."""
         self.spans: deque[Span] | None = None
         """While a trace is being recorded: what this stream has done."""
         self._thread, self._local = 0, threading.local()
@@ -95,12 +103,18 @@ class StreamHealth:
         if stream and streams[0].spans is not None:
             self.spans = deque(maxlen=MAX_SPANS)
         streams[stream] = self
+        if self.misses.known:
+            self.ledger.touch()
         self.words[MOVED_NS], self.words[IDLE], self.words[SCHEDSTAT_FD] = now_ns(), 1, -1
         self.table.row(self.rank, 0).words[STREAMS] |= 1 << stream
 
     def for_stream(self, index: int) -> StreamHealth:
         """The same worker's other streams. Only one thread may make the first call for each."""
         return self._streams.get(index) or StreamHealth(self.worker, index, self._streams)
+
+    def _touch_ledgers(self) -> None:
+        for health in list(self._streams.values()):
+            health.ledger.touch()
 
     def adopt_thread(self) -> None:
         """Makes the calling thread the one that runs this stream's commands."""

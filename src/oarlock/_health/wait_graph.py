@@ -173,7 +173,7 @@ class WaitGraph:
         awaited: _Awaited = {}
         collectives: set[object] = set()
         waits = [
-            (since, vertex, wait) for vertex in vertices for wait, since in vertex.waits if wait.is_demanding
+            (since, vertex, wait) for vertex in vertices for wait, since in vertex.waits if not wait.any_of
         ]
         for since, vertex, wait in sorted(waits, key=lambda each: each[0]):
             members, peers = self.streams[vertex.stream], wait.peers

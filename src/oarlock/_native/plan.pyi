@@ -37,6 +37,7 @@ class Runner:
 
     running: Any
     entered_ns: int
+    compared: int
 
     def __init__(
         self,
@@ -46,6 +47,7 @@ class Runner:
         lease: Bytes,
         in_collective: Bytes,
         cores: Bytes,
+        version: Bytes,
         cursor: Bytes,
         counts: Bytes,
         members: Bytes,
@@ -57,6 +59,7 @@ class Runner:
         """`cursor` is a command and its next serial number. Entering adds one to `counts[members]`.
 
         `cores` chooses a plan's schedule, and a plan that `recounts` writes it.
+        If any member's `version` is not its `compared`, all call `_compare` after the plan.
         A run that begins while another stream is in a collective spins for `overlapping_spin_ns`.
         """
 

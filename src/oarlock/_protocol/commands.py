@@ -7,7 +7,7 @@ A *key* names one command among all streams.
 from __future__ import annotations
 
 import struct
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec import Struct
 
@@ -18,12 +18,14 @@ from oarlock._protocol.spec import Spec
 # Commands. The frame's number is the command's. SUBSET and BUSY wrap another command.
 # CONFIGURE carries `LevelChanges`, or a `Place` with the session's count of streams as its detail.
 SEND, CALL, DEFINE, SCATTER, FETCH, FREE, END_TRACE, SYNC, AFTER, SUBSET, BUSY, CONFIGURE = range(1, 13)
-CHECK_LOAD = 13
-"""Names a value that some of its workers are about to use. Those that could not load it must all be alike."""
+IN_BLOCK = 13
+"""Wraps a call that is part of an `exclusive` block or an update, outside any other wrapping."""
 BATCH = 15
 """To a relay: an empty frame which says that the next `number` bytes are commands of the stream `detail`."""
 # Replies. The detail is the worker's rank. The number is a fetch's id, or for the last three, a key.
 FLAT_VALUE, VALUE_SIZE, VALUE_CHUNK, NO_VALUE, FAILURE, RELEASED, PREFETCHED = range(16, 23)
+MISSED, BLAMED = 23, 24
+"""With a key too: a `Miss` and its traceback, and the root of a failure that has had a collective refused."""
 
 STAGED = 0x100
 """A bit in a command's detail: its payload only names a transfer, which has brought the real one."""
@@ -34,6 +36,8 @@ PUT = 0x400
 """A bit in a CALL's detail: it only loads a value, as a SCATTER does."""
 BUSY_PREFIX = struct.Struct("<dB")
 """The seconds that a command may take, and its kind."""
+BLOCK_PREFIX = struct.Struct("<QB")
+"""The block's number, and the command's kind."""
 LevelChanges = dict[str | None, tuple[int, int]]
 """By a logger's name, a version and a level. None stands for `logging.disable`."""
 
@@ -60,13 +64,13 @@ def key_of(stream: int, command: int) -> int:
     return stream << _NUMBER_BITS | command
 
 
-def told_key(root: int, was_raised: bool) -> int:
-    """Among a FREE's keys, says that the program has had that command's error: raised, or in `on_error`."""
-    return ~(root << 1 | was_raised)
+def told_key(key: int, is_miss: bool) -> int:
+    """Among a FREE's keys: the program has had that command's error, or its misses are settled."""
+    return ~(key << 1 | is_miss)
 
 
-def split_told_key(key: int) -> tuple[int, bool]:
-    return ~key >> 1, bool(~key & 1)
+def split_told_key(told: int) -> tuple[int, bool]:
+    return ~told >> 1, bool(~told & 1)
 
 
 def split_key(key: int) -> tuple[int, int]:
@@ -109,6 +113,24 @@ class Raised(Struct):
     """Serialized, or empty if it cannot travel."""
 
 
+class Miss(NamedTuple):
+    """A worker did not make a change that all its targets must make, or none."""
+
+    key: int
+    targets: int
+    """A bit for each rank."""
+    state: str
+    """How far a load got. It is empty if the command was loaded, and then failed."""
+    rank: int
+    is_in_block: bool
+
+    @property
+    def change(self) -> tuple[int, int, str]:
+        """The same for all that missed it alike."""
+        return self[:3]
+
+
+NOT_LOADED = "not loaded"
 LAUNCH, RAISED = decoder_for(Launch), decoder_for(Raised)
 FROM_RELAY = decoder_for(Launched | Ack | Ended)
 

@@ -85,11 +85,6 @@ class Wait(Struct, frozen=True, array_like=True):
     is_dispensable: bool = False
     """In a collective: only a script's daemon thread needs it, so the script may end without it."""
 
-    @property
-    def is_demanding(self) -> bool:
-        """Whether each of `peers` owes it progress. No program asks for the wait after a failed load."""
-        return not self.any_of and not self.what.endswith(UNLOADED_LABEL)
-
 
 class StreamReport(Struct, array_like=True):
     """One stream of one worker."""
@@ -182,10 +177,6 @@ class WorkerReport(Struct, array_like=True):
     @property
     def holds_gil(self) -> bool:
         return self.beat_ns - self.python_beat_ns > HELD_NS
-
-
-UNLOADED_LABEL = "place of a command whose value was not loaded"
-"""Of the barrier in which workers agree that all of them have skipped it."""
 
 
 class Failure(Struct, tag=True):

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import threading
 from collections.abc import Callable
 from datetime import timedelta
@@ -19,6 +20,7 @@ from oarlock._collectives.p2p import PointToPoint, Transfer
 from oarlock._compat.torch_compiler import hide_from_compiler
 from oarlock._torch import work_registry
 from oarlock._torch.futures import new_future
+from oarlock.errors import CollectiveRefused
 
 
 class Finished(dist.Work):  # type: ignore[misc]
@@ -65,6 +67,9 @@ class CollectiveWork(dist.Work):  # type: ignore[misc]
         try:
             try:
                 collective()
+            except CollectiveRefused as refusal:
+                self._health.unheard.append(refusal)
+                raise
             except BaseException as error:  # Nobody may ever look, and the next one must not take its place.
                 break_off(self._health, "an asynchronous collective", error)
         except BaseException as error:
@@ -89,6 +94,8 @@ class CollectiveWork(dist.Work):  # type: ignore[misc]
         if not self.request.done:
             _wait(self._queue.wait, self.request, timeout)
         if self._error is not None:
+            with contextlib.suppress(ValueError):
+                self._health.unheard.remove(self._error)
             raise self._error
         if not self._finished:
             self._health.check()  # It may have been broken off before it began.

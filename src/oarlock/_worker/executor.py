@@ -37,17 +37,19 @@ from oarlock._protocol.commands import (
 from oarlock._protocol.environment import Place
 from oarlock._protocol.health import Failure
 from oarlock._protocol.timing import now_ns
-from oarlock._worker import load_failures, places
+from oarlock._worker import places
 from oarlock._worker.command_source import ChannelSource
 from oarlock._worker.event_loop import EventLoop
 from oarlock._worker.exceptions import describe
-from oarlock._worker.load_failures import Unloaded, unloaded
+from oarlock._worker.outcomes import Outcomes
 from oarlock._worker.receiver import Receiver
 from oarlock._worker.replies import Replier
 from oarlock.errors import Cause, SessionEnded
 
 _EAGER_COMMANDS = 4
 
+_unloaded: set[int] = set()
+"""The keys in `failed` that are of values from the controller, which this worker could not load."""
 _frees = Counter[int]()
 """How many streams have freed each result that several used."""
 _frees_lock = threading.Lock()
@@ -67,6 +69,7 @@ class Executor:
         self._eager_until, self._mask_bytes = 0, (health.size + 7) // 8
         self._shares_cores, self._last_collective_in = health.table.node.count > health.table.node.cores, 0
         self.event_loop = EventLoop()
+        self._outcomes = Outcomes(health, replier)
         self._called_in = 0
         """The latest command whose function was called."""
         self._span: tuple[str, int] | None = None
@@ -84,7 +87,7 @@ class Executor:
             commands.AFTER: self._after,
             commands.SUBSET: self._subset,
             commands.BUSY: self._busy,
-            commands.CHECK_LOAD: self._check_load,
+            commands.IN_BLOCK: self._in_block,
         }
 
     def run(self) -> None:
@@ -118,6 +121,8 @@ class Executor:
                             if type(result) is CoroutineType:
                                 self.event_loop.run(result)
                             del result
+                        if health.pending:
+                            self._complete()
                     except BaseException as error:
                         self._report_unnamed(health.command, error)
                 else:
@@ -127,6 +132,11 @@ class Executor:
                 # Each check of the lease covers one command's result and the next one's start.
                 if not finish(health.command):
                     health.finish(health.command)
+
+    def _complete(self) -> None:
+        permits.end_command(self._health)
+        if self._health.unheard:
+            raise self._health.unheard.pop(0)
 
     def _evaluate(self, detail: int, payload: Any) -> Any:
         if detail & STAGED:
@@ -139,7 +149,7 @@ class Executor:
             if type(result) is CoroutineType:
                 result = self.event_loop.run(result)
             if expire_permit() or health.pending:  # Before the result leaves, since they may be filling it.
-                permits.end_command(health)
+                self._complete()
             return result
         finally:
             self._decoder.on_call = None
@@ -199,15 +209,7 @@ class Executor:
             if each.is_final:
                 self._report(number, each.error)
                 self._replier.release(self._first_key + number)
-            else:
-                self._tell_monitor(number, self._describe(number, each.error))
-            is_listed = each.users and self._health.rank in each.users
-            load_failures.agree((is_listed and each.users) or self._targets(), each.state)
-
-    def _check_load(self, detail: int, number: int, payload: Payload) -> None:
-        if value := unloaded.get(key := marshal.loads(payload)):
-            self._tell_monitor(number, failed[key])
-            load_failures.agree_on(value)
+        self._outcomes.note_stale_classes((each, self._describe(number, each.error)) for each in stale)
 
     def _free(self, detail: int, number: int, payload: Payload) -> None:
         for key in marshal.loads(payload):
@@ -221,10 +223,12 @@ class Executor:
                 key, streams = key
                 if not _is_last_to_free(key, streams):
                     continue
+            elif key < 0:
+                self._outcomes.hear(*commands.split_told_key(key))
             held.pop(key, None)
             if key in failed:
                 del failed[key]
-                unloaded.pop(key, None)
+                _unloaded.discard(key)
                 self._replier.release(key)
 
     def _fetch(self, detail: int, number: int, payload: Payload) -> None:
@@ -244,6 +248,8 @@ class Executor:
     def _acknowledge(self, number: int) -> None:
         """The last worker to get here notifies, so that a host answers once. A subset has no known last."""
         health = self._health
+        if self._outcomes.blamed:
+            self._outcomes.tell_blamed()
         health.finish(number)
         self._eager_until = number + _EAGER_COMMANDS
         if not self._replier.watched[0] and (health.targets or health.done.reached(number, 0)):
@@ -269,7 +275,16 @@ class Executor:
             mask = payload[:width]
             health.targets = _ranks_in(mask if type(mask) is bytes else bytes(mask))
             self._handlers[payload[width]](detail, number, payload[width + 1 :])
+            if not health.ledger.company <= health.targets and _is_call(detail, payload, width):
+                self._outcomes.note_own_call(health.targets)
             health.targets = None
+        elif (health.ledger.digests or self._outcomes.block) and _is_call(detail, payload, width):
+            self._outcomes.note_left_out()
+
+    def _in_block(self, detail: int, number: int, payload: Payload) -> None:
+        self._outcomes.block, kind = commands.BLOCK_PREFIX.unpack_from(payload)
+        self._handlers[kind](detail, number, payload[commands.BLOCK_PREFIX.size :])
+        self._outcomes.block = 0
 
     def _busy(self, detail: int, number: int, payload: Payload) -> None:
         timeout_s, kind = commands.BUSY_PREFIX.unpack_from(payload)
@@ -301,25 +316,34 @@ class Executor:
         self._tell_monitor(number, raised, bool(exhaustion(error)))
         self._replier.failure(commands.FAILURE, self._first_key + number, raised)
         permits.end_command(health)
+        health.unheard.clear()
+        self._outcomes.tell_blamed()
         return raised
 
     def _report_value(self, number: int, error: BaseException) -> Raised:
-        if not isinstance(error, InputFailed) or error.key in unloaded:
-            unloaded[self._first_key + number] = Unloaded(self._targets())
+        if _is_for_want_of_a_load(error):
+            _unloaded.add(self._first_key + number)
         return self._report(number, error, is_value=True)
 
     def _report_call(self, number: int, error: BaseException) -> Raised:
         raised = self._report(number, error)
-        if number != self._called_in:
-            if not isinstance(error, InputFailed):
-                load_failures.agree(self._targets())
-            elif error.key in unloaded:
-                load_failures.agree_after_skip(self._health, error.key, self._targets())
+        self._outcomes.note_failure(raised, number != self._called_in and _is_for_want_of_a_load(error))
         return raised
 
     def _report_unnamed(self, number: int, error: BaseException) -> None:
         self._report_call(number, error)
         self._replier.release(self._first_key + number)
+
+
+def _is_for_want_of_a_load(error: BaseException) -> bool:
+    """Of an error that came before any function was called."""
+    return not isinstance(error, InputFailed) or error.key in _unloaded
+
+
+def _is_call(detail: int, payload: Payload, kind_at: int) -> bool:
+    """Whether a wrapped command runs a function of the program's."""
+    kind_at += commands.BUSY_PREFIX.size * (payload[kind_at] == commands.BUSY)
+    return payload[kind_at] in (SEND, CALL) and not detail & PUT
 
 
 def _end_trace(health: StreamHealth) -> None:

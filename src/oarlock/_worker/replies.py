@@ -37,7 +37,10 @@ class Replier:
         os.eventfd_write(self._doorbell, 1)
 
     def failure(self, kind: int, number: int, raised: Raised) -> None:
-        self._write(kind, number, msgspec.msgpack.encode(raised))
+        self.tell(kind, number, msgspec.msgpack.encode(raised))
+
+    def tell(self, kind: int, number: int, payload: bytes) -> None:
+        self._write(kind, number, payload)
         self.notify()
 
     def release(self, key: int) -> None:

@@ -17,17 +17,17 @@ static void disown(PyObject **object) { Py_XDECREF(*object); }
 
 typedef struct {
     PyObject_HEAD
-    Py_buffer words, lease, in_collective, cores, cursor, counts, members;
+    Py_buffer words, lease, in_collective, cores, version, cursor, counts, members;
     PyObject *health, *worker, *running;
-    long long spin_ns, overlapping_spin_ns, entered_ns;
+    long long spin_ns, overlapping_spin_ns, entered_ns, compared;
     int borrows_slots;
 } Runner;
 
 static int init(Runner *self, PyObject *args, PyObject *keywords) {
     PyObject *health, *worker;
-    if (!PyArg_ParseTuple(args, "OOw*y*w*w*w*w*y*LLp", &health, &worker, &self->words, &self->lease,
-                          &self->in_collective, &self->cores, &self->cursor, &self->counts, &self->members,
-                          &self->spin_ns, &self->overlapping_spin_ns, &self->borrows_slots))
+    if (!PyArg_ParseTuple(args, "OOw*y*w*w*w*w*w*y*LLp", &health, &worker, &self->words, &self->lease,
+                          &self->in_collective, &self->cores, &self->version, &self->cursor, &self->counts,
+                          &self->members, &self->spin_ns, &self->overlapping_spin_ns, &self->borrows_slots))
         return -1;
     self->health = Py_NewRef(health), self->worker = Py_NewRef(worker);
     return 0;
@@ -61,7 +61,8 @@ static bool break_off(Runner *self) {
 
 static int runs; /* Under way in this process, on all streams. The GIL guards it. */
 
-static bool run_alone(Runner *self, PyObject *const *plan, Py_buffer *source, Py_buffer *result) {
+static bool run_alone(Runner *self, PyObject *const *plan, Py_buffer *source, Py_buffer *result,
+                      Call *heard) {
     Buffer scratch = {0};
     Call call = {.spin_ns = runs > 1 ? self->overlapping_spin_ns : self->spin_ns};
     Owned *command = PyObject_GetAttr(self->health, names[COMMAND]);
@@ -94,6 +95,7 @@ static bool run_alone(Runner *self, PyObject *const *plan, Py_buffer *source, Py
     }
     static _Thread_local int64_t left_ns;
     call.shortage = MAX_MEMBERS - begin_collective(self->entered_ns, self->entered_ns - left_ns);
+    call.doubt = *(int64_t *)self->version.buf != self->compared;
     if (!run_call(fields[STEPS], (Py_buffer *[]){source, result, &scratch}, &call, (PyObject *)self,
                   "_report"))
         return break_off(self);
@@ -108,8 +110,7 @@ static bool run_alone(Runner *self, PyObject *const *plan, Py_buffer *source, Py
                     *(_Atomic int64_t *)self->lease.buf > now && is_none(self->health, SPANS) &&
                     is_none(self->worker, CAUSE);
     if (PyErr_Occurred() || (!is_usual && !call_hook(self, "_leave", NULL))) return false;
-    return !call.flag || PyErr_Format(PyExc_OverflowError,
-                                      "the result of %S does not fit its type: pass a wider one", plan[WHAT]);
+    return heard->flag = call.flag, heard->doubt = call.doubt, true;
 }
 
 static bool run(Runner *self, PyObject *plan, Py_buffer *source, Py_buffer *result) {
@@ -122,9 +123,13 @@ static bool run(Runner *self, PyObject *plan, Py_buffer *source, Py_buffer *resu
         return PyErr_Format(PyExc_RuntimeError,
                             "a stream can be in only one collective at a time, and a forked child in none");
     *in_collective = true, self->running = plan, runs++;
-    bool succeeded = run_alone(self, &PyTuple_GET_ITEM(plan, 0), source, result);
+    Call heard;
+    bool succeeded = run_alone(self, &PyTuple_GET_ITEM(plan, 0), source, result, &heard);
     *in_collective = false, self->running = NULL, runs--;
-    return succeeded;
+    PyObject *what = PyTuple_GET_ITEM(plan, WHAT);
+    if (!succeeded || (heard.doubt && !call_hook(self, "_compare", what))) return false;
+    return !heard.flag || PyErr_Format(PyExc_OverflowError,
+                                       "the result of %S does not fit its type: pass a wider one", what);
 }
 
 static PyObject *py_run(Runner *self, ARGUMENTS) {
@@ -163,6 +168,7 @@ static PyObject *py_repeat(Runner *self, ARGUMENTS) {
 
 static PyMethodDef methods[] = {EXPORT(run), EXPORT(run_at), EXPORT(repeat), {NULL}};
 static PyMemberDef members[] = {{"running", T_OBJECT_EX, offsetof(Runner, running), READONLY},
+                                {"compared", T_LONGLONG, offsetof(Runner, compared)},
                                 {"entered_ns", T_LONGLONG, offsetof(Runner, entered_ns), READONLY},
                                 {NULL}};
 static PyTypeObject RunnerType = {PyVarObject_HEAD_INIT(NULL, 0) "oarlock._native.Runner",

@@ -113,4 +113,5 @@ class AsyncSession(AsyncStream):
             while not streams.exclusive.attempt(block):
                 await asyncio.sleep(TURN_S)
                 streams.generation.check()
+            streams.generation.results.marks.begin(block.is_open)
             yield

@@ -7,9 +7,10 @@ from __future__ import annotations
 
 import operator
 import os
+import threading
 import time
-from collections.abc import Callable, Iterable
-from contextlib import AbstractContextManager
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import AbstractContextManager, contextmanager
 from functools import partial
 from typing import TYPE_CHECKING, Any, NoReturn
 
@@ -192,8 +193,16 @@ class SessionCommands(Stream):
             generation.refuse_if_forked()
             while exclusive.wait(float("inf"), generation.check) and not exclusive.attempt(block):
                 time.sleep(0.0001)
+            generation.results.marks.begin(block.is_open)
 
         return Block(enter)
+
+    @contextmanager
+    def _as_one_change(self) -> Iterator[None]:
+        """Meanwhile any thread's command that fails on only some workers ends the generation."""
+        with (gate := threading.Lock()):
+            self._streams.generation.results.marks.begin(gate.locked, covers_all=True)
+            yield
 
     def busy(self, timeout_s: float) -> AbstractContextManager[None]:
         """Commands that this thread issues inside may each take that long, as with `oarlock.busy`."""

@@ -12,6 +12,7 @@ from __future__ import annotations
 
 import contextlib
 import copy
+import weakref
 from collections import deque
 from collections.abc import Callable
 
@@ -19,7 +20,7 @@ from msgspec.structs import replace
 
 from oarlock._codec.values import load
 from oarlock._controller.commands.refusals import Refusals
-from oarlock._protocol.commands import Raised, split_key
+from oarlock._protocol.commands import MAX_STREAMS, Raised, split_key
 from oarlock.errors import CommandError
 
 KEPT_ERRORS = 1000
@@ -32,11 +33,28 @@ SHOWN_WITHIN_S = 0.1
 
 
 class Failure:
-    __slots__ = ("folded_into", "host", "is_reported", "raised", "ripe_at_s", "streams")
+    __slots__ = (
+        "fed",
+        "folded_into",
+        "host",
+        "is_claimed",
+        "is_reported",
+        "named",
+        "raised",
+        "ripe_at_s",
+        "shared",
+        "streams",
+    )
 
     def __init__(self, raised: Raised, host: str, now_s: float) -> None:
         self.raised, self.host, self.ripe_at_s = raised, host, now_s + GRACE_S
-        self.is_reported = False
+        self.is_reported = self.is_claimed = False
+        self.named: set[int] = set()
+        """The keys of the commands that it has failed, while refs name them."""
+        self.fed: list[weakref.ref[object]] = []
+        """The requests through which it has failed other ranks' refs."""
+        self.shared: set[int] = set()
+        """The keys of commands that it failed on some ranks, and another error on others."""
         self.streams: set[int] = set()
         """Those on which it has failed a command."""
         self.folded_into: _Fold | None = None
@@ -79,11 +97,18 @@ class Failures:
         self.released: set[int] = set()
         """Keys of failed commands that no ref names any longer."""
         self.refusals = Refusals()
+        self.ranks: dict[int, int] = {}
+        """For each of `by_key`, a bit for each rank on which it has failed."""
+        self._last_folded = [0] * MAX_STREAMS
         self._detailed: deque[Failure] = deque()
 
-    def add(self, key: int, failure: Failure) -> None:
+    def add(self, key: int, rank: int, failure: Failure) -> None:
+        self.ranks[key] = self.ranks.get(key, 0) | 1 << rank
         self.refusals.note(key, failure, self.by_key.get(key))
-        if key in self.by_key:
+        if first := self.by_key.get(key):
+            if first.raised.root != failure.raised.root:
+                for each in (first, self.unseen.get(failure.raised.root, first)):
+                    each.shared.add(key)
             return
         if earlier := self.unseen.get(root := failure.raised.root):
             failure = earlier
@@ -92,7 +117,28 @@ class Failures:
             self.unseen[root] = failure
             self._detailed.append(failure)
         failure.streams.add(split_key(key)[0])
+        failure.named.add(key)
         self.by_key[key] = failure
+
+    def release(self, key: int) -> None:
+        self.released.add(key)
+        if failure := self.by_key.get(key):
+            failure.named.discard(key)
+
+    def claim(self, failure: Failure) -> None:
+        """A fetch has it, so it need not be reported as well."""
+        failure.is_claimed = True
+        self.unreported.pop(failure, None)
+
+    def is_lost(self, failure: Failure) -> bool:
+        """Whether it is unseen, and no ref or future could raise it."""
+        if not failure.folded_into and self.unseen.get(failure.raised.root) is not failure:
+            return False
+        is_claimed = failure.is_claimed and failure not in list(self.abandoned)
+        return not (failure.named or is_claimed or any(request() for request in failure.fed))
+
+    def may_be_folded(self, root: int) -> bool:
+        return root <= self._last_folded[split_key(root)[0]]
 
     def age(self, now_s: float) -> None:
         """Only errors that are ripe, since those who wait for them or report them have had them whole."""
@@ -104,13 +150,16 @@ class Failures:
                 if not (fold := self._folds.get(streams)) or not fold.count:
                     fold = self._folds[streams] = _Fold(copy.copy(old))
                 old.folded_into, fold.count = fold, fold.count + 1
-                del self.unseen[old.raised.root]
+                del self.unseen[root := old.raised.root]
+                stream = split_key(root)[0]
+                self._last_folded[stream] = max(self._last_folded[stream], root)
             text = f"It raised {old.raised.type_name}, more than {KEPT_ERRORS} errors ago."
             old.raised = replace(old.raised, traceback=text, exception=b"")
 
     def forget(self, key: int) -> None:
         self.released.remove(key)
         self.by_key.pop(key, None)
+        self.ranks.pop(key, None)
 
     def mark_seen(self, failure: Failure) -> None:
         failure.is_reported = True
@@ -130,7 +179,8 @@ class Failures:
     def take_unreported(self, is_due: Callable[[Failure], bool]) -> list[Failure]:
         """Copies, which keep their text however long they wait for `on_error`."""
         while self.abandoned:
-            self.unreported[self.abandoned.popleft()] = None
+            self.unreported[left := self.abandoned.popleft()] = None
+            left.is_claimed = False
         due = [failure for failure in self.unreported if is_due(failure)]
         fresh = [copy.copy(failure) for failure in due if not failure.is_reported]
         for failure in due:

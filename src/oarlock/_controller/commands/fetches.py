@@ -57,7 +57,7 @@ class Fetches:
         self._generation, self._results, self._links = generation, generation.results, generation.links
         self._failures = generation.results.failures
         self._on_error = on_error or (lambda error: _log.error("%s", error))
-        self._sequencers = sequencers
+        self._sequencers, self._results.on_fault = sequencers, generation.fault
         self._syncs: dict[Request, None] = {}
         """Those that end early for an error."""
         self._ripe_s = 0.0
@@ -264,7 +264,7 @@ class Fetches:
         if ranks.lowest(results.done) < command or key in results.failures.by_key or generation.cause:
             return None
         self.count += 1
-        return latest[1] if (latest := results.prefetched)[0] == key else None
+        return latest[1] if (latest := results.prefetched)[0] == key and not results.is_wary else None
 
     def fetch(self, request: Request, sequencer: Sequencer, ranks: Ranks, rank: int | None) -> Fetch:
         """Like `get`, but the future has one value, or with None, a list."""
@@ -373,17 +373,22 @@ class Fetches:
         elif isinstance(error, Failure):
             with self._results.lock:
                 self._failures.mark_seen(error)
-            self._tell_workers(error, was_raised=True)
+            self._tell_seen(error)
 
-    def _tell_workers(self, failure: Failure, *, was_raised: bool) -> None:
-        """Ahead of the next command, so that they know which commands could have allowed for it."""
-        sequencers = self._sequencers()
-        for stream in list(failure.streams):
-            sequencers[stream].freed.append(told_key(failure.raised.root, was_raised))
+    def _tell_seen(self, failure: Failure) -> None:
+        self._tell_workers([failure.raised.root, *failure.shared], is_miss=False)
+
+    def _tell_workers(self, keys: list[int], *, is_miss: bool) -> None:
+        """Ahead of every stream's next command, since any may have needed a failed command's result."""
+        for sequencer in self._sequencers():
+            sequencer.told.update([told_key(key, is_miss) for key in keys])
 
     def _deliver_ripe_errors(self) -> None:
         """To those who wait for them, and then the rest to `on_error`."""
         results, failures, now_s = self._results, self._failures, time.monotonic()
+        if results.changes.missed_by_all:
+            with results.lock:
+                self._tell_workers(results.take_settled_misses(), is_miss=True)
         if not (failures.by_key or failures.unreported or failures.abandoned):
             return
         self._ripe_s = now_s = now_s - max(self._generation.health.unjudged_s + SHOWN_WITHIN_S - GRACE_S, 0)
@@ -402,7 +407,6 @@ class Fetches:
 
     def _report(self, failures: list[Failure]) -> None:
         for failure in failures:
-            self._tell_workers(failure, was_raised=False)
             try:
                 self._on_error(failure.error())
             except (Exception, SystemExit):
@@ -434,7 +438,7 @@ class Fetches:
             first = self._failures.take_unseen(stream, is_shown)
         self._report(unreported)
         if first:
-            self._tell_workers(first, was_raised=True)
+            self._tell_seen(first)
             raise first.error()
 
     def close(self) -> None:

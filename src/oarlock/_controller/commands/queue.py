@@ -291,8 +291,8 @@ class CommandQueue:
         """A command for some of a value's ranks does not show whether the others could load it."""
         if ref.is_unchecked_load:
             if self._may_have_failed(ref):
-                sequencer = ref.queue.sequencer
-                sequencer.issue(commands.CHECK_LOAD, 0, marshal.dumps(ref.key), sequencer.everyone)
+                with self._results.lock:
+                    self._results.check_load(ref.command, ref.holders)
             ref.is_unchecked_load = False
 
     def _may_have_failed(self, ref: Ref) -> bool:

@@ -4,6 +4,8 @@ A request succeeds only when every worker that got its command, or a command tha
 command without error. Errors always arrive before the acknowledgement that covers them. A request fails once
 they have all finished, or sooner if a failure has waited out its grace.
 
+It is held back while an earlier change is in doubt (changes.py), or once workers differ for good.
+
 A failure is remembered for as long as a ref or a request depends on it, or another rank may yet report it.
 
 Ctrl-C may land anywhere here. Hearing the same reply again, and then `advance_all`, makes up for it.
@@ -13,20 +15,25 @@ from __future__ import annotations
 
 import heapq
 import itertools
+import marshal
 import threading
 import time
+import weakref
 from collections.abc import Callable, Sequence
 from typing import Any, TypeAlias
 
 from oarlock._codec.values import allocate
+from oarlock._controller.commands.changes import Changes, Marks
 from oarlock._controller.commands.failures import KEPT_ERRORS, Failure, Failures
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.exhaustion import named
+from oarlock._health.ledger import mask_of
+from oarlock._health.mismatch import lost_error, missed_change
 from oarlock._io.frames import Frame, Payload, unpack
 from oarlock._os.locks import interruptible
 from oarlock._os.pages import HUGE_BYTES, Pages
 from oarlock._protocol import commands
-from oarlock._protocol.commands import FLAT_VALUE, MAX_STREAMS, VALUE_CHUNK, split_key
+from oarlock._protocol.commands import FLAT_VALUE, MAX_STREAMS, VALUE_CHUNK, Miss, split_key
 from oarlock._protocol.spec import Spec
 from oarlock.errors import Cause
 
@@ -45,6 +52,7 @@ class Request:
     """Waits for commands to finish, for earlier requests to succeed, and for `count` values."""
 
     __slots__ = (
+        "__weakref__",
         "count",
         "dependents",
         "error",
@@ -77,12 +85,18 @@ class Request:
 class Results:
     def __init__(self, spec: Spec) -> None:
         self._spec = spec
+        self.on_fault: Callable[[Cause], object] = bool
+        """Must have the generation ended."""
         self.lock = interruptible(threading.RLock())
         self.done = [[0] * spec.size for _ in range(MAX_STREAMS)]
         """The last command that is known to have finished, by stream and then by rank."""
         self.requests: dict[int, Request] = {}
         """Those that are not settled, each after its inputs."""
-        self.failures = Failures()
+        self.failures, self.changes, self.marks = Failures(), Changes(), Marks()
+        self.is_wary = False
+        """Whether any request may have to be held back."""
+        self._is_ending = False
+        self._held: set[int] = set()
         self.prefetched = 0, b""
         """The key and the value of the latest result that came unasked."""
         self._ids = itertools.count(1)
@@ -117,6 +131,8 @@ class Results:
 
     def acknowledge(self, stream: int, first: int, done: list[int]) -> None:
         self.done[stream][first : first + len(done)] = done
+        if self.is_wary:
+            self._review_changes(stream, first, done)
         if not (waiting := self._waiting[stream]):
             return
         for ranks, heap in list(waiting.items()):
@@ -132,11 +148,57 @@ class Results:
         ready = [request]
         for request in ready:
             if request.on_settled and self._has_all_it_needs(request):
+                if self.is_wary and self._must_hold(request):
+                    self._held.add(request.id)
+                    continue
                 may_have_failed = request.inputs or self.failures.by_key
                 error = (self.known_error(request) if may_have_failed else None) or request.error
                 if error or len(request.values) == request.count:
                     ready += request.dependents
                     self.settle(request, error)
+
+    def _must_hold(self, request: Request) -> bool:
+        keys = (ranks.first_key + command for command, ranks in request.needs)
+        return self._is_ending or any(map(self.changes.may_precede, keys))
+
+    def _review_changes(self, stream: int, first: int, done: list[int]) -> None:
+        if partial := self.changes.find_partial(stream, first, done):
+            self._fault(missed_change(self._spec, *partial))
+        for number in sorted(self._held):
+            if request := self.requests.get(number):
+                self.advance(request)
+        self._held &= self.requests.keys()
+        self.is_wary = self._is_ending or bool(self.changes.in_doubt)
+
+    def _fault(self, cause: Cause) -> None:
+        self.is_wary = True
+        if not self._is_ending:
+            self.on_fault(cause)
+        self._is_ending = True
+
+    def take_settled_misses(self) -> list[int]:
+        return [] if self._is_ending else self.changes.take_settled(self.is_finished_everywhere)
+
+    def check_load(self, command: int, holders: Ranks) -> None:
+        """Ends the generation if only some of its holders load a value, which fewer are about to use."""
+        key, targets = holders.first_key + command, mask_of(holders.members)
+
+        def check() -> None:
+            if self.failures.ranks.get(key, targets) != targets:
+                raised = self.failures.by_key[key].raised
+                miss = Miss(key, targets, commands.NOT_LOADED, raised.rank, False)
+                self._fault(missed_change(self._spec, miss, raised.traceback))
+
+        self.add(Request([(command, holders)], on_settled=check, ignores_failures=True))
+
+    def _check_blamed(self, rank: int, key: int, root: int) -> None:
+        """Ends the generation if nobody can fetch that error, since collectives would be refused for ever."""
+        failures = self.failures
+        if not (failure := failures.by_key.get(key) or failures.unseen.get(root)):
+            if failures.may_be_folded(root):
+                self._fault(lost_error(self._spec, rank, key, f"It is over {KEPT_ERRORS} errors old."))
+        elif failures.is_lost(failure) and failure not in map(self.known_error, self.requests.values()):
+            self._fault(lost_error(self._spec, rank, key, failure.raised.traceback))
 
     def advance_all(self) -> None:
         for request in list(self.requests.values()):
@@ -172,8 +234,11 @@ class Results:
             return
         # A settled request lets go of its inputs, so that a chain of refs keeps no chain of requests.
         request.error, request.inputs, request.dependents = error, (), []
-        if request.count and type(error) is Failure:
-            self.failures.unreported.pop(error, None)  # A fetch has it, so it need not be reported as well.
+        if type(error) is Failure:
+            if request.count:
+                self.failures.claim(error)
+            else:
+                error.fed.append(weakref.ref(request))
         if request.on_settled:
             request.on_settled()
         request.on_settled = None
@@ -195,7 +260,12 @@ class Results:
             self.prefetched = number, payload
             return
         if kind == commands.FAILURE:
-            return self.failures.add(number, self._failure(payload))
+            return self.failures.add(number, rank, self._failure(payload))
+        if kind == commands.MISSED:
+            self.is_wary, (miss, traceback) = True, marshal.loads(payload)
+            return self.changes.hear(Miss(*miss), traceback)
+        if kind == commands.BLAMED:
+            return self._check_blamed(rank, number, marshal.loads(payload))
         if kind == commands.RELEASED:
             return self._release(number)
         if not (request := self.requests.get(number)):
@@ -242,8 +312,8 @@ class Results:
         return min(self.done[stream]) >= command
 
     def _release(self, key: int) -> None:
+        self.failures.release(key)
         released = self.failures.released
-        released.add(key)
         if len(released) < self._sweep_at:
             return
         needs = itertools.chain.from_iterable(request.needs for request in self.requests.values())

@@ -89,6 +89,10 @@ def _next_look_s(expiry_s: float, look: Look | None) -> float:
     return min(expiry_s, time.monotonic() + LOOK_S) if look else expiry_s
 
 
+def _prefixed(prefix: bytes, payload: bytes | list[Any]) -> bytes | list[Any]:
+    return [prefix, *payload] if isinstance(payload, list) else prefix + payload
+
+
 def _disown_sessions() -> None:
     for sequencer in _sequencers:
         sequencer.disown()
@@ -101,6 +105,7 @@ class Sequencer:
     def __init__(self, generation: Generation, stream: int, exclusive: Exclusive, busy: Busy) -> None:
         self._generation, self._links, self._stream = generation, generation.links, stream
         self._exclusive, self._busy, self._busy_blocks = exclusive, busy, busy.open_blocks
+        self._marks, self._marked_blocks = generation.results.marks, generation.results.marks.blocks
         self.sets = RankSets(stream, generation.spec.size)
         self.everyone = self.sets.everyone
         self.issuers: Issuers = Issuers()
@@ -114,8 +119,9 @@ class Sequencer:
         """What has gone here. Appending takes no lock, so a finalizer may do it.
 
         A result that several streams used comes with their count. Each frees it, and the last one drops it.
-        A `told_key` goes the same way.
         """
+        self.told: set[int] = set()
+        """Each `told_key` stays until it has been issued, so that no thread's command can overtake it."""
         self.shared: dict[int, set[Sequencer]] = {}
         """By key, the other streams that have used a result of this one."""
         self.prefetch = 0
@@ -157,13 +163,15 @@ class Sequencer:
 
         Raises `SessionEnded`, or what `look` does.
         """
-        if self.freed:
+        if self.freed or self.told:
             self._free(expiry_s, None, look)
         if is_prefetch := kind == CALL and self.prefetch:
             detail, self.prefetch = detail | is_prefetch, 0
         outer, noted = kind, ranks if kind <= CALL or kind == SCATTER else None
         if ranks.mask or self._busy_blocks:
             outer, payload = self._wrap(kind, payload, ranks)
+        if self._marked_blocks and kind <= CALL and (block := self._marks.current()):
+            outer, payload = commands.IN_BLOCK, _prefixed(commands.BLOCK_PREFIX.pack(block, outer), payload)
         own, numbering = ticket.get(), self.numbering
         task = own.task if own else calling_task()
         if task or inside.get() or not (issuer := self._of_thread.issuer):
@@ -225,7 +233,7 @@ class Sequencer:
             kind, prefix = commands.BUSY, commands.BUSY_PREFIX.pack(timeout_s, kind)
         if ranks.mask:
             kind, prefix = commands.SUBSET, b"%b%c%b" % (ranks.mask, kind, prefix)
-        return kind, [prefix, *payload] if isinstance(payload, list) else prefix + payload
+        return kind, _prefixed(prefix, payload)
 
     def _post_slowly(
         self,
@@ -367,9 +375,10 @@ class Sequencer:
                 keys += starmap(self.freed.popleft, repeat((), min(len(self.freed), _FREE_AT_ONCE)))
             for index in range(len(keys)) if self.shared else ():
                 self._share_out(keys, index)
-            payload = marshal.dumps(keys)
+            payload = marshal.dumps([*keys, *(told := list(self.told))])
             if self.numbering.post(self.write, FREE, 0, payload, receipt, limit) < 0 and limit is None:
                 self._post_slowly(FREE, 0, payload, receipt, False, expiry_s, look)
+            self.told.difference_update(told)
             self._uncounted.append(receipt.last)
         except BaseException:  # Such as Ctrl-C. Streams count the frees, so each must be issued just once.
             if not receipt.last:
@@ -408,7 +417,7 @@ class Sequencer:
         return self._backed_up(self.number - len(self._uncounted) - LONG_BACKLOG, self.everyone, 2)
 
     def _free_when_idle(self) -> None:
-        if self.freed and not self._generation.cause and self._lock.acquire(False):
+        if (self.freed or self.told) and not self._generation.cause and self._lock.acquire(False):
             try:
                 self._repay()
                 # So far inside the window that there is room, whatever other threads add meanwhile.

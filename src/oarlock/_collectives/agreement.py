@@ -1,0 +1,79 @@
+"""Decides whether workers may combine their values, given the commands that have failed on them.
+
+_health/ledger.py and misses.py have the rules. This runs only after some command has failed.
+"""
+
+from __future__ import annotations
+
+import time
+from collections.abc import Callable
+from typing import Any, NoReturn
+
+from oarlock._health.ledger import KEPT_FAILURES, Difference, differences
+from oarlock._health.mismatch import command_name, missed_change
+from oarlock._health.misses import judge
+from oarlock._health.stream_health import StreamHealth
+from oarlock._io.byte_stream import SLICE_S
+from oarlock._protocol.commands import Miss, key_of
+from oarlock._protocol.timing import SUSPECT_S
+from oarlock.errors import CollectiveMismatch, CollectiveRefused
+
+Gather = Callable[[Any], dict[int, Any]]
+"""Gives every member's value, by rank."""
+
+
+def compare(health: StreamHealth, what: str, gather: Gather) -> bool:
+    """All of a collective's members call this, and it raises on all or on none.
+
+    Returns whether the verdict holds until some member's ledger changes.
+    """
+    ledger, misses = health.ledger, health.misses
+    everyone = gather((ledger.summary(), misses.standing()))
+    miss, is_open = judge({rank: each[1] for rank, each in everyone.items()})
+    if miss:
+        _end(health, miss)
+    if difference := next(differences({rank: each[0] for rank, each in everyone.items()}), None):
+        _refuse(health, what, difference, gather)
+    if len(everyone) == health.size:
+        ledger.drop_common()
+        if misses.known:  # The controller's word may be behind a long queue.
+            misses.settle(key_of(health.stream, max(health.command - 1, 0)))
+    return not is_open
+
+
+def check_message(health: StreamHealth, sender: int, sent_in: int, standing: bytes) -> None:
+    """Before a received value is handed over. Ends the generation if only one end of it missed a change."""
+    if miss := health.misses.check(sender, sent_in, standing):
+        _end(health, miss)
+
+
+def _end(health: StreamHealth, miss: Miss) -> NoReturn:
+    """The worker that missed the change and the controller have the traceback, so their word goes first."""
+    traceback, until_s = health.misses.known.get(miss, ""), time.monotonic() + SUSPECT_S
+    while not traceback and time.monotonic() < until_s:
+        health.check()
+        time.sleep(SLICE_S / 4)
+    health.end(missed_change(health.spec, miss, traceback))
+
+
+def _refuse(health: StreamHealth, what: str, difference: Difference, gather: Gather) -> NoReturn:
+    targets, (one, other) = difference
+    roots = gather(health.ledger.roots(targets) if health.rank in (one, other) else {})
+    if not (keys := roots[one].keys() ^ roots[other].keys()):
+        health.fail(
+            f"cannot finish {what}: ranks {one} and {other} differ over a command that failed more than "
+            f"{KEPT_FAILURES} unseen errors ago. Get each command's error, by a fetch or `sync`",
+            CollectiveMismatch,
+        )
+    failed, spared = (one, other) if (key := min(keys)) in roots[one] else (other, one)
+    root = roots[failed][key]
+    if health.rank == failed:
+        health.on_refusal(key, root)
+    why = f", for want of the result of {command_name(root)}" if root != key else ""
+    unlike = (
+        f"but not on rank {spared}" if targets >> spared & 1 else f"and rank {spared} has run other commands"
+    )
+    raise CollectiveRefused(
+        f"{what} is refused, because {command_name(key)} failed on rank {failed}{why}, {unlike}, so their "
+        "states may differ. Get that command's error, by a fetch or `sync`, and then issue this one again"
+    )

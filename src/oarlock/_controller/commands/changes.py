@@ -1,0 +1,100 @@
+"""Changes that all their workers must make, or none: loads, and commands inside `exclusive` or an update.
+
+Once a worker has missed one, later results are held back until every worker that got it has missed it too.
+If one finishes it instead, the generation ends.
+
+It does no I/O. Callers hold the results' lock, but for `Marks`.
+"""
+
+from __future__ import annotations
+
+import itertools
+from collections.abc import Callable
+from contextvars import ContextVar
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from oarlock._protocol.commands import Miss, split_key
+
+
+class _Mark(NamedTuple):
+    number: int
+    is_open: Callable[[], bool]
+    covers_all: bool
+
+
+_inside: ContextVar[tuple[_Mark, ...]] = ContextVar("oarlock_marks", default=())
+
+
+class Marks:
+    """The blocks whose commands are one change. Any thread may use this."""
+
+    def __init__(self) -> None:
+        self.blocks: dict[_Mark, None] = {}
+        """Oldest first. While there are none, commands need not look."""
+        self._numbers = itertools.count(1)
+
+    def begin(self, is_open: Callable[[], bool], covers_all: bool = False) -> None:
+        """It covers the calling thread, or the calling task and those that it starts, or else all."""
+        self.current()
+        mark = _Mark(next(self._numbers), is_open, covers_all)
+        _inside.set((*(each for each in _inside.get() if each.is_open()), mark))
+        self.blocks[mark] = None
+
+    def current(self) -> int:
+        """The number of the caller's outermost block, or 0."""
+        for mark in list(self.blocks):
+            if not mark.is_open():
+                self.blocks.pop(mark, None)
+            elif mark.covers_all or mark in _inside.get():
+                return mark.number
+        return 0
+
+
+@dataclass(slots=True)
+class _Missed:
+    first: Miss
+    traceback: str
+    ranks: int = 0
+
+
+class Changes:
+    def __init__(self) -> None:
+        self.in_doubt: dict[object, _Missed] = {}
+        """Those that some workers have missed, and others have yet to finish."""
+        self.missed_by_all: dict[object, int] = {}
+        """Their keys, until the workers are told."""
+
+    def hear(self, miss: Miss, traceback: str) -> None:
+        """Hearing the same twice is harmless."""
+        if miss.change not in self.missed_by_all:
+            missed = self.in_doubt.setdefault(miss.change, _Missed(miss, traceback))
+            missed.ranks |= 1 << miss.rank
+            if missed.ranks != miss.targets:
+                return
+            self.missed_by_all[miss.change] = miss.key
+        self.in_doubt.pop(miss.change, None)
+
+    def find_partial(self, stream: int, first: int, done: list[int]) -> tuple[Miss, str] | None:
+        """A miss and its traceback, if one of the ranks from `first` on has made that change."""
+        furthest = max(done)
+        for missed in self.in_doubt.values():
+            its_stream, command = split_key(missed.first.key)
+            if its_stream == stream and command <= furthest:
+                others = missed.first.targets & ~missed.ranks
+                if any(last >= command and others >> rank & 1 for rank, last in enumerate(done, first)):
+                    return missed.first, missed.traceback
+        return None
+
+    def may_precede(self, key: int) -> bool:
+        """Whether a change that is in doubt may be ordered before that command."""
+        stream = split_key(key)[0]
+        misses = (missed.first for missed in self.in_doubt.values())
+        return any(
+            each.key < key if split_key(each.key)[0] == stream else each.is_in_block for each in misses
+        )
+
+    def take_settled(self, is_finished_everywhere: Callable[[int], bool]) -> list[int]:
+        """Keys up to which no worker can have missed anything alone."""
+        settled = [change for change, key in self.missed_by_all.items() if is_finished_everywhere(key)]
+        return [self.missed_by_all.pop(change) for change in settled]

@@ -1,0 +1,116 @@
+"""One stream's commands that failed on this worker, and whose errors the program has not seen. No I/O.
+
+A collective is refused if its members' ledgers differ. It carries only one bit for that, which a member sets
+if its ledger has changed since the group last compared them. If any did, all exchange a `Summary`, and so all
+reach one verdict.
+
+Members differ if a command failed on one of them and not on another that got it. Separate commands can make
+one change too, so they also differ if the other never got it, but has succeeded in a call that the first did
+not get, at any time. Sets of ranks are bit masks.
+"""
+
+from __future__ import annotations
+
+import functools
+import itertools
+from collections.abc import Iterator
+from typing import NamedTuple, TypeAlias
+
+from xxhash import xxh3_64_intdigest
+
+EVERYONE = -1
+KEPT_FAILURES = 10_000
+"""An older one stays in its digest, and can no longer be cleared."""
+_versions = itertools.count(1)
+
+Summary: TypeAlias = tuple[dict[int, int], int]
+"""A digest of the failures for each set of targets, and the ranks that got all that has succeeded here."""
+
+
+class Difference(NamedTuple):
+    """Two members that differ over the commands for `targets`."""
+
+    targets: int
+    ranks: tuple[int, int]
+
+
+def _digest(key: int) -> int:
+    return xxh3_64_intdigest(key.to_bytes(8, "little"))
+
+
+class Ledger:
+    """Only the stream's own thread changes it, between commands, except by `touch` and `drop_common`."""
+
+    def __init__(self, size: int) -> None:
+        self.company = frozenset(range(size))
+        """The ranks that got every call that has succeeded here."""
+        self.version = memoryview(bytearray(8)).cast("q")
+        """native/runner.c compares it with the one that a group last found in order."""
+        self.digests: dict[int, int] = {}
+        self._failures: dict[int, tuple[int, int]] = {}
+        """By key, oldest first: the key of the command that raised the error, and the targets."""
+        self._skipped: dict[int, set[int]] = {}
+        """By a failed command's key, those that failed for want of its result."""
+
+    def touch(self) -> None:
+        """Has every group of this stream compare again."""
+        self.version[0] = next(_versions)
+
+    def add(self, key: int, root: int, targets: int) -> None:
+        if key in self._failures:
+            return
+        self._failures[key] = root, targets
+        if root != key:
+            self._skipped.setdefault(root, set()).add(key)
+        self._toggle(key, targets)
+        self.touch()
+        if len(self._failures) > KEPT_FAILURES:
+            self._forget(next(iter(self._failures)))
+
+    def clear(self, seen: int) -> None:
+        """The program has had a command's error, and so that of the commands that needed its result."""
+        for key in {seen, *self._skipped.get(seen, ())} & self._failures.keys():
+            self._toggle(key, self._forget(key))
+
+    def drop_common(self) -> None:
+        """All the workers have found that they agree, so the commands for all can never matter again."""
+        if self.digests.pop(EVERYONE, None):
+            for key in self.roots(EVERYONE):
+                self._forget(key)
+
+    def _toggle(self, key: int, targets: int) -> None:
+        if digest := self.digests.pop(targets, 0) ^ _digest(key):
+            self.digests[targets] = digest
+
+    def _forget(self, key: int) -> int:
+        root, targets = self._failures.pop(key)
+        if root != key:
+            self._skipped[root].remove(key)
+            if not self._skipped[root]:
+                del self._skipped[root]
+        return targets
+
+    def summary(self) -> Summary:
+        return self.digests, mask_of(self.company)
+
+    def roots(self, targets: int) -> dict[int, int]:
+        """For each failed command for `targets`, the key of the one that raised its error."""
+        return {key: root for key, (root, each) in self._failures.items() if each == targets}
+
+
+@functools.lru_cache(1024)
+def mask_of(ranks: frozenset[int] | None) -> int:
+    return EVERYONE if ranks is None else sum(1 << rank for rank in ranks)
+
+
+def differences(summaries: dict[int, Summary]) -> Iterator[Difference]:
+    """Every member finds the same ones, in the same order."""
+    holders: dict[tuple[int, int], int] = {}
+    for rank, (digests, _) in summaries.items():
+        for entry in digests.items():
+            holders[entry] = holders.get(entry, 0) | 1 << rank
+    for (targets, digest), failed in holders.items():
+        for rank, (digests, company) in summaries.items():
+            unlike = failed * (digests.get(targets) != digest) if targets >> rank & 1 else failed & ~company
+            if unlike:
+                yield Difference(targets, (unlike.bit_length() - 1, rank))

@@ -1,0 +1,90 @@
+"""Enters the outcomes of one stream's commands in its ledger, and in the worker's misses.
+
+A value of a `put` or a `scatter` that cannot be loaded has changed nothing, so it is entered in neither. A
+command that needs it is one that cannot be loaded.
+"""
+
+from __future__ import annotations
+
+import marshal
+from collections import Counter
+from collections.abc import Iterable
+
+from oarlock._codec.decoder import Stale
+from oarlock._health.ledger import mask_of
+from oarlock._health.mismatch import missed_change
+from oarlock._health.stream_health import StreamHealth
+from oarlock._protocol import commands
+from oarlock._protocol.commands import Miss, Raised, key_of
+from oarlock._worker.replies import Replier
+
+
+class Outcomes:
+    def __init__(self, health: StreamHealth, replier: Replier) -> None:
+        self._health, self._replier, self._everyone = health, replier, frozenset(range(health.size))
+        self.block = 0
+        """The number of the `exclusive` block or the update that the current command is part of, or 0."""
+        self.blamed: dict[int, int] = {}
+        """The keys and roots of commands that have had a collective refused, until the controller is told."""
+        self._failed_in = 0
+        health.on_refusal = self._blame
+        health.misses.add_stream(health.stream, health.words)
+
+    def note_failure(self, raised: Raised, is_load: bool) -> None:
+        health, self._failed_in = self._health, self._health.command
+        health.ledger.add(key_of(health.stream, health.command), raised.root, mask_of(health.targets))
+        if is_load or self.block:
+            miss = self._miss(
+                health.targets or self._everyone, commands.NOT_LOADED if is_load else "", raised
+            )
+            if self.block and health.targets:
+                health.misses.in_part_of_block = self.block, miss, raised.traceback
+                self._end_if_block_is_partial()
+
+    def hear(self, key: int, is_miss: bool) -> None:
+        """Takes the two parts of a `told_key`."""
+        (self._health.misses.settle if is_miss else self._health.ledger.clear)(key)
+
+    def note_own_call(self, targets: frozenset[int]) -> None:
+        """The current command was a call for only some ranks, this one among them."""
+        if self._failed_in != self._health.command:
+            self._health.ledger.company &= targets
+
+    def note_left_out(self) -> None:
+        """The current command is a call for other ranks."""
+        if self._health.ledger.digests:
+            self._health.ledger.touch()
+        if self.block:
+            self._health.misses.left_out_in_block = self.block
+            self._end_if_block_is_partial()
+
+    def _end_if_block_is_partial(self) -> None:
+        misses = self._health.misses
+        if (missed := misses.in_part_of_block) and missed[0] == misses.left_out_in_block:
+            self._health.end(missed_change(self._health.spec, *missed[1:]))
+
+    def note_stale_classes(self, failures: Iterable[tuple[Stale, Raised]]) -> None:
+        """A change to a class is for the ranks that use it, and each must get equally far with it."""
+        health, counts = self._health, Counter[object]()
+        for stale, raised in failures:
+            users = frozenset(stale.users) if stale.users and health.rank in stale.users else self._everyone
+            counts[users, stale.state] += 1
+            self._miss(users, f"{stale.state} {counts[users, stale.state]}", raised)
+
+    def _miss(self, targets: frozenset[int], state: str, raised: Raised) -> Miss:
+        health, key = self._health, key_of(self._health.stream, self._health.command)
+        miss = Miss(key, mask_of(targets), state, health.rank, bool(self.block))
+        if len(targets) > 1:
+            health.misses.add(miss, raised.traceback)
+            self._replier.tell(commands.MISSED, key, marshal.dumps((miss[:], raised.traceback)))
+        return miss
+
+    def _blame(self, key: int, root: int) -> None:
+        self.blamed[key] = root
+        if self._health.is_command_thread():  # No other may write replies.
+            self.tell_blamed()
+
+    def tell_blamed(self) -> None:
+        while self.blamed:
+            key, root = self.blamed.popitem()
+            self._replier.tell(commands.BLAMED, key, marshal.dumps(root))
