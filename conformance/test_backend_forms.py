@@ -1,5 +1,6 @@
 """The less usual ways to call a process group, which gloo allows."""
 
+import contextvars
 import dataclasses
 import threading
 from datetime import timedelta
@@ -190,7 +191,8 @@ def test_a_recorded_graph_never_lacks_a_collective(torch_session, how):
 
 def test_a_thread_may_sum_while_another_records_a_graph(torch_session):
     def run():
-        (thread := threading.Thread(target=dist.all_reduce, args=[total := torch.ones(1)])).daemon = True
+        call = dist.all_reduce, (total := torch.ones(1))
+        thread = threading.Thread(target=contextvars.copy_context().run, args=call, daemon=True)
         record("before dispatch", lambda x: thread.start() or thread.join() or x + 1)
         return total.item()
 

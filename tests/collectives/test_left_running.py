@@ -144,6 +144,24 @@ def test_each_of_a_run_of_small_commands_ends_for_its_threads(gate):
         session.sync()
 
 
+@pytest.mark.parametrize("others", [0, 200])
+@pytest.mark.parametrize("changed", ["neither", "the copy", "the original"])
+def test_a_kept_context_never_becomes_a_later_commands(changed, others):
+    """A permit that nobody has kept is used again, and contexts share more or less of their tables."""
+
+    def keep(kept):
+        for _ in range(others):
+            contextvars.ContextVar("other").set(0)
+        kept.append(contextvars.copy_context())
+        if changed != "neither":
+            change = contextvars.ContextVar("last").set
+            kept[0].run(change, 0) if changed == "the copy" else change(0)
+
+    with oarlock.Session(1) as session, pytest.raises(oarlock.CollectiveMismatch, match=LEFT_RUNNING):
+        session.send(keep, kept := session.call(list))
+        session.call(lambda kept: kept[0].run(total, 1), kept).get()
+
+
 def test_what_two_failed_steps_left_running_does_not_meet():
     with oarlock.Session(2) as session:
         engines = [started(session, fails=True) for _ in range(2)]

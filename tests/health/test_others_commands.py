@@ -39,7 +39,8 @@ def send_slowly():
             oarlock.send(None, 2)
         oarlock.send("value", 1)
 
-    threading.Thread(target=run).start()
+    (thread := threading.Thread(target=run)).start()
+    thread.join()
 
 
 @pytest.mark.parametrize("work", ["commands", "fetches", "thread"])

@@ -35,16 +35,30 @@ static Permit *callers_permit(void) {
     return found && Py_IS_TYPE(found, &PermitType) ? (Permit *)found : NULL;
 }
 
+/* Whether `permit` can be reached only through `holder`, which is a context or a node of its table. Copies of
+   a context share those nodes. */
+static int is_only_holder(PyObject *holder, void *permit) {
+    if (Py_REFCNT(holder) != 1) return false;
+    if (holder == permit) return true;
+    bool is_table = PyContext_CheckExact(holder) || !strncmp(Py_TYPE(holder)->tp_name, "hamt", 4);
+    return is_table && Py_TYPE(holder)->tp_traverse(holder, is_only_holder, permit);
+}
+
+/* Setting a context variable would add a third to a small command, so a permit that nobody kept is renewed.
+ */
 bool begin_command(PyObject *health, PyObject *number) {
-    Permit *permit =
-        PyObject_SetAttr(health, command_name, number) ? NULL : PyObject_New(Permit, &PermitType);
-    if (!permit) return false;
-    permit->health = Py_NewRef(health), permit->command = PyLong_AsLongLong(number);
-    permit->thread = PyThread_get_thread_ident();
+    Permit *permit = callers_permit();
+    if (!permit || permit->health != health || !is_only_holder(PyThreadState_Get()->context, permit)) {
+        if (!(permit = (Permit *)PyType_GenericAlloc(&PermitType, 0))) return false;
+        permit->health = Py_NewRef(health), permit->has_expired = true;
+        PyObject *undo = PyContextVar_Set(current_permit, (PyObject *)permit);
+        Py_DECREF(permit);
+        if (!undo) return false;
+        Py_DECREF(undo);
+    }
+    permit->command = PyLong_AsLongLong(number), permit->thread = PyThread_get_thread_ident();
     permit->has_expired = permit->has_failed = permit->has_guests = false;
-    PyObject *undo = PyContextVar_Set(current_permit, (PyObject *)permit);
-    Py_DECREF(permit), Py_XDECREF(undo);
-    return undo;
+    return !PyObject_SetAttr(health, command_name, number);
 }
 
 bool expire_permit(void) {
