@@ -1,6 +1,7 @@
 """A failed command shifts no tensor of `torch.distributed` onto another, and leaves nobody waiting."""
 
 import contextlib
+from datetime import timedelta
 
 import pytest
 import torch
@@ -114,7 +115,8 @@ def test_a_receive_from_any_rank_in_one_command_goes_on_by_itself(session):
 
 def test_a_tensor_that_is_reused_while_a_failed_commands_isend_is_half_sent_is_not_delivered(session):
     def fail(tensor):
-        dist.isend(tensor, 1).is_completed()
+        with pytest.raises(RuntimeError, match="timed out"):  # By then the link is full.
+            dist.isend(tensor, 1).wait(timedelta(seconds=0.1))
         check(True)
 
     def receive():

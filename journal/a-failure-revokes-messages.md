@@ -35,6 +35,7 @@ Measured on a shared 32-core machine, at a load of about 17:
 
 - **The refusal could reach the controller before its cause,** and a command has one error. A real error now replaces another rank's refusal.
 - **A failed command's `isend` may be half sent** when the next command reuses the tensor. A send that the helper thread writes now ends in a byte that says whether it still counts.
+  That alone ended the generation over TCP, where the waiting chunk changed after its checksum. So each chunk of such a send is copied first, except in a script. The copy's cost was not measured.
 - **A receive from any rank** would take a sound sender's next value in place of the missing one. It takes on its senders' failures.
 - **A refusal that a command catches** counts as a failure too.
 - **Stages that run a step apart in shared commands** defeat the exception: in command n one sends value n, and the other expects n - 1. A link on which that was last seen gets no exception.

@@ -21,7 +21,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from oarlock._codec.tensors import to_array
-from oarlock._codec.values import allocate
+from oarlock._codec.values import allocate, bytes_of
 from oarlock._collectives.buffers import new_tensor
 from oarlock._collectives.communicator import break_off
 from oarlock._collectives.links import Links
@@ -152,6 +152,13 @@ class Writer(_Direction):
             if kind == "pickle":
                 for start in range(0, body.size_bytes, CHUNK_BYTES):
                     chunk = np.asarray(body.read(start, min(start + CHUNK_BYTES, body.size_bytes)))
+                    stream.send_message(b"" if start else header, tag, number, chunk, on_progress)
+                    on_progress(True)
+            elif is_intact and body.nbytes:
+                data = bytes_of(body)
+                for start in range(0, len(data), CHUNK_BYTES):
+                    # A copy, since bytes that changed after their checksum would pass for a damaged link.
+                    chunk = np.array(data[start : start + CHUNK_BYTES])
                     stream.send_message(b"" if start else header, tag, number, chunk, on_progress)
                     on_progress(True)
             else:

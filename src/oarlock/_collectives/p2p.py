@@ -31,7 +31,7 @@ from oarlock._collectives.messages import Header, Kind, Reader, Writer
 from oarlock._collectives.nonblocking import Driver
 from oarlock._collectives.notices import Tender
 from oarlock._collectives.revocation import Doubts, Revocation, Stamp, Targets, explain_taken_back
-from oarlock._health.status_table import IDLE
+from oarlock._health.status_table import IDLE, RUNS_ALONE
 from oarlock._health.stream_health import StreamHealth
 from oarlock._health.thread_waits import on_helper_thread
 from oarlock._io.byte_stream import SLICE_S
@@ -255,7 +255,10 @@ class PointToPoint:
             is_unattended = transfer.scope not in (OWN_SCOPE, _NOTICE_SCOPE) and (
                 transfer.refusal or on_helper_thread()
             )
-            is_intact = (lambda: not transfer.refusal) if is_unattended else None
+            may_be_reused = (
+                is_unattended and not self._health.words[RUNS_ALONE]
+            )  # No command follows a script.
+            is_intact = (lambda: not transfer.refusal) if may_be_reused else None
             writer.write(
                 transfer.scope, transfer.tag, transfer.kind, transfer.buffer, transfer.stamp, is_intact
             )
