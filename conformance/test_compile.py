@@ -115,9 +115,11 @@ def test_another_stream_does_not_replace_a_running_functions_globals(session, sc
     slow = session.on(0).call(script["act_after"], wait, script["Net"])
     until(started.exists)
     script.update(SCALE=2, GAIN=3)
-    assert session.stream().call(script["act_after"], int, script["Net"]).gather() == [6, 6]
+    later = session.stream().call(script["act_after"], int, script["Net"])
+    with pytest.raises(TimeoutError):
+        later.get(timeout_s=0.2)
     resume.touch()
-    assert slow.get() == 1
+    assert (slow.get(), later.gather()) == (1, [6, 6])
 
 
 def test_a_command_on_a_subset_leaves_all_workers_with_the_same_globals(session, script):
@@ -169,9 +171,9 @@ def test_a_method_with_a_closure_compiles_to_one_graph_beside_another_stream(scr
         slow, old = session.call(run, net, cls, gate.wait), run(cls(), cls)
         until(lambda: gate.reached)
         gains[2] = torch.full((1,), 100.0)
-        assert other.call(run, net, cls).get() == run(cls(), cls)
+        later = other.call(run, net, cls)
         gate.open()
-        assert slow.get() == old
+        assert (slow.get(), later.get()) == (old, run(cls(), cls))
         assert session.call(script["compilations"]).get() == graphs
         twin = script["make"]([3, 4, torch.ones(1)])
         assert other.call(run, other.call(script["build"], twin), twin).get() == (7, 7)

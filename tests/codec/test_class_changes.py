@@ -135,7 +135,7 @@ def test_a_scatter_brings_globals_that_a_late_stream_has_replaced(session, gate)
     late.send(gate.wait)
     late.send(layer)
     script["GAIN"] = 2
-    session.scatter([layer(), layer()]).gather()
+    session.scatter([layer(), layer()])
     gate.open()
     session.sync()
     assert session.call(lambda each: each.gain(), session.scatter([layer(), layer()])).gather() == [2, 2]

@@ -2,6 +2,7 @@
 
 import inspect
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -45,13 +46,6 @@ class Unpickled:
         return self.function, ()
 
 
-def waits(ref):
-    """A stream that opens while the only other is unpickling runs nothing until that is over."""
-    with pytest.raises(TimeoutError):
-        ref.get(timeout_s=0.5)
-    return ref
-
-
 @pytest.fixture(scope="module")
 def session():
     with oarlock.Session(2) as opened:
@@ -70,10 +64,11 @@ def test_another_stream_does_not_replace_the_globals_of_a_running_method(session
     layer = session.call(cls)
     slow = session.on(0).call(getattr(cls, method), layer, relu, gate.wait)
     until(lambda: gate.reached)
-    session.on(1).call(int).get()  # Rank 1 also takes that command's variables, in this stream's order.
     script["SCALE"] = 2
-    assert other.call(cls.read, layer, relu).gather() == [(True, 2, [0])] * 2
+    later = other.call(cls.read, layer, relu)
+    other.on(1).call(int).get()
     gate.open()
+    assert later.gather() == [(True, 2, [0])] * 2
     assert slow.get() == (True, 1, [0])
     assert session.call(lambda layer: layer.read(None)[1], layer).gather() == [2, 2]
 
@@ -125,10 +120,11 @@ def test_another_stream_does_not_replace_the_closure_or_defaults_of_a_running_me
     layer = (other if is_shared_already else session).call(cls)
     slow = session.on(0).call(getattr(cls, method), layer, relu, gate.wait)
     until(lambda: gate.reached)
-    session.on(1).call(int).get()  # Rank 1 also takes that command's variables, in this stream's order.
     set_scale(2)
-    assert other.call(cls.read, layer, relu).gather() == [(True, 2, [0], 1)] * 2
+    later = other.call(cls.read, layer, relu)
+    other.on(1).call(int).get()
     gate.open()
+    assert later.gather() == [(True, 2, [0], 1)] * 2
     assert slow.get() == (True, 1, [0], 1)
     assert session.call(lambda layer: (layer.scale(), layer.calls()), layer).gather() == [(2, 1)] * 2
 
@@ -141,80 +137,6 @@ def test_a_method_that_several_streams_use_can_be_inspected_changed_and_returned
         assert stream.call(cls().read, relu).get() == (True, 1, [0], 1)
         assert stream.call(lambda cls: cls.calls, cls).get()(None) == 0
         assert type(stream.call(cls).get()) is cls
-
-
-def test_no_stream_calls_a_function_that_another_is_still_unpickling():
-    script = run(SCRIPT)
-    with oarlock.Session(1) as session:
-        session.send(sys.setswitchinterval, 1e-6)
-        layer, streams = session.call(script["Layer"]), [session.stream() for _ in range(4)]
-        for stream in streams:
-            stream.call(script["descend"], 1).get()
-        for _ in range(1000):
-            session.send(lambda layer: layer.descend(30), layer)
-            for stream in streams:
-                stream.send(script["descend"], 30)
-        session.sync()
-
-
-def test_a_ref_on_one_stream_never_meets_a_global_that_another_is_unpickling(session, other, gate):
-    script = run("""
-        pause = None
-        def helper(): return Layer, pause, WORD
-        class Layer:
-            def word(self): return helper()[-1]
-        WORD = "whole"
-    """)
-    layer = session.call(script["Layer"])
-    script["pause"] = Unpickled(gate.wait)
-    slow = session.call(script["helper"])
-    until(lambda: gate.reached)
-    assert other.call(lambda layer: layer.word(), layer).gather() == ["whole"] * 2
-    gate.open()
-    assert slow.get()[-1] == "whole"
-
-
-@pytest.mark.parametrize("opens_late", [False, True])
-def test_a_ref_on_one_stream_never_meets_a_dict_that_another_is_filling(gate, opens_late):
-    script = run("""
-        class Layer:
-            def word(self): return TABLE.get("word")
-        TABLE = {"class": Layer, "pause": None, "word": "old"}
-    """)
-    with oarlock.Session(1) as session:
-        if not opens_late:
-            (other := session.stream()).call(int).get()
-        layer = session.call(script["Layer"])
-        script["TABLE"].update(pause=Unpickled(gate.wait), word="new")
-        slow = session.call(len, script["TABLE"])
-        until(lambda: gate.reached)
-        if opens_late:
-            early = waits((other := session.stream()).call(lambda layer: layer.word(), layer))
-        assert opens_late or other.call(lambda layer: layer.word(), layer).get() == "old"
-        gate.open()
-        assert not opens_late or early.get() == "new"
-        assert slow.get() == 3
-        assert other.call(lambda layer: layer.word(), layer).get() == "new"
-
-
-def test_a_stream_that_opens_while_a_command_is_unpickled_sees_its_globals_only_afterwards(gate):
-    script = run("""
-        pause, WORD = None, "old"
-        def helper(): return Layer, pause, WORD
-        class Layer:
-            def word(self): return helper()[-1]
-    """)
-    with oarlock.Session(1) as session:
-        layer = session.call(script["Layer"])
-        script["pause"], script["WORD"] = Unpickled(gate.wait), "new"
-        slow = session.call(script["helper"])
-        until(lambda: gate.reached)
-        late = session.stream()
-        early = waits(late.call(lambda layer: layer.word(), layer))
-        gate.open()
-        assert early.get() == "new"
-        assert slow.get()[-1] == "new"
-        assert late.call(lambda layer: layer.word(), layer).get() == "new"
 
 
 def test_a_stream_that_opens_while_a_command_runs_sees_its_globals(gate):
@@ -261,9 +183,10 @@ def test_another_stream_does_not_undo_a_running_methods_assignment(session, othe
     cls = script["Counter"]
     slow = session.on(0).call(getattr(cls, method), None, gate.wait)
     until(lambda: gate.reached)
-    assert [other.on(0).call(each, None).get() for each in (cls.read, cls.count, cls.read)] == [1, 2, 2]
+    later = [other.on(0).call(each, None) for each in (cls.read, cls.count, cls.read)]
+    other.on(1).call(int).get()
     gate.open()
-    assert slow.get() == 2
+    assert [each.get() for each in (slow, *later)] == [1, 0, 1, 0]
     script["CALLS"] = 10
     assert [stream.call(cls.count, None).gather() for stream in (other, session)] == [[11, 11]] * 2
 
@@ -376,3 +299,64 @@ def test_a_second_stream_leaves_the_parameters_in_the_code_of_a_method_with_a_cl
             assert stream.call(describe).get() == describe()
             sizes.append(0)
             Model.step.__defaults__ = (number,)
+
+
+REPLACED = """
+    class Model:
+        def step(self): return 0
+    def version(number):
+        class Helper:
+            def value(self): return number
+        def step(self, zero=[0], *, none=[]): return Helper().value() + zero[0] + len(none) + NEW[0]
+        return step
+    def serve(model, last):
+        while model.step() != last: pass
+"""
+
+
+def test_a_method_can_be_replaced_again_and_again_while_a_thread_calls_it():
+    script = run(REPLACED, NEW=[0])
+    with oarlock.Session(1) as session:
+        model, pool = session.call(script["Model"]), session.call(ThreadPoolExecutor)
+        session.send(sys.setswitchinterval, 1e-5)
+        served = session.call(lambda pool, *job: pool.submit(*job), pool, script["serve"], model, 150)
+        for number in range(1, 151):
+            script["Model"].step = script["version"](number)
+            session.call(id, script["Model"]).get()
+        assert session.call(lambda served: served.result(), served).get() is None
+
+
+def test_a_method_is_not_freed_while_its_class_still_offers_it(session):
+    """The interpreter runs the callbacks of the old method's weak references before it clears its caches."""
+    script = run("""
+        import weakref
+        class Model:
+            def step(self): return 1
+        def watch(model):
+            seen = model.seen = [model.step()]
+            model.watcher = weakref.ref(type(model).step, lambda _: seen.append(model.step()))
+    """)
+    model = session.call(script["Model"])
+    session.send(script["watch"], model)
+    script["Model"].step = lambda self: 2
+    assert session.call(lambda model, _: model.seen, model, script["Model"]).get() == [1, 2]
+
+
+def test_a_closure_that_a_decorated_method_made_sees_later_changes(session):
+    run(
+        """
+        def traced(function):
+            @functools.wraps(function)
+            def wrapper(*args): return function(*args)
+            return wrapper
+        class Layer:
+            @traced
+            @traced
+            def __init__(self): self.hook = lambda: GAIN
+        GAIN = 1
+        layer = s.call(Layer)
+        for GAIN, stream in ((2, s), (3, s.stream())):
+            assert stream.call(lambda layer, _: layer.hook(), layer, Layer).get() == GAIN
+        """,
+        s=session,
+    )

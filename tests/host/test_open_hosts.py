@@ -2,11 +2,9 @@
 
 import contextlib
 import os
-import queue
 import signal
 import socket
 import subprocess
-import threading
 from pathlib import Path
 
 import pytest
@@ -48,28 +46,3 @@ def test_an_agent_that_is_pid_1_obeys_a_sigterm_during_pythons_own_start(tmp_pat
         os.kill(int(Path(f"/proc/{box.pid}/task/{box.pid}/children").read_text()), signal.SIGTERM)
         ours.send(b".")
         box.wait(5)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="with several streams, only they and pools' threads move"
-)
-def test_a_lasting_thread_follows_a_change_of_directory_beside_several_streams(tmp_path, monkeypatch):
-    def start():
-        def answer():
-            while True:
-                questions.get().put(os.getcwd())
-
-        questions = queue.SimpleQueue()
-        threading.Thread(target=answer, daemon=True).start()
-        return questions
-
-    def ask(questions):
-        questions.put(answers := queue.SimpleQueue())
-        return answers.get()
-
-    permitted("unshare")
-    with oarlock.Session(1) as session:
-        session.stream().sync()
-        session.call(ask, questions := session.call(start)).get()
-        monkeypatch.chdir(tmp_path)
-        assert session.call(ask, questions).get() == str(tmp_path)

@@ -2,6 +2,7 @@
 
 import importlib.util
 import os
+import queue
 import subprocess
 import sys
 import sysconfig
@@ -12,7 +13,6 @@ from pathlib import Path
 import pytest
 
 import oarlock
-from tests.host.test_environments import permitted
 from tests.support import sessions as rig
 from tests.support.processes import until
 
@@ -56,13 +56,15 @@ def test_each_command_runs_in_the_directory_that_it_was_issued_in(layout, folder
 
 
 def test_a_stream_keeps_its_directory_while_another_follows_a_later_change(gate, tmp_path, monkeypatch):
-    permitted("unshare")
     with oarlock.Session(1) as session:
         session.send(gate.wait)
         earlier, expected = session.call(os.getcwd), os.getcwd()
         monkeypatch.chdir(tmp_path)
-        assert session.stream().call(os.getcwd).get() == str(tmp_path)
+        later = session.stream().call(os.getcwd)
+        with pytest.raises(TimeoutError):
+            later.get(timeout_s=0.2)
         gate.open()
+        assert later.get() == str(tmp_path)
         assert earlier.get() == expected
 
 
@@ -70,15 +72,17 @@ def test_a_pools_job_runs_in_the_directory_of_the_command_that_submits_it(gate, 
     def ask(pool):
         return pool.submit(os.getcwd).result()
 
-    permitted("unshare")
     with oarlock.Session(1) as session:
         other, pool, first = session.stream(), session.call(ThreadPoolExecutor, 1), os.getcwd()
         session.call(ask, pool).get()
         other.send(gate.wait)
         earlier = other.call(ask, pool)
         monkeypatch.chdir(tmp_path)
-        assert session.call(ask, pool).get() == str(tmp_path)
+        later = session.call(ask, pool)
+        with pytest.raises(TimeoutError):
+            later.get(timeout_s=0.2)
         gate.open()
+        assert later.get() == str(tmp_path)
         assert (earlier.get(), session.call(os.getcwd).get()) == (first, str(tmp_path))
 
 
@@ -89,14 +93,37 @@ def test_a_running_commands_thread_stays_in_its_directory(gate, folders, monkeyp
         thread.join()
         return seen
 
-    permitted("unshare")
     with oarlock.Session(1) as session:
         running, first = session.call(ask_a_thread), os.getcwd()
         until(lambda: gate.reached)
         monkeypatch.chdir(folders[0])
-        assert session.stream().call(os.getcwd).get() == str(folders[0])
+        later = session.stream().call(os.getcwd)
+        with pytest.raises(TimeoutError):
+            later.get(timeout_s=0.2)
         gate.open()
+        assert later.get() == str(folders[0])
         assert running.get() == [first]
+
+
+def test_a_lasting_thread_follows_a_change_of_directory_beside_several_streams(tmp_path, monkeypatch):
+    def start():
+        def answer():
+            while True:
+                questions.get().put(os.getcwd())
+
+        questions = queue.SimpleQueue()
+        threading.Thread(target=answer, daemon=True).start()
+        return questions
+
+    def ask(questions):
+        questions.put(answers := queue.SimpleQueue())
+        return answers.get()
+
+    with oarlock.Session(1) as session:
+        session.stream().sync()
+        session.call(ask, questions := session.call(start)).get()
+        monkeypatch.chdir(tmp_path)
+        assert session.call(ask, questions).get() == str(tmp_path)
 
 
 def test_workers_enter_a_folder_that_has_taken_the_old_ones_name(folders, monkeypatch):

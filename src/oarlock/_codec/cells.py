@@ -1,22 +1,16 @@
-"""Names, reads, writes and replaces a function's cells. A function's defaults are read and written alike."""
+"""Names, reads and writes a function's cells. A function's defaults are read and written alike."""
 
 from __future__ import annotations
 
 import contextlib
-import ctypes
-import gc
 import weakref
-from collections.abc import Iterable
 from types import CellType, FunctionType
 from typing import Any
 
 from oarlock._codec.functions import contents_of
 from oarlock._codec.identity import WeakIdentityMap, new_uid
-from oarlock._codec.transactions import Empty
+from oarlock._codec.namespaces import Empty, note_old_value
 
-set_closure = ctypes.PYFUNCTYPE(ctypes.c_int, ctypes.py_object, ctypes.py_object)(
-    ("PyFunction_SetClosure", ctypes.pythonapi)
-)
 DEFAULTS = ("__defaults__", "__kwdefaults__")
 Slot = int | str
 """The index of a cell, or the attribute that has defaults."""
@@ -27,6 +21,8 @@ class _CellName:
 
     def __init__(self, uid: bytes) -> None:
         self.uid, self.indexes = uid, weakref.WeakKeyDictionary[FunctionType, int]()
+        self.is_assigned = False
+        """Whether code on the workers may rebind it."""
 
 
 _names = weakref.WeakValueDictionary[int | bytes, _CellName]()
@@ -53,49 +49,24 @@ def name_cells(method: FunctionType, uids: tuple[bytes, ...]) -> None:
         name.indexes[method] = index
 
 
-def methods_sharing(method: FunctionType, index: int) -> list[FunctionType]:
-    """Those that have its cell, itself included."""
-    return [method, *(_names_in.get(method) or [])[index].indexes]
-
-
-def cells_of(function: FunctionType) -> tuple[CellType, ...]:
-    return function.__closure__ or ()
-
-
-def new_cell(value: Any) -> CellType:
-    return CellType() if value is Empty else CellType(value)
-
-
-def fill_cell(cell: CellType, value: Any) -> None:
-    if value is not Empty:
-        cell.cell_contents = value
-    else:
-        with contextlib.suppress(ValueError):
-            del cell.cell_contents
+def name_at(method: FunctionType, index: int) -> _CellName:
+    return (_names_in.get(method) or [])[index]
 
 
 def read(function: Any, slot: Slot) -> Any:
     return getattr(function, slot) if isinstance(slot, str) else contents_of(function.__closure__[slot])
 
 
-def write(function: Any, slot: Slot, value: Any) -> Any:
-    """Returns what was there."""
+def write(function: Any, slot: Slot, value: Any) -> None:
     if isinstance(slot, str):
-        old = getattr(function, slot)
         setattr(function, slot, value)
+    elif value is not Empty:
+        function.__closure__[slot].cell_contents = value
     else:
-        old = contents_of(cell := function.__closure__[slot])
-        fill_cell(cell, value)
-    return old
+        with contextlib.suppress(ValueError):
+            del function.__closure__[slot].cell_contents
 
 
-def replace_cells(holders: Iterable[FunctionType], by_id: dict[int, CellType]) -> None:
-    for function in holders:
-        if any(id(cell) in by_id for cell in cells_of(function)):
-            set_closure(function, (*[by_id.get(id(cell), cell) for cell in cells_of(function)],))
-
-
-def functions_with(cells: list[CellType]) -> list[FunctionType]:
-    """It searches the heap, so it is for rare cases."""
-    closures = [each for each in gc.get_referrers(*cells) if type(each) is tuple]
-    return [each for each in gc.get_referrers(*closures) if type(each) is FunctionType] if closures else []
+def note_write(function: FunctionType, slot: Slot) -> None:
+    """For a command that is being unpickled, and may yet fail."""
+    note_old_value(write, function, slot, read(function, slot))

@@ -8,23 +8,22 @@ from __future__ import annotations
 import contextlib
 import marshal
 import pickle
-import threading
+import weakref
 from collections import Counter
-from collections.abc import Callable, Coroutine
-from functools import cached_property, partial
-from types import CoroutineType
+from collections.abc import Callable
+from functools import partial
 from typing import Any, NamedTuple, NoReturn
 
 from xxhash import xxh3_64_hexdigest
 
-from oarlock._codec import classes, functions, methods, transactions
+from oarlock._codec import classes, functions, methods
 from oarlock._codec.arrays import view_array
 from oarlock._codec.blocks import Progress, load
 from oarlock._codec.classes import ClassRecord
 from oarlock._codec.flat import unflatten
 from oarlock._codec.names import known_places, look_up
+from oarlock._codec.namespaces import kept, load_or_undo
 from oarlock._codec.pickler import enum_member
-from oarlock._codec.transactions import Bindings, running
 from oarlock._native import call_in_turn, call_positional
 
 POSITIONAL, FLAT, PICKLE, BLOCK = range(4)
@@ -49,7 +48,7 @@ _STALE_NOTE = (
 def seeds(definitions: object, class_for: object, resolve: object) -> tuple[object, ...]:
     """What every call's pickle can refer to without naming it."""
     fixed = look_up, functions.build, functions.fill, methods.bind, methods.method_of, view_array, enum_member
-    return definitions, class_for, resolve, *fixed
+    return definitions, class_for, resolve, kept, *fixed
 
 
 class _Definitions(dict[int, functions.Definition]):
@@ -124,11 +123,14 @@ class Unavailable:
         self._refuse()
 
 
+_decoders: list[weakref.ref[Decoder]] = []
+
+
 def release_classes() -> None:
     """For a worker that is exiting, so that what the classes and their methods' globals hold is finalized."""
     for record in list(classes.registry.by_uid.values()):
         record.remembered.clear()
-    for decoder in filter(None, [each() for each in transactions.decoders]):
+    for decoder in filter(None, [each() for each in _decoders]):
         for table in (decoder._definitions, decoder._classes, decoder._classes.records):
             table.clear()
 
@@ -147,17 +149,11 @@ class Decoder:
         """Gets each function just before it runs."""
         self._definitions, self._classes = _Definitions(), _Classes()
         self._seeds = seeds(self._definitions, self._classes.__getitem__, resolve)
-        transactions.add_stream(self)
+        _decoders.append(weakref.ref(self))
         tables = known_places, look_up, self._definitions, resolve, before_call
-        self._call_positional, self._call_in_turn = (
+        self._call_positional, self.call_in_turn = (
             partial(each, *tables) for each in (call_positional, call_in_turn)
         )
-
-    @cached_property
-    def _stream(self) -> int:
-        """First read by the thread that runs the stream's commands."""
-        transactions.threads[stream := transactions.calling_stream()] = threading.get_ident()
-        return stream
 
     def define(self, block: Any) -> list[Stale]:
         definitions, exports, first_values, variables, users, dropped = load(block)
@@ -166,7 +162,7 @@ class Decoder:
                 table.pop(number, None)
         self._definitions.blocks.update(definitions)
         stale = self._update(exports, first_values, users) if exports else []
-        return stale + [each for uids, values in variables for each in self._bind(uids, values, users)]
+        return stale + [each for entry in variables for each in self._bind(users, *entry)]
 
     def drop_class(self, uid: bytes) -> None:
         """A reply may have brought the class back to the controller, which has then sent it again."""
@@ -204,29 +200,23 @@ class Decoder:
                         errors[record] = error
             return [Stale.of([record], users, error, False) for record, error in errors.items()]
 
-    def _bind(self, uids: dict[bytes, bool], block: bytes, users: _Users) -> list[Stale]:
-        """`uids` tells which classes have variables.
+    def _bind(self, users: _Users, uids: dict[bytes, bool], block: bytes, is_final: bool) -> list[Stale]:
+        """`uids` tells which classes have variables. `is_final` unless all ranks will get them again.
 
         A worker need not be able to load a class that it never uses.
         """
         records, failure = [self._classes.records[uid][0] for uid in uids], ""
-        own: Bindings = {}
-        running[self._stream] = own
-        transactions.begin_draft(own)
+        resolve = self._resolve_if_held if is_final else self._resolve
         try:
-            load(
-                block,
-                self._on_progress,
-                seeds(self._definitions, self._classes.refresh, self._resolve_if_held),
+            load_or_undo(
+                load, block, self._on_progress, seeds(self._definitions, self._classes.refresh, resolve)
             )
-            transactions.commit(own)
         except BaseException as error:
             if used := [each for record in records for each in record.family() if each.is_used]:
-                error.add_note(_STALE_NOTE)
-                return [Stale.of(used, users, error, True)]
+                if is_final:
+                    error.add_note(_STALE_NOTE)
+                return [Stale.of(used, users, error, is_final)]
             failure = f"{type(error).__name__}: {error}"
-        finally:
-            transactions.end(self._stream, own)
         for record in records:
             record.failure = failure if uids[record.uid] else ""
         return []
@@ -240,72 +230,25 @@ class Decoder:
     def _function(self, name: str | int) -> Any:
         return functions.build(self._definitions, name, {}, 0, ()) if isinstance(name, int) else look_up(name)
 
-    def peek(self, form: int, payload: Any) -> tuple[Any, list[Any]] | None:
-        """The function of a simple call that lacked an input, and the values of its other refs."""
-        if form == POSITIONAL:
-            head, _, rest = bytes(payload).partition(b"\0")
-            name, args = int(head[1:]) if head.startswith(b"#") else head.decode(), marshal.loads(rest)
-        elif form == FLAT:
-            name, args, _ = marshal.loads(payload)
-        else:
-            return None  # Loading it again would run the program's code.
-        values = [self._resolve_if_held(arg[0]) for arg in args if type(arg) is tuple]
-        return self._function(name), [each for each in values if type(each) is not Unavailable]
+    def load(self, block: Any) -> Any:
+        """A value that `Encoder.serialize` wrote."""
+        return load(block, self._on_progress)
 
     def call(self, form: int, payload: Any) -> Any:
-        return self._run(self._call, form, payload)
-
-    def load(self, block: Any) -> Any:
-        """A value that `Encoder.serialize` wrote. The methods that unpickle it run as in any command."""
-        return self._run(lambda _: load(block, self._on_progress))
-
-    def call_in_turn(self, *arguments: Any) -> Any:
-        """Takes those of the native function that follow the bindings."""
-        return self._run(self._call_in_turn, *arguments)
-
-    def _run(self, command: Callable[..., Any], *arguments: Any) -> Any:
-        own: Bindings = {}
-        running[self._stream] = own
-        try:
-            result = command(own, *arguments)
-        except BaseException:
-            transactions.end(self._stream, own)
-            raise
-        if type(result) is CoroutineType:
-            return self._run_to_end(own, result)
-        transactions.end(self._stream, own)
-        return result
-
-    async def _run_to_end(self, own: Bindings, coroutine: Coroutine[Any, Any, Any]) -> Any:
-        try:
-            return await coroutine
-        finally:
-            transactions.end(self._stream, own)
-
-    def _call(self, own: Bindings, form: int, payload: Any) -> Any:
         if form == POSITIONAL:
             return self._call_positional(payload, self.on_call)
         if form == FLAT:
             name, flat, kwargs = marshal.loads(payload)
             function, resolve = self._function(name), self._resolve
             args = [resolve(arg[0]) if type(arg) is tuple else unflatten(arg, payload) for arg in flat]
+        elif form == PICKLE:
+            function, args, kwargs = load_or_undo(pickle.loads, payload, buffers=self._seeds)
         else:
-            transactions.begin_draft(own)
-            if form == PICKLE:
-                function, args, kwargs = pickle.loads(payload, buffers=self._seeds)
-            else:
-                function, args, kwargs = load(payload, self._on_progress, self._seeds)
-            transactions.commit(own)
+            function, args, kwargs = load_or_undo(load, payload, self._on_progress, self._seeds)
         self._before_call()
         if self.on_call:
             self.on_call(function)
         return function(*args, **kwargs)
-
-
-_RUNNERS = [
-    each.__code__
-    for each in (Decoder.call, Decoder.call_in_turn, Decoder._run, Decoder._run_to_end, Decoder._call)
-]
 
 
 def remedy_for(error: BaseException) -> str:
@@ -315,7 +258,7 @@ def remedy_for(error: BaseException) -> str:
         frames = frames.tb_next
     if not frames or not _is_codec(frames.tb_frame.f_globals):
         return ""
-    while frames and frames.tb_frame.f_code in _RUNNERS:
+    while frames and frames.tb_frame.f_code is Decoder.call.__code__:
         frames = frames.tb_next
     if (
         frames

@@ -18,7 +18,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from types import FunctionType
-from typing import Any
+from typing import Any, NamedTuple
 
 from oarlock._codec import functions, methods
 from oarlock._codec.assignments import start_noting
@@ -26,6 +26,7 @@ from oarlock._codec.blocks import Block
 from oarlock._codec.classes import ClassRecord, Export, registry
 from oarlock._codec.constants import PICKLE_HOOKS
 from oarlock._codec.identity import WeakIdentityMap
+from oarlock._codec.marks import CLASS, LastCall, Marks
 from oarlock._codec.names import head_of
 from oarlock._codec.pickler import Call, is_ordinary
 from oarlock._codec.snapshots import Snapshot, UidPickler, family_of, joined
@@ -66,6 +67,7 @@ class SentFunction:
         """Those that each call captures, if they are defined."""
         self.guard: list[Any] = []
         """A quick sign that it serves a function. When that fails, `serves` decides."""
+        self.last = LastCall({}, {})
 
     def serves(self, function: FunctionType) -> bool:
         annotations, namespace = function_annotations(function), function.__globals__
@@ -85,6 +87,8 @@ class SentClass:
         self.family, self.cls, self.uid = family, family[0].cls, family[0].record.uid
         self.handles = [handle for each in family for handle in each.handles]
         self.variables = methods.Variables((each.record, one) for each in family for one in each.methods)
+        self.version = self.uid, *(each.serial for each in family)
+        self.last = LastCall({}, {})
         self.guard = joined([each.guard for each in family])
         self.abc_token = min(each.abc_token for each in family)
         self.with_data = [each for each in family if each.has_data]
@@ -110,10 +114,21 @@ class SentClass:
         """If the class may hold refs, only this keeps the entry, so that one collection frees both."""
 
 
+class Brought(NamedTuple):
+    """What a command or a definition stores in the state that all streams share."""
+
+    marks: Marks
+    mutable: str = ""
+    """The name of a variable that gets a fresh copy, if any does."""
+    ahead: Payload | None = None
+    """Gives the same variables to all workers, and must go just ahead of the command."""
+
+
 class Payload(Serialized):
     """That of a definition. Whoever postpones it must call `on_issued` once it has gone."""
 
     on_issued: Callable[[], object] = bool
+    brought: Brought | None = None
 
 
 Define = Callable[[Payload], bool | None]
@@ -164,7 +179,7 @@ class Definitions:
             self.send_class(cls)
         self._make_room(len(block))
         self._drop_with(sent.pin, partial(self._dropped.append, sent.number))
-        self.send(definitions={sent.number: block}, on_issued=partial(self.functions.__setitem__, key, sent))
+        self.send(partial(self.functions.__setitem__, key, sent), definitions={sent.number: block})
         return sent
 
     def sent_class(self, cls: type) -> SentClass | None:
@@ -193,8 +208,9 @@ class Definitions:
         note_sent = partial(self._note_sent, result, due)
         if due:
             handles += [handle for each in due for handle in each.handles]
+            brought = Brought({each.record: {CLASS: each.serial} for each in due})
             self.send(
-                exports=exports, first_values=first_values, handles=handles, about=due, on_issued=note_sent
+                note_sent, brought, exports=exports, first_values=first_values, handles=handles, about=due
             )
         else:
             note_sent()
@@ -251,25 +267,30 @@ class Definitions:
             remaining = list(more)
         return built + values[::-1]
 
-    def send(
+    def payload(
         self,
         definitions: dict[int, bytes] | None = None,
         exports: Sequence[Export] = (),
         first_values: Sequence[bytes] = (),
-        variables: Sequence[tuple[dict[bytes, bool], bytes]] = (),
+        variables: Sequence[tuple[dict[bytes, bool], bytes, bool]] = (),
         handles: Sequence[Any] = (),
         about: Iterable[Snapshot] = (),
-        on_issued: Callable[[], object] = bool,
-    ) -> None:
+        dropped: Sequence[int] = (),
+    ) -> Payload:
         """The workers resolve `handles` as they read it. It changes the classes in `about`."""
         users = {each.record.uid: list(self._users.get(each.record, ())) for each in about}
+        payload = Payload((definitions or {}, exports, first_values, variables, users, dropped))
+        payload.handles = list(handles)
+        return payload
+
+    def send(self, on_issued: Callable[[], object], brought: Brought | None = None, **contents: Any) -> None:
         dropped = []
         with contextlib.suppress(IndexError):
             while True:
                 dropped.append(self._dropped.popleft())
         try:
-            payload = Payload((definitions or {}, exports, first_values, variables, users, dropped))
-            payload.handles, payload.on_issued = list(handles), on_issued
+            payload = self.payload(dropped=dropped, **contents)
+            payload.on_issued, payload.brought = on_issued, brought
             is_postponed = self._define(payload)
         except BaseException:
             self._dropped += dropped

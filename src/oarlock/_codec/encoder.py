@@ -19,13 +19,15 @@ from typing import Any, NoReturn
 
 import numpy as np
 
-from oarlock._codec import classes, closures, compiled, constants, functions, methods, module_functions
+from oarlock._codec import classes, compiled, constants, functions, methods, module_functions
 from oarlock._codec.arrays import bundled
 from oarlock._codec.blocks import Block, Body
 from oarlock._codec.decoder import BLOCK, FLAT, PICKLE, POSITIONAL, seeds
-from oarlock._codec.definitions import ClassUsers, Define, Definitions, SentClass
+from oarlock._codec.definitions import Brought, ClassUsers, Define, Definitions, Payload, SentClass
 from oarlock._codec.flat import flatten, with_tail
+from oarlock._codec.marks import Known, LastCall, Marker, has_token
 from oarlock._codec.names import BY_VALUE_MODULES, head_of, known_names, look_up, name_of
+from oarlock._codec.namespaces import kept
 from oarlock._codec.pickler import Call, Handle, Pickler, reduce_member
 from oarlock._codec.sharing import Shared, find_shared, shared_globals, shared_scope
 from oarlock._codec.snapshots import UidPickler
@@ -33,8 +35,8 @@ from oarlock._codec.values import Canonical, Serialized
 from oarlock._compat.pickling import pickled, seeded_memo
 from oarlock._native import MARSHAL_VERSION, is_plain, is_unchanged, marshal_positional
 
-Encoded = tuple[int, bytes | list[Any] | Serialized, Sequence[Any], object]
-"""A form, a payload, the refs in it, and an object to keep alive until the command has been issued."""
+Encoded = tuple[int, bytes | list[Any] | Serialized, Sequence[Any], object, Brought | None]
+"""A form, a payload, the refs in it, an object to keep alive until it has been issued, and its variables."""
 
 
 class _Seed:
@@ -58,6 +60,8 @@ class _CallPickler(Pickler):
     # Without slots, the interpreter does not specialize a native class's attributes.
     __slots__ = (
         "_sent",
+        "also",
+        "captures",
         "classes",
         "constants",
         "functions",
@@ -66,6 +70,9 @@ class _CallPickler(Pickler):
         "named_a_method",
         "pins",
         "shared",
+        "tokens",
+        "used_tokens",
+        "with_attributes",
     )
 
     def __init__(self, sent: Definitions) -> None:
@@ -74,16 +81,28 @@ class _CallPickler(Pickler):
         self.reset()
 
     def reset(self) -> None:
+        self.captures: dict[Any, Any] = {}
+        """What each function and class captured, so that every pass over one call writes the same."""
+        self.tokens: dict[int, bytes] | None = None
+        """By id, those of the constants in its classes' variables. The first pass has only a guess."""
+        self.also: methods.Values | None = None
+        """What its functions store in their classes' namespaces."""
+        self._rewind()
+
+    def _rewind(self) -> None:
+        self.used_tokens: dict[int, bytes] = {}
         self.memo = _MEMO
         self.scope = {}
         self.handles = []
-        self.pins: list[object] = []
+        self.pins: list[Any] = []
         self.functions: list[FunctionType] = []
         self.classes: list[SentClass] = []
         self.shared: Shared | None = None
         self.constants: dict[int, Any] | None = None
         """By id, the objects that are also in its classes' data."""
         self.has_variables = self.named_a_method = self.methods_alone = False
+        self.with_attributes = ""
+        """A function in a class, whose attributes get fresh copies."""
         self.text.clear()
         if self.buffers:
             self.buffers.clear()
@@ -105,6 +124,8 @@ class _CallPickler(Pickler):
         if issubclass(kind, type):
             if value.__module__ == "__main__":
                 return self.reduce_class(value)
+        elif self.tokens and (token := self.tokens.get(id(value))) and has_token(value):
+            return self._reduce_kept(value, token)
         elif self.constants and id(value) in self.constants:
             return constants.reduce_constant(value, False)
         elif (entry := self._sent.classes.get(id(kind))) and (sent := entry()):
@@ -121,6 +142,12 @@ class _CallPickler(Pickler):
             return look_up, (name,)
         return super().reducer_override(value)
 
+    def _reduce_kept(self, value: Any, token: bytes) -> Any:
+        self.used_tokens[id(value)] = token
+        if self.constants and id(value) in self.constants:
+            return constants.reduce_constant(value, False)
+        return kept, (token, _NEW, type(value)), value.__dict__ or None
+
     def reduce_function(self, function: FunctionType) -> Any:
         if (known := methods.known_owner(function)) and self._brings(known[0]):
             return self.reduce_class(*known)
@@ -136,10 +163,18 @@ class _CallPickler(Pickler):
         self.pins.append(sent)
         self.functions.append(function)
         cells = tuple(map(id, closure)) if (closure := function.__closure__) else ()
-        arguments = _DEFINITIONS, sent.number, self.scope, key[1], cells
-        captured = functions.capture(function, sent.info, sent.globals, sent.classes)
-        fill = closures.fill_sharing if self.shared and self.shared[1] else functions.fill
-        return functions.build, arguments, captured, None, None, fill
+        if not (entry := self.captures.get(id(function))):
+            captured = functions.capture(function, sent.info, sent.globals, sent.classes)
+            entry = self.captures[id(function)] = function, sent.imports, captured
+        if self.tokens is None:
+            self.tokens = sent.last.tokens
+        build: Any = functions.build, (_DEFINITIONS, sent.number, self.scope, key[1], cells)
+        if self.tokens and (token := self.tokens.get(id(function))):
+            self.used_tokens[id(function)] = token
+            # It outlasts the command, so it must not hold the globals of the command's other functions.
+            own = key[1] if self.shared and key[1] in self.shared[0] else -key[1]
+            build = kept, (token, functions.build, _DEFINITIONS, sent.number, self.scope, own, cells)
+        return *build, entry[2], None, None, functions.fill
 
     def _brings(self, cls: type) -> bool:
         """Whether a method takes its class along. It must if objects on the workers may rely on that."""
@@ -156,6 +191,8 @@ class _CallPickler(Pickler):
             sent = self._sent.send_class(cls)
         self.pins.append(sent)
         self.classes.append(sent)
+        if self.tokens is None:
+            self.tokens = sent.last.tokens
         if sent.handles:
             self.handles += sent.handles
         find: Any = (
@@ -163,13 +200,20 @@ class _CallPickler(Pickler):
         )
         if not (variables := sent.variables).namespaces:
             return find
-        self.has_variables, captured = True, variables.capture()
+        self.has_variables |= variables.are_any
+        if sent.version not in self.captures:
+            captured = self.captures[sent.version] = variables.capture()
+        elif captured := self.captures[sent.version]:
+            # Copies, since this may be inside the originals, which are then only half unpickled.
+            by_slot = [(uid, slot, value) for uid, slot, value in captured[1]]
+            captured = [(others, values.copy()) for others, values in captured[0]], by_slot, captured[2]
         if method and (attributes := methods.attributes_if_only_held(cls, method)) is not None:
+            self.with_attributes = method if attributes else self.with_attributes
             return *find, (captured, attributes), None, None, methods.bind_with_attributes
         # As its state, the variables are in place before any instance is unpickled.
         return find[0], find[1], captured, None, None, methods.bind
 
-    def pickle(self, value: Any) -> None:
+    def pickle(self, value: Any) -> Brought | None:
         """A function's meaning can depend on the classes beside it. If so, it goes round again."""
         class_changes, methods_alone = self._sent.class_changes, False
         try:
@@ -186,11 +230,11 @@ class _CallPickler(Pickler):
                 for sent in self.classes[:]:
                     _name_the_variable(sent, error)
                 raise
-        if not self.classes:
-            return
+        if not self.classes and not self.used_tokens:
+            return None
         if self.functions and class_changes != self._sent.class_changes:
             self._again(value, methods_alone)
-        may_share = self.functions and self.has_variables and self._may_share()
+        may_share = self.functions and self._may_share()
         shared = find_shared(self.functions, self.classes) if may_share else None
         held: dict[int, Any] = {}
         for sent in self.classes:
@@ -201,6 +245,63 @@ class _CallPickler(Pickler):
                 held |= sent.constants
         if shared or (held and not held.keys().isdisjoint(pickled(self))):
             self._again(value, methods_alone, shared, held)
+        if not (self.has_variables or self.used_tokens or self.with_attributes or shared):
+            return None
+        if shared:
+            self.also = shared_globals([self.captures[id(each)] for each in self.functions], shared)
+        first, objects = self.pins[0], self._captured_objects()
+        if not (last := first.last).serves(objects):
+            last = first.last = last.followed_by(self._mark(), objects)
+        elif last.changes:
+            first.last = last._replace(changes=0)
+        if last.tokens != self.used_tokens:
+            self.tokens = last.tokens
+            self._again(value, methods_alone, shared, self.constants)
+        return Brought(last.marks, last.mutable or self.with_attributes)
+
+    def _captured_objects(self) -> list[Any]:
+        """All that the marks depend on."""
+        objects = [*self.pins, *self.functions]
+        entry: Any
+        for key, entry in (*self.captures.items(), (None, self.also)):
+            if type(key) is int and entry[2]:
+                values, cells, attributes, _ = entry[2]
+                objects += *values, *values.values(), *cells
+                for each in attributes.values() if attributes else ():
+                    objects += (*each, *each.values()) if type(each) is dict else each
+            elif type(key) is not int and entry:
+                for others, values in entry[0]:
+                    objects += methods.others_in(others), *values, *values.values()
+                for _, slot, each in entry[1]:
+                    objects += (*each, *each.values()) if slot == "__kwdefaults__" and each else (each,)
+        return objects
+
+    def _mark(self) -> Marker:
+        assigned, shared = set[str](), self.shared[0] if self.shared else ()
+        for function in self.functions:
+            assigned |= functions.code_info(function.__code__).assigned
+        named = {sent.version: sent.variables for sent in self.classes}
+        for variables in named.values():
+            assigned |= variables.assigned
+        marker = Marker(self.captures, assigned, shared)
+        for version, variables in named.items():
+            marker.add_variables(variables, self.captures.get(version))
+        if self.also:
+            records = {uid: each for variables in named.values() for uid, each in variables.records.items()}
+            for entry in self.also[0]:
+                uid, imports, undefined = methods.others_in(entry[0])
+                marker.add_globals(records[uid], [*entry[1], *undefined, *filter(None, imports[::2])], entry)
+        return marker
+
+    def variables_alone(self, classes: list[SentClass]) -> tuple[bytes, list[Any]]:
+        """After `pickle`: a block that only stores the same values in their variables, and the refs in it."""
+        pins, value = (
+            self.pins,
+            ([sent.cls for sent in classes], self.also and Call(methods.bind, None, self.also)),
+        )
+        self._again(value, self.methods_alone, self.shared, self.constants)
+        pins += self.pins
+        return Block(self.written()).whole(), self.handles
 
     def _may_share(self) -> bool:
         for each in self.classes:
@@ -212,7 +313,7 @@ class _CallPickler(Pickler):
         return compiled.is_torch_used()
 
     def _again(self, value: Any, methods_alone: bool, shared: Shared | None = None, held: Any = None) -> None:
-        self.reset()
+        self._rewind()
         scope: Any = Call(shared_scope, shared) if shared else {}
         self.methods_alone, self.shared, self.scope, self.constants = methods_alone, shared, scope, held
         self.dump(value)
@@ -247,7 +348,7 @@ class Encoder:
 
     That command must wait for the payload's `handles`, of which some workers may hold nothing.
     `drop_class` has them call `Decoder.drop_class` soon. It must not block, since the collector calls it.
-    `users` is shared by the encoders of all the streams to those `size` workers.
+    `users` and `known` are shared by the encoders of all the streams to those `size` workers.
     """
 
     def __init__(
@@ -257,8 +358,10 @@ class Encoder:
         inline_bytes: int,
         size: int,
         users: ClassUsers,
+        known: Known,
     ) -> None:
         self._sent, self._size = Definitions(define, drop_class, users), size
+        self._define, self._known = define, known
         tables = known_names, self._sent.bare, BY_VALUE_MODULES
         self.positional = functools.partial(marshal_positional, *tables, inline_bytes - _HEAD_BYTES)
         """Takes the rest of the arguments of `marshal_positional`."""
@@ -295,20 +398,31 @@ class Encoder:
         except IndexError:
             pickler = _CallPickler(self._sent)
         try:
-            pickler.pickle((fn, args, kwargs))
-            if pickler.classes:
-                if len(ranks) < self._size or (is_value and self._sent.has_users(pickler.classes)):
-                    also = pickler.shared and shared_globals(pickler.functions, pickler.shared)
-                    self._send_variables(pickler.classes, also)
-                self._sent.note_users(pickler.classes, ranks)
-            text = pickler.text
+            brought = pickler.pickle((fn, args, kwargs))
+            text, handles, pins, named = pickler.text, pickler.handles, pickler.pins, pickler.classes
+            payload: bytes | Serialized
             if not pickler.buffers and len(text) == 1 and len(whole := _PREFIX + text[0]) <= limit_bytes:
-                return PICKLE, whole, pickler.handles, pickler.pins
-            block = Serialized.of(pickler.written(), pickler.handles)
-            return BLOCK, block, pickler.handles, pickler.pins
+                form, payload = PICKLE, whole
+            else:
+                form, payload = BLOCK, Serialized.of(pickler.written(), handles)
+            if named:
+                is_final = len(ranks) < self._size or (is_value and self._sent.has_users(named))
+                is_due = is_final or (brought and self._goes_ahead(brought, pins[0].last))
+                if is_due and (ahead := self._variables(pickler, brought, is_final)):
+                    brought = (brought or Brought({}))._replace(ahead=ahead)
+                self._sent.note_users(named, ranks)
+            return form, payload, handles, pins, brought
         finally:
             pickler.reset()
             self._idle.append(pickler)
+
+    def _goes_ahead(self, brought: Brought, last: LastCall) -> bool:
+        """A new constant does, so that no other stream, even a later one, has to wait for the command's end.
+
+        An only stream does not pay for that again and again.
+        """
+        is_worth_it = not brought.mutable and (last.changes < 2 or self._known.has_streams)
+        return is_worth_it and bool(self._known.differences(brought.marks))
 
     def _flatten(
         self, name: str | int, args: tuple[Any, ...], kwargs: dict[str, Any], pin: object, limit_bytes: int
@@ -338,34 +452,32 @@ class Encoder:
             form, head = POSITIONAL, head_of(name) + marshal.dumps((*flat_args,), MARSHAL_VERSION)
         if len(head) + tail_bytes > limit_bytes - 16:
             return None
-        return form, with_tail(head, tail) if tail else head, refs, pin
+        return form, with_tail(head, tail) if tail else head, refs, pin, None
 
     def serialize(self, value: Any, ranks: frozenset[int], canonical: bool = False) -> Serialized:
         """A value for `load` on `ranks`, in a command that is issued after this returns."""
         pickler = _CanonicalSharePickler() if canonical else _SharePickler()
         serialized = Serialized.of(pickler.write(bundled(value)), pickler.handles, canonical)
         if pickler.classes:
-            named = _CallPickler(self._sent)
-            named.pickle(pickler.classes)
-            self._send_variables(named.classes)
-            self._sent.note_users(named.classes, ranks)
-            serialized.handles = pickler.handles + named.handles
-            serialized.pins = named.pins
+            brought = (own := _CallPickler(self._sent)).pickle(pickler.classes)
+            serialized.handles, serialized.pins, named = pickler.handles + own.handles, own.pins, own.classes
+            if ahead := self._variables(own, brought, True):
+                self._define(ahead)
+            self._sent.note_users(named, ranks)
         return serialized
 
-    def _send_variables(self, named: list[SentClass], also: methods.Values | None = None) -> None:
-        """Gives all workers the variables that a command captures for only some: its classes', and `also`.
-
-        They go every time, since a stream that runs late may have replaced those that were sent before.
-        """
-        has_variables = {sent.uid: bool(sent.variables.capture()) for sent in named}
-        if due := [sent for sent in named if also or has_variables[sent.uid] or not sent.is_confirmed]:
-            pickler = _CallPickler(self._sent)
-            pickler.pickle(([sent.cls for sent in due], also and Call(methods.bind, None, also)))
-            uids = {sent.uid: has_variables[sent.uid] for sent in due}
-            about = [each for sent in due for each in sent.family]
-            variables = uids, Block(pickler.written()).whole()
-            self._sent.send(variables=[variables], handles=pickler.handles, about=about)
-        for sent in due:
+    def _variables(self, pickler: _CallPickler, brought: Brought | None, is_final: bool) -> Payload | None:
+        """A definition that gives all workers the variables which `pickler` has just captured."""
+        has_variables = {sent: bool(pickler.captures.get(sent.version)) for sent in pickler.classes}
+        due = [sent for sent, has in has_variables.items() if has or pickler.also or not sent.is_confirmed]
+        if not due:
+            return None
+        block, handles = pickler.variables_alone(due)
+        variables = {sent.uid: has_variables[sent] for sent in due}, block, is_final
+        about = [each for sent in due for each in sent.family]
+        payload = self._sent.payload(variables=[variables], handles=handles, about=about)
+        payload.brought = brought
+        for sent in due if is_final else ():
             # A change that nobody could load is tried again, and then all the class's users must try.
             sent.is_confirmed = not any(each.has_changed for each in sent.family)
+        return payload

@@ -17,7 +17,7 @@ from typing import Any
 
 from oarlock._codec import compiled, copied_modules, namespaces
 from oarlock._codec.names import BY_VALUE_MODULES, load_module, name_of
-from oarlock._codec.transactions import Empty
+from oarlock._codec.namespaces import Empty
 from oarlock._compat.bytecode import attributes_of, is_generated, nested_code, variables_of
 from oarlock._compat.classes import annotations_of
 from oarlock._native import build_function
@@ -208,7 +208,7 @@ def capture(
 def fill(function: FunctionType, captured: Captured) -> None:
     values, cells, attributes, _ = captured
     if namespaces.KEY in (namespace := function.__globals__) and values:
-        namespace[namespaces.KEY].bind(values)
+        namespaces.store(namespace, values)
     else:
         namespace.update(values)
     if cells:

@@ -16,14 +16,13 @@ from collections.abc import Callable, Iterable, Iterator
 from types import FunctionType, ModuleType
 from typing import Any
 
-from oarlock._codec import closures, functions, namespaces
-from oarlock._codec.cells import DEFAULTS, known_cells, name_cells, read
+from oarlock._codec import functions, namespaces
+from oarlock._codec.cells import DEFAULTS, known_cells, name_cells, note_write, read, write
 from oarlock._codec.classes import ClassRecord, registry
 from oarlock._codec.functions import code_info, contents_of
 from oarlock._codec.identity import WeakIdentityMap, all_classes, new_uid
 from oarlock._codec.names import load_module, name_of
-from oarlock._codec.namespaces import Namespace
-from oarlock._codec.transactions import Empty, lock
+from oarlock._codec.namespaces import Empty, Namespace
 from oarlock._compat.bytecode import is_generated
 from oarlock._native import import_into, is_plain, is_unchanged, make_guard
 
@@ -32,7 +31,7 @@ Values = tuple[list[tuple[bytes, dict[str, Any]]], list[tuple[bytes, int | str, 
 index, and its defaults, by attribute. Then submodules to import."""
 _Others = tuple[bytes, functions.Imports, tuple[str, ...]]
 """A namespace's uid, its globals that are modules, and those that are undefined."""
-_others_in: Callable[[bytes], _Others] = functools.lru_cache(1024)(marshal.loads)
+others_in: Callable[[bytes], _Others] = functools.lru_cache(1024)(marshal.loads)
 
 _WRAPPERS = (staticmethod, classmethod)
 
@@ -72,20 +71,16 @@ def is_fixed(method: FunctionType) -> bool:
     return is_generated(method) or bool(functions.library_of(method))
 
 
-def _is_constant(value: Any) -> bool:
-    return is_plain(value) or (type(value) is tuple and all(map(_is_constant, value)))
+def is_literal(value: Any) -> bool:
+    return is_plain(value) or (type(value) is tuple and all(map(is_literal, value)))
 
 
 def _variable_slots(method: FunctionType) -> Iterator[int | str]:
     yield from (index for index, name in enumerate(method.__code__.co_freevars) if name != "__class__")
-    if not _is_constant(method.__defaults__):
+    if not is_literal(method.__defaults__):
         yield "__defaults__"
     if method.__kwdefaults__:
         yield "__kwdefaults__"
-
-
-def _read(method: Any, slot: int | str) -> Any:
-    return read(closures.current(method), slot)
 
 
 def fixed_part(method: FunctionType) -> functions.Captured:
@@ -121,25 +116,16 @@ def build(
     if (own := definition.library_globals or globals_for(namespace)) is None:
         own = definition.module_globals.copy()
         own[namespaces.KEY] = _copies[namespace] = Namespace(namespace, own)
-    if record := own.get(namespaces.KEY):
-        record.assigned |= code_info(definition.code).assigned
     for name, value in early_globals.items():
         own.setdefault(name, value)
-    with lock:
-        method = functions.build([definition], 0, {0: own, **known_cells(cells)}, 0, cells)
-        name_cells(method, cells)
-        _uids.set(method, uid)
-        # A later update may hold the same function, which must stay one function here.
-        method = registry.by_uid[class_uid].methods[uid] = _method_copies.setdefault(uid, method)
-        if (template := closures.template_of(method)).__code__ != definition.code:
-            template.__code__ = definition.code  # As a notebook's `autoreload` replaces it.
-        closures.forward_if_needed(method)
+    method = functions.build([definition], 0, {0: own, **known_cells(cells)}, 0, cells)
+    name_cells(method, cells)
+    _uids.set(method, uid)
+    # A later update may hold the same function, which must stay one function here.
+    method = registry.by_uid[class_uid].methods[uid] = _method_copies.setdefault(uid, method)
+    if method.__code__ != definition.code:
+        method.__code__ = definition.code  # As a notebook's `autoreload` replaces it.
     return method
-
-
-def fill(method: FunctionType, fixed: functions.Captured) -> None:
-    with lock:
-        closures.fill_method(method, fixed)
 
 
 class Variables:
@@ -151,28 +137,30 @@ class Variables:
         self.namespaces: dict[bytes, tuple[dict[str, Any], dict[str, None], set[str]]] = {}
         """Each has the globals, the names that are read, and those to report if they are undefined."""
         self.slots: list[tuple[bytes, FunctionType, int | str]] = []
+        self.records: dict[bytes, Namespace] = {}
         self._infos: list[functions.CodeInfo] = []
         self._plan: tuple[list[Any], list[tuple[bytes, dict[str, Any], list[str]]]] = [], []
         """A guard, and for as long as it holds, each namespace's `_Others` and the globals to capture."""
         for record, method in methods:
             if not is_fixed(method):
                 self._add(record, method)
+        self.are_any = bool(self.slots) or any(names for _, names, _ in self.namespaces.values())
 
     def _add(self, record: ClassRecord, method: FunctionType) -> None:
-        running = closures.current(method)
-        self._infos.append(info := code_info(running.__code__))
+        self._infos.append(info := code_info(method.__code__))
         self.assigned |= info.assigned
         own = namespace_of(record, method.__globals__)
+        self.records[own.uid] = own
         _, names, expected = self.namespaces.setdefault(own.uid, (method.__globals__, {}, own.expected))
         names |= dict.fromkeys(info.globals)
         expected.update(name for name in info.globals if name in info.assigned or not hasattr(builtins, name))
-        self.slots += [(method_uid(record, method), method, slot) for slot in _variable_slots(running)]
+        self.slots += [(method_uid(record, method), method, slot) for slot in _variable_slots(method)]
 
     def by_name(self) -> Iterator[tuple[str, Any]]:
         for namespace, names, _ in self.namespaces.values():
             yield from ((name, namespace.get(name)) for name in names)
         for _, method, slot in self.slots:
-            yield slot if isinstance(slot, str) else method.__code__.co_freevars[slot], _read(method, slot)
+            yield slot if isinstance(slot, str) else method.__code__.co_freevars[slot], read(method, slot)
 
     def may_be_traced_into_a_function(self) -> bool:
         """Whether a method may call `torch.compile`, or has a variable that is a script's function."""
@@ -202,18 +190,13 @@ class Variables:
                 values[name] = namespace[name]
             by_namespace.append((others, values))
         for uid, method, slot in self.slots:
-            value = _read(method, slot)
+            value = read(method, slot)
             is_wrapped = type(value) is FunctionType and value is vars(method).get("__wrapped__")
             by_slot.append((uid, slot, _Wrapped if is_wrapped else value))
             if type(value) is ModuleType:
                 names = [each for info in self._infos for each in info.submodules(value)]
                 submodules = submodules, list(map(sys.modules.get, names))
         return (by_namespace, by_slot, submodules) if by_namespace or by_slot else None
-
-
-def only_values(uid: bytes, values: dict[str, Any]) -> tuple[bytes, dict[str, Any]]:
-    """An entry of `Values` for a namespace."""
-    return marshal.dumps((uid, (), ())), values
 
 
 def _here(by_slot: list[tuple[bytes, int | str, Any]]) -> Iterator[tuple[FunctionType, int | str, Any]]:
@@ -226,29 +209,29 @@ def bind(_named: object, variables: Values) -> None:
     """Stores the variables where the methods read them. Pickle calls it, with the class or the method."""
     by_namespace, by_slot, _ = variables
     for others, values in by_namespace:
-        uid, imports, undefined = _others_in(others)
-        if record := _copies.get(uid):
+        uid, imports, undefined = others_in(others)
+        if (namespace := globals_for(uid)) is not None:
             import_into(values, imports, load_module)
             for name in undefined:
                 values[name] = Empty
-            record.bind(values)
-    if by_slot:
-        with lock:
-            closures.bind(_here(by_slot))
+            namespaces.store(namespace, values)
+    for method, slot, value in _here(by_slot) if by_slot else ():
+        note_write(method, slot)
+        write(method, slot, value)
 
 
 def bind_missing(variables: Values) -> None:
     """Gives a value to each variable that has none here. They are not the command's own."""
     by_namespace, by_slot, _ = variables
     for others, values in by_namespace:
-        uid, imports, _ = _others_in(others)
+        uid, imports, _ = others_in(others)
         if (namespace := globals_for(uid)) is not None:
             import_into(values, imports, load_module)
             for name, value in values.items():
                 namespace.setdefault(name, value)
-    with lock:
-        for method, slot, value in _here(by_slot):
-            closures.bind_if_missing(method, slot, value)
+    for method, slot, value in _here(by_slot):
+        if read(method, slot) is (None if isinstance(slot, str) else Empty):
+            write(method, slot, value)
 
 
 def _unwrapped(attribute: Any) -> Any:

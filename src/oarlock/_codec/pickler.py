@@ -15,7 +15,7 @@ from typing import Any, ClassVar
 
 import numpy as np
 
-from oarlock._codec import closures, copied_modules, functions, generic_models, hints, module_functions
+from oarlock._codec import copied_modules, functions, generic_models, hints, module_functions
 from oarlock._codec.arrays import Bundle, LazyArray, Strided, is_simple, reduce_subclass, unbundle, view_array
 from oarlock._codec.blocks import Body, Progress
 from oarlock._codec.exceptions import reduce_exception
@@ -116,7 +116,7 @@ class Pickler(pickle.Pickler):
                 return self.reduce_name(value, name)
             if value.__code__ is functions.DISPATCHING_CODE:
                 return functions.reduce_dispatching(value)
-            return module_functions.reduce(value, self.scope) or self.reduce_function(closures.current(value))
+            return module_functions.reduce(value, self.scope) or self.reduce_function(value)
         if issubclass(kind, type):
             if kind is not type and (reduced := generic_models.reduce(value)):
                 return reduced

@@ -13,13 +13,14 @@ from collections.abc import Iterable
 from types import FunctionType
 from typing import Any
 
-from oarlock._codec import closures, compiled, methods, namespaces
+from oarlock._codec import compiled, methods
+from oarlock._codec.cells import note_write
 from oarlock._codec.definitions import SentClass
-from oarlock._codec.functions import Imports, Scope, code_info, split_globals
+from oarlock._codec.functions import Captured, Imports, Scope, code_info, split_globals
 
-Shared = tuple[dict[int, tuple[bytes, Imports, list[str], set[str]]], dict[int, tuple[bytes, int]]]
-"""By their ids on the sender: namespaces, with their modules, the names to remove and those that are
-assigned, and cells, by method and index."""
+Shared = tuple[dict[int, tuple[bytes, Imports, list[str]]], dict[int, tuple[bytes, int]]]
+"""By their ids on the sender: namespaces, with their modules and the names to remove, and cells, by method
+and index."""
 
 
 def find_shared(functions: Iterable[FunctionType], classes: Iterable[SentClass]) -> Shared | None:
@@ -42,7 +43,6 @@ def find_shared(functions: Iterable[FunctionType], classes: Iterable[SentClass])
                     uid,
                     imports,
                     [name for name in names if name not in namespace],
-                    assigned,
                 )
                 expected.update(names & namespace.keys())
         for uid, method, slot in variables.slots:
@@ -53,25 +53,26 @@ def find_shared(functions: Iterable[FunctionType], classes: Iterable[SentClass])
     return (globals_, cells) if globals_ or cells else None
 
 
-def shared_globals(functions: Iterable[FunctionType], shared: Shared) -> methods.Values:
-    """What the functions store in their classes' namespaces, for `methods.bind` on the other workers."""
-    by_namespace: list[Any] = [
-        methods.only_values(place[0], methods.globals_read(function))
-        for function in functions
-        if (place := shared[0].get(id(function.__globals__)))
-    ]
+def shared_globals(
+    captures: Iterable[tuple[FunctionType, Any, Captured | None]], shared: Shared
+) -> methods.Values:
+    """What the functions store in their classes' namespaces."""
+    by_namespace: list[Any] = [(marshal.dumps(place), {}) for place in shared[0].values()]
+    for function, _, captured in captures:
+        if captured and (place := shared[0].get(id(function.__globals__))):
+            by_namespace.append((marshal.dumps((place[0], (), ())), captured[0].copy()))
     return by_namespace, [], None
 
 
 def shared_scope(shared: Shared) -> Scope:
     """On the worker: a scope that starts with the classes' own globals and cells."""
     scope: Scope = {}
-    for key, (uid, imports, undefined, assigned) in shared[0].items():
+    for key, (uid, imports, undefined) in shared[0].items():
         if (namespace := methods.globals_for(uid)) is not None:
             scope[key] = namespace
-            namespace[namespaces.KEY].assigned |= assigned
             methods.bind(None, ([(marshal.dumps((uid, imports, undefined)), {})], [], None))
     for key, (uid, index) in shared[1].items():
         if (method := methods.copy_of(uid)) is not None:
-            scope[key] = closures.shared_cell(method, index)
+            note_write(method, index)
+            scope[key] = (method.__closure__ or ())[index]
     return scope

@@ -67,7 +67,7 @@ class _AttributePickler(UidPickler):
             cells.cell_uids(function),
             self.early_globals(function),
         )
-        return methods.build, arguments, methods.fixed_part(function), None, None, methods.fill
+        return methods.build, arguments, methods.fixed_part(function), None, None, functions.fill
 
     def early_globals(self, function: FunctionType) -> dict[str, Any]:
         read = {} if methods.is_fixed(function) else methods.globals_read(function)

@@ -3,17 +3,14 @@
 from __future__ import annotations
 
 import dis
-import functools
 import inspect
 import itertools
 import types
 from collections.abc import Iterator
-from typing import Any
 
 _GLOBAL_READS = frozenset({"LOAD_GLOBAL", "LOAD_NAME", "LOAD_FROM_DICT_OR_GLOBALS"})
 _GLOBAL_WRITES = frozenset({"STORE_GLOBAL", "DELETE_GLOBAL"})
 _CELL_WRITES = frozenset({"STORE_DEREF", "DELETE_DEREF"})
-_RESUMABLE = sum(flag for flag, name in dis.COMPILER_FLAG_NAMES.items() if name.endswith(("ATOR", "ROUTINE")))
 
 
 def nested_code(code: types.CodeType) -> Iterator[types.CodeType]:
@@ -70,42 +67,6 @@ def results_assigned(body: types.CodeType, prefix: str = "") -> list[str]:
             found.append(prefix + store.argval)
     classes = [each for each in inner if not each.co_flags & inspect.CO_OPTIMIZED]
     return found + [name for each in classes for name in results_assigned(each, f"{each.co_qualname}.")]
-
-
-def _parameters_and_arguments(code: types.CodeType, keyword: str) -> tuple[list[str], list[str]]:
-    """Those of `code`, with one more keyword, and what passes them on."""
-    names = (each if each.isidentifier() else f"_oarlock_{at}" for at, each in enumerate(code.co_varnames))
-    positional = list(itertools.islice(names, code.co_argcount))
-    named = list(itertools.islice(names, code.co_kwonlyargcount))
-    rest = [f"*{next(names)}"] if code.co_flags & inspect.CO_VARARGS else []
-    options = [f"**{next(names)}"] if code.co_flags & inspect.CO_VARKEYWORDS else []
-    parameters = [*positional, *(rest or ["*"]), *named, keyword, *options]
-    if code.co_posonlyargcount:
-        parameters.insert(code.co_posonlyargcount, "/")
-    return parameters, [*positional, *rest, *(f"{each}={each}" for each in named), *options]
-
-
-@functools.lru_cache(256)
-def forwarding_code(code: types.CodeType, keyword: str, with_parameters: bool) -> types.CodeType:
-    """Code that can replace `code` in a function, and passes its arguments to `keyword.current`.
-
-    For `inspect`, it has the same place and the flags of a generator or coroutine. Without the parameters of
-    `code`, it passes on only the arguments that it was given.
-    """
-    arguments = ["*_oarlock_args", "**_oarlock_kwargs"]
-    parameters = [arguments[0], keyword, arguments[1]]
-    if with_parameters:
-        parameters, arguments = _parameters_and_arguments(code, keyword)
-    free, scope = ", ".join(code.co_freevars), dict[str, Any]()
-    source = f"""def outer({free}):
-        def forward({", ".join(parameters)}):
-            if False: [{free}]
-            return {keyword}.current({", ".join(arguments)})
-        return forward.__code__"""
-    exec(compile(source, code.co_filename, "exec"), scope)
-    forward: types.CodeType = scope["outer"](*code.co_freevars)
-    flags = forward.co_flags | code.co_flags & _RESUMABLE
-    return forward.replace(co_flags=flags, co_name=code.co_name, co_firstlineno=code.co_firstlineno)
 
 
 def is_generated(function: types.FunctionType) -> bool:

@@ -90,8 +90,8 @@ class PlaceTracker:
         return place._replace(files=tuple(sorted(files.items())), identity=identity)
 
 
-class StreamPlace:
-    """Each stream carries every change itself, since it is not ordered with the others."""
+class SentPlace:
+    """What the workers have been told. One stream carries a change, and the others wait for it."""
 
     def __init__(self, tracker: PlaceTracker) -> None:
         self._tracker, self._version = tracker, 0
@@ -103,7 +103,7 @@ class StreamPlace:
             len(sys.modules) == modules
             and sys.path == path
             and _directory() == directory
-            # Another stream may have taken the workers elsewhere, though the controller is back where it was.
+            # Another thread may have taken the workers elsewhere, though the controller is back where it was.
             and self._version == self._tracker.place.version
         )
 

@@ -43,7 +43,7 @@ def call_positional(
     """Makes a POSITIONAL call. `look_up` finds a function by its name, unless its entry in `places` does."""
 
 def call_in_turn(*arguments: Any) -> Any:
-    """Takes the first five of `call_positional`, then bindings, `health`, `finish`, a frame and later frames.
+    """Takes the first five of `call_positional`, then `health`, `finish`, a frame and later frames.
 
     Makes the call in the frame, and then those of its like that it pops from the end of the list. Between two
     it calls `expire_permit`, `finish` and `begin_command`. The last is left for the caller to finish: it may

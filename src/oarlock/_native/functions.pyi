@@ -28,9 +28,3 @@ def build_function(
 
     `namespace` and `cells` are the keys of its globals and cells in `scope`, which gets any that it lacks.
     """
-
-def set_dict_class(plain: dict[str, Any], cls: type, /) -> None:
-    """Assigns a plain dict's `__class__`, which Python refuses to. `cls` is a subclass with no slots."""
-
-def young_objects(kinds: tuple[type, ...], /) -> list[Any]:
-    """Those of exactly these classes in the collector's two younger generations."""

@@ -16,7 +16,7 @@ from oarlock._protocol.health import Ended
 from oarlock._protocol.spec import Spec
 
 # Commands. The frame's number is the command's. SUBSET and BUSY wrap another command.
-# CONFIGURE carries `LevelChanges`, or a `Place` with the session's count of streams as its detail.
+# CONFIGURE carries `LevelChanges`, or with a detail of 1 a `Place`. An AFTER with that detail is a barrier.
 SEND, CALL, DEFINE, SCATTER, FETCH, FREE, END_TRACE, SYNC, AFTER, SUBSET, BUSY, CONFIGURE = range(1, 13)
 IN_BLOCK = 13
 """Wraps a call that is part of an `exclusive` block or an update, outside any other wrapping."""

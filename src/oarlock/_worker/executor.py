@@ -37,7 +37,7 @@ from oarlock._protocol.commands import (
 from oarlock._protocol.environment import Place
 from oarlock._protocol.health import Failure
 from oarlock._protocol.timing import now_ns
-from oarlock._worker import places
+from oarlock._worker import barriers, places
 from oarlock._worker.command_source import ChannelSource
 from oarlock._worker.event_loop import EventLoop
 from oarlock._worker.exceptions import describe
@@ -70,6 +70,8 @@ class Executor:
         self._shares_cores, self._last_collective_in = health.table.node.count > health.table.node.cores, 0
         self.event_loop = EventLoop()
         self._outcomes = Outcomes(health, replier)
+        self._frames: list[Any] = []
+        """Those that have been received and not begun."""
         self._called_in = 0
         """The latest command whose function was called."""
         self._span: tuple[str, int] | None = None
@@ -105,6 +107,7 @@ class Executor:
                 frames = receive()
                 health.end_idle()
             frames = frames[::-1]
+            self._frames = frames
             while frames:
                 kind, detail, number, payload = frame = frames.pop()
                 if number != health.command + 1:
@@ -260,14 +263,9 @@ class Executor:
             health.done.reached(number, SPIN_NS)
 
     def _after(self, detail: int, number: int, payload: Payload) -> None:
-        """Waits for this worker's other streams to finish the given commands."""
-        health = self._health
-        index = health.rank - health.table.node.first
-        for stream, command in marshal.loads(payload):
-            done = health.table.done(index, stream)
-            while not done.sleep_until(command):
-                health.behind(stream)
-            health.moved()
+        barriers.wait_for(
+            self._health, marshal.loads(payload), bool(detail), lambda: self._frames + self._source.receive()
+        )
 
     def _subset(self, detail: int, number: int, payload: Payload) -> None:
         health, width = self._health, self._mask_bytes
@@ -350,9 +348,9 @@ def _end_trace(health: StreamHealth) -> None:
     health.record_spans(False)
 
 
-def _configure(streams: int, change: Any) -> None:
-    if streams:
-        places.follow(Place(*change), is_only_stream=streams == 1)
+def _configure(is_place: int, change: Any) -> None:
+    if is_place:
+        places.follow(Place(*change))
     else:
         _change_levels(change)
 

@@ -17,7 +17,7 @@ from typing import Any
 from oarlock._collectives import context
 from oarlock._collectives.permits import is_inherited
 from oarlock._native import current_permit
-from oarlock._worker import late_work, places
+from oarlock._worker import late_work
 
 _POOL_METHODS = "apply_async", "imap", "imap_unordered", "map", "map_async", "starmap", "starmap_async"
 _POOL_FUNCTIONS = "func", "callback", "error_callback"
@@ -59,14 +59,12 @@ class _Job:
     ) -> None:
         """A close that breaks off a job which `is_needed` has lost work."""
         self._function, self._health, self._is_needed = function, context.current_health(), is_needed
-        self._directory = places.directory_for_job()
         self._permit, self._is_inherited = current_permit.get(None), is_thread or is_inherited.get()
 
     def __call__(self, /, *args: Any, **kwargs: Any) -> Any:
         if not self._health.calling_stream():
             current_permit.set(self._permit)
             is_inherited.set(self._is_inherited)
-        places.enter_for_job(self._directory)
         try:
             return self._function(*args, **kwargs)
         except BaseException as error:

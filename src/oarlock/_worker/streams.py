@@ -11,8 +11,7 @@ import threading
 import time
 import zlib
 
-from oarlock._codec import transactions
-from oarlock._collectives.context import bind_stream, current_health
+from oarlock._collectives.context import bind_stream
 from oarlock._collectives.held_signals import run_or_hold
 from oarlock._collectives.permits import note_second_stream
 from oarlock._compat.signals import route_handlers
@@ -34,7 +33,6 @@ from oarlock.errors import ChannelError, SessionClosed, SessionEnded
 
 _SWITCH_INTERVAL_S = 0.0002
 """How long a stream waits for the GIL while another runs Python. It waits so after every collective."""
-_UNPICKLING_POLL_S = 0.005
 
 
 class Streams:
@@ -77,7 +75,6 @@ class Streams:
             with contextlib.suppress(ImportError, OSError, MemoryError):  # A stream needs less than it does.
                 importlib.import_module("numpy.random")
         sys.setswitchinterval(min(sys.getswitchinterval(), _SWITCH_INTERVAL_S))
-        transactions.calling_stream = lambda: current_health().stream
         executor = self._connect(health, channel)
         # Not a daemon, or the threads that its commands start would be daemons too, and die at the exit.
         name = f"oarlock-stream{health.stream}"
@@ -103,21 +100,11 @@ def _choose_home(health: StreamHealth) -> None:
     set_home(first, workers.index(health.rank), len(workers), node.cores)
 
 
-def _await_first_stream(health: StreamHealth) -> None:
-    """It may be unpickling a command as if it were the only one, with its variables half filled."""
-    health.adopt_thread()
-    while transactions.undo_log:
-        health.behind(0)
-        time.sleep(_UNPICKLING_POLL_S)
-    health.moved()
-
-
 def _run_stream(health: StreamHealth, executor: Executor) -> None:
     with contextlib.suppress(SessionEnded):
         try:
             _choose_home(health)
             bind_stream(health)
-            _await_first_stream(health)
             executor.run()
         except SessionEnded:
             raise

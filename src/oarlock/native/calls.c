@@ -156,18 +156,17 @@ static bool follows(PyObject *next, PyObject *frame) {
 }
 
 static PyObject *py_call_in_turn(PyObject *module, ARGUMENTS) {
-    PyObject *health, *finish, *frame, *later, *own, *result;
-    if (!parse(args + DECODER_COUNT, arg_count - DECODER_COUNT, "ooooo", &own, &health, &finish, &frame,
-               &later))
+    PyObject *health, *finish, *frame, *later, *result;
+    if (!parse(args + DECODER_COUNT, arg_count - DECODER_COUNT, "oooo", &health, &finish, &frame, &later))
         return NULL;
-    REQUIRE(PyDict_CheckExact(own) && PyList_CheckExact(later) && PyTuple_Size(frame) == 4);
+    REQUIRE(PyList_CheckExact(later) && PyTuple_Size(frame) == 4);
     for (Py_INCREF(frame); (result = call_positional(args, PyTuple_GET_ITEM(frame, 3), Py_None));) {
         Py_ssize_t last = PyList_GET_SIZE(later) - 1;
         if (PyCoro_CheckExact(result) || last < 0 || !follows(PyList_GET_ITEM(later, last), frame)) break;
         Py_SETREF(result, Py_NewRef(Py_None));
         if (expire_permit()) break;
         Py_SETREF(result, PyObject_GetAttr(health, pending_name));
-        if (result != Py_None || PyDict_GET_SIZE(own)) break;
+        if (result != Py_None) break;
         Py_SETREF(result, PyObject_CallOneArg(finish, PyTuple_GET_ITEM(frame, 2)));
         if (result != Py_True || PyList_GET_SIZE(later) != last + 1) break;
         Py_SETREF(frame, PyList_GET_ITEM(later, last));

@@ -143,42 +143,8 @@ static PyObject *py_build_function(PyObject *module, ARGUMENTS) {
     return build_function(args[0], args[1], args[2], args[3], args[4]);
 }
 
-static PyObject *py_set_dict_class(PyObject *module, ARGUMENTS) {
-    PyObject *dict, *cls;
-    PARSE("oo", &dict, &cls);
-    PyTypeObject *type = (PyTypeObject *)cls;
-    REQUIRE(PyType_Check(cls) && type->tp_base == &PyDict_Type && !type->tp_dictoffset &&
-            !type->tp_weaklistoffset && type->tp_basicsize == PyDict_Type.tp_basicsize);
-    if (PyDict_CheckExact(dict)) Py_SET_TYPE(dict, (PyTypeObject *)Py_NewRef(cls));
-    Py_RETURN_NONE;
-}
-
-/* In one step: a tuple that another thread is still building must have no second reference when it resumes.
- */
-static PyObject *py_young_objects(PyObject *module, ARGUMENTS) {
-    REQUIRE(arg_count == 1 && PyTuple_CheckExact(args[0]));
-    PyObject *gc = PyImport_ImportModule("gc"), *found = gc ? PyList_New(0) : NULL;
-    for (int generation = 0; found && generation < 2; generation++) {
-        PyObject *all = PyObject_CallMethod(gc, "get_objects", "i", generation);
-        if (!all) Py_CLEAR(found);
-        for (Py_ssize_t i = 0; found && i < PyList_GET_SIZE(all); i++)
-            for (Py_ssize_t k = 0; found && k < PyTuple_GET_SIZE(args[0]); k++) {
-                PyObject *each = PyList_GET_ITEM(all, i);
-                if ((PyObject *)Py_TYPE(each) == PyTuple_GET_ITEM(args[0], k) && PyList_Append(found, each))
-                    Py_CLEAR(found);
-            }
-        Py_XDECREF(all);
-    }
-    return Py_XDECREF(gc), found;
-}
-
-static PyMethodDef functions[] = {EXPORT(young_objects),
-                                  EXPORT(make_guard),
-                                  EXPORT(is_unchanged),
-                                  EXPORT(import_into),
-                                  EXPORT(build_function),
-                                  EXPORT(set_dict_class),
-                                  {NULL}};
+static PyMethodDef functions[] = {
+    EXPORT(make_guard), EXPORT(is_unchanged), EXPORT(import_into), EXPORT(build_function), {NULL}};
 ON_IMPORT(module) {
     return !(parts_name = PyUnicode_InternFromString("parts")) ||
            !(renew_name = PyUnicode_InternFromString("renew_if_compiled")) ||

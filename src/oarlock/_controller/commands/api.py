@@ -8,7 +8,6 @@ from __future__ import annotations
 import operator
 import os
 import threading
-import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from functools import partial
@@ -191,8 +190,7 @@ class SessionCommands(Stream):
 
         def enter(block: Block) -> None:
             generation.refuse_if_forked()
-            while exclusive.wait(float("inf"), generation.check) and not exclusive.attempt(block):
-                time.sleep(0.0001)
+            exclusive.enter(block, float("inf"), generation.check)
             generation.results.marks.begin(block.is_open)
 
         return Block(enter)

@@ -52,8 +52,8 @@ class Exclusive:
     """Orders the commands of one block after all earlier ones, and before all later ones.
 
     While a block is open, other callers wait to issue. At each end of it, a *barrier* notes every stream's
-    last command, and each stream's next command waits on the workers for those. Since a command only ever
-    waits for commands that were issued before it, there is no deadlock.
+    last command, and each stream's next command waits on the workers for those. An earlier command may itself
+    wait for a later one, so the workers bound that wait.
 
     A caller inside a block may open another. That is a block like any: it keeps the outer one's other tasks
     out, and lasts until its own end, even if the outer one ends first.
@@ -76,13 +76,6 @@ class Exclusive:
         """The innermost open block that the caller is in."""
         own = _inside.get()
         return next((block for block in reversed(self.blocks) if block in own and block.is_open()), None)
-
-    @property
-    def epoch(self) -> object:
-        """Is the same object twice only if no block has begun or ended, and none keeps the caller out."""
-        blocks = self.blocks
-        is_settled = all(block.is_open() for block in blocks) and (not blocks or blocks[-1] in _inside.get())
-        return self.barrier if is_settled else object()
 
     def keeps_caller_out(self) -> bool:
         if not all(block.is_open() for block in self.blocks):
@@ -124,6 +117,14 @@ class Exclusive:
         """Opens a block that nobody is inside, and that lasts until the generation ends."""
         with self.lock:
             self._set_blocks((*self.blocks, Block()))
+
+    def enter(self, block: Block, expiry_s: float, check: Callable[[], None]) -> bool:
+        """Like `wait`, and then puts the caller inside `block`."""
+        while not (self.wait(expiry_s, check) and self.attempt(block)):
+            if expiry_s <= time.monotonic():
+                return False
+            time.sleep(_FIRST_LOOK_S)
+        return True
 
     def attempt(self, block: Block) -> bool:
         """Puts the caller inside `block`, unless it is another's turn."""

@@ -10,12 +10,12 @@ import contextlib
 import marshal
 import threading
 from collections import deque
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextvars import ContextVar
 from functools import partial
 from typing import Any, NamedTuple
 
-from oarlock._codec.definitions import ClassUsers, Payload
+from oarlock._codec.definitions import Brought, ClassUsers, Payload
 from oarlock._codec.encoder import Encoded, Encoder
 from oarlock._codec.values import Serialized
 from oarlock._collectives.links import is_far
@@ -26,15 +26,17 @@ from oarlock._controller.commands.ranks import Ranks, RankSets
 from oarlock._controller.commands.refs import Ref
 from oarlock._controller.commands.results import Need, Request
 from oarlock._controller.commands.sequencer import Sequencer, WouldBlock, may_block
+from oarlock._controller.commands.shared_state import SharedState
 from oarlock._controller.exhaustion import named, naming_limits
 from oarlock._controller.generation import Generation
 from oarlock._controller.log_levels import LevelTracker, up_to_date
-from oarlock._controller.places import PlaceTracker, StreamPlace
+from oarlock._controller.places import PlaceTracker, SentPlace
 from oarlock._controller.transfer.push import Pusher
 from oarlock._native import MAX_PARTS
 from oarlock._os.locks import interruptible
 from oarlock._protocol import commands
 from oarlock._protocol.commands import INLINE_BYTES, MAX_STREAMS, NEAR_INLINE_BYTES, SEND, STAGED_WINDOW_BYTES
+from oarlock._protocol.environment import Place
 from oarlock._protocol.timing import KILL_AFTER_S
 from oarlock.errors import Refused, SessionEnded
 
@@ -60,12 +62,12 @@ class Streams:
         levels: LevelTracker,
         places: PlaceTracker,
     ) -> None:
-        self.generation, self.log_levels, self.places = generation, levels, places
+        self.generation, self.log_levels, self.place = generation, levels, SentPlace(places)
         self.pusher, self.fetches = Pusher(generation), Fetches(generation, on_error, self.sequencers)
         self.exclusive, self.busy = Exclusive(self.fetches.callbacks.settle_while_blocked), Busy()
         self.queues: list[CommandQueue] = []
         self.open_transfers: set[int] = set()
-        self.class_users = ClassUsers()
+        self.class_users, self.shared = ClassUsers(), SharedState(generation, self.exclusive)
         self._opening = interruptible(threading.RLock())
         generation.health.issued = lambda: [queue.sequencer.number for queue in self.queues]
         generation.health.given = lambda: [queue.sets.given() for queue in self.queues]
@@ -84,6 +86,7 @@ class Streams:
                 raise Refused(f"a session has at most {MAX_STREAMS} streams, itself included: reuse them")
             queue = CommandQueue(self, len(self.queues))
             with self.exclusive.lock:
+                self.shared.add_stream()
                 # With no call between them, Ctrl-C cannot part these two.
                 self.exclusive.numberings += [queue.sequencer.numbering]
                 self.queues += [queue]
@@ -104,13 +107,16 @@ class CommandQueue:
         self.streams, self.index, self.fetches = streams, index, streams.fetches
         self._generation, self._results = streams.generation, streams.generation.results
         self.sequencer: Sequencer = Sequencer(streams.generation, index, streams.exclusive, streams.busy)
-        self.log_levels, self.place = streams.log_levels.for_stream(), StreamPlace(streams.places)
+        self.log_levels, self.place = streams.log_levels.for_stream(), streams.place
         self.sets: RankSets = self.sequencer.sets
         self.plain_ref = partial(Ref, self)
         """Takes the number and the ranks of a command that used no refs."""
         self.bridge: AsyncBridge = AsyncBridge(streams.generation, streams.exclusive)
         spec, drop_class = streams.generation.spec, self.sequencer.freed.append
-        self.encoder = Encoder(self._define, drop_class, INLINE_BYTES, spec.size, streams.class_users)
+        self.encoder = Encoder(
+            self._define, drop_class, INLINE_BYTES, spec.size, streams.class_users, streams.shared.known
+        )
+        self._issue_shared = partial(streams.shared.issue, self.sequencer, self._define)
         self.positional = partial(self.encoder.positional, Ref)
         is_near = not any(is_far(spec, node.first) for node in spec.nodes)
         self._inline_bytes = INLINE_BYTES
@@ -130,7 +136,7 @@ class CommandQueue:
         self.send_place()
         try:  # Not `naming_limits`, which would cost every command a microsecond.
             # The code that the payload names stays defined for as long as `_pins` lives.
-            form, payload, refs, _pins = (
+            form, payload, refs, _pins, brought = (
                 self._release(fn)
                 if type(fn) is Captured
                 else self.encoder.encode(
@@ -139,7 +145,9 @@ class CommandQueue:
             )
             remote = self.admit(refs, ranks) if refs else None
             if isinstance(payload, Serialized):
-                number = self._issue_serialized(kind, form | bits, payload, ranks)
+                number = self._issue_serialized(kind, form | bits, payload, ranks, brought)
+            elif brought:
+                number = self._issue_shared(brought, kind, form | bits, payload, ranks)
             else:
                 number = self.sequencer.issue(kind, form | bits, payload, ranks)
         except (MemoryError, OSError) as error:
@@ -153,14 +161,14 @@ class CommandQueue:
     ) -> Captured:
         """For a later `command`. Copies all but the bytes of large arrays."""
         with self.postponing() as definitions:
-            form, payload, refs, pins = self.encoder.encode(
+            form, payload, refs, pins, brought = self.encoder.encode(
                 fn, args, kwargs, ranks.members, INLINE_BYTES, is_value
             )
             if isinstance(payload, list):
                 payload = b"".join(payload)
             elif isinstance(payload, Serialized):
                 payload.copy_small_arrays(INLINE_BYTES)
-        return Captured((form, payload, refs, pins), definitions)
+        return Captured((form, payload, refs, pins, brought), definitions)
 
     @contextlib.contextmanager
     def postponing(self) -> Iterator[list[Payload]]:
@@ -184,14 +192,11 @@ class CommandQueue:
     def send_place(self) -> None:
         """Has the workers follow any change of the controller's directory or `sys.path`."""
         if not self.place.is_current():
-            self.place.catch_up(
-                lambda place: self.sequencer.issue(
-                    commands.CONFIGURE,
-                    len(self.streams.queues),
-                    marshal.dumps(tuple(place)),
-                    self.sets.everyone,
-                )
-            )
+            self.place.catch_up(self._issue_place)
+
+    def _issue_place(self, place: Place) -> None:
+        with self.streams.shared.alone(self.sequencer, "the directory or sys.path"):
+            self.sequencer.issue(commands.CONFIGURE, 1, marshal.dumps(tuple(place)), self.sets.everyone)
 
     def _send_log_levels(self) -> None:
         self.log_levels.catch_up(
@@ -210,23 +215,24 @@ class CommandQueue:
         for ref in payload.handles:
             if ref.queue is not self:
                 self._order_after(ref, self.sets.everyone)
-        self._issue_serialized(commands.DEFINE, 0, payload, self.sets.everyone)
+        self._issue_serialized(commands.DEFINE, 0, payload, self.sets.everyone, payload.brought)
         return False
 
     def _room(self, ranks: Ranks) -> int:
         """The most bytes that travel in a command itself."""
         return self._inline_bytes if not ranks.mask and may_block.get() else INLINE_BYTES
 
-    def _issue_serialized(self, kind: int, form: int, payload: Serialized, ranks: Ranks) -> int:
+    def _issue_serialized(
+        self, kind: int, form: int, payload: Serialized, ranks: Ranks, brought: Brought | None
+    ) -> int:
+        issue: Callable[..., int] = partial(self._issue_shared, brought) if brought else self.sequencer.issue
         if (size_bytes := payload.size_bytes) <= self._room(ranks):
             parts = payload.pieces(0, size_bytes)
-            return self.sequencer.issue(
-                kind, form, parts if len(parts) < MAX_PARTS else b"".join(parts), ranks
-            )
+            return issue(kind, form, parts if len(parts) < MAX_PARTS else b"".join(parts), ranks)
         with self.transfer() as transfer:
             self.await_staging_room(ranks.order)
             self.streams.pusher.push(transfer, ranks, [(payload, ranks.order)])
-            number = self.sequencer.issue(kind, form | commands.STAGED, marshal.dumps(transfer), ranks)
+            number = issue(kind, form | commands.STAGED, marshal.dumps(transfer), ranks)
         self.note_staged(number, dict.fromkeys(ranks.order, payload.size_bytes))
         return number
 

@@ -28,7 +28,7 @@ from typing import Any
 from oarlock._codec.decoder import POSITIONAL
 from oarlock._codec.names import head_of
 from oarlock._compat.tasks import calling_task
-from oarlock._controller.commands.exclusive_and_busy import Busy, Exclusive
+from oarlock._controller.commands.exclusive_and_busy import Block, Busy, Exclusive
 from oarlock._controller.commands.issuers import NOT_ISSUING, Issuers
 from oarlock._controller.commands.ranks import Ranks, RankSets
 from oarlock._controller.commands.results import Request
@@ -158,10 +158,11 @@ class Sequencer:
         ranks: Ranks,
         expiry_s: float = math.inf,
         look: Look | None = None,
+        post: Callable[..., int] | None = None,
     ) -> int:
         """Returns the command's number. Blocks until it may be issued, or raises `WouldBlock` at `expiry_s`.
 
-        Raises `SessionEnded`, or what `look` does.
+        Raises `SessionEnded`, or what `look` does. `post` takes the place of `numbering.post`, and may raise.
         """
         if self.freed or self.told:
             self._free(expiry_s, None, look)
@@ -182,9 +183,12 @@ class Sequencer:
         try:
             issuer.issuing_after = numbering.number
             # A call that can be cancelled must be numbered under the lock.
-            if own or (number := numbering.post(self.write, outer, detail, payload, noted, None)) < 0:
+            if (
+                own
+                or (number := (post or numbering.post)(self.write, outer, detail, payload, noted, None)) < 0
+            ):
                 number = self._post_slowly(
-                    outer, detail, payload, noted, kind in _USERS_KINDS, expiry_s, look
+                    outer, detail, payload, noted, kind in _USERS_KINDS, expiry_s, look, post
                 )
             if kind <= CALL:
                 issuer.numbers.append(number)
@@ -244,8 +248,9 @@ class Sequencer:
         is_users: bool,
         expiry_s: float,
         look: Look | None = None,
+        post: Callable[..., int] | None = None,
     ) -> int:
-        generation, exclusive = self._generation, self._exclusive
+        generation, exclusive, post = self._generation, self._exclusive, post or self.numbering.post
         generation.refuse_if_forked()
         generation.check()
         if threading.get_ident() == generation.loop_ident:
@@ -280,7 +285,7 @@ class Sequencer:
                     if is_users and exclusive.keeps_caller_out():
                         continue
                     self._pass_barrier()
-                    if (number := self.numbering.post(self.write, kind, detail, payload, noted, limit)) < 0:
+                    if (number := post(self.write, kind, detail, payload, noted, limit)) < 0:
                         continue
                     if not exclusive.blocks:
                         self.numbering.limit = limit
@@ -291,6 +296,14 @@ class Sequencer:
             raise RuntimeError(_INTERRUPTED)
         raise WouldBlock
 
+    def enter_exclusive(self, block: Block) -> None:
+        """For a block that the runtime opens around a command. It waits and raises as `issue` would."""
+        self._generation.refuse_if_forked()
+        if self._generation.is_interrupted():
+            raise RuntimeError(_INTERRUPTED)
+        if not self._exclusive.enter(block, math.inf if may_block.get() else 0, self._check_ticket):
+            raise WouldBlock
+
     def _check_ticket(self) -> None:
         self._generation.check()
         if own := ticket.get():
@@ -299,7 +312,7 @@ class Sequencer:
     def _pass_barrier(self) -> None:
         if (barrier := self._exclusive.barrier) is not self._barrier:
             if others := [each for each in barrier.items() if each[0] != self._stream]:
-                self.numbering.post(self.write, commands.AFTER, 0, marshal.dumps(others), None, _UNLIMITED)
+                self.numbering.post(self.write, commands.AFTER, 1, marshal.dumps(others), None, _UNLIMITED)
             self._barrier = barrier
 
     def _make_room(self, cost: int, expiry_s: float, look: Look | None) -> int | None:

@@ -1,0 +1,289 @@
+"""Tells whether a command would change a variable of a script's methods on the workers.
+
+A constant has a *mark*, which is equal only for values that no program could tell apart. Any other value
+arrives as a fresh copy, and that is always a change, since the workers may have altered the one before.
+Whatever is not known to be a constant counts as mutable. A mark keeps no class, function or ref alive.
+"""
+
+from __future__ import annotations
+
+import copyreg
+import dataclasses
+import enum
+import functools
+import logging
+import marshal
+import operator
+import re
+import weakref
+from collections.abc import Collection, Sequence
+from types import BuiltinFunctionType, FunctionType, MethodType
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from oarlock._codec import cached, cells, methods, module_functions
+from oarlock._codec.classes import record_of
+from oarlock._codec.constants import PICKLE_HOOKS
+from oarlock._codec.functions import Captured, Imports, code_info, contents_of, labels_of
+from oarlock._codec.identity import WeakIdentityMap, new_uid
+from oarlock._codec.names import name_of
+from oarlock._codec.namespaces import Empty, Namespace
+from oarlock._codec.pickler import Handle
+from oarlock._compat.classes import is_heap_type
+from oarlock._native import is_plain
+
+Marks = dict[Any, dict[str, Any]]
+"""By what holds them, such as a namespace, a cell or a class's record, and then by name."""
+CLASS = ""
+"""The name under which a class's record has its serial."""
+UNKNOWN = object()
+"""The mark of what the workers have, where that may be anything."""
+_TOLD_BY_REPR = {
+    "builtins": {"complex", "range", "ellipsis"},
+    "datetime": {"date", "datetime", "time", "timedelta", "timezone"},
+    "decimal": {"Decimal"},
+    "fractions": {"Fraction"},
+    "pathlib": {"PosixPath", "PurePosixPath"},
+    "torch": {"device", "dtype", "layout", "memory_format"},
+}
+_GRAD_MODE_FACTORY = "torch.autograd.grad_mode", "clone"
+"""What `@torch.no_grad()` and its like keep in their wrappers. It only ever copies its object."""
+_HOOKS = (PICKLE_HOOKS - {"__slots__"}) | {"__setstate__", "__new__"}
+_tokens: WeakIdentityMap[tuple[Any, bytes]] = WeakIdentityMap()
+has_token = _tokens.get
+
+
+class Known:
+    """The marks of what one generation's workers will have, once they have run all that has been issued."""
+
+    def __init__(self) -> None:
+        self._tables = weakref.WeakKeyDictionary[Any, dict[str, Any]]()
+        self.has_streams = False
+
+    def differences(self, marks: Marks) -> list[tuple[Any, str]]:
+        """Holders and names. A first value is no difference, since nothing can have read another."""
+        found = []
+        for holder, new in marks.items():
+            if (table := self._tables.get(holder)) and not new.items() <= table.items():
+                found += [(holder, name) for name, mark in new.items() if table.get(name, mark) != mark]
+        return found
+
+    def has(self, marks: Marks) -> bool:
+        for holder, new in marks.items():
+            if (table := self._tables.get(holder)) is None or not new.items() <= table.items():
+                return False
+        return True
+
+    def set(self, holder: Any, name: str, mark: Any) -> None:
+        self._tables[holder][name] = mark
+
+    def note_first_values(self, marks: Marks) -> None:
+        for holder, new in marks.items():
+            table = self._tables.setdefault(holder, {})
+            table |= new | table
+
+
+class LastCall(NamedTuple):
+    """The latest that began with some function or class. The next nearly always captures the same objects."""
+
+    tokens: dict[int, bytes]
+    marks: Marks
+    mutable: str = ""
+    changes: int = -1
+    """How many calls in a row have had other marks than the one before."""
+    ids: Sequence[int] = ()
+    alive: Sequence[weakref.ref[Any]] = ()
+    held: Sequence[Any] = ()
+
+    def serves(self, objects: list[Any]) -> bool:
+        is_same = self.ids == [Marker.found_assigned, *map(id, objects)]
+        return is_same and id(None) not in map(id, map(operator.call, self.alive))
+
+    def followed_by(self, marker: Marker, objects: list[Any]) -> LastCall:
+        """An id stands for a constant only while that lives. A dict or list that is gone errs safely."""
+        ids, alive, held = [marker.assignments, *map(id, objects)], [], []
+        for each in objects:
+            if type(each).__weakrefoffset__:
+                alive.append(weakref.ref(each))
+            elif methods.is_literal(each):
+                held.append(each)
+            elif type(each) not in (dict, list):
+                ids = []
+        changes = self.changes + 1 if marker.marks != self.marks else 0
+        return LastCall(
+            marker.tokens,
+            marker.marks,
+            marker.mutable,
+            changes,
+            [] if marker.has_fields else ids,
+            alive,
+            held,
+        )
+
+
+class _Mutable(Exception):
+    pass
+
+
+class Marker:
+    """Marks the variables in one pickle.
+
+    `captures` has, by id, each function in it with what that captured. `assigned` has the names that its
+    code rebinds. `shared` has the ids of the globals in which its functions join their classes' namespaces.
+    """
+
+    found_assigned = 0
+    """Grows whenever a variable is first found to be assigned, which outdates its mark."""
+
+    def __init__(self, captures: dict[Any, Any], assigned: set[str], shared: Any) -> None:
+        self._captures, self._assigned, self._shared = captures, assigned, shared
+        self.marks: Marks = {}
+        self.mutable = ""
+        """The name of a variable that is no constant, if there is one."""
+        self.tokens: dict[int, bytes] = {}
+        """By id, for the constants whose identity shows: functions and frozen dataclasses."""
+        self.assignments, self.has_fields = Marker.found_assigned, False
+
+    def add_globals(self, record: Namespace, names: Collection[str], entry: Any) -> None:
+        """`names` are all that the code reads. `entry` is the namespace's in `Values`, if it has one."""
+        if (
+            new := (set(names) if "globals" in names else self._assigned.intersection(names))
+            - record.assigned
+        ):
+            record.assigned |= new
+            Marker.found_assigned += 1
+        imports, values = (methods.others_in(entry[0])[1], entry[1]) if entry else ((), {})
+        for name in names:
+            if name in record.assigned:
+                self._add_mark(record, name, UNKNOWN)
+            elif name in values:
+                self._add(record, name, values[name])
+            else:
+                self._add_mark(record, name, _modules_in(imports).get(name))
+
+    def add_variables(self, variables: methods.Variables, captured: methods.Values | None) -> None:
+        by_namespace, by_slot, _ = captured or ((), (), None)
+        entries = {methods.others_in(each[0])[0]: each for each in by_namespace}
+        for uid, (_, names, _) in variables.namespaces.items():
+            self.add_globals(variables.records[uid], names, entries.get(uid))
+        for (_, method, slot), (_, _, value) in zip(variables.slots, by_slot, strict=True):
+            if isinstance(slot, str):
+                self._add(method, slot, (*value.items(),) if type(value) is dict else value)
+                continue
+            cell, name = cells.name_at(method, slot), method.__code__.co_freevars[slot]
+            if name in self._assigned and not cell.is_assigned:
+                cell.is_assigned = True
+                Marker.found_assigned += 1
+            if cell.is_assigned:
+                self._add_mark(cell, name, UNKNOWN)
+            else:
+                self._add(cell, name, value)
+
+    def _add(self, holder: Any, name: str, value: Any) -> None:
+        try:
+            mark = marshal.dumps(value, 2) if is_plain(value) else self._mark(value)
+        except Exception:  # Besides `_Mutable`, a proxy's `__getattr__` may raise anything.
+            mark = UNKNOWN
+        self._add_mark(holder, name, mark)
+
+    def _add_mark(self, holder: Any, name: str, mark: Any) -> None:
+        table = self.marks.setdefault(holder, {})
+        # They differ if another thread has changed it between two classes that both read it.
+        if mark is UNKNOWN or table.setdefault(name, mark) != mark:
+            table[name], self.mutable = UNKNOWN, name
+
+    def _mark(self, value: Any) -> Any:
+        inside: dict[int, Any] = {}
+        description = self._describe(value, inside)
+        for key, each in inside.items():
+            if key not in self.tokens:
+                own = description if each is value else self._describe(each, {})
+                if (entry := _tokens.get(each)) is None or entry[0] != own:
+                    entry = _tokens.set(each, (own, new_uid()))
+                self.tokens[key] = entry[1]
+        return description, *map(self.tokens.__getitem__, inside)
+
+    def _describe(self, value: Any, inside: dict[int, Any]) -> Any:
+        """Adds to `inside` the objects that need tokens."""
+        if is_plain(value):
+            return marshal.dumps(value, 2)
+        if id(value) in inside:
+            return list(inside).index(id(value))
+        kind = type(value)
+        if kind is FunctionType and (captured := self._captures.get(id(value))):
+            inside[id(value)] = value
+            label, parts = self._function(*captured)
+        elif name := name_of(value):
+            return name
+        elif dataclasses.is_dataclass(kind) and not isinstance(value, enum.Enum):
+            (label, parts), self.has_fields = _frozen(value, inside), True
+        else:
+            label, parts = _split(value)
+        return label, *[self._describe(each, inside) for each in parts]
+
+    def _function(self, function: FunctionType, imports: Any, captured: Captured | None) -> tuple[Any, Any]:
+        code, (values, cells, attributes, _) = function.__code__, captured or ({}, [], None, None)
+        names = code_info(code).globals
+        if "globals" in names or not self._assigned.isdisjoint((*names, *code.co_freevars)):
+            raise _Mutable
+        parts = [*values.values(), *cells]
+        for slot, value in (attributes or {}).items():
+            if slot == "__dict__" and any(name[:2] != "__" for name in value):
+                raise _Mutable
+            parts += slot, value if type(value) is tuple else (*value.items(),)
+        is_shared = bool(names) and id(function.__globals__) in self._shared
+        return (code, labels_of(function), imports, is_shared, *values), parts
+
+
+@functools.lru_cache(1024)
+def _modules_in(imports: Imports) -> dict[str | None, str | None]:
+    return dict(zip(imports[::2], imports[1::2], strict=True))
+
+
+def _frozen(value: Any, inside: dict[int, Any]) -> tuple[Any, Any]:
+    kind = type(value)
+    if not kind.__dataclass_params__.frozen or cached.names_in(value) or kind in copyreg.dispatch_table:
+        raise _Mutable
+    state = {each.name: getattr(value, each.name, Empty) for each in dataclasses.fields(value)}
+    if hasattr(value, "__dict__") and all(_HOOKS.isdisjoint(vars(each)) for each in kind.__mro__[:-1]):
+        if any(vars(each).get("__slots__") for each in kind.__mro__):
+            raise _Mutable
+        inside[id(value)], state = value, vars(value)
+    # Without a token it could be stored half filled, if a part of it led to a class.
+    elif hasattr(value, "__dict__") or not methods.is_literal((*state.values(),)):
+        raise _Mutable
+    return (*state,), (kind, *state.values())
+
+
+def _split(value: Any) -> tuple[Any, Any]:
+    """A label, and the parts that must be constants too."""
+    kind = type(value)
+    if isinstance(value, enum.Enum):
+        return value._name_, (kind,) if value._name_ else (kind, value._value_)
+    if isinstance(value, tuple | frozenset) and not hasattr(value, "__dict__"):
+        return None, (kind, *value)
+    if isinstance(value, type):
+        return record_of(value).uid if is_heap_type(value) else value, ()
+    if isinstance(value, Handle):
+        return (Handle, value.key), ()
+    if kind in (str, bytes, object, re.Pattern):
+        return (kind, value), ()
+    if isinstance(value, logging.Logger):
+        return (logging.Logger, value.name), ()
+    if isinstance(value, np.number | np.bool_):
+        return (value.dtype.str, value.tobytes()), (kind,)
+    if isinstance(value, np.dtype) or kind.__name__ in _TOLD_BY_REPR.get(kind.__module__.split(".")[0], ()):
+        return repr(value), (kind,)
+    if kind is MethodType and (type(mode := value.__self__).__module__, value.__name__) == _GRAD_MODE_FACTORY:
+        return _GRAD_MODE_FACTORY, (type(mode), *vars(mode).items())
+    if kind in (MethodType, BuiltinFunctionType):
+        return value.__qualname__, (value.__self__,)
+    if kind is FunctionType and (owner := methods.known_owner(value)):
+        return methods.method_uid(record_of(owner[0]), value), owner
+    if callable(value) and (place := module_functions.place_of(value)):
+        if place[1]:  # A decorator's state is the worker's own.
+            return place, ()
+        if kind is FunctionType and not (code_info(value.__code__).assigned or value.__kwdefaults__):
+            return (place, value.__code__), (value.__defaults__, *map(contents_of, value.__closure__ or ()))
+    raise _Mutable

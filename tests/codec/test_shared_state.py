@@ -1,0 +1,230 @@
+"""What streams share changes only between commands, so a command sees one version of it on every rank."""
+
+import asyncio
+import random
+import textwrap
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import oarlock
+from tests.codec.scripts import run
+from tests.codec.test_namespaces import Unpickled
+from tests.commands.test_interrupt_sweeps import sweep
+from tests.support.processes import until
+
+VERSIONS = """
+import time
+CONSTANT = HELPED = ASSIGNED = 0
+TABLE = {"version": 0}
+def helper(): return HELPED
+def make(cell):
+    class Model:
+        attribute = 0
+        def method(self): return 0
+        def read(self, *, default=0):
+            return [self.attribute, self.method(), CONSTANT, helper(), cell, default]
+    def set_cell(version):
+        nonlocal cell
+        cell = version
+    return Model, set_cell
+Model, set_cell = make(0)
+class Mutable:
+    def read(self): return [TABLE["version"], ASSIGNED]
+    def alter(self, version):
+        global ASSIGNED
+        time.sleep(0.001 * oarlock.rank())
+        TABLE["version"] = ASSIGNED = version
+CHANGES = [
+    lambda version: setattr(Model, "attribute", version),
+    lambda version: setattr(Model, "method", lambda self: version),
+    lambda version: globals().update(CONSTANT=version),
+    lambda version: globals().update(HELPED=version),
+    lambda version: setattr(Model.read, "__kwdefaults__", {"default": version}),
+    lambda version: TABLE.update(version=version),
+    set_cell,
+]
+def step(objects, *named):
+    before = np.array([value for each in objects for value in each.read()])
+    total = oarlock.allreduce(before)
+    after = np.array([value for each in objects for value in each.read()])
+    return {tuple(each.tolist()) for each in (total, oarlock.size() * before, oarlock.size() * after)}
+"""
+
+
+def traffic(script, streams, objects, seed):
+    """Makes random changes, and yields calls as a target, its method's name and the arguments."""
+    chance = random.Random(seed)
+    for _ in range(60):
+        stream, rank = chance.choice(streams), chance.randrange(3)
+        cls = script["Mutable" if chance.random() < 0.15 else "Model"]
+        yield stream.on(rank), "send", time.sleep, chance.random() * 0.004
+        yield stream, "call", script["step"], objects, *[cls] * chance.randrange(2)
+        chance.choice(script["CHANGES"])(chance.randrange(4))
+        other = chance.choice(streams)
+        yield chance.choice(
+            [
+                (other, "send", cls),
+                (other.on(rank), "send", cls),
+                (other, "put", cls()),
+                (other, "scatter", [cls()] * 3),
+                (other.on([0, 1]), "send", id, [cls, np.zeros(150_000)]),
+                (other, "send", script["Mutable"].alter, None, chance.randrange(4)),
+            ]
+        )
+
+
+@pytest.mark.parametrize("callers", ["one thread", "threads", "tasks"])
+@pytest.mark.parametrize("seed", range(2))
+def test_every_sum_is_of_one_version_whatever_changes_on_other_streams(callers, seed):
+    def issue(calls):
+        refs = [(name, getattr(target, name)(*args)) for target, name, *args in calls]
+        return [ref for name, ref in refs if name == "call"]
+
+    async def issue_from_task(calls):
+        refs = []
+        for target, name, *args in calls:
+            refs.append((name, await getattr(target.aio, name)(*args)))
+            await asyncio.sleep(0)
+        return [ref for name, ref in refs if name == "call"]
+
+    async def issue_from_tasks():
+        return await asyncio.gather(*map(issue_from_task, plans))
+
+    script = run(VERSIONS)
+    with oarlock.Session(3) as session, ThreadPoolExecutor(3) as pool:
+        objects = session.put([script["Model"](), script["Mutable"]()])
+        streams = [session, session.stream(), session.stream()]
+        plans = [traffic(script, streams, objects, 3 * seed + each) for each in range(3)]
+        if callers == "tasks":
+            issued = asyncio.run(issue_from_tasks())
+        else:
+            issued = list((pool.map if callers == "threads" else map)(issue, plans))
+        sums = [set.union(*ref.gather()) for refs in issued for ref in refs]
+    assert [each for each in sums if len(each) > 1] == []
+    assert len(set.union(*sums)) > 20
+
+
+@pytest.mark.parametrize("change", [0, 2])
+def test_ctrl_c_never_lets_a_change_pass_without_its_barrier(change):
+    source = """
+        from tests.codec.test_shared_state import VERSIONS, run
+        import logging
+        logging.disable()
+        script, stride = run(VERSIONS), 5 if int(sys.argv[1]) else 41
+        with oarlock.Session(2) as session:
+            other, objects = session.stream(), session.put([script["Model"]()])
+            for turn in rounds():
+                steps = []
+                script["CHANGES"][int(sys.argv[1])](turn)
+                for issue in (interrupted, lambda call: call()):
+                    session.on(1).send(time.sleep, 0.003)
+                    steps.append(session.call(script["step"], objects))
+                    issue(lambda: other.send(script["Model"]))
+                steps.append(session.call(script["step"], objects))
+                (_,), (_,), (last,) = (set.union(*each.gather(20)) for each in steps)
+                assert max(last) == 2 * turn
+    """
+    sweep(source, change)
+
+
+@pytest.mark.parametrize("change", range(7))
+def test_a_stream_that_opens_late_waits_for_the_first_streams_changes(change):
+    script = run(VERSIONS)
+    classes = script["Model"], script["Mutable"]
+    with oarlock.Session(2) as session:
+        objects = session.put([cls() for cls in classes])
+        session.sync()
+        session.on(1).send(time.sleep, 0.3)
+        script["CHANGES"][change](1)
+        session.send(classes[change == 5])
+        (total,) = set.union(*session.stream().call(script["step"], objects).gather())
+        assert max(total) == 2
+
+
+WORDS = """
+TABLE, WORD = {}, "old"
+class Layer:
+    def __init__(self): self.nested = lambda: TABLE.get("word")
+    def words(self, table=TABLE, *, same=TABLE):
+        while True: yield {self.nested(), table.get("word"), same.get("word"), WORD}
+class Restored:
+    def __getstate__(self): return 1
+    def __setstate__(self, _): self.seen = WORD, TABLE["word"]
+def change(word, extra=None):
+    SCOPE WORD
+    WORD = word
+    TABLE.update(cls=Layer, extra=extra, word=word)
+change("old")
+"""
+
+
+@pytest.fixture(params=["global", "nonlocal"])
+def script(request):
+    source = WORDS.replace("SCOPE", request.param)
+    if request.param == "global":
+        return run(source)
+    return run(f"def make():{textwrap.indent(source, '    ')}    return locals()")["make"]()
+
+
+@pytest.fixture(scope="module")
+def streams():
+    with oarlock.Session(1) as session:
+        yield session, session.stream()
+
+
+def test_a_command_that_cannot_be_unpickled_leaves_no_variable_half_filled(streams, script):
+    session, other = streams
+    layer = session.call(script["Layer"])
+    script["change"]("new", Unpickled(len))
+    with pytest.raises(oarlock.CommandError, match="takes exactly one argument"):
+        session.call(len, script["TABLE"]).get()
+    assert other.call(lambda layer: next(layer.words()), layer).get() == {"old"}
+
+
+def test_a_method_that_runs_during_unpickling_sees_its_commands_values(streams, script):
+    for word, stream in zip("ab", streams, strict=True):
+        script["change"](word)
+        assert stream.call(getattr, script["Restored"](), "seen").get() == (word, word)
+
+
+def test_a_generator_reads_the_closure_of_the_command_that_resumes_it(streams, gate):
+    (session, other), word = streams, "old"
+
+    class Model:
+        def words(self):
+            while True:
+                yield word
+
+    other.call(next, words := session.call(Model().words)).get()
+    session.send(gate.wait)
+    until(lambda: gate.reached)
+    word = "new"
+    got = other.call(lambda words, _: next(words), words, Model)
+    gate.open()
+    assert got.get() == "new"
+
+
+def test_each_command_has_its_own_attributes_of_a_function_that_a_class_holds(streams, gate):
+    script = run("""
+        def gain(wait=int): return wait() or gain.value
+        class Tools:
+            first = staticmethod(gain)
+        gain.value = 1
+    """)
+    streams[0].send(script["Tools"])
+    slow = streams[0].call(script["gain"], gate.wait)
+    until(lambda: gate.reached)
+    script["gain"].value = 2
+    later = streams[1].call(script["gain"])
+    with pytest.raises(TimeoutError):
+        later.get(timeout_s=0.2)
+    gate.open()
+    assert (slow.get(), later.get()) == (1, 2)
+
+
+def test_a_second_stream_leaves_the_parameters_in_a_methods_code(streams):
+    cls = run("class Model:\n def step(self, x, sizes=[1]): pass")["Model"]
+    assert [each.call(lambda: cls.step.__code__.co_argcount).get() for each in streams] == [3, 3]
