@@ -74,13 +74,10 @@ def print_behind_a_fault(capfd):
     return 500_000 - len(out.replace("[rank 3] ", "")) - session.dropped_output_bytes, err
 
 
-def test_output_that_a_fault_cuts_short_is_reported(capfd):
-    assert "rank 2's host was still on its way" in print_behind_a_fault(capfd)[1]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="waiting for it would hold the error up")
 def test_output_that_is_on_a_slow_link_at_a_fault_is_shown_or_counted(capfd):
-    assert print_behind_a_fault(capfd)[0] <= 0
+    missing_bytes, err = print_behind_a_fault(capfd)
+    assert missing_bytes in (0, -1)  # A line that was cut short is shown with an end.
+    assert "rank 2's host was still on its way" in err
 
 
 @pytest.mark.long

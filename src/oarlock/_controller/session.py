@@ -260,7 +260,7 @@ class Session(SessionCommands):
 
     @property
     def dropped_output_bytes(self) -> int:
-        """How much of what this generation's workers printed was dropped, because nothing was reading it."""
+        """How much of what this generation's workers printed was never shown. It is final after `close`."""
         return self._generation.output.dropped_bytes
 
     def status(self) -> list[MemberStatus]:

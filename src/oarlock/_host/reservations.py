@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import secrets
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from oarlock._health.causes import controller_lost
 from oarlock._host.relay_handle import RelayHandle
@@ -40,6 +40,12 @@ class Reservation:
     asked: int = 0
     carried_out: int = 0
     keeps_slots: bool = True
+    printed_bytes: dict[str, int] = field(default_factory=dict)
+
+    def note_printed(self) -> None:
+        """The total must outlast the relay, since a `Stop` is answered only once that has gone."""
+        if self.relay:
+            self.printed_bytes = {self.relay.spec.generation: self.relay.printed_bytes}
 
     def status(self) -> ReservationStatus:
         if not self.relay or self.relay.killed:
@@ -132,6 +138,7 @@ class Reservations:
         if not (reservation.relay and reservation.relay.is_going):
             reservation.carried_out = reservation.asked
             reservation.slots *= reservation.keeps_slots
+        reservation.note_printed()
         held = Held(
             reservation.name,
             reservation.slots,
@@ -140,6 +147,7 @@ class Reservations:
             *self._cores,
             self.draining,
             self.unfitness or self.problem,
+            reservation.printed_bytes,
             namesakes=reservation.namesakes,
         )
         reservation.connection.post(pack(held, reservation.carried_out))
@@ -161,6 +169,7 @@ class Reservations:
             if (relay := reservation.relay) and relay.has_gone():
                 if reservation.claim and relay.cause.kind == OutOfResources.__name__:
                     self._templates.distrust(reservation.claim)
+                reservation.note_printed()
                 reservation.relay = None
                 self.release_template(reservation)
                 self._on_ended(reservation, relay)
