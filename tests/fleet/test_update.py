@@ -168,6 +168,11 @@ def test_an_update_outlives_the_loss_of_a_session_that_it_has_not_reached():
         assert ask(supervisor) == await_standby(supervisor).answer() == 1
 
 
+def ignore_one_ranks_error(model):
+    with contextlib.suppress(oarlock.OarlockError):
+        model.session.call(lambda: 1 / oarlock.rank()).get()
+
+
 FAILURES = {
     "it raises": (lambda model: 1 / 0, ZeroDivisionError),
     "a command fails later": (
@@ -175,7 +180,8 @@ FAILURES = {
         oarlock.CommandError,
     ),
     "on a new stream": (lambda model: model.session.stream().send(divmod, 1, 0), oarlock.CommandError),
-    "on one rank": (lambda model: model.session.send(lambda: 1 / oarlock.rank()), oarlock.OarlockError),
+    "on one rank": (lambda m: m.session.send(lambda: 1 / oarlock.rank()), oarlock.CollectiveMismatch),
+    "on one rank, and is caught": (ignore_one_ranks_error, oarlock.CollectiveMismatch),
     "a worker dies": (Model.kill, oarlock.WorkerLost),
 }
 
@@ -233,6 +239,15 @@ def test_neither_a_requests_error_nor_one_that_it_handles_fails_an_update():
         assert "bad request" in str(until(lambda: errors)[0])
         with pytest.raises(oarlock.CommandError, match="bad request"):
             supervisor.close()
+
+
+def test_a_requests_unread_error_on_one_rank_fails_no_update():
+    with oarlock.Supervisor(Model, 2, on_error=id) as supervisor:
+        failed = (model := supervisor.current()).session.call(lambda: 1 / oarlock.rank())
+        supervisor.update(load(1))
+        with pytest.raises(oarlock.CommandError):
+            failed.get()
+        assert serving(supervisor) is model and ask(supervisor) == 1
 
 
 def test_an_update_that_hangs_is_given_up(monkeypatch):

@@ -31,11 +31,13 @@ def apply(update: Update, session: Session, value: object) -> None:
     earlier = dict(enumerate(each.number for each in streams.sequencers()))
     token = _applying.set(update)
     try:
-        if inspect.iscoroutine(returned := update.fn(value)):
-            asyncio.run(returned)
+        with session._as_one_change():
+            if inspect.iscoroutine(returned := update.fn(value)):
+                asyncio.run(returned)
     finally:
         _applying.reset(token)
     streams.fetches.drain(streams.sequencers())
+    session._generation.check()
     with results.lock:
         unseen = set(results.failures.unseen.values())
         failed = results.failures.by_key | results.failures.unseen
@@ -43,7 +45,6 @@ def apply(update: Update, session: Session, value: object) -> None:
         stream, command = split_key(key)
         if command > earlier.get(stream, 0) and failed[key] in unseen:
             streams.fetches._raise(failed[key])
-    session._generation.check()
 
 
 @dataclass(eq=False)
