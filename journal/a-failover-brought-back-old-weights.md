@@ -14,7 +14,7 @@ The alternatives were reasoned through, and not built.
 | How a block begins | It adds a bare lock to the session's set, and then checks that the session is still open. The scheduler closes a session first, and then counts. | A message to the scheduler costs each request two wake-ups. A shared lock can be left held by Ctrl-C. |
 | Overlapping blocks | New ones wait once an update does. | Waiting for a moment with no block starves the update under any steady load. |
 | A block inside a block | It may join the outer one's session while that is closed, but lets no third in. | It would wait for an update that waits for its outer block. Chains would starve the update. |
-| Which errors count | Unseen errors of commands numbered after `fn` began | `sync()` raises the oldest unseen error, so one aborted request would fail an update, and cost every session. |
+| Which errors count | Unseen errors of commands numbered after `fn` began. The first version forgot a `sync()` in `fn` itself, which now follows the same rule. | `sync()` raises the oldest unseen error, so one aborted request would fail an update, and cost every session. |
 | A session lost while `fn` runs | The update fails. | `fn` may be what killed it. A retry could then kill every session in turn. |
 | Ctrl-C, or a cancelled await | The same as a failure | Going on would leave no way out of an `fn` that hangs, and nobody to tell of an error. |
 | Callers of `current()` | `fn` runs in `exclusive()` on a session that was ever given to one. A failure ends the session before that block ends. | Always using `exclusive()` would hang an `fn` that pushes from a thread pool. Never using it lets such a caller sum half an update. |

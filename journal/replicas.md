@@ -33,4 +33,16 @@ Two guesses about callers of `current()` went: that a thread which has ended has
 same limits. Two remain. Without the check that nothing refers to the session, every drain of such a program takes `retire_timeout_s`. Without the check that its threads have asked again, a plain loop is down for 10 s, not 1,
 in each drain that needs a restart.
 
+## Measured
+
+On a shared 32-core machine, with other tests running, in two alternating runs. The second was on a busier machine.
+
+| | 0.6.0 | Now |
+|---|---|---|
+| `current()` | 0.8 µs; 1.9 to 2.5 µs | 1.4 to 1.6 µs; 2.3 µs |
+| An empty `use` block, with one replica | | 2.7 to 3.1 µs; 4.2 to 4.7 µs |
+
+Three runs of 40 s mixed six threads of requests with 509 updates, 72 killed workers, 63 resizes and 22 calls of `replace()`. None of 73,790 answers was a mixture, came from an update that had already raised,
+or was older than a successful update that had been seen. The longest wait for an answer was 0.83 s.
+
 **Tests.** `tests/fleet/test_replicas.py`. `tests/fleet/test_supervisor_orders.py` runs the roster and the rollout through 100 seeded orders of 300 events. It caught each of five faults that were planted in them.

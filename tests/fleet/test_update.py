@@ -229,6 +229,7 @@ def test_neither_a_requests_error_nor_one_that_it_handles_fails_an_update():
         with pytest.raises(oarlock.CommandError):
             model.session.call(divmod, 1, 0).get()
         model.load(1)
+        model.session.sync()
 
     errors = []
     with oarlock.Supervisor(Model, 2, on_error=errors.append) as supervisor:

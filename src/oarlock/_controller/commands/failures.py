@@ -15,6 +15,7 @@ import copy
 import weakref
 from collections import deque
 from collections.abc import Callable
+from contextvars import ContextVar
 
 from msgspec.structs import replace
 
@@ -30,6 +31,8 @@ GRACE_S = 0.75
 in a collective, the generation ends within this time, and the caller gets that instead."""
 SHOWN_WITHIN_S = 0.1
 """After a pause it is held for longer: until the monitor has judged this much of the time after it."""
+left_to_others: ContextVar[dict[Failures, Callable[[int], bool]]] = ContextVar("oarlock_left_to_others")
+"""By key, the errors that the caller's `sync` leaves unseen: for an update, those of earlier requests."""
 
 
 class Failure:
@@ -170,11 +173,14 @@ class Failures:
 
     def take_unseen(self, stream: int | None, is_shown: Callable[[int], bool]) -> Failure | None:
         """The first, on one stream or on any, but for those whose key `is_shown`."""
+        is_left = left_to_others.get({}).get(self, lambda _: False)
         for streams, fold in self._folds.items():
-            if fold.count and (stream is None or stream in streams):
+            if fold.count and (stream is None or stream in streams) and not is_left(fold.first.raised.root):
                 return self._folds.pop(streams).summary()
         keys = [key for key, each in self.unseen.items() if stream is None or stream in each.streams]
-        return next((self.unseen.pop(key) for key in sorted(keys) if not is_shown(key)), None)
+        return next(
+            (self.unseen.pop(key) for key in sorted(keys) if not (is_shown(key) or is_left(key))), None
+        )
 
     def take_unreported(self, is_due: Callable[[Failure], bool]) -> list[Failure]:
         """Copies, which keep their text however long they wait for `on_error`."""

@@ -7,10 +7,11 @@ import contextlib
 import inspect
 import threading
 from collections.abc import Callable, Sequence
-from contextvars import ContextVar
+from contextvars import ContextVar, copy_context
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
+from oarlock._controller.commands.failures import left_to_others
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.replica import Replica, Update
 from oarlock._controller.supervision.rollout import Rollout
@@ -29,21 +30,26 @@ def apply(update: Update, session: Session, value: object) -> None:
     """Blocks until the update's commands have finished. Raises their errors, and no earlier command's."""
     streams, results = session._streams, session._generation.results
     earlier = dict(enumerate(each.number for each in streams.sequencers()))
-    token = _applying.set(update)
-    try:
-        with session._as_one_change():
-            if inspect.iscoroutine(returned := update.fn(value)):
-                asyncio.run(returned)
-    finally:
-        _applying.reset(token)
+
+    def is_earlier(key: int) -> bool:
+        stream, command = split_key(key)
+        return command <= earlier.get(stream, 0)
+
+    def call() -> None:
+        _applying.set(update)
+        left_to_others.set({results.failures: is_earlier})
+        if inspect.iscoroutine(returned := update.fn(value)):
+            asyncio.run(returned)
+
+    with session._as_one_change():
+        copy_context().run(call)
     streams.fetches.drain(streams.sequencers())
     session._generation.check()
     with results.lock:
         unseen = set(results.failures.unseen.values())
         failed = results.failures.by_key | results.failures.unseen
     for key in sorted(failed):
-        stream, command = split_key(key)
-        if command > earlier.get(stream, 0) and failed[key] in unseen:
+        if not is_earlier(key) and failed[key] in unseen:
             streams.fetches._raise(failed[key])
 
 
