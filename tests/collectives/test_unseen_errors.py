@@ -282,6 +282,13 @@ def test_a_partial_failure_in_a_block_ends_the_generation_even_if_it_is_seen(blo
             stream.call(int).gather()
 
 
+def test_a_block_has_not_failed_alike_if_some_workers_only_waited_for_the_one_that_failed():
+    with quiet() as session, pytest.raises(oarlock.CollectiveMismatch, match="inside `exclusive`"):
+        with session.exclusive():
+            session.send(lambda: (fail_on([1]), oarlock.recv(1)))
+        session.call(total).get()
+
+
 def test_a_block_that_fails_on_all_that_got_it_ends_nothing():
     with quiet() as session:
         stream = session.stream()
@@ -337,6 +344,17 @@ def test_workers_mix_nothing_while_the_controller_has_yet_to_hear(gate, tmp_path
             time.sleep(0.2)
         assert isinstance(step.exception(60), oarlock.CollectiveMismatch)
     assert not (tmp_path / "mixed").exists()
+
+
+@pytest.mark.parametrize("value", [np.ones(3), "pickled"])
+def test_a_message_arrives_behind_many_commands_that_nobody_could_load(gate, value):
+    with quiet(2) as session:
+        session.send(gate.wait)
+        for _ in range(50):
+            session.send(len, Unloadable())
+        received = session.call(lambda: oarlock.send(value, 0) if oarlock.rank() else oarlock.recv(1))
+        gate.open()
+        assert np.array_equal(received.get(), value)
 
 
 class Model:

@@ -9,7 +9,7 @@ from collections import defaultdict
 
 from oarlock._health.causes import blame, command_text, ranks_text
 from oarlock._health.stream_history import StreamHistory
-from oarlock._protocol.commands import Miss, split_key
+from oarlock._protocol.commands import NOT_LOADED, Miss, split_key
 from oarlock._protocol.health import Failure, Wait
 from oarlock._protocol.spec import Spec
 from oarlock.errors import Cause, CollectiveMismatch, OutOfResources
@@ -43,7 +43,7 @@ def missed_change(spec: Spec, miss: Miss, traceback: str) -> Cause:
     text = (
         f"could not load what {name} needed, though other workers could, so their states may differ. To keep "
         "the session, `put` or `scatter` a value, and `sync` before using it"
-        if miss.state
+        if miss.state == NOT_LOADED or not miss.is_in_block
         else f"failed in {name}, inside `exclusive` or an update that other workers went on with, so their "
         "states may differ. To keep the session, do whatever can fail beforehand, and get its result"
     )

@@ -20,7 +20,8 @@ from oarlock._protocol.commands import Miss, split_key
 
 Standing: TypeAlias = tuple[dict[int, int], list[tuple[int, int, str, int, bool]], dict[int, int]]
 """A worker's last finished command by stream, the misses that it knows of, and how far they are settled."""
-_WITHOUT_MISSES, _WITH_MISSES = b"0", b"1"
+_WITH_MISSES = b"\0"
+"""Begins a marshalled `Standing`. The usual form begins with a count of streams, and is quicker to make."""
 
 
 class Misses:
@@ -36,9 +37,13 @@ class Misses:
         """The latest block that had a call for other ranks only. One with both has changed only some."""
         self._settled: dict[int, int] = {}
         self._settling = threading.Lock()
+        self._packed_settled = marshal.dumps({})
+        self._counter_bytes: list[bytes | memoryview] = []
 
     def add_stream(self, stream: int, words: memoryview) -> None:
         self.counters = {**self.counters, stream: words}
+        count, views = max(self.counters) + 1, {each: row[:1] for each, row in self.counters.items()}
+        self._counter_bytes = [bytes([count]), *(views.get(each, bytes(8)) for each in range(count))]
 
     def add(self, miss: Miss, traceback: str) -> None:
         self.known.setdefault(miss, traceback)
@@ -49,30 +54,43 @@ class Misses:
         stream, command = split_key(key)
         with self._settling:
             self._settled[stream] = max(command, self._settled.get(stream, 0))
+            self._packed_settled = marshal.dumps(self._settled)
         for miss in list(self.known):
             if _has_reached(self._settled, miss.key):
                 self.known.pop(miss, None)
 
     def standing(self) -> Standing:
         finished = {stream: words[0] for stream, words in self.counters.items()}
-        return finished, [miss[:] for miss in list(self.known)] if self.known else [], self._settled.copy()
+        return finished, [miss[:] for miss in list(self.known)], self._settled.copy()
 
     def pack_standing(self) -> bytes:
         """For a message. With one stream and no miss so far, its command's number says it all."""
         if len(self.counters) <= 1 and not self.known and not self._settled:
             return b""
-        standing = self.standing()
-        return (_WITH_MISSES if standing[1] else _WITHOUT_MISSES) + marshal.dumps(standing)
+        finished = b"".join(self._counter_bytes)
+        if self.known:
+            return _WITH_MISSES + marshal.dumps(self.standing())
+        return finished + self._packed_settled
 
     def check(self, sender: int, sent_in: int, packed: bytes) -> Miss | None:
         """A change that only one end of a message missed. Takes over the sender's, as the value may go on."""
         if not self.known and packed[:1] != _WITH_MISSES:
             return None
-        theirs: Standing = marshal.loads(packed[1:]) if packed else ({0: sent_in - 1}, [], {})
-        standings = {sender: theirs, self._rank: self.standing()}
+        standings = {sender: _unpack(packed, sent_in), self._rank: self.standing()}
         for miss in _unsettled(standings) - self.known.keys():
             self.add(miss, "")
         return judge(standings)[0]
+
+
+def _unpack(packed: bytes, sent_in: int) -> Standing:
+    if not packed:
+        return {0: sent_in - 1}, [], {}
+    rest = marshal.loads(packed[(end := 1 + 8 * packed[0]) :])
+    return (
+        rest
+        if packed[:1] == _WITH_MISSES
+        else (dict(enumerate(memoryview(packed[1:end]).cast("q"))), [], rest)
+    )
 
 
 def _has_reached(commands: dict[int, int], key: int) -> bool:

@@ -120,7 +120,7 @@ class Miss(NamedTuple):
     targets: int
     """A bit for each rank."""
     state: str
-    """How far a load got. It is empty if the command was loaded, and then failed."""
+    """How far a load got, or else the type of the error. A refusal may follow the change, for example."""
     rank: int
     is_in_block: bool
 

@@ -35,7 +35,7 @@ class Outcomes:
         health.ledger.add(key_of(health.stream, health.command), raised.root, mask_of(health.targets))
         if is_load or self.block:
             miss = self._miss(
-                health.targets or self._everyone, commands.NOT_LOADED if is_load else "", raised
+                health.targets or self._everyone, commands.NOT_LOADED if is_load else raised.type_name, raised
             )
             if self.block and health.targets:
                 health.misses.in_part_of_block = self.block, miss, raised.traceback

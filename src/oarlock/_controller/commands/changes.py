@@ -95,6 +95,6 @@ class Changes:
         )
 
     def take_settled(self, is_finished_everywhere: Callable[[int], bool]) -> list[int]:
-        """Keys up to which no worker can have missed anything alone."""
+        """For each stream, any key up to which no worker can have missed anything alone."""
         settled = [change for change, key in self.missed_by_all.items() if is_finished_everywhere(key)]
-        return [self.missed_by_all.pop(change) for change in settled]
+        return list({split_key(key)[0]: key for key in sorted(map(self.missed_by_all.pop, settled))}.values())
