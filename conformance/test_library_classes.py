@@ -3,6 +3,8 @@
 Each case defines `f()`. Together they cover every hook that `_codec/class_hooks.py` allows.
 """
 
+import importlib
+import sys
 import textwrap
 
 import pytest
@@ -169,6 +171,18 @@ CASES = {
             schema = Urgent.model_json_schema()
             return x, made, made.model_dump_json(), wrong, schema, Tokens(["1"]), len({*x.messages * 2})
     """,
+    "generic models": PAGE
+    + textwrap.dedent("""
+        class User(BaseModel):
+            age: int
+        class Users(Page[User]):
+            counts: Page[int] | None = None
+        x = Page[int](items=["1"])
+        def f():
+            users = Users(items=[{"age": "3"}], counts={"items": ["4"]})
+            assert type(x) is type(users.counts) is Page[int] and isinstance(users, Page[User])
+            return x.first(), users, type(Page[float](items=[1])), errors(Page[User], items=[{}])
+    """),
     "a model's own hook": """
         class Tool(BaseModel):
             names: typing.ClassVar[list] = []
@@ -241,6 +255,28 @@ def test_a_functions_model_leaves_the_variables_around_it_behind(session):
         tokens: int
 
     assert session.call(Request, tokens="3").get() == Request(tokens=3)
+
+
+def test_a_modules_generic_model_takes_a_scripts_argument(session, tmp_path, monkeypatch):
+    (tmp_path / "pages.py").write_text(f"import typing{HEAD}{PAGE}")
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setitem(sys.modules, "pages", importlib.import_module("pages"))
+    source = """
+        from pages import Page
+        class User(BaseModel):
+            age: int
+        assert s.call(lambda x: type(x) is Page[User], Page[User](items=[])).get()
+    """
+    script_of(source, s=session)
+
+
+def test_a_model_that_holds_a_generic_model_of_itself_is_refused(session):
+    script = script_of(
+        PAGE
+        + "class User(BaseModel):\n    friends: 'Page[User]'\nUser.model_rebuild(_types_namespace=globals())"
+    )
+    with pytest.raises(oarlock.CommandError, match=r"itself through Page.*Move the class"):
+        session.call(script["User"], friends={"items": []}).get()
 
 
 @pytest.mark.parametrize(

@@ -13,7 +13,7 @@ A `logging.StreamHandler`'s file and `sys.excepthook`'s lack their ends under Py
 
 ## Output on a slow link
 
-Of 500,000 bytes behind a slow link at a fault, those that had not come were not counted. The count cannot go on the output's link, where it waits behind them. The link for commands closes before the workers' last second.
+Of 500,000 bytes printed behind a slow link at a fault, those that had not come were not counted. The count cannot go on the output's link, where it waits behind them. The link for commands closes before the workers' last second.
 But an agent answers `Stop` only once the relay has gone, so the relay tells its agent the total, and every answer carries it. The controller subtracts what it heard. A host that is lost has given its total up to its last answer.
 
 ## A survivor that is killed

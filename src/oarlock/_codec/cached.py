@@ -125,7 +125,11 @@ def reference(value: Any, may_hold: bool) -> Callable[[], Any]:
     """A list or a dict cannot be referred to weakly."""
     if type(value).__weakrefoffset__:
         return weakref.ref(value)
-    return (lambda: value) if may_hold else type(None)
+    return held(value) if may_hold else type(None)
+
+
+def held(value: Any) -> Callable[[], Any]:
+    return lambda: value
 
 
 def assign(remembered: dict[str, list[Any]], name: str, box: tuple[Any, ...]) -> None:

@@ -30,6 +30,8 @@ BASES, VIRTUAL_BASES, VIRTUAL_SUBCLASSES, ORDER = (
     "<order>",
 )
 """Parts of a class that are not in its `__dict__`, but are updated as its attributes are."""
+NAMED = "<named>"
+"""Before an attribute's name, for the containers in it that the program has other names for."""
 
 
 class Update(NamedTuple):
@@ -75,6 +77,8 @@ class ClassRecord:
         """Keeps the uids of its methods' globals."""
         self.remembered: dict[str, list[Callable[[], Any]]] = {}
         """By attribute, the objects that came in it and have cached properties, and what those may share."""
+        self.named: dict[str, list[int]] = {}
+        """On the class's owner, by attribute, the positions of the containers that workers remember."""
         self.is_controllers = False
         """Whether a command has brought it."""
         self.is_used = False
@@ -160,7 +164,9 @@ class ClassRecord:
     def _is_due(self, name: str, version: int) -> bool:
         return self._applied.get(name, 0) < version
 
-    def assign(self, name: str, version: int, box: tuple[Any, ...], remembered: list[Any]) -> None:
+    def assign(
+        self, name: str, version: int, box: tuple[Any, ...], remembered: list[Any], named: list[Any]
+    ) -> None:
         if not self._is_due(name, version):
             return
         cls: Any = self.existing()
@@ -184,6 +190,7 @@ class ClassRecord:
         else:
             skeletons.delete_attribute(cls, name)
         self.remembered[name] = [cached.reference(each, self.is_controllers) for each in remembered]
+        self.remembered[NAMED + name] = [cached.held(each) for each in named if self.is_controllers]
         self._applied[name] = version
 
     def use(self) -> None:
@@ -249,6 +256,6 @@ def class_to_use(uid: bytes) -> type:
     return cls
 
 
-def assign(uid: bytes, name: str, version: int, box: tuple[Any, ...], remembered: list[Any]) -> None:
+def assign(uid: bytes, name: str, version: int, box: tuple[Any, ...], *remembered: list[Any]) -> None:
     """Sets an attribute to the value in `box`, or deletes it if that is empty."""
-    registry.by_uid[uid].assign(name, version, box, remembered)
+    registry.by_uid[uid].assign(name, version, box, *remembered)

@@ -19,7 +19,7 @@ from typing import Any, NoReturn
 
 import numpy as np
 
-from oarlock._codec import classes, compiled, constants, functions, methods, module_functions
+from oarlock._codec import aliases, classes, compiled, constants, functions, methods, module_functions
 from oarlock._codec.arrays import bundled
 from oarlock._codec.blocks import Block, Body
 from oarlock._codec.decoder import BLOCK, FLAT, PICKLE, POSITIONAL, seeds
@@ -32,7 +32,7 @@ from oarlock._codec.pickler import Call, Handle, Pickler, reduce_member
 from oarlock._codec.sharing import Shared, find_shared, shared_globals, shared_scope
 from oarlock._codec.snapshots import UidPickler
 from oarlock._codec.values import Canonical, Serialized
-from oarlock._compat.pickling import pickled, seeded_memo
+from oarlock._compat.pickling import pickled, seeded_memo, write_stand_ins
 from oarlock._native import MARSHAL_VERSION, is_plain, is_unchanged, marshal_positional
 
 Encoded = tuple[int, bytes | list[Any] | Serialized, Sequence[Any], object, Brought | None]
@@ -70,6 +70,7 @@ class _CallPickler(Pickler):
         "named_a_method",
         "pins",
         "shared",
+        "stand_ins",
         "tokens",
         "used_tokens",
         "with_attributes",
@@ -81,6 +82,8 @@ class _CallPickler(Pickler):
         self.reset()
 
     def reset(self) -> None:
+        self.stand_ins: Sequence[tuple[Any, Call]] = ()
+        """The containers that its variables share with its classes, each with how a worker finds it."""
         self.captures: dict[Any, Any] = {}
         """What each function and class captured, so that every pass over one call writes the same."""
         self.tokens: dict[int, bytes] | None = None
@@ -122,7 +125,7 @@ class _CallPickler(Pickler):
                 return look_up, (name,)
             return module_functions.reduce(value, self.scope) or self.reduce_function(value)
         if issubclass(kind, type):
-            if value.__module__ == "__main__":
+            if kind is type and value.__module__ == "__main__":
                 return self.reduce_class(value)
         elif self.tokens and (token := self.tokens.get(id(value))) and has_token(value):
             return self._reduce_kept(value, token)
@@ -237,13 +240,17 @@ class _CallPickler(Pickler):
         may_share = self.functions and self._may_share()
         shared = find_shared(self.functions, self.classes) if may_share else None
         held: dict[int, Any] = {}
+        has_data = False
         for sent in self.classes:
             if not sent.is_used:
                 sent.family[0].record.use()
                 sent.is_used = True
             if sent.constants:
                 held |= sent.constants
-        if shared or (held and not held.keys().isdisjoint(pickled(self))):
+            has_data = has_data or bool(sent.with_data)
+        if has_data and (self.functions or self.has_variables):
+            self._find_aliases()
+        if shared or self.stand_ins or (held and not held.keys().isdisjoint(pickled(self))):
             self._again(value, methods_alone, shared, held)
         if not (self.has_variables or self.used_tokens or self.with_attributes or shared):
             return None
@@ -303,6 +310,15 @@ class _CallPickler(Pickler):
         pins += self.pins
         return Block(self.written()).whole(), self.handles
 
+    def _find_aliases(self) -> None:
+        tables = [each.containers for sent in self.classes for each in sent.with_data if each.containers]
+        if tables and not all(map(pickled(self).keys().isdisjoint, map(dict.keys, tables))):
+            variables = (each for sent in self.classes for each in sent.variables.by_name())
+            self.stand_ins = [
+                (value, Call(aliases.remembered, Call(_CLASS_FOR, place.uid), tuple(place)))
+                for value, place in aliases.find(tables, self.functions, variables)
+            ]
+
     def _may_share(self) -> bool:
         for each in self.classes:
             if each.variables.assigned:
@@ -316,6 +332,8 @@ class _CallPickler(Pickler):
         self._rewind()
         scope: Any = Call(shared_scope, shared) if shared else {}
         self.methods_alone, self.shared, self.scope, self.constants = methods_alone, shared, scope, held
+        if self.stand_ins:
+            write_stand_ins(self, self.text, self.stand_ins)
         self.dump(value)
 
 

@@ -17,7 +17,7 @@ from typing import Any, NamedTuple
 
 from xxhash import xxh3_128, xxh3_128_digest
 
-from oarlock._codec import cached, cells, classes, constants, enums, functions, methods, skeletons
+from oarlock._codec import aliases, cached, cells, classes, constants, enums, functions, methods, skeletons
 from oarlock._codec.assignments import assignments_to
 from oarlock._codec.blocks import Block
 from oarlock._codec.classes import ClassRecord, Update, record_of, registry
@@ -241,6 +241,11 @@ class Snapshot:
             attributes = {name: self._inspect(name, value, mutable[name]) for name, value in values.items()}
             for name in list(attributes):
                 self._add_cached(name, attributes, mutable)
+            # A library's own tables, such as `__pydantic_fields__`, are not the program's to share.
+            containers = {
+                name: [] if name.endswith("__") else list(aliases.containers_in([value]))
+                for name, value in values.items()
+            }
             skeleton = _AttributePickler(self.record)
             bodies = skeleton.write(skeletons.describe(cls))
             if not adopt:
@@ -248,7 +253,7 @@ class Snapshot:
                     self.record.add([_update(0, {}, skeleton, Block(bodies))], is_applied=True)
                 elif self.record.fingerprints.get(classes.BASES) != attributes[classes.BASES].fingerprint:
                     self.record.updates[0] = _update(0, {}, skeleton, Block(bodies))
-                self._record_changes(attributes)
+                self._record_changes(attributes, containers)
             self.record.fingerprints = {name: each.fingerprint for name, each in attributes.items()}
             self.record.held = [
                 mutable[name]
@@ -257,6 +262,9 @@ class Snapshot:
             ]
             self.serial, self.has_data = self.record.serial, bool(self._data)
             versions = self.record.versions()
+            self.containers = self._places_of(containers, versions)
+            """By id, where the class holds each dict, list and set."""
+            self._containers = containers  # So that no other object gets their ids.
             of_record = make_guard(((vars(self.record), "serial", ...),), None)
         methods.note_owner(cls)
         parts: list[Any] = [skeleton, *attributes.values()]
@@ -281,6 +289,17 @@ class Snapshot:
         self.guard = joined([of_class, of_record, make_guard((*self.methods, *zip(copied.values())), None)])
         self.size_bytes = sum(len(update.block) for update in self.record.updates)
         self._idle: list[_FingerprintPickler] = []
+
+    def _places_of(
+        self, containers: dict[str, list[Any]], versions: dict[str, int]
+    ) -> dict[int, list[aliases.Place]]:
+        places: dict[int, list[aliases.Place]] = {}
+        for name, found in containers.items():
+            numbers = {at: number for number, at in enumerate(self.record.named.get(name, ()))}
+            for at, each in enumerate(found):
+                place = aliases.Place(self.record.uid, versions.get(name, 0), name, numbers.get(at))
+                places.setdefault(id(each), []).append(place)
+        return places
 
     def pickled_methods(self, after_serial: int) -> bytes | None:
         """Builds the late methods on a worker, without putting them in the class."""
@@ -350,13 +369,19 @@ class Snapshot:
                 handles=whole.handles + own.handles,
             )
 
-    def _record_changes(self, attributes: dict[str, _Attribute]) -> None:
+    def _record_changes(self, attributes: dict[str, _Attribute], containers: dict[str, list[Any]]) -> None:
         record = self.record
         before, serial = record.fingerprints, record.serial
         if not record.is_original:  # The worker that made the class may have numbered changes of its own.
             serial += _MAKERS_SERIALS - serial % _MAKERS_SERIALS
         changed = [name for name in before if name not in attributes]
         changed += [name for name, each in attributes.items() if before.get(name) != each.fingerprint]
+        code = [method for each in attributes.values() for method in each.methods]
+        others = aliases.with_other_names(self.cls, code) if any(map(containers.get, changed)) else ()
+        for name in changed:
+            record.named[name] = [
+                at for at, each in enumerate(containers.get(name, ())) if id(each) in others
+            ]
         # An update that holds a replaced value is written again without it, for later sessions and streams.
         stale = [update for update in record.updates if not update.versions.keys().isdisjoint(changed)]
         kept = {name: at for update in stale for name, at in update.versions.items() if name not in changed}
@@ -364,14 +389,22 @@ class Snapshot:
         updates = []
         for versions in filter(None, (kept, dict.fromkeys(changed, serial + 2))):
             calls = [
-                Call(classes.assign, record.uid, name, at, (), [])
+                Call(classes.assign, record.uid, name, at, (), [], [])
                 for name, at in versions.items()
                 if name not in attributes
             ]
             for name in sorted(versions.keys() & attributes.keys(), key=turns.__getitem__):
-                each = attributes[name]
+                each, named = attributes[name], [containers[name][at] for at in record.named.get(name, ())]
                 calls.append(
-                    Call(classes.assign, record.uid, name, versions[name], (each.value,), each.remembered)
+                    Call(
+                        classes.assign,
+                        record.uid,
+                        name,
+                        versions[name],
+                        (each.value,),
+                        each.remembered,
+                        named,
+                    )
                 )
             pickler = _AttributePickler(record)
             block = Block(pickler.write(calls))

@@ -34,6 +34,16 @@ def pickled(pickler: pickle.Pickler) -> dict[int, tuple[int, Any]]:
     return pickler.memo.copy()
 
 
+def write_stand_ins(pickler: pickle.Pickler, text: list[Any], pairs: Sequence[tuple[Any, Any]]) -> None:
+    """Begins a pickle in `text`. In the rest of it, the first of each pair arrives as the second does."""
+    pickler.dump([stand_in for _, stand_in in pairs])
+    text[-1] = text[-1].removesuffix(pickle.STOP) + pickle.POP
+    memo = pickled(pickler)
+    for value, stand_in in pairs:
+        memo[id(value)] = memo.pop(id(stand_in))[0], value
+    pickler.memo = memo
+
+
 def modules_sent_by_value() -> set[str]:
     """The live registry behind `cloudpickle.register_pickle_by_value`, since a copy at each call is slow."""
     import cloudpickle
