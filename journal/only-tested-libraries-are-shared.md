@@ -65,3 +65,12 @@ The survivors' exit, at loads between 15 and 55 on 32 cores:
 
 Those weak references now count as harmless too. Exit handlers, the worker's own C handlers, flushes and finalizers still run. What this gives up after a fault is the destructor of
 a shared library's native object in a global, and the finalizer of an object that only a library's inner structures hold.
+
+## The result
+
+`benchmarks/restart.py` on an idle machine with 32 cores, in three alternating runs. Seconds from the kill to the next step, on 8 workers:
+
+| Survivors | 0.6.0 | Now | Target |
+|---|---|---|---|
+| Idle, or in a short step | 6.20, 6.05, 5.60 | 0.38, 0.49, 0.40 | 0.5 |
+| One in a long command | 5.73, 5.70, 5.74 | 1.29, 1.22, 1.28 | 1.5 |

@@ -9,7 +9,6 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 
-import cloudpickle
 import torch.distributed as dist
 
 import oarlock
@@ -18,8 +17,6 @@ from ..hosting import open_hosts
 from . import model
 from .checkpoint import Checkpoint
 from .model import Row, Sampling, Shard, pages_for
-
-cloudpickle.register_pickle_by_value(model)
 
 LOAD_TIMEOUT_S = 600
 PATIENCE_S = 600
@@ -85,7 +82,8 @@ def supervise(checkpoint: Checkpoint, settings: Settings) -> Iterator[oarlock.Su
             on_failure=on_failure,
             name="chat",
             hosts=hosts,
-            preload=["torch"],
+            py_modules=[model],
+            preload=["torch", model.__name__],
             env={"OMP_NUM_THREADS": str(settings.threads)},
         ) as supervisor,
     ):

@@ -8,17 +8,12 @@
 from collections.abc import Generator, Iterable, Sequence
 from concurrent.futures import Future
 
-import cloudpickle
 import numpy as np
 
 import oarlock
 
-from . import model, stage
+from . import stage
 from .checkpoint import Checkpoint
-
-# The model's code travels with the commands, so other hosts need no copy of this folder.
-cloudpickle.register_pickle_by_value(model)
-cloudpickle.register_pickle_by_value(stage)
 
 
 class Engine:

@@ -12,6 +12,7 @@ from typing import Any
 import oarlock
 
 from ..hosting import open_hosts
+from . import stage
 from .checkpoint import Checkpoint
 from .engine import Engine
 
@@ -73,7 +74,13 @@ def open_service(
     with (
         open_hosts(workers, hosts) as agents,
         oarlock.Supervisor(
-            set_up, workers, patience_s=PATIENCE_S, on_failure=on_failure, hosts=agents, transport=transport
+            set_up,
+            workers,
+            patience_s=PATIENCE_S,
+            on_failure=on_failure,
+            hosts=agents,
+            transport=transport,
+            py_modules=[stage],  # So that other hosts need no copy of this folder.
         ) as supervisor,
     ):
         supervisor.current()

@@ -210,7 +210,7 @@ def test_a_class_whose_import_fails_on_workers_fails_only_its_commands(session, 
         briefly.syspath_prepend(tmp_path)
         cls = run("import only_here\nclass A(only_here.Base): n = 1")["A"]
     for _ in range(2):
-        with pytest.raises(oarlock.CommandError, match="register_pickle_by_value"):
+        with pytest.raises(oarlock.CommandError, match="py_modules"):
             session.call(cls).get()
     session.send(lambda folder: __import__("sys").path.append(folder), str(tmp_path))
     assert session.call(cls).get().n == 1

@@ -122,7 +122,7 @@ def test_a_module_that_workers_lack_can_be_sent_by_value(session, monkeypatch):
     exec("x = 1\ndef f(): return x", module.__dict__)
     monkeypatch.setitem(sys.modules, module.__name__, module)
     for _ in range(3):
-        with pytest.raises(oarlock.CommandError, match="register_pickle_by_value"):
+        with pytest.raises(oarlock.CommandError, match="py_modules"):
             session.call(module.f).get()
     cloudpickle.register_pickle_by_value(module)
     try:

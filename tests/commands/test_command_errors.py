@@ -169,9 +169,7 @@ def test_a_failed_import_names_the_worker_and_the_remedy(session, monkeypatch):
     monkeypatch.setitem(sys.modules, module.__name__, module)
     for _ in range(3):
         ref = session.on(3).call(module.answer)
-        with pytest.raises(
-            CommandError, match=r"(?s)only_on_the_controller.*register_pickle_by_value"
-        ) as got:
+        with pytest.raises(CommandError, match=r"(?s)only_on_the_controller.*py_modules") as got:
             ref.get()
         assert (got.value.rank, got.value.host, got.value.command) == (
             3,

@@ -34,7 +34,7 @@ alone or with its buffers."""
 
 _IMPORT_REMEDY = (
     "Each host must be able to import that module. Install it there, or send it along with "
-    "cloudpickle.register_pickle_by_value(module).\n"
+    "Session(..., py_modules=[module]).\n"
 )
 _SCRIPT_REMEDY = (
     "That object travels only by name, as a function under functools.cache does, and workers do not run the "

@@ -18,6 +18,7 @@ from typing import Any
 from oarlock._codec import compiled, copied_modules, namespaces
 from oarlock._codec.names import BY_VALUE_MODULES, load_module, name_of
 from oarlock._codec.namespaces import Empty
+from oarlock._codec.sent_modules import check_code
 from oarlock._compat.bytecode import attributes_of, is_generated, nested_code, variables_of
 from oarlock._compat.classes import annotations_of
 from oarlock._native import build_function
@@ -139,6 +140,7 @@ class Definition:
     ) -> None:
         self.code, self._codes = code, list(nested_code(code))
         self._namespace_uid: bytes | None = None
+        check_code(code, module_globals)
         self.module_globals = module_globals | {"__builtins__": vars(builtins)}
         self.library_globals = vars(load_module(library)) if library else None
         cells = tuple(CellType() for _ in code.co_freevars)

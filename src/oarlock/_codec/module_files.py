@@ -15,15 +15,17 @@ from importlib.machinery import ModuleSpec, PathFinder
 from importlib.util import spec_from_file_location
 from types import ModuleType
 
+from oarlock._codec.sent_modules import is_within, received
 
-def _outermost_first(module: str) -> Iterator[str]:
+
+def outermost_first(module: str) -> Iterator[str]:
     parts = module.split(".")
     return (".".join(parts[: count + 1]) for count in range(len(parts)))
 
 
 def _root_of(module: str) -> tuple[str, str] | None:
     """The outermost loaded package around a module that has a file, and that file. It finds the rest."""
-    for name in _outermost_first(module):
+    for name in outermost_first(module):
         try:  # Ordinary access would make a lazy module load.
             spec = object.__getattribute__(sys.modules[name], "__dict__")["__spec__"]
         except (AttributeError, KeyError):
@@ -39,7 +41,7 @@ def _root_of(module: str) -> tuple[str, str] | None:
 def _finds(path: tuple[str, ...], root: str, file: str | bytes) -> bool | None:
     """Whether the path leads to that file for the module. None if it leads to none."""
     folders: Sequence[str] = path
-    for name in _outermost_first(root):
+    for name in outermost_first(root):
         if not (spec := PathFinder.find_spec(name, list(folders))):
             return None
         if spec.has_location and spec.origin:
@@ -118,7 +120,7 @@ class _ChosenFiles:
         self.by_name: dict[str, str] = {}
 
     def find_spec(self, name: str, path: object = None, target: object = None) -> ModuleSpec | None:
-        file = self.by_name.get(name)
+        file = None if is_within(name, received) else self.by_name.get(name)
         return spec_from_file_location(name, file) if file and os.path.isfile(file) else None
 
 
@@ -135,13 +137,15 @@ def choose_files(files: Sequence[tuple[str, bytes]]) -> None:
 def import_exactly(name: str) -> ModuleType:
     """Imports what an `exact_name` with a file means. Raises `ImportError` if the name is taken here."""
     module, root, encoded = name.split("@")
+    if is_within(module, received):
+        return importlib.import_module(module)
     file = os.fsdecode(bytes.fromhex(encoded))
     choose_files([(root, os.fsencode(file))])
     found = getattr(importlib.import_module(root).__spec__, "origin", None)
     if not found or os.path.realpath(found) != os.path.realpath(file):
         raise ImportError(
             f"the controller's module {root!r} is {file}, but this worker's is {found}. Put its folder first "
-            "on sys.path and start a new session, or call cloudpickle.register_pickle_by_value on it",
+            "on sys.path and start a new session, or send it with py_modules",
             name=root,
         )
     return importlib.import_module(module)

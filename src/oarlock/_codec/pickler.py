@@ -21,6 +21,7 @@ from oarlock._codec.blocks import Body, Progress
 from oarlock._codec.exceptions import reduce_exception
 from oarlock._codec.identity import reduce_unique
 from oarlock._codec.names import is_importable, is_sent_by_value, look_up, name_of
+from oarlock._codec.sent_modules import is_within, reduce_instance, sent
 from oarlock._codec.tensors import is_tensor, reduce_tensor
 from oarlock._compat.classes import is_heap_type
 from oarlock._compat.enums import enum_members
@@ -136,7 +137,9 @@ class Pickler(pickle.Pickler):
             return reducer(value)
         if may_have_name and (reduced := module_functions.reduce(value, self.scope)):
             return reduced
-        return reduce_tensor(value, self.may_be_resized) if is_tensor(value) else NotImplemented
+        if is_tensor(value):
+            return reduce_tensor(value, self.may_be_resized)
+        return reduce_instance(value) if sent and is_within(kind.__module__, sent) else NotImplemented
 
     def _reduce_special(self, value: Any) -> Any:
         if isinstance(value, np.ndarray):

@@ -10,13 +10,14 @@ import site
 import sys
 import sysconfig
 import time
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from contextvars import ContextVar
 from functools import partial
 
 import msgspec
 
 from oarlock._controller.placement.reservation import Reservation
+from oarlock._controller.py_modules import PyModule, find_sources
 from oarlock._io.byte_stream import deadline
 from oarlock._io.channel import Channel
 from oarlock._io.frames import MAX_PAYLOAD_BYTES, pack, unpack
@@ -41,7 +42,10 @@ _LIBRARY = sysconfig.get_path("stdlib")
 
 
 def check_settings(
-    env: Mapping[str, str] | None, python: str | os.PathLike[str] | None, preload: Iterable[str]
+    env: Mapping[str, str] | None,
+    python: str | os.PathLike[str] | None,
+    preload: Iterable[str],
+    py_modules: Collection[PyModule],
 ) -> Environment:
     """The part of the environment that `Session`'s arguments give. Raises `TypeError` or `ValueError`."""
     if not isinstance(env, Mapping | None):
@@ -69,7 +73,7 @@ def check_settings(
         if not all(module.split(".")) or module == "__main__":
             raise ValueError(f"preload needs the full name of an importable module, not {module!r}")
     interpreter = os.path.abspath(interpreter) if b"/" in interpreter else interpreter
-    settings = Environment(interpreter, variables, modules)
+    settings = Environment(interpreter, variables, modules, find_sources(py_modules))
     if late := list(filter(is_shared, modules[len(settings.libraries) :])):
         _log.warning("each worker will import %s itself: to start sooner, put that first in preload", late)
     return settings

@@ -1,4 +1,4 @@
-"""Has a new generation's workers import the modules of `preload`, in its first command.
+"""A generation's first commands, which bring the files of `py_modules` and import the modules of `preload`.
 
 So such a module is like any that a command imports. Those that the template has imported cost nothing.
 """
@@ -7,37 +7,53 @@ from __future__ import annotations
 
 import contextlib
 import signal
+from collections.abc import Iterator
 
+from oarlock._codec import sent_modules
 from oarlock._controller.commands.api import SessionCommands
 from oarlock._controller.commands.refs import Ref
 from oarlock._controller.environment import POLL_S, ImportTimer, refusal, start_failure
 from oarlock._controller.generation import Generation
 from oarlock._os.limits import error_quoted_in
-from oarlock._protocol.environment import import_modules
+from oarlock._protocol.environment import Environment
+from oarlock._protocol.module_commands import import_modules, receive_files, use_files
+from oarlock._protocol.spec import Spec
 from oarlock._protocol.timing import END_S
 from oarlock.errors import CommandError, OutOfResources, WorkerLost
 
 _LONGEST_S = 1e6
 
 
-def preload(
-    session: SessionCommands, generation: Generation, modules: tuple[str, ...], timer: ImportTimer
+def load_modules(
+    session: SessionCommands, generation: Generation, wanted: Environment, archive: bytes, timer: ImportTimer
 ) -> None:
     """Blocks until every worker has them. Raises `Refused` or `SessionEnded`."""
     spec = generation.spec
+    with session.busy(min(spec.command_timeout_s + END_S, _LONGEST_S)):  # The timer gives up first.
+        if names := [name for name, _ in wanted.py_modules]:
+            sent_modules.sent.update(names)
+            with _refusing("sending py_modules", spec):
+                leaders = session.on([node.first for node in spec.nodes])
+                _wait(generation, leaders.call(receive_files, archive, spec.generation), timer)
+                _wait(generation, session.call(use_files, names, spec.generation), timer)
+        if wanted.preload:
+            with _refusing("preloading", spec):
+                _wait(generation, session.call(import_modules, wanted.preload), timer)
+
+
+@contextlib.contextmanager
+def _refusing(what: str, spec: Spec) -> Iterator[None]:
     try:
-        with session.busy(min(spec.command_timeout_s + END_S, _LONGEST_S)):  # The timer gives up first.
-            imported = session.call(import_modules, modules)
-        _wait(generation, imported, timer)
+        yield
     except CommandError as error:
-        node, text = spec.node_of(error.rank), f"preloading failed on rank {error.rank}:\n{error.traceback}"
+        node, text = spec.node_of(error.rank), f"{what} failed on rank {error.rank}:\n{error.traceback}"
         if error_quoted_in(error.traceback):
             raise start_failure(spec.generation, node, text, OutOfResources) from None
         raise refusal(node, f"{node.host} cannot start workers: {text}") from None
     except WorkerLost as error:
         if error.returncode == -signal.SIGKILL:  # From outside, so another try may well work.
             raise
-        raise refusal(spec.node_of(error.rank or 0), f"preloading failed: {error.cause}") from None
+        raise refusal(spec.node_of(error.rank or 0), f"{what} failed: {error.cause}") from None
 
 
 def _wait(generation: Generation, ref: Ref, timer: ImportTimer) -> None:

@@ -15,7 +15,7 @@ import sys
 import threading
 import time
 import weakref
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import partial
 from types import TracebackType
@@ -32,6 +32,7 @@ from oarlock._controller.placement.host_list import Hosts
 from oarlock._controller.placement.placement import FleetPlacement, LocalPlacement, Placement
 from oarlock._controller.placement.reservation import renewing_without_the_gil
 from oarlock._controller.program_exit import AtExit
+from oarlock._controller.py_modules import PyModule, read_sources
 from oarlock._io.handshake import PeerExhausted
 from oarlock._native import fail_at_exit
 from oarlock._os.locks import interruptible
@@ -90,6 +91,7 @@ class Session(SessionCommands):
     `name` is shown by `oarlock status` and in agents' logs. Workers run the interpreter `python`, with the
     variables in `env` added to their agent's. Each worker imports the modules in `preload` as it starts.
     NumPy, PyTorch and transformers, where they lead that list, are imported only once on each host.
+    `py_modules` are modules or packages, or their paths, whose files each generation's workers get anew.
     """
 
     def __init__(
@@ -106,6 +108,7 @@ class Session(SessionCommands):
         env: Mapping[str, str] | None = None,
         python: str | os.PathLike[str] | None = None,
         preload: Iterable[str] | None = None,
+        py_modules: Collection[PyModule] | None = None,
     ) -> None:
         if not 1 <= (workers := operator.index(workers)) <= MAX_WORKERS:
             raise ValueError(f"workers must be from 1 to {MAX_WORKERS}, not {workers}")
@@ -128,7 +131,9 @@ class Session(SessionCommands):
             raise ValueError(
                 f"name must be at most {MAX_NAME_CHARS} printable characters, not {name[:300]!r}"
             )
-        wanted = environment.check_settings(env, python, () if preload is None else preload)
+        wanted = environment.check_settings(
+            env, python, () if preload is None else preload, () if py_modules is None else py_modules
+        )
         settings = _Settings(
             name, transport, float(stall_timeout_s), float(command_timeout_s), wanted, on_error
         )
@@ -149,9 +154,10 @@ class Session(SessionCommands):
             try:
                 with naming_limits():
                     owner.start()
+                    archive = read_sources(settings.environment.py_modules)
                 stop_threads_if_interrupted(partial(self._start, placement, settings, count))
                 has_workers = True
-                self._load_modules()
+                self._load_modules(archive)
                 owner.is_starting = False
                 self._at_exit.register()
                 return
@@ -217,12 +223,12 @@ class Session(SessionCommands):
             self._places.open()
             undo.pop_all()
 
-    def _load_modules(self) -> None:
-        if modules := self._settings.environment.preload:
-            from oarlock._controller.preload import preload
+    def _load_modules(self, archive: bytes) -> None:
+        if (wanted := self._settings.environment).preload or wanted.py_modules:
+            from oarlock._controller.preload import load_modules
 
             with self._doubting_lost_hosts():
-                preload(self, self._generation, modules, self._import_timer)
+                load_modules(self, self._generation, wanted, archive, self._import_timer)
 
     @contextlib.contextmanager
     def _doubting_lost_hosts(self) -> Iterator[None]:

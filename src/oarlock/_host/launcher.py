@@ -121,7 +121,7 @@ class Launcher:
         self.counts["launches"] += 1
         self._history.started(spec, node, reservation.controller)
         reservation.relay = RelayHandle(
-            self._loop, spec, node, ours, mark, self.reservations.settle, partial(self._lose_template, claim)
+            self._loop, order, ours, self.reservations.settle, partial(self._lose_template, claim)
         )
 
     def _lose_template(self, claim: Claim, reason: str) -> None:

@@ -16,33 +16,34 @@ import msgspec
 
 from oarlock._health.causes import of_host
 from oarlock._host import containment
-from oarlock._host.processes import Forwarder, describe_exit
+from oarlock._host.processes import Forwarder, describe_exit, fork
+from oarlock._host.relay_start import START_ERRORS, RelayOrder
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.handshake import Hello
 from oarlock._io.loop import Loop
+from oarlock._protocol import module_archive
 from oarlock._protocol.agent import RankTimes
-from oarlock._protocol.spec import Node, Spec
 from oarlock._protocol.timing import DEAD_RELAY_S, KILL_AFTER_S, ORPHAN_S, PING_S, now_s
 from oarlock.errors import Cause, ChannelError, HostLost
 
 _LAST_WORDS_S = 0.2
+_REMOVAL_S = 1.0
 
 
 class RelayHandle:
     def __init__(
         self,
         loop: Loop,
-        spec: Spec,
-        node: Node,
+        order: RelayOrder,
         socket: FdSocket,
-        mark: int,
         on_killed: Callable[[], object],
         on_failure: Callable[[str], object],
     ) -> None:
         """`on_failure` hears why, if the relay could not be forked."""
-        self._loop, self._socket, self.mark = loop, socket, mark
+        self._loop, self._socket, self.mark = loop, socket, order.mark
+        self._module_folder, self._remover, self._removed_by = order.module_folder, 0, 0.0
         self._on_killed, self._on_failure = on_killed, on_failure
-        self.spec, self.node, self.forwarder = spec, node, Forwarder(loop, socket)
+        self.spec, self.node, self.forwarder = order.spec, order.node, Forwarder(loop, socket)
         self.pid, self.killed = 0, False
         self.times: list[RankTimes] = []
         self.printed_bytes = 0
@@ -185,4 +186,16 @@ class RelayHandle:
             except OSError:  # Out of descriptors, for now.
                 return False
         self._dying = {pid for pid in self._dying if containment.has_mark(pid, self.mark)}
-        return not self._dying and not (self.pid and containment.signal_group(self.pid, 0))
+        if self._dying or (self.pid and containment.signal_group(self.pid, 0)):
+            return False
+        return self._remove_modules()
+
+    def _remove_modules(self) -> bool:
+        """Returns whether that needs no more waiting. A child does it, since a file system may stall."""
+        if folder := self._module_folder:
+            self._module_folder, self._removed_by = None, now_s() + _REMOVAL_S
+            try:
+                self._remover = fork("oarlock-remover", [], partial(module_archive.remove, folder))
+            except START_ERRORS:
+                module_archive.remove(folder)
+        return now_s() > self._removed_by or not os.path.exists(f"/proc/{self._remover}")

@@ -6,6 +6,7 @@ import contextlib
 import os
 from collections.abc import Iterator
 from dataclasses import dataclass
+from pathlib import Path
 
 import msgspec
 
@@ -17,6 +18,7 @@ from oarlock._os.memfd import memory_file
 from oarlock._os.reserves import shortage
 from oarlock._protocol.commands import Launched
 from oarlock._protocol.environment import Environment
+from oarlock._protocol.module_archive import folder_for
 from oarlock._protocol.spec import Node, Spec
 from oarlock.errors import Cause, ChannelError, ResourceExhausted
 
@@ -59,6 +61,13 @@ class RelayOrder(msgspec.Struct):
     mark: int
     host_fd_names: list[str]
     tls_pair: bytes
+
+    @property
+    def module_folder(self) -> Path | None:
+        """Where its workers will keep the files of `py_modules`, if there are any."""
+        if not self.environment.py_modules:
+            return None
+        return folder_for(self.spec.generation, self.node.first, self.environment.variables)
 
 
 def refuse_launch(link: ByteStream, error: BaseException, who: str) -> str:

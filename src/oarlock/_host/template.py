@@ -23,6 +23,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any, NoReturn
 
 import msgspec
@@ -41,6 +42,7 @@ from oarlock._io.handshake import Hello
 from oarlock._io.loop import Loop
 from oarlock._os import process_control
 from oarlock._os.reserves import check_descriptors, run_through_shortages, shortage, spare_descriptors
+from oarlock._protocol import module_archive
 from oarlock._protocol.environment import ENVIRONMENT, Environment
 from oarlock._protocol.timing import DEAD_RELAY_S, ORPHAN_S
 from oarlock._worker import places
@@ -77,6 +79,7 @@ class Template:
         self._own_path, self._imports = own_path, imports
         self._groups: dict[int, int] = {}
         """By the mark of each generation that it guards: the relay's process group, once known."""
+        self._module_folders: dict[int, Path | None] = {}
         self._has_agent = True
 
     def run(self) -> NoReturn:
@@ -115,7 +118,8 @@ class Template:
         try:
             check_descriptors(_LAUNCH_DESCRIPTORS)
             environment = ENVIRONMENT.decode(read_memory_file(fds[0]))
-            if own := self._imports.wanted.intersection(name for name, _ in environment.files):
+            files = environment.files + environment.py_modules
+            if own := self._imports.wanted.intersection(name for name, _ in files):
                 self._tell_agent("unshared", f"they look for {min(own)}, and the session has its own")
             else:
                 self._tell_agent("fresh" if self._suits(environment) else "stale")
@@ -140,7 +144,7 @@ class Template:
 
         # Only the relay keeps the writing end, so the reading end hangs up when the relay has gone.
         watched, held = os.pipe()
-        self._groups[order.mark] = 0
+        self._groups[order.mark], self._module_folders[order.mark] = 0, order.module_folder
         self._loop.on_readable(watched, lambda: self._hear_relay(watched, order.mark))
         kept = [*fds, held]
         try:
@@ -177,6 +181,7 @@ class Template:
         except ChannelError:  # The template may have been killed as well.
             time.sleep(_LAST_WORDS_S)
             containment.kill_marked(order.mark)
+            module_archive.remove(order.module_folder)
             os.killpg(0, signal.SIGKILL)
 
     def _hear_relay(self, watched: int, mark: int) -> None:
@@ -193,6 +198,7 @@ class Template:
             if (group := self._groups.pop(mark, 0)) and not self._has_agent:
                 containment.signal_group(group, signal.SIGKILL)
             containment.kill_marked(mark)
+            module_archive.remove(self._module_folders.pop(mark, None))
         if not self._has_agent and not self._groups:
             self._loop.stop()
 

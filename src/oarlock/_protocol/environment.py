@@ -9,7 +9,6 @@ Paths and variables are bytes, because Linux does not promise that they are UTF-
 from __future__ import annotations
 
 import hmac
-import importlib
 import itertools
 import logging
 import os
@@ -40,12 +39,6 @@ def set_log_levels(by_logger: dict[str, int], disabled: int) -> None:
     logging.disable(disabled)
 
 
-def import_modules(names: tuple[str, ...]) -> None:
-    """Runs in a worker, as a command."""
-    for name in names:
-        importlib.import_module(name)
-
-
 def is_shared(module: str) -> bool:
     return module.partition(".")[0] in SHARED_LIBRARIES
 
@@ -56,6 +49,8 @@ class Environment(Struct, frozen=True):
     variables: dict[bytes, bytes] = {}
     """Added to the agent's. They may be secrets, so nothing logs or shows them."""
     preload: tuple[str, ...] = ()
+    py_modules: tuple[tuple[str, bytes], ...] = ()
+    """The modules that travel as files, with their paths on the controller."""
     directory: bytes = b""
     path_before: tuple[bytes, ...] = ()
     path_after: tuple[bytes, ...] = ()
