@@ -258,7 +258,8 @@ def test_generation_stops_after_the_end_token(tmp_path):
 def test_workers_need_no_copy_of_the_examples(checkpoint):
     with open_service(checkpoint, 2, 2, "2") as service:
         generate(service, checkpoint)
-        assert service.engine().session.call(lambda: "examples" in sys.modules).gather() == [False, False]
+        files = service.engine().session.call(lambda: sys.modules["examples.gpt2.model"].__file__).gather()
+        assert ["/oarlock-modules-" in each for each in files] == [True, True]
 
 
 def test_prefixed_names_and_16_bit_weights_load(tmp_path):
