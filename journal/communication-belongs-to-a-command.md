@@ -28,3 +28,34 @@ all that. `runner.c` still compares the permit with the number that goes into th
 - A further stream's thread is started through the wrapped `Thread.start` too, so its commands' permits passed for inherited, and their pool jobs were refused.
 - Autograd runs a CPU pass on the caller's thread, until 60 are nested. Its own thread has no Python context, but torch stores the caller's, which is now used. A pass that is nested
   in that one stores an empty context, and its collectives are refused.
+
+## Cost
+
+CPU time on one worker, in ns, alternating with 0.6.0 on a machine whose 32 cores were overloaded. Each figure is the best batch of one run.
+
+| | 0.6.0 | With permits |
+|---|---|---|
+| A small command, with a new permit each time | 589, 448, 451, 489 | 751, 721, 658, 694 |
+| The same, renewing a permit that nobody kept | 406, 413, 430, 430 | 491, 502, 519, 470 |
+| A sum of 4 floats in a world of one, in those last runs | 1139, 1149, 1147, 1215 | 1259, 1247, 2136, 1607 |
+
+I had guessed 70 ns for `ContextVar.set`. The first row shows about 200. So a command renews the last permit if every object on the way from the thread's context to it has one
+reference, which proves that no copy can reach it. Otherwise it makes a new one. The sum is noisy: in the first row's runs it took 1846 to 2131 in 0.6.0, and 1240 to 2079 with permits.
+
+## What the rule does not replace
+
+I expected it to remove most of the monitor's reasoning about other threads. It does not, since a reporter that hides a hang and a thread that does the command's work can both
+come from the running command, and then have the same permit.
+
+| Switched off | Healthy programs that then ended with `WorkerStuck` |
+|---|---|
+| `_health/rounds.py` | All 4 tests of a thread that passes values on, or deals them out |
+| `_compat/multiprocessing_pools.py` | A command that waits in `ThreadPool.apply` |
+
+So those stay, and with them `thread_waits.py` and the wait graph's waits that are aside.
+
+**A bad request that races its own job still ends the generation.** With `gather(to_thread(allreduce), reject())` on 4 workers, the job enters its sum on some ranks and is refused on the others, which is
+a skipped collective. Sessions survived 2, 2, 2 and 4 such requests in 0.6.0, and 1 in each of four runs now. No sum was wrong. Surviving it needs a collective that can be abandoned half-way.
+
+**Tests.** tests/collectives/test_left_running.py, tests/commands/test_async_failures.py and conformance/test_backend_threads.py. Without the wait for guests, four of them fail. In two of those
+a collective of two rounds was broken off at its second.
