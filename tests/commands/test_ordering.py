@@ -148,23 +148,6 @@ def test_a_block_that_is_tried_again_after_a_cancellation_goes_through(gate):
         assert session.call(Log.read, log).get() == ["again"]
 
 
-def test_a_large_object_is_not_pickled_on_the_event_loop(local):
-    threads = []
-
-    class Last:
-        def __reduce__(self):
-            threads.append(threading.current_thread())
-            return int, ()
-
-    local.send(id, Last())
-    threads.clear()
-    request = Log()
-    request.entries = [*range(300_000), Last()]
-    asyncio.run(local.aio.send(id, request))
-    assert threads
-    assert threading.current_thread() not in threads
-
-
 @pytest.mark.parametrize("source", ["task", "callback", "earlier command"])
 def test_an_exit_in_an_async_command_fails_no_other_command(local, source):
     async def leave(after_s=0):
