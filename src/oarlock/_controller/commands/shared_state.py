@@ -81,14 +81,15 @@ class SharedState:
         self, numbering: Numbering, brought: Brought, kind: int, is_alone: bool, *arguments: Any
     ) -> int:
         with self._exclusive.lock:
-            if not brought.mutable and self.known.has(brought.marks):
+            if (is_known := self.known.has(brought.marks)) and not brought.mutable:
                 return numbering.post(*arguments)
-            changes, before = self.known.differences(brought.marks), self._last_change
+            changes, before = [] if is_known else self.known.differences(brought.marks), self._last_change
             if is_change := bool(changes or brought.mutable):
                 if not is_alone and (brought.ahead or self.known.has_streams):
                     raise _IsChange(brought.mutable or changes[0][1] or changes[0][0].existing().__qualname__)
                 self._last_change = math.inf
-            self.known.note_first_values(brought.marks)
+            if not is_known:
+                self.known.note_first_values(brought.marks)
             for holder, name in changes:
                 self.known.set(holder, name, UNKNOWN)
             number = numbering.post(*arguments)
