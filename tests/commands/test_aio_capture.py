@@ -5,6 +5,7 @@ import contextlib
 
 import numpy as np
 import pytest
+from safetensors.numpy import save_file
 
 import oarlock
 from oarlock._codec.definitions import MAX_ENTRIES
@@ -25,6 +26,19 @@ def first(items): return items[0]
 def test_a_large_call_has(local, length):
     value = list(range(length))
     assert asyncio.run(echo_while_changing(local, value, value.reverse))[0] == 0
+
+
+def test_a_load_has_its_rule(local, tmp_path):
+    async def main(rule):
+        with held_back(local):
+            calls = local.aio.call(int), local.aio.load_checkpoint(tmp_path, rule)
+            issued = asyncio.gather(*calls)
+            await asyncio.sleep(0)
+            rule["weight"] = 1
+        return (await issued)[1]
+
+    save_file({"weight": np.ones((4, 4))}, tmp_path / "model.safetensors")
+    assert asyncio.run(main({"weight": 0})).get()["weight"].shape == (1, 4)
 
 
 ISSUES = {

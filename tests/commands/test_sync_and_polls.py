@@ -3,6 +3,7 @@
 import asyncio
 import concurrent.futures
 import contextlib
+import functools
 import mmap
 import queue
 import threading
@@ -135,20 +136,58 @@ def test_polls_add_one_command_to_the_queue(session, gate, how):
     assert ref.gather() == [7] * 4
 
 
-def test_a_coroutine_that_follows_cancelled_ones_sees_later_commands(local, gate):
+def test_cancelled_coroutines_do_not_fill_the_queue_and_see_later_commands(local, gate):
     log = local.call(lambda: (gate.wait(), Log())[1])
 
     async def main():
         for _ in range(20):
             with pytest.raises(TimeoutError):
                 await asyncio.wait_for(log.aio.get(), 0.05)
-        await local.aio.call(Log.add, log, 1)
+        following = await local.aio.call(Log.add, log, 1)
         read = asyncio.create_task(log.aio.get())
         await asyncio.sleep(0)
+        await local.aio.call(Log.add, log, 2)
         gate.open()
         assert (await read).entries == [1]
+        assert following.command - log.command < 10
 
     asyncio.run(main())
+
+
+async def poll_in_task(ref):
+    for _ in range(1500):
+        with contextlib.suppress(TimeoutError):
+            return await asyncio.wait_for(ref.aio.get(), 0.02)
+
+
+def test_coroutines_that_poll_side_by_side_add_one_fetch_each_and_get_their_errors(local, gate):
+    refs = [local.call(lambda: (gate.wait(), int("bad"))) for _ in range(3)]
+
+    async def main():
+        polls = asyncio.gather(*map(poll_in_task, refs), return_exceptions=True)
+        await asyncio.sleep(0.3)
+        following = local.call(int)
+        gate.open()
+        assert list(map(type, await polls)) == [CommandError] * 3
+        assert following.command - refs[-1].command <= 4
+
+    asyncio.run(main())
+
+
+def test_a_busy_rank_holds_up_no_poll_of_another(session, gate, tmp_path):
+    ref, first = session.call(list, [7]), work.Gate(tmp_path / "first")
+    session.sync()
+    session.on(0).send(first.wait)
+    session.on(1).send(gate.wait)
+    try:
+        for rank in (0, 1):
+            time_out(functools.partial(ref.get, rank), 1)
+        first.open()
+        assert poll_for(ref) == [7]
+        time_out(functools.partial(ref.get, 1), 1)
+        assert ref.get(0, timeout_s=5) == [7]
+    finally:
+        gate.open()
 
 
 def test_a_get_inside_a_block_does_not_resume_one_from_before_it(local, gate, tmp_path):
@@ -189,18 +228,43 @@ def test_a_callback_may_wait_for_another_future(local, gate):
     assert seen.get(timeout=30) == 7
 
 
-class SlowToSend:
+class OutlastsEachPoll:
+    def __init__(self, polls):
+        self.polls = polls
+
     def __reduce__(self):
-        time.sleep(0.2)
+        with contextlib.suppress(FileNotFoundError):
+            ended = self.polls.read_text()
+            until(lambda: self.polls.read_text() != ended, 60)
         return int, (7,)
 
 
 @pytest.mark.long
-def test_polls_that_are_each_shorter_than_the_transfer_are_told_to_use_fetch(local):
-    ref = local.on(0).call(SlowToSend)
+@pytest.mark.parametrize(
+    "get",
+    [lambda ref: ref.get(timeout_s=0), lambda ref: asyncio.run(asyncio.wait_for(ref.aio.get(), 0.02))],
+    ids=["blocking", "aio"],
+)
+def test_polls_that_are_each_shorter_than_the_transfer_are_told_to_use_fetch(local, tmp_path, get):
+    def poll():
+        with pytest.raises(TimeoutError):
+            get(ref)
+        with polls.open("a") as file:
+            file.write(".")
+
+    (polls := tmp_path / "polls").touch()
+    ref = local.on(0).call(OutlastsEachPoll, polls)
     with pytest.raises(RuntimeError, match=r"`fetch\(\)`"):
-        poll_for(ref)
+        until(poll, 60)
+    polls.unlink()
     assert ref.get(timeout_s=60) == ref.fetch().result(60) == 7
+
+
+def test_the_error_of_an_abandoned_fetch_goes_to_on_error(local, gate, errors):
+    ref = local.call(lambda: (gate.wait(), threading.Lock()))
+    time_out(ref.get, 1)
+    gate.open()
+    assert "cannot pickle" in str(until(lambda: errors)[0])
 
 
 def test_the_values_of_abandoned_gets_are_freed(local, gate):
@@ -208,9 +272,9 @@ def test_the_values_of_abandoned_gets_are_freed(local, gate):
         return int(Path("/proc/self/statm").read_text().split()[1]) * mmap.PAGESIZE
 
     async def abandon(ref):
-        time_out(ref.get, 1)
         with pytest.raises(TimeoutError):
-            await asyncio.wait_for(ref.aio.get(), 0.01)
+            await asyncio.wait_for(ref.aio.gather(), 0.01)
+        time_out(ref.get, 1)
 
     local.send(gate.wait)
     refs, before = [local.on(0).call(np.ones, 16 << 20, "uint8") for _ in range(12)], resident_bytes()

@@ -204,6 +204,13 @@ def test_a_layer_may_have_its_own_number_of_bits(load):
     assert_slices(layer, rule := rule_for(layer, INPUTS), INPUTS, load(layer, rule, "attn.o_proj."))
 
 
+@pytest.mark.parametrize("method", ["auto-round", "intel/auto-round"])
+@pytest.mark.parametrize("make", [gptq, awq])
+def test_auto_round_is_cut_as_the_format_that_it_saved(load, make, method):
+    (layer := make(256, 128)).settings["quant_method"] = method
+    assert_slices(layer, rule := rule_for(layer, INPUTS), INPUTS, load(layer, rule))
+
+
 UNKNOWN = {
     "another method": ({"quant_method": "eetq"}, {"weight": noise("int8", 64, 64)}),
     "another order": ({"quant_method": "gptq", "checkpoint_format": "marlin"}, gptq(128, 128).arrays()),

@@ -8,7 +8,7 @@ were first awaited. One that is cancelled has either been issued by then, or nev
 from __future__ import annotations
 
 import contextlib
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Mapping
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
@@ -55,8 +55,9 @@ class AsyncWorkers:
             capture_scatter(self._queue, target._ranks, target._order, values, keep), False
         )
 
-    async def load_checkpoint(self, *args: Any, **options: Any) -> Ref:
-        return await self._ref(partial(self._target.load_checkpoint, *args, **options), False)
+    async def load_checkpoint(self, path: Any, rule: Any = None, **options: Any) -> Ref:
+        rule = dict(rule) if isinstance(rule, Mapping) else rule
+        return await self._ref(partial(self._target.load_checkpoint, path, rule, **options), False)
 
 
 class AsyncStream(AsyncWorkers):

@@ -11,7 +11,7 @@ import contextvars
 import threading
 import weakref
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from functools import partial
 from typing import Any, TypeVar
@@ -30,6 +30,7 @@ class _Backlog:
     def __init__(self) -> None:
         self.calls: deque[tuple[Future[Any], Callable[[], Any]]] = deque()
         """The first is under way."""
+        self.postponed: dict[Callable[[], object], None] = {}
         self._lock = threading.Lock()
 
     def add(self, call: Callable[[], _T]) -> Future[_T]:
@@ -65,6 +66,21 @@ class AsyncBridge:
         self._inside: weakref.WeakKeyDictionary[Block, _Backlog] = weakref.WeakKeyDictionary()
         """Calls from inside an `exclusive` block must not queue behind those that wait for it to end."""
 
+    def _backlog(self) -> _Backlog:
+        block = self._exclusive.blocks and self._exclusive.callers_block
+        return self._inside.setdefault(block, _Backlog()) if block else self._outside
+
+    @contextlib.contextmanager
+    def ahead_of_commands(self, fetch: Callable[[], object]) -> Iterator[None]:
+        """Keeps the place of a fetch that waits: it is issued early if a command would overtake it."""
+        context, postponed = contextvars.copy_context(), self._backlog().postponed
+        context.run(ticket.set, Ticket())
+        postponed[call := partial(context.run, fetch)] = None
+        try:
+            yield
+        finally:
+            postponed.pop(call, None)
+
     async def run(
         self,
         call: Callable[[], _T],
@@ -75,13 +91,16 @@ class AsyncBridge:
         """`call` issues one command. If it raises `WouldBlock` it is called again, so it must allow that.
 
         `capture` gives a call to make later in its place, which other tasks can no longer alter.
+        Only a call that changes nothing on the workers has a `look`.
         By the time that this raises `CancelledError`, the command has been issued or never will be, and no
         push is reading the caller's arrays.
         """
         import asyncio  # Slow to import, and already loaded wherever something is awaited.
 
-        block = self._exclusive.blocks and self._exclusive.callers_block
-        backlog = self._inside.setdefault(block, _Backlog()) if block else self._outside
+        backlog = self._backlog()
+        for fetch in list(backlog.postponed) if backlog.postponed and not look else ():
+            backlog.add(fetch)
+            backlog.postponed.pop(fetch, None)
         token = may_block.set(False)
         try:
             if is_quick and not backlog.calls:

@@ -7,7 +7,6 @@ import marshal
 import math
 import time
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
 from functools import partial
 from typing import Any, NoReturn, TypeAlias
 
@@ -29,20 +28,11 @@ ErrorHandler: TypeAlias = Callable[[CommandError], object]
 _MANY_REQUESTS = 64
 _LEAST_FETCH_S = 0.1
 """A `get` that follows a timeout gives its own fetch this long, or shorter polls would never get a value."""
-_MOST_WASTED = 20
+ANEW = (
+    "each `get` fetches it anew, after all earlier commands of its stream. To poll for a large value, or on a"
+    " busy stream, call `fetch()` once and poll its future"
+)
 _log = logging.getLogger("oarlock")
-
-
-@dataclass
-class TimedOut:
-    """The fetches of one ref that `get`s have given up since the last success. None is ever used.
-
-    A fetch cannot be taken back, so a poll lets the last one leave the queue before it adds its own.
-    """
-
-    last: Need | None = None
-    wasted: int = 0
-    """How many were given up although their command had finished."""
 
 
 class Fetches:
@@ -86,7 +76,7 @@ class Fetches:
         with self._results.lock:
             self._results.register(request)
         payload = marshal.dumps((request.id, request.needs[0][0], rank))
-        number = sequencer.issue(FETCH, 0, payload, ranks, expiry_s, look)
+        request.fetch = number = sequencer.issue(FETCH, 0, payload, ranks, expiry_s, look)
         for each in request.needs[0][1].order if rank is None else (rank,):
             sequencer.sets.fetched[each] = number
         return number
@@ -157,32 +147,28 @@ class Fetches:
         ranks: Ranks,
         rank: int | None,
         timeout_s: float,
-        timed_out: TimedOut,
-    ) -> list[Any]:
-        expiry_s, holders, number = self._expiry_s(timeout_s), request.needs[0][1], 0
-
-        def ask(expiry_s: float) -> int:
-            nonlocal number
-            look = partial(self.raise_if_failed, request)
-            return (number := self._ask(request, sequencer, ranks, rank, expiry_s, look))
-
-        if earlier := timed_out.last:
-            if not self._has_left_queue(earlier, request, expiry_s):
-                raise self._timeout(request, timeout_s)
+        earlier: Need | None,
+    ) -> list[Any] | None:
+        """None if it is late. Asks only once an `earlier` fetch has left the queue."""
+        expiry_s = self._expiry_s(timeout_s)
+        if earlier:
+            if not self._wait_or_withdraw(*self._behind(earlier, request), earlier[1], expiry_s):
+                return None
             expiry_s = max(expiry_s, time.monotonic() + _LEAST_FETCH_S)
-        if self._wait_or_withdraw(request, ask, ranks, expiry_s):
-            timed_out.last, timed_out.wasted = None, 0
-            return _values(request)
-        if number:
-            timed_out.last = number, holders if rank is None else sequencer.sets.of([rank])
-            timed_out.wasted += bool(earlier)
-        if timed_out.wasted >= _MOST_WASTED:  # A loop would swallow a `TimeoutError`, and never end.
-            timed_out.wasted = 0
-            raise RuntimeError(f"{_MOST_WASTED} times in a row, {self._timeout(request, timeout_s)}")
-        raise self._timeout(request, timeout_s)
+        ask = partial(self._ask, request, sequencer, ranks, rank, look=partial(self.raise_if_failed, request))
+        return _values(request) if self._wait_or_withdraw(request, ask, ranks, expiry_s) else None
 
-    def _has_left_queue(self, earlier: Need, request: Request, expiry_s: float) -> bool:
-        """Waits for an earlier fetch, and raises any error that `request` would have meanwhile."""
+    async def wait_behind(self, earlier: Need, request: Request) -> None:
+        waiting, register = self._behind(earlier, request)
+        try:
+            await self._future(waiting, register, False)
+        finally:
+            self._withdraw(waiting)
+        if waiting.error:
+            self._raise(waiting.error)
+
+    def _behind(self, earlier: Need, request: Request) -> tuple[Request, Callable[[float], int]]:
+        """A wait for an earlier fetch, which has any error that `request` would, and its `ask`."""
         self._generation.refuse_if_forked()
         self.count += 1
         waiting = Request((*request.needs, earlier), request.inputs)
@@ -192,7 +178,7 @@ class Fetches:
                 self._results.register(waiting)
             return earlier[0]
 
-        return self._wait_or_withdraw(waiting, register, earlier[1], expiry_s)
+        return waiting, register
 
     def _wait_or_withdraw(
         self, request: Request, ask: Callable[[float], int], ranks: Ranks, expiry_s: float
@@ -211,14 +197,12 @@ class Fetches:
             self._raise(request.error)
         return True
 
-    def _timeout(self, request: Request, timeout_s: float) -> TimeoutError:
+    def timeout(self, request: Request, timeout_s: float) -> TimeoutError:
         command, holders = request.needs[0]
         if holders.lowest(self._results.done) < command:
             return TimeoutError(f"command {command} did not finish within {timeout_s:g} s")
         return TimeoutError(
-            f"command {command} has finished, but its value did not arrive within {timeout_s:g} s: "
-            "each `get` fetches it anew, after all earlier commands of its stream. To poll for a large "
-            "value, or on a busy stream, call `fetch()` once and poll its future"
+            f"command {command} has finished, but its value did not arrive within {timeout_s:g} s: {ANEW}"
         )
 
     def raise_if_failed(self, request: Request) -> None:

@@ -3,17 +3,30 @@
 from __future__ import annotations
 
 import marshal
-from typing import Any, NoReturn, Protocol
+from typing import Any, NamedTuple, NoReturn, Protocol
 
 from oarlock._codec.values import Handle
 from oarlock._controller.commands.async_bridge import AsyncBridge
-from oarlock._controller.commands.fetches import Fetches, TimedOut
+from oarlock._controller.commands.fetches import ANEW, Fetches
 from oarlock._controller.commands.futures import Fetch
 from oarlock._controller.commands.ranks import Ranks
-from oarlock._controller.commands.results import Request
+from oarlock._controller.commands.results import Need, Request
 from oarlock._controller.commands.sequencer import Sequencer
 from oarlock._native import call_when_freed, marshal_value
 from oarlock._protocol.commands import PREFETCH_BYTES, resolve
+
+_MOST_WASTED = 20
+
+
+class _GivenUp(NamedTuple):
+    """A fetch whose `get` has left. It is never used, but the next lets it leave the queue before asking."""
+
+    fetch: Need | None = None
+    wasted: int = 0
+    """How many in a row were late although their command had finished."""
+
+
+_NONE = _GivenUp()
 
 
 class Ref(Handle):
@@ -22,8 +35,8 @@ class Ref(Handle):
     __slots__ = (
         "__weakref__",
         "_borrowed",
+        "_given_up",
         "_release",
-        "_timed_out",
         "command",
         "holders",
         "inputs",
@@ -39,7 +52,8 @@ class Ref(Handle):
         self._release = call_when_freed(queue.sequencer.freed.append, key)
         self._borrowed = queue.fetches.borrowed()
         self.queue, self.command, self.holders = queue, command, holders
-        self._timed_out: TimedOut | None = None
+        self._given_up: dict[int | None, _GivenUp] | None = None
+        """By rank, since one rank may be held up while another is not."""
         self.inputs: Request | None = None
         """Succeeds once the commands that fed this one have, on the ranks that do not hold this."""
         self.involved = holders
@@ -65,17 +79,34 @@ class Ref(Handle):
         if (inputs := self.inputs) and not inputs.on_settled and not inputs.error:
             self.inputs, self.involved = None, self.holders
 
-    def _request(self, count: int) -> tuple[Request, Sequencer, Ranks]:
+    def _request(self, count: int, earlier: Need | None = None) -> tuple[Request, Sequencer, Ranks]:
+        """An `earlier` fetch has asked the other ranks already, and a busy one would delay the answer."""
         if self.inputs:
             self.forget_confirmed_inputs()
-        inputs = (earlier,) if (earlier := self.inputs) else ()
-        return Request(((self.command, self.holders),), inputs, count), self.queue.sequencer, self.involved
+        request = Request(((self.command, self.holders),), (fed,) if (fed := self.inputs) else (), count)
+        return request, self.queue.sequencer, earlier[1] if earlier else self.involved
 
     def _get(self, count: int, rank: int | None, timeout_s: float | None) -> list[Any]:
+        fetches = self.queue.fetches
         if timeout_s is None:
-            return self.queue.fetches.get(*self._request(count), rank)
-        self._timed_out = timed_out = self._timed_out or TimedOut()
-        return self.queue.fetches.get_within(*self._request(count), rank, timeout_s, timed_out)
+            return fetches.get(*self._request(count), rank)
+        earlier, wasted = (given_up := self._given_up or {}).get(rank, _NONE)
+        request, sequencer, ranks = self._request(count, earlier)
+        if values := fetches.get_within(request, sequencer, ranks, rank, timeout_s, earlier):
+            given_up.pop(rank, None)
+            return values
+        if request.fetch:
+            self._give_up(request, rank, wasted + bool(earlier))
+        raise fetches.timeout(request, timeout_s)
+
+    def _give_up(self, request: Request, rank: int | None, wasted: int) -> None:
+        ranks = self.holders if rank is None else self.queue.sequencer.sets.of([rank])
+        self._given_up = given_up = self._given_up or {}
+        given_up[rank] = _GivenUp((request.fetch, ranks), wasted % _MOST_WASTED)
+        if wasted == _MOST_WASTED:  # A loop would swallow a `TimeoutError`, and never end.
+            raise RuntimeError(
+                f"the value of command {self.command} was late {wasted} times in a row: {ANEW}"
+            )
 
     def get(self, rank: int | None = None, timeout_s: float | None = None) -> Any:
         """Blocks for one worker's value, by default the lowest rank's. The caller owns the copy.
@@ -119,12 +150,29 @@ class AsyncRef:
         return values
 
     async def _fetch(self, count: int, rank: int | None) -> Any:
-        ref, fetches = self._ref, self._ref.queue.fetches
-        future = await ref.queue.bridge.run(
-            lambda: fetches.fetch(*ref._request(count), rank),
-            look=lambda: fetches.raise_if_failed(ref._request(count)[0]),
-        )
-        return await future
+        ref, fetches, bridge = self._ref, self._ref.queue.fetches, self._ref.queue.bridge
+        earlier, wasted = (given_up := ref._given_up or {}).get(rank, _NONE)
+        issued: list[tuple[Request, Fetch]] = []
+
+        def ask_once() -> Fetch:
+            if not issued:
+                request, sequencer, ranks = ref._request(count, earlier)
+                issued.append((request, fetches.fetch(request, sequencer, ranks, rank)))
+            return issued[0][1]
+
+        try:
+            if earlier:
+                with bridge.ahead_of_commands(ask_once):
+                    await fetches.wait_behind(earlier, ref._request(count)[0])
+                wasted += 1
+            future = await bridge.run(ask_once, look=lambda: fetches.raise_if_failed(ref._request(count)[0]))
+            value = await future
+        except BaseException:
+            if issued and not issued[0][1].done():
+                ref._give_up(issued[0][0], rank, wasted)
+            raise
+        given_up.pop(rank, None)
+        return value
 
 
 class RefOwner(Protocol):

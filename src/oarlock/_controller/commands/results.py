@@ -56,6 +56,7 @@ class Request:
         "count",
         "dependents",
         "error",
+        "fetch",
         "id",
         "ignores_failures",
         "inputs",
@@ -77,6 +78,8 @@ class Request:
         self.on_settled: Callable[[], object] | None = on_settled
         """None once it has been called."""
         self.id = self.met = 0
+        self.fetch = 0
+        """The command that brings its values, once that has been issued."""
         self.dependents: list[Request] = []
         self.values: dict[int, tuple[int, Any]] = {}
         self.error: Error | None = None
@@ -270,6 +273,8 @@ class Results:
             return self._release(number)
         if not (request := self.requests.get(number)):
             self._arriving.pop((number, rank), None)
+            if kind == commands.NO_VALUE:
+                self.failures.abandoned.append(self._failure(payload))
             return
         if kind == FLAT_VALUE:
             request.values[rank] = kind, payload

@@ -41,12 +41,12 @@ SCALES = "scale", "scales", "scale_inv", "SCB"
 _GRID = "o/b i/b | o | o/b 1 i/b 1"
 _FORMATS = {
     "GPTQ": _Format(
-        r"gptq( gptq(_v2)?)*|auto.round.*",
+        r"gptq( gptq(_v2)?)*|(intel/)?auto.round.*",
         "int32",
         {"qweight": "i/w o", "scales": "i/b o", "qzeros": "i/b o/w", "g_idx": "i"},
     ),
     "AWQ": _Format(
-        r"awq( gemm)*|auto.round.*",
+        r"awq( gemm)*|(intel/)?auto.round.*",
         "int32",
         {"qweight": "i o/8", "scales": "1 o | i/g o", "qzeros": "1 o/8 | i/g o/8"},
     ),

@@ -143,7 +143,7 @@ def _logical(cut: Cut | None, layout: Layout, layer: Layer, split: Split) -> Cut
                 remedy = f"Use {_spelled(whole_blocks)}, which deals whole ones to at most {count} ranks"
             raise ValueError(
                 f"its {length} values along axis {cut.axis} are packed or scaled in blocks of {unit}, and the"
-                f" rule cuts one. {remedy}"
+                f" rule cuts one. {remedy}, here and in each layer that shares this dimension"
             )
     return Cut(cut.axis, tuple((int(start), int(stop)) for start, stop in ranges))
 
