@@ -45,3 +45,7 @@ Only Falcon's were refused, rightly: it has 71 heads.
 | FP8 with block scales | 1.00, 1.25, 0.87 | 2.30, 2.53, 2.38 |
 
 **What is left.** Bytes that were reordered for a kernel, with the same names, shapes and configuration, cannot be seen. Each layer is checked alone, so nothing says that `down_proj` is cut as `up_proj` is, or that a fused tensor needed `parts=`.
+
+**An independent check, run by a model,** planned 17,628 loads of full-sized layers of Llama, Qwen and DeepSeek, in 26 formats and configurations, for 2 to 64 ranks. It compared each with its own account of which values a rank needs, and dequantized nothing.
+No wrong split loaded. The only right ones that were refused had AutoRound's other name, `intel/auto-round`, which is now accepted. The remedy for a cut block, followed for `down_proj` alone, left `up_proj` with parts of other sizes, so it now says to change both.
+It left three refusals of right splits, since permitting each would be a guess: a symmetric GPTQ layer without its `qzeros`, a fused FP8 weight with one scale for each of its three parts, and a bare axis where `config.json` leaves the heads to defaults, as LLaVA's does.

@@ -12,3 +12,6 @@ sample, so it could meet the search for a session that had closed half a second 
 A leak is in every sample. A lower first count can only make the test stricter.
 
 **Rejected.** A longer sleep, which a starved template outlasts. Allowing the last count to be lower, which would let one passing descriptor hide one leak.
+
+**Checked.** An independent check, run by a model, planted five leaks: a descriptor for each session in a template, the same in an agent, a single one at a template's thirtieth launch, a controller's thread for each session,
+and 1 MiB for each launch in an agent. The test failed on each, and passed with none.
