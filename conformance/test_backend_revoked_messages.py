@@ -8,6 +8,8 @@ import torch
 import torch.distributed as dist
 
 import oarlock
+from oarlock._collectives.context import current
+from tests.support.processes import until
 
 REFUSED = "MessageRefused"
 
@@ -113,7 +115,23 @@ def test_a_receive_from_any_rank_in_one_command_goes_on_by_itself(session):
     assert [outcome(each, 1) for each in refs] == [[step] * 2 for step in range(1, 5)]
 
 
-def test_a_tensor_that_is_reused_while_a_failed_commands_isend_is_half_sent_is_not_delivered(session):
+def test_an_irecv_that_is_refused_stops_no_send_before_its_wait(session):
+    """Or the members of a tensor-parallel stage would fail at different places, and skip a collective."""
+
+    def relay():
+        work = dist.irecv(torch.tensor([-1]), 2)
+        send_step(3)
+        work.wait()
+
+    session.on(2).send(dist.send, torch.tensor([1]), 0)
+    session.on(0).send(dist.recv, torch.tensor([-1]), 2)
+    session.on(2).send(check, True)
+    session.on(0).send(until, lambda: current().p2p._revocation.may_refuse())
+    relayed = session.on(0).call(relay)
+    assert (outcome(session.on(1).call(receive_step)), outcome(relayed)) == (3, REFUSED)
+
+
+def test_a_failed_commands_half_sent_isend_arrives_as_it_was_though_its_tensor_is_reused(session):
     def fail(tensor):
         with pytest.raises(RuntimeError, match="timed out"):  # By then the link is full.
             dist.isend(tensor, 1).wait(timedelta(seconds=0.1))
@@ -121,9 +139,9 @@ def test_a_tensor_that_is_reused_while_a_failed_commands_isend_is_half_sent_is_n
 
     def receive():
         dist.recv(into := torch.empty(1 << 23), 0)
-        return int(into.max())
+        return int(into.min()), int(into.max())
 
     tensor = session.on(0).call(torch.ones, 1 << 23)
     session.on(0).send(fail, tensor)
     session.on(0).call(lambda tensor: len(tensor.fill_(2)), tensor).get()
-    assert outcome(session.on(1).call(receive)) == REFUSED
+    assert outcome(session.on(1).call(receive)) == (1, 1)

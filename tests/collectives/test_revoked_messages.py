@@ -89,8 +89,16 @@ PROGRAMS = {  # What each sound `recv` gets, in order. - is a refusal.
     "b0!< b1 b2": "12",
     "b0!> b1 b2": "12",
     "b0? b1 b2": "12",
-    "s0 r0 s1! b2": "02",
-    "s0 r0! b1": "1",
+    "b0! b1 b2": "12",
+    "b0 s1! b2": "02",
+    "b0 r1! b2": "02",
+    "s0 r0 b1!< b2": "02",
+    # These may run a step apart: the recv of a shared command may be for the value before.
+    "s0! b1 b2": "--",
+    "s0! b1! b2": "-",
+    "b5! s0! b1": "-",
+    "s0 r0 s1! b2": "0-",
+    "s0 r0! b1": "-",
 }
 
 
@@ -219,15 +227,24 @@ def test_a_recv_in_a_shared_command_that_sends_nothing_is_refused(bad_rank):
         assert outcome(session.call(lambda: oarlock.rank() and oarlock.recv(0))) == REFUSED
 
 
-@pytest.mark.parametrize(("bad_rank", "bad_tick"), [(0, 1), (0, 2), (1, 1), (1, 2)])
-def test_stages_that_run_a_step_apart_in_shared_commands_are_not_shifted(bad_rank, bad_tick):
-    def tick(number):
-        if (oarlock.rank(), number) == (bad_rank, bad_tick):
-            raise ValueError("a bad request")
-        return (number and oarlock.recv(0)) if oarlock.rank() else oarlock.send(number, 1)
+def tick(number, bad_rank=None, bad_tick=None):
+    if (oarlock.rank(), number) == (bad_rank, bad_tick):
+        raise ValueError("a bad request")
+    return (number and oarlock.recv(0)) if oarlock.rank() else oarlock.send(number, 1)
 
+
+@pytest.mark.parametrize("ranks", [[0], [1], [0, 1]])
+def test_an_unrelated_error_does_not_shift_stages_that_then_start_a_step_apart(ranks):
     with failing_session(2) as session:
-        refs = [session.call(tick, number) for number in range(bad_tick + 3)]
+        session.on(ranks).send(int, "no number")
+        refs = [session.call(tick, number) for number in range(3)]
+        assert [outcome(each, 1) for each in refs[1:]] == [REFUSED] * 2
+
+
+@pytest.mark.parametrize(("bad_rank", "bad_tick"), [(0, 0), (0, 1), (0, 2), (1, 1), (1, 2)])
+def test_stages_that_run_a_step_apart_in_shared_commands_are_not_shifted(bad_rank, bad_tick):
+    with failing_session(2) as session:
+        refs = [session.call(tick, number, bad_rank, bad_tick) for number in range(bad_tick + 3)]
         assert [outcome(each, 1) for each in refs[-2:]] == [REFUSED] * 2
 
 

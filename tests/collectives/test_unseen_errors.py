@@ -332,6 +332,7 @@ def relay(path, route):
 def test_workers_mix_nothing_while_the_controller_has_yet_to_hear(gate, tmp_path, route, on_another_stream):
     with quiet() as session:
         stream = session.stream() if on_another_stream else session
+        stream.call(relay, tmp_path / "warm-up", route).gather()
         session.send(gate.wait)
         for name, ranks in (("alike", [0, 1]), ("mixed", [1])):
             with session.exclusive():

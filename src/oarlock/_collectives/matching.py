@@ -11,6 +11,9 @@ import threading
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
+import numpy as np
+
+from oarlock._codec.values import bytes_of
 from oarlock._collectives.messages import Header, Kind
 from oarlock._collectives.nonblocking import Request
 from oarlock._collectives.revocation import Revocation, Stamp, Targets
@@ -21,12 +24,14 @@ OWN_SCOPE = ""
 class Transfer(Request):
     """A send or a receive that has been started."""
 
-    stamp: Stamp = 0, 0, 0
+    stamp: Stamp = 0, 0, 0, 0
     """A send's."""
     command = 0
     targets: Targets = None
     """Those of the command in which a receive began."""
     refusal: str | None = None
+    is_borrowed = False
+    """Whether a send's array may be reused by the next command, if its own fails before it waits."""
 
     def __init__(
         self, is_send: bool, peers: Sequence[int], scope: str, tag: int, kind: Kind, buffer: Any
@@ -35,6 +40,16 @@ class Transfer(Request):
         self.is_send, self.scope, self.tag, self.kind, self.buffer = is_send, scope, tag, kind, buffer
         self.peers = peers
         """Once a receive has found its message, this is only the sender."""
+
+    def give_back(self) -> None:
+        """The send goes on from a copy."""
+        if self.is_borrowed and (array := self.buffer) is not None:
+            self.buffer, self.is_borrowed = array.copy(), False
+
+    def copy_part(self, start: int, stop: int) -> np.ndarray:
+        """Some of a send's bytes, while another thread may `give_back` the array and overwrite it."""
+        part = np.array(bytes_of(array := self.buffer)[start:stop])
+        return part if array is self.buffer else self.copy_part(start, stop)
 
 
 class Message(NamedTuple):
@@ -87,7 +102,7 @@ class Matching:
         return is_match
 
     def refuse_hopeless(self) -> None:
-        """Each refusal is a failure, which may doom other receives."""
+        """A refusal may be a failure, which dooms other receives."""
         count = None
         while self._revocation.may_refuse() and count != len(self.posted):
             count = len(self.posted)
@@ -98,19 +113,15 @@ class Matching:
             return False
         self._follow_failed_senders(transfer)
         if refusal := self._revocation.refuse_receive(transfer.peers, transfer.command, transfer.targets):
-            self.refuse(transfer, refusal)
+            self._revocation.note_refused(transfer.peers, transfer.command)
+            transfer.refusal, transfer.buffer = refusal, None
+            transfer.complete()
         return bool(refusal)
 
     def _follow_failed_senders(self, transfer: Transfer) -> None:
         """Or a receive from any rank would take another sender's next value in place of the missing one."""
         if len(transfer.peers) > 1:
             self._revocation.follow(transfer.peers)
-
-    def refuse(self, transfer: Transfer, refusal: str) -> None:
-        """It counts as a failure even if the command catches it, or never waits."""
-        self._revocation.fail(transfer.command, transfer.targets)
-        transfer.refusal, transfer.buffer = refusal, None
-        transfer.complete()
 
     def drop_stale(self, next_command: int) -> None:
         kept = []

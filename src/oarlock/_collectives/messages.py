@@ -21,7 +21,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from oarlock._codec.tensors import to_array
-from oarlock._codec.values import allocate, bytes_of
+from oarlock._codec.values import allocate
 from oarlock._collectives.buffers import new_tensor
 from oarlock._collectives.communicator import break_off
 from oarlock._collectives.links import Links
@@ -37,8 +37,8 @@ from oarlock._protocol.timing import now_ns
 
 Kind: TypeAlias = Literal["array", "tensor", "pickle"]
 _BYTE = np.dtype(np.uint8)
-_OPENING = struct.Struct("<qqq?B")
-"""A stamp, whether a last byte will say that the value counts, and the size of the standing that follows."""
+_OPENING = struct.Struct("<qqqqB")
+"""A stamp, and the size of the standing that follows."""
 _SHORT_STANDING_BYTES = 255
 
 
@@ -124,16 +124,16 @@ class Writer(_Direction):
         kind: Kind,
         body: Any,
         stamp: Stamp,
-        is_intact: Callable[[], bool] | None = None,
+        read: Callable[[int, int], Any] | None = None,
     ) -> None:
         """`body` is a C-contiguous array or, for a pickle, a `Serialized`.
 
-        `is_intact` is asked at the end, for a body that its owner may have reused meanwhile.
+        `read` copies each chunk of an array that may change, which would otherwise fail its checksum.
         """
         health, on_progress = self._health, self._on_progress
         standing = health.misses.pack_standing()
         is_short = len(standing) <= _SHORT_STANDING_BYTES
-        opening = _OPENING.pack(*stamp, is_intact, len(standing) * is_short) + standing * is_short
+        opening = _OPENING.pack(*stamp, len(standing) * is_short) + standing * is_short
         try:
             self._begin_message()
             if (stream := self._stream) is None:
@@ -149,22 +149,14 @@ class Writer(_Direction):
                 stream.send_message(
                     opening + pickle.dumps(len(long)), tag, number, np.frombuffer(long, np.uint8), on_progress
                 )
-            if kind == "pickle":
-                for start in range(0, body.size_bytes, CHUNK_BYTES):
-                    chunk = np.asarray(body.read(start, min(start + CHUNK_BYTES, body.size_bytes)))
-                    stream.send_message(b"" if start else header, tag, number, chunk, on_progress)
-                    on_progress(True)
-            elif is_intact and body.nbytes:
-                data = bytes_of(body)
-                for start in range(0, len(data), CHUNK_BYTES):
-                    # A copy, since bytes that changed after their checksum would pass for a damaged link.
-                    chunk = np.array(data[start : start + CHUNK_BYTES])
+            read, size_bytes = (body.read, body.size_bytes) if kind == "pickle" else (read, body.nbytes)
+            if read and size_bytes:
+                for start in range(0, size_bytes, CHUNK_BYTES):
+                    chunk = np.asarray(read(start, min(start + CHUNK_BYTES, size_bytes)))
                     stream.send_message(b"" if start else header, tag, number, chunk, on_progress)
                     on_progress(True)
             else:
                 stream.send_message(header, tag, number, body, on_progress)
-            if is_intact:
-                stream.send_message(b"", tag, number, np.array([is_intact()], np.uint8), on_progress)
             health.row.unwritten_ns[self._peer] = 0
         except BaseException as error:
             self.break_off(error)
@@ -175,7 +167,7 @@ class Reader(_Direction):
 
     def __init__(self, health: StreamHealth, links: Links, peer: int) -> None:
         super().__init__(health, links, peer)
-        self._awaited, self._has_last_byte = 1, False
+        self._awaited = 1
         self.is_only_draining: Callable[[], bool] = bool
 
     def moved(self) -> None:
@@ -196,7 +188,7 @@ class Reader(_Direction):
             if (stream := self._stream) is None:
                 stream = self._stream = self._links.inbound(self._peer, self._on_progress)
             tag, packed = stream.receive_header(self._on_progress)
-            command, failed_in, marker, self._has_last_byte, standing_bytes = _OPENING.unpack_from(packed)
+            command, failed_in, marker, first_failed_in, standing_bytes = _OPENING.unpack_from(packed)
             end = _OPENING.size + standing_bytes
             if type(header := _unpack(packed[end:])) is int:
                 stream.receive_chunks(
@@ -205,15 +197,12 @@ class Reader(_Direction):
                 header = pickle.loads(long_header.data)
             elif standing_bytes:
                 header = Header._make((*header[:-1], packed[_OPENING.size : end]))
-            return tag, header, (command, failed_in, marker)
+            return tag, header, (command, failed_in, marker, first_failed_in)
         except BaseException as error:
             self.break_off(error)
 
     def read_body(self, header: Header, into: np.ndarray | None) -> Any:
-        """The array, the tensor or a pickle's bytes. That is `into`, if it can be filled directly.
-
-        None if the sender has taken it back.
-        """
+        """The array, the tensor or a pickle's bytes. That is `into`, if it can be filled directly."""
         assert self._stream is not None
         try:
             if header.kind == "pickle":
@@ -225,9 +214,7 @@ class Reader(_Direction):
             else:
                 value = array = np.empty(header.shape, header.dtype)
             self._stream.receive_chunks(self._awaited, array, self._on_progress)
-            if self._has_last_byte:
-                self._stream.receive_chunks(self._awaited, last := np.empty(1, np.uint8), self._on_progress)
             self._awaited += 1
-            return None if self._has_last_byte and not last[0] else value
+            return value
         except BaseException as error:
             self.break_off(error)

@@ -30,7 +30,7 @@ from oarlock._collectives.matching import OWN_SCOPE, Matching, Message, Transfer
 from oarlock._collectives.messages import Header, Kind, Reader, Writer
 from oarlock._collectives.nonblocking import Driver
 from oarlock._collectives.notices import Tender
-from oarlock._collectives.revocation import Doubts, Revocation, Stamp, Targets, explain_taken_back
+from oarlock._collectives.revocation import Doubts, Revocation, Stamp, Targets
 from oarlock._health.status_table import IDLE, RUNS_ALONE
 from oarlock._health.stream_health import StreamHealth
 from oarlock._health.thread_waits import on_helper_thread
@@ -145,6 +145,7 @@ class PointToPoint:
         peer, tag = self._peer(rank, "send to"), _checked(tag)
         transfer = Transfer(True, (rank,), scope, tag, "array", array)
         transfer.stamp = self._stamp(rank)
+        transfer.is_borrowed = not self._health.words[RUNS_ALONE]  # No command follows a script.
         peer.sends.append(transfer)
         peer.writer.note_caller()
         self._start(peer.writing)
@@ -163,6 +164,10 @@ class PointToPoint:
     def wait(self, transfer: Transfer, timeout_s: float = math.inf) -> bool:
         """Returns whether the transfer finished in time. Raises `SessionEnded` or `MessageRefused`."""
         if (is_done := self._wait(transfer, timeout_s)) and transfer.refusal:
+            with self._matching.lock:
+                self._revocation.fail(transfer.command)  # Even if the command catches the error.
+                self._matching.refuse_hopeless()
+            self._tender.wake()
             raise MessageRefused(transfer.refusal)
         return is_done
 
@@ -245,23 +250,15 @@ class PointToPoint:
         if rank not in self._partners.listeners:
             self._partners.listeners.add(rank)
             self._tender.wake()
-        return health.command, revocation.failed_in, revocation.marker
+        return revocation.stamp(health.command)
 
     # A waiting thread may run these steps. If a signal handler raises in one, its message is lost.
 
     def _write_next(self, writer: Writer, sends: deque[Transfer]) -> None:
         try:
             transfer = sends[0]
-            is_unattended = transfer.scope not in (OWN_SCOPE, _NOTICE_SCOPE) and (
-                transfer.refusal or on_helper_thread()
-            )
-            may_be_reused = (
-                is_unattended and not self._health.words[RUNS_ALONE]
-            )  # No command follows a script.
-            is_intact = (lambda: not transfer.refusal) if may_be_reused else None
-            writer.write(
-                transfer.scope, transfer.tag, transfer.kind, transfer.buffer, transfer.stamp, is_intact
-            )
+            read = transfer.copy_part if transfer.is_borrowed and on_helper_thread() else None
+            writer.write(transfer.scope, transfer.tag, transfer.kind, transfer.buffer, transfer.stamp, read)
             if transfer.scope != _NOTICE_SCOPE:
                 writer.moved()
             sends.popleft().buffer = None
@@ -283,14 +280,16 @@ class PointToPoint:
         """The running command has failed."""
         health, revocation = self._health, self._revocation
         with self._matching.lock:
-            revocation.fail(health.command, health.targets)
+            revocation.fail(health.command)
             self._ended_in = health.command
             self._matching.drop_stale(self._next_command())
             self._matching.refuse_hopeless()
-        for rank, peer in list(self._peers.items()):
-            for send in list(peer.sends):
-                # That command may have been about to wait for it, and the next may reuse its array.
-                send.refusal = revocation.explain(f"a send to rank {rank}", [])
+        for peer in list(self._peers.values()):
+            try:
+                for send in list(peer.sends):
+                    send.give_back()
+            except MemoryError as error:
+                peer.writer.break_off(error)
         self._tender.wake()
 
     def send_markers(self) -> list[int]:
@@ -325,7 +324,7 @@ class PointToPoint:
     def _tend(self, rank: int) -> None:
         peer, revocation = self._link(rank), self._revocation
         with self._matching.lock:
-            stamp = self._next_command(), revocation.failed_in, revocation.marker
+            stamp = revocation.stamp(self._next_command())
         is_due = rank in self._partners.listeners and stamp != peer.told
         if is_due and all(each.scope != _NOTICE_SCOPE for each in list(peer.sends)):
             notice = Transfer(True, (rank,), _NOTICE_SCOPE, 0, "array", _NOTHING)
@@ -362,6 +361,8 @@ class PointToPoint:
         transfer = Transfer(False, ranks, scope, tag, "array", into)
         transfer.command, transfer.targets = command, targets
         with self._matching.lock:
+            if self._matching.unexpected and self._revocation.may_refuse():
+                self._matching.drop_stale(command)
             message = self._matching.post(transfer)
         if message:
             self._finish(transfer, message)
@@ -402,11 +403,6 @@ class PointToPoint:
             self._tender.start()
 
     def _finish(self, transfer: Transfer, message: Message) -> None:
-        if message.value is None:
-            with self._matching.lock:
-                self._matching.refuse(transfer, explain_taken_back(message.peer))
-                self._matching.refuse_hopeless()
-            return
         self._check(message.peer, transfer.tag, transfer.buffer, message.tag, message.header)
         check_message(self._health, message.peer, message.stamp[0], message.header.standing)
         if transfer.scope == OWN_SCOPE:

@@ -2,7 +2,8 @@
 
 Values pair with receives by their order, and nobody can know which calls a failed command would have made.
 So from a failure at either end until `recover`, order counts only within a command: a value goes to a receive
-of the command that sent it, or to none.
+of the command that sent it, or to none. It goes to none if the stages may be running a step apart in their
+shared commands, since its number then does not say whose it is.
 """
 
 from __future__ import annotations
@@ -14,9 +15,10 @@ from typing import TypeAlias
 
 Targets: TypeAlias = frozenset[int] | None
 """The ranks that got a command, if not all did."""
-Stamp: TypeAlias = tuple[int, int, int]
+Stamp: TypeAlias = tuple[int, int, int, int]
 """What each message says of its sender: the first command in which it may yet send, which for a value is its
-own; its latest failed command since `recover`, or zero; and the latest `recover` that it has reached."""
+own; its latest failed command since `recover`, or zero; the latest `recover` that it has reached; and its
+first failed command since."""
 Doubts: TypeAlias = tuple[int, frozenset[int], int]
 """The commands that may be parts of half-issued steps: all up to one, some others, and all after one."""
 _KEPT_COMMANDS = 1 << 14
@@ -30,45 +32,47 @@ class _Heard:
     command: int = 0
     failed_in: int = 0
     marker: int = 0
+    first_failed_in: int = 0
     lagged_in: int = 0
-    """The latest command that received from it, if both got that command and it took another's value.
-
-    Stages that run a step apart then share their commands, so a value's number does not say whose it is.
-    """
+    """The latest command that received from it, if both got that command and it took another's value."""
+    was_level: bool = False
+    """Whether one command both sent and received its latest value."""
 
 
 class Revocation:
     def __init__(self, rank: int) -> None:
         self._rank = rank
         self.heard = defaultdict[int, _Heard](_Heard)
-        self.failed_in = self.marker = 0
+        self.failed_in = self.marker = self.first_failed_in = 0
         """As in a `Stamp`."""
         self.recovered_in = 0
         """The latest `recover` that was not refused. Earlier failures count no more."""
         self.is_recovering = False
         self._latest_news = 0
         """The latest failure or marker of any peer."""
-        self._first_failure: tuple[int, Targets] = 0, None
-        self._unsettled: set[int] = set()
-        """Commands that failed here, or whose values were dropped. Their steps may have more to come."""
+        self._overrun: set[int] = set()
+        """The peers that have had a value dropped, though its command did not fail here."""
+        self._unsettled: dict[int, bool] = {}
+        """Commands that failed here (True), or whose values were dropped. Their steps may be half issued."""
         self._forgotten = range(0)
         """Covers those for which there was no room."""
 
-    def fail(self, command: int, targets: Targets) -> None:
+    def fail(self, command: int) -> None:
         if command <= self.recovered_in:  # A receive that an earlier command's thread was left in.
             return
-        if not self.failed_in:
-            self._first_failure = command, targets
-        self.failed_in = max(self.failed_in, command)
-        self._unsettle(command)
+        self.first_failed_in, self.failed_in = self.first_failed_in or command, max(self.failed_in, command)
+        self._unsettle(command, has_failed=True)
 
     def recover(self) -> None:
-        self.recovered_in, self.failed_in = self.marker, 0
-        self._unsettled, self._forgotten = set(), range(0)
+        self.recovered_in, self.failed_in, self.first_failed_in = self.marker, 0, 0
+        self._overrun, self._unsettled, self._forgotten = set(), {}, range(0)
+
+    def stamp(self, command: int) -> Stamp:
+        return command, self.failed_in, self.marker, self.first_failed_in
 
     def hear(self, peer: int, stamp: Stamp) -> None:
         heard = self.heard[peer]
-        heard.command, heard.failed_in, heard.marker = stamp
+        heard.command, heard.failed_in, heard.marker, heard.first_failed_in = stamp
         self._latest_news = max(self._latest_news, heard.failed_in, heard.marker)
 
     def may_refuse(self) -> bool:
@@ -78,11 +82,23 @@ class Revocation:
     def may_take(self, peer: int, stamp: Stamp, command: int) -> bool:
         if not (self.failed_in or stamp[1]):
             return stamp[2] <= command
-        return stamp[0] == command and not self.heard[peer].lagged_in
+        return stamp[0] == command and self._is_level(peer, stamp[3], stamp[1])
+
+    def _is_level(self, peer: int, *its_failures: int) -> bool:
+        """Where no value has shown that, a failure of the sender alone may have been a step's head start."""
+        if (heard := self.heard[peer]).lagged_in or peer in self._overrun:
+            return False
+        return heard.was_level or all(
+            each <= self.recovered_in or self._failed(each) for each in its_failures
+        )
+
+    def _failed(self, command: int) -> bool:
+        return self._unsettled.get(command) or command == self.first_failed_in or command in self._forgotten
 
     def note_taken(self, peer: int, stamp: Stamp, command: int, targets: Targets) -> None:
         heard = self.heard[peer]
-        if stamp[0] != command and _includes(targets, peer):
+        heard.was_level = stamp[0] == command
+        if not heard.was_level and _includes(targets, peer):
             heard.lagged_in = command
         elif heard.lagged_in != command:
             heard.lagged_in = 0
@@ -92,10 +108,16 @@ class Revocation:
         return bool(self.failed_in or stamp[1]) and stamp[0] < next_command
 
     def note_dropped(self, peer: int, stamp: Stamp) -> None:
-        first, targets = self._first_failure
-        if self.failed_in and stamp[0] < first and not stamp[1] and _includes(targets, peer):
-            self.heard[peer].lagged_in = first  # That command may have been about to take it.
-        self._unsettle(stamp[0])
+        if not self._failed(stamp[0]):
+            self._overrun.add(peer)  # A later command may have been about to take it.
+            self._unsettle(stamp[0], has_failed=False)
+
+    def note_refused(self, peers: Sequence[int], command: int) -> None:
+        """A sender's failure spreads only when the receive is waited for, so a group's members fail alike."""
+        if all(self.heard[each].failed_in <= self.recovered_in for each in peers):
+            self.fail(command)
+        else:
+            self._unsettle(command, has_failed=True)
 
     def refuse_send(self, peer: int, targets: Targets) -> str | None:
         return None if _includes(targets, peer) else self.explain(f"a send to rank {peer}", [])
@@ -108,7 +130,9 @@ class Revocation:
             if failed_in <= self.recovered_in:
                 return None
             if failed_in < command and any(
-                _includes(targets, peer) and each.command <= command and not each.lagged_in
+                _includes(targets, peer)
+                and each.command <= command
+                and self._is_level(peer, each.first_failed_in, each.failed_in)
                 for peer, each in zip(peers, heard, strict=True)
             ):
                 return None
@@ -130,13 +154,13 @@ class Revocation:
             not self.failed_in
             and (command := max(self.heard[each].failed_in for each in peers)) > self.recovered_in
         ):
-            self.failed_in, self._first_failure = command, (0, None)
+            self.failed_in = command
 
-    def _unsettle(self, command: int) -> None:
+    def _unsettle(self, command: int, has_failed: bool) -> None:
         if len(kept := self._unsettled) >= _KEPT_COMMANDS:
             ends = [*kept, *self._forgotten[:1], *self._forgotten[-1:]]
-            self._unsettled, self._forgotten = set(), range(min(ends), max(ends) + 1)
-        self._unsettled.add(command)
+            self._unsettled, self._forgotten = {}, range(min(ends), max(ends) + 1)
+        self._unsettled[command] = has_failed
 
     def find_unsettled(self, doubts: Doubts, undelivered: Sequence[int]) -> int:
         """One of `doubts` that may have failed here or left a value here, or else zero."""
@@ -144,12 +168,6 @@ class Revocation:
         commands = [*self._unsettled, *undelivered, *forgotten[:1], *forgotten[-1:]]
         commands += [each for each in listed if each in forgotten]
         return min((each for each in commands if not up_to < each <= after or each in listed), default=0)
-
-
-def explain_taken_back(peer: int) -> str:
-    return (
-        f"a recv is refused, because a command failed on rank {peer} while its value was half sent: {_REMEDY}"
-    )
 
 
 def _includes(targets: Targets, rank: int) -> bool:
