@@ -290,6 +290,8 @@ def test_a_value_that_nobody_can_load_hides_no_hang(gate):
                 session.call(oarlock.allreduce, 1).get(timeout_s=PROMISE_S)
         finally:
             gate.open()
+        with pytest.raises(oarlock.CommandError, match="lacks the module"):
+            session.close()
 
 
 def test_a_command_that_raises_on_one_worker_after_loading_a_large_argument_ends_nothing():
