@@ -43,6 +43,7 @@ On a shared 32-core machine, with other tests running, in two alternating runs. 
 | An empty `use` block, with one replica | | 2.7 to 3.1 µs; 4.2 to 4.7 µs |
 
 Three runs of 40 s mixed six threads of requests with 509 updates, 72 killed workers, 63 resizes and 22 calls of `replace()`. None of 73,790 answers was a mixture, came from an update that had already raised,
-or was older than a successful update that had been seen. The longest wait for an answer was 0.83 s.
+or was older than a successful update that had been seen. The longest wait for an answer was 0.83 s. Nine later runs, some with more kills or disturbed, had no wrong answer either, and waits of up to 6.6 s.
+In one of them two requests raised `RuntimeError`. That run kept no traceback, and neither the other eight nor 60 short runs repeated it, so its cause is unknown.
 
 **Tests.** `tests/fleet/test_replicas.py`. `tests/fleet/test_supervisor_orders.py` runs the roster and the rollout through 100 seeded orders of 300 events. It caught each of five faults that were planted in them.
