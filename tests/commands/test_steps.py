@@ -4,12 +4,14 @@ import asyncio
 import contextlib
 import random
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import oarlock
 from tests.collectives.test_revoked_messages import REFUSED, assert_recovers, failing_session, outcome, stage
+from tests.commands.test_interrupt_sweeps import sweep
 from tests.support.processes import until
 
 STAGES = 3
@@ -134,6 +136,29 @@ def test_a_step_that_raises_before_its_first_command_revokes_nothing():
         assert outcome(session.on(1).call(stage, "r2")) == 2
 
 
+@pytest.mark.parametrize("call", ["lambda: step(1)", "session.recover"])
+def test_ctrl_c_never_hides_a_broken_step(call):
+    sweep(f"""
+        def step(value):
+            with session.step():
+                session.on(0).send(oarlock.send, value, 1)
+                return 1 / value and session.on(1).call(oarlock.recv, 0)
+
+        with oarlock.Session(2, on_error=bool) as session:
+            for _ in rounds():
+                with contextlib.suppress(ZeroDivisionError):
+                    step(0)
+                interrupted({call})
+                with contextlib.suppress(oarlock.CommandError):
+                    assert step(2).get() == 2
+                session.recover()
+                assert step(3).get() == 3
+                for _ in range(3):
+                    with contextlib.suppress(oarlock.CommandError):
+                        session.sync()
+    """)
+
+
 def test_recover_waits_for_an_open_step():
     def issue():
         with session.step():
@@ -182,10 +207,89 @@ def test_nor_is_another_tasks_step_forgotten_however_much_follows_it(tasks, comm
         await asyncio.create_task(begin())
         for _ in range(tasks):
             await asyncio.create_task(session.aio.send(int))
+        await asyncio.create_task(recover())
+
+    async def recover():
         await session.aio.recover()
 
-    with failing_session(2) as session, pytest.raises(oarlock.Refused, match="another thread or task"):
+    with failing_session(2) as session:
         asyncio.run(run())
+        rest = session.on(1).call(stage, "r1")
+        with session.step():
+            session.on(0).send(stage, "s2")
+        assert outcome(rest) == REFUSED
+
+
+def on_a_new_thread(function, *args):
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(function, *args).result()
+
+
+@pytest.mark.parametrize(("first", "rest"), [("s1", "r1"), ("s1!", "r1"), ("r1", "s1"), ("r1!", "s1")])
+def test_a_caller_that_has_ended_bars_no_recovery_and_the_rest_of_its_step_shifts_nothing(first, rest):
+    def issue(*words):
+        return [session.on("sr".index(word[0])).call(stage, word) for word in words][-1]
+
+    def step(*words):
+        with session.step():
+            return issue(*words)
+
+    with failing_session(2) as session:
+        on_a_new_thread(issue, first)
+        assert_recovers(session)
+        assert outcome(on_a_new_thread(step, "s2", "r2")) == 2
+        assert outcome(on_a_new_thread(issue, rest)) == REFUSED
+        session.recover()
+        assert outcome(on_a_new_thread(session.call, stage, "b3"), 1) == 3
+        assert_recovers(session)
+
+
+def test_callers_that_recover_together_share_one_recovery(gate):
+    async def run():
+        recoveries = asyncio.gather(*(session.aio.recover() for _ in range(50)))
+        await asyncio.sleep(0)
+        gate.open()
+        await recoveries
+
+    with failing_session(2) as session:
+        held = session.call(gate.wait)
+        asyncio.run(run())
+        assert session.call(int).command - held.command < 50
+        assert_recovers(session)
+
+
+@pytest.mark.parametrize("in_a_task", [False, True])
+def test_an_exclusive_block_never_comes_between_a_steps_stages(in_a_task):
+    def serve():
+        answers = []
+        while not is_done.is_set():
+            with stream.step():
+                stream.on(0).send(lambda weights: oarlock.send(len(weights), 1), weights)
+                begun.set()
+                time.sleep(0.001)
+                answers.append(stream.on(1).call(lambda weights: oarlock.recv(0) == len(weights), weights))
+        return all(each.get() for each in answers)
+
+    async def swap():
+        async with contextlib.AsyncExitStack() as stack:
+            if in_a_task:
+                await stack.enter_async_context(session.aio.exclusive())
+            else:
+                stack.enter_context(session.exclusive())
+            session.send(list.append, weights, 0)
+
+    begun, is_done = threading.Event(), threading.Event()
+    with failing_session(2) as session, ThreadPoolExecutor(3) as pool:
+        stream, weights = session.stream(), session.call(list)
+        clients = [pool.submit(serve) for _ in range(3)]
+        try:
+            for _ in range(10):
+                begun.clear()
+                assert begun.wait(60)
+                asyncio.run(swap())
+        finally:
+            is_done.set()
+        assert all(each.result() for each in clients)
 
 
 def test_a_sessions_recover_covers_failed_streams_and_leaves_sound_ones_alone(gate):
@@ -201,18 +305,24 @@ def test_a_sessions_recover_covers_failed_streams_and_leaves_sound_ones_alone(ga
 
 
 def test_what_would_wait_for_ever_for_a_step_raises():
-    async def hold():
+    async def hold(begin):
         async with session.step():
+            await begin.wait()
+            session.send(int)
             await asyncio.sleep(60)
 
     async def run():
-        holder = asyncio.create_task(hold())
+        holder = asyncio.create_task(hold(begin := asyncio.Event()))
         await asyncio.sleep(0)
         with pytest.raises(RuntimeError, match="async with"):
             session.recover()
         with pytest.raises(RuntimeError, match="exclusive"):
             async with session.aio.exclusive():
                 await session.aio.recover()
+        begin.set()
+        await asyncio.sleep(0)
+        with pytest.raises(RuntimeError, match="aio"), session.exclusive():
+            pass
         holder.cancel()
 
     with failing_session(2) as session:
@@ -229,7 +339,7 @@ def test_a_supervisor_replaces_only_a_session_that_keeps_refusing_messages(gate)
 
     endings = []
     with contextlib.ExitStack() as stack:
-        options = {"workers": 2, "on_error": bool, "on_failure": endings.append}
+        options = {"workers": 4, "on_error": bool, "on_failure": endings.append}
         supervisors = [
             stack.enter_context(oarlock.Supervisor(lambda each: each, **options)) for _ in range(2)
         ]
@@ -239,8 +349,10 @@ def test_a_supervisor_replaces_only_a_session_that_keeps_refusing_messages(gate)
         with pytest.raises(TimeoutError):  # It still takes effect.
             sound.recover(timeout_s=0)
         gate.open()
-        assert [outcome(sound.call(stage, "b0!<"), 1) for _ in range(5)] == ["ValueError"] * 5
+        assert [outcome(sound.on([0, 1]).call(stage, "b0!<"), 1) for _ in range(5)] == ["ValueError"] * 5
+        stages = [sound.on(rank).call(oarlock.recv, rank - 1) for rank in (1, 2, 3)]
+        assert list(map(outcome, stages)) == [REFUSED] * 3  # One request, whose client has left.
         refuse(stuck)
         until(lambda: endings)
         assert "recover()" in str(endings[0]) and supervisors[0].current() is sound
-        assert outcome(supervisors[1].current().call(stage, "b1"), 1) == 1
+        assert outcome(supervisors[1].current().on([0, 1]).call(stage, "b1"), 1) == 1

@@ -76,6 +76,8 @@ class PointToPoint:
         """Those that may have work which nobody has begun."""
         self._ended_in = 0
         """The latest command that raised."""
+        self.whole_step_in = 0
+        """The latest command that came with `WHOLE_STEP`."""
         self._is_forked = False
         os.register_at_fork(after_in_child=lambda: setattr(self, "_is_forked", True))
         self._tender = Tender(health, links, self._revocation, self._tend)
@@ -223,6 +225,10 @@ class PointToPoint:
         health.check()
         if rank == health.rank:
             raise ValueError(f"rank {rank} cannot {verb} itself")
+        if self._revocation.orphan and self.whole_step_in != health.command:
+            with self._matching.lock:
+                self._revocation.resume()
+            self._spread_failure()
         return self._peers.get(rank) or self._link(rank)
 
     def _link(self, rank: int) -> _Peer:
@@ -300,8 +306,8 @@ class PointToPoint:
         self._tender.wake()
         return list(self._partners.listeners)
 
-    def drain(self, senders: Sequence[int], doubts: Doubts) -> int:
-        """Reads up to their markers. Returns one of `doubts` that has failed or left a value, or zero."""
+    def drain(self, senders: Sequence[int], doubts: Sequence[Doubts]) -> list[int]:
+        """Reads up to their markers. Gives one of each `doubts` that failed or left a value, or zero."""
         revocation, markers = self._revocation, []
         with self._matching.lock:
             for rank in senders:
@@ -311,14 +317,15 @@ class PointToPoint:
         for marker in markers:
             self.wait(marker)
         with self._matching.lock:
-            return revocation.find_unsettled(doubts, [each.stamp[0] for each in self._matching.unexpected])
+            undelivered = [each.stamp[0] for each in self._matching.unexpected]
+            return [revocation.find_unsettled(each, undelivered) for each in doubts]
 
-    def end_recovery(self, is_allowed: bool) -> None:
+    def end_recovery(self, is_allowed: bool, orphan: int) -> None:
         revocation, unexpected = self._revocation, self._matching.unexpected
         with self._matching.lock:
             revocation.is_recovering = False
             if is_allowed:
-                revocation.recover()
+                revocation.recover(orphan)
                 unexpected[:] = [each for each in unexpected if each.stamp[0] > revocation.marker]
 
     def _tend(self, rank: int) -> None:

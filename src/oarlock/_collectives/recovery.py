@@ -25,14 +25,18 @@ def revoke() -> None:
     current().p2p.revoke()
 
 
-def recover(doubts: Doubts) -> int:
-    """Returns zero, or a command among `doubts` whose step may be half issued. Then nothing is discarded."""
+def recover(doubts: Doubts, of_ended: Doubts) -> int:
+    """Returns zero, or a command among `doubts` whose step may be half issued. Then nothing is discarded.
+
+    Nobody can end the doubt about one among `of_ended`, so that only limits whose messages are allowed.
+    """
     context = current()
     health, p2p = context.health, context.p2p
     links = _share(context, [peer * health.size + health.rank for peer in p2p.send_markers()])
     senders = [each % health.size for each in links if each // health.size == health.rank]
-    unsettled = min(filter(None, _share(context, [p2p.drain(senders, doubts)])), default=0)
-    p2p.end_recovery(is_allowed=not unsettled)
+    found = list(_share(context, p2p.drain(senders, [doubts, of_ended])))
+    unsettled, orphan = max(found[::2]), max(found[1::2])
+    p2p.end_recovery(not unsettled, orphan)
     return unsettled
 
 

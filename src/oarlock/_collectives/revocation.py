@@ -48,6 +48,8 @@ class Revocation:
         self.recovered_in = 0
         """The latest `recover` that was not refused. Earlier failures count no more."""
         self.is_recovering = False
+        self.orphan = 0
+        """A command whose step may have been half issued at a `recover`, by a caller that had ended."""
         self._latest_news = 0
         """The latest failure or marker of any peer."""
         self._overrun: set[int] = set()
@@ -63,9 +65,15 @@ class Revocation:
         self.first_failed_in, self.failed_in = self.first_failed_in or command, max(self.failed_in, command)
         self._unsettle(command, has_failed=True)
 
-    def recover(self) -> None:
+    def recover(self, orphan: int) -> None:
+        self.orphan = orphan or self.orphan
         self.recovered_in, self.failed_in, self.first_failed_in = self.marker, 0, 0
         self._overrun, self._unsettled, self._forgotten = set(), {}, range(0)
+
+    def resume(self) -> None:
+        """Undoes `recover`, for a command that may be the rest of the orphan's step."""
+        if not self.failed_in:
+            self.failed_in = self.first_failed_in = self.recovered_in + 1
 
     def stamp(self, command: int) -> Stamp:
         return command, self.failed_in, self.marker, self.first_failed_in
@@ -141,6 +149,11 @@ class Revocation:
     def explain(self, call: str, peers: Sequence[int]) -> str:
         failures = [*((peer, self.heard[peer].failed_in) for peer in peers), (self._rank, self.failed_in)]
         for rank, command in failures:
+            if self.orphan and command == self.recovered_in + 1:
+                return (
+                    f"{call} is refused, because it may be the rest of the step of command {self.orphan}, "
+                    f"whose thread or task has ended: {_REMEDY}, inside `with stream.step():`"
+                )
             if command > self.recovered_in:
                 return (
                     f"{call} is refused, because command {command} failed on rank {rank}, after which a "

@@ -34,6 +34,8 @@ PREFETCH = 0x200
 PREFETCH_BYTES = 1024
 PUT = 0x400
 """A bit in a CALL's detail: it only loads a value, as a SCATTER does."""
+WHOLE_STEP = 0x800
+"""A bit in a call's detail: it is no part of a step that began before the last doubtful `recover`."""
 BUSY_PREFIX = struct.Struct("<dB")
 """The seconds that a command may take, and its kind."""
 BLOCK_PREFIX = struct.Struct("<QB")

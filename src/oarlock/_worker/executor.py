@@ -26,6 +26,7 @@ from oarlock._protocol.commands import (
     PUT,
     SEND,
     STAGED,
+    WHOLE_STEP,
     InputFailed,
     Raised,
     failed,
@@ -142,6 +143,9 @@ class Executor:
             raise self._health.unheard.pop(0)
 
     def _evaluate(self, detail: int, payload: Any) -> Any:
+        if detail & WHOLE_STEP:
+            detail ^= WHOLE_STEP
+            this_worker().context(self._health).p2p.whole_step_in = self._health.command
         if detail & STAGED:
             detail, payload = detail ^ STAGED, self._take_staged(marshal.loads(payload))
         health = self._health

@@ -15,10 +15,13 @@ from contextvars import ContextVar
 
 from oarlock._compat.finalizers import native_method
 from oarlock._compat.threads import holding
+from oarlock._controller.commands.steps import Step, Steps, is_in_step
 from oarlock._native import Numbering
 from oarlock._os.locks import interruptible
 
 _FIRST_LOOK_S, _LOOK_S = 0.0001, 0.002
+_WANTED_S = 0.05
+"""New steps wait this long for a block to try again, since its caller may have given up."""
 _inside: ContextVar[tuple[Block, ...]] = ContextVar("oarlock_exclusive", default=())
 _busy_s: ContextVar[dict[object, float]] = ContextVar("oarlock_busy")
 
@@ -31,6 +34,7 @@ class Block:
 
     def __init__(self, enter: Callable[[Block], object] = bool) -> None:
         self.thread: threading.Thread | None = None
+        self.may_split_steps = False
         self._enter, self._gate = enter, threading.Lock()
         self._gate.acquire()
         self._exit, self.is_open = self._gate.__exit__, self._gate.locked
@@ -70,6 +74,8 @@ class Exclusive:
         self.barrier: dict[int, int] = {}
         """Replaced, and never changed."""
         self._held_back: set[object] = set()
+        self.steps: list[Steps] = []
+        self.wanted_until_s = 0.0
 
     @property
     def callers_block(self) -> Block | None:
@@ -123,8 +129,18 @@ class Exclusive:
         while not (self.wait(expiry_s, check) and self.attempt(block)):
             if expiry_s <= time.monotonic():
                 return False
+            check()
+            if any(each.thread == threading.get_ident() for each in self._steps_ahead(block)):
+                raise RuntimeError("another task on this thread is in a step: use session.aio here")
+            self._while_waiting()
             time.sleep(_FIRST_LOOK_S)
         return True
+
+    def _steps_ahead(self, block: Block) -> list[Step]:
+        """The half-issued ones. A caller that is inside a block or a step may be holding those up."""
+        if block.may_split_steps or self.blocks or is_in_step():
+            return []
+        return [step for each in self.steps for step in each.half_issued()]
 
     def attempt(self, block: Block) -> bool:
         """Puts the caller inside `block`, unless it is another's turn."""
@@ -132,6 +148,12 @@ class Exclusive:
             # Those whom the last block held back go first, so that blocks cannot starve them.
             if self.keeps_caller_out() or (self._held_back and not self.blocks):
                 return False
+            for numbering in self.numberings:
+                numbering.limit = -1  # Or a step could begin just after the look below.
+            if self._steps_ahead(block):
+                self.wanted_until_s = time.monotonic() + _WANTED_S
+                return False
+            self.wanted_until_s = 0
             _inside.set((*(each for each in _inside.get() if each.is_open()), block))
             self._set_blocks((*self.blocks, block))
         return True

@@ -5,12 +5,13 @@ from __future__ import annotations
 import contextlib
 import math
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Coroutine, Iterator, Sequence
 from concurrent.futures import Future
 from functools import partial
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from oarlock._collectives import recovery
+from oarlock._controller.commands.issuers import recovered_at_s
 from oarlock._controller.commands.steps import Step
 from oarlock._protocol.commands import CALL
 from oarlock.errors import Cause, CollectiveMismatch, Refused
@@ -18,7 +19,7 @@ from oarlock.errors import Cause, CollectiveMismatch, Refused
 if TYPE_CHECKING:
     from oarlock._controller.commands.queue import CommandQueue
 
-_MOST_REFUSALS, _UNRECOVERED_S = 2, 5.0
+_UNRECOVERED_S = 5.0
 
 
 class _Issued(NamedTuple):
@@ -29,6 +30,7 @@ class _Issued(NamedTuple):
 
 def recover(queues: Sequence[CommandQueue], timeout_s: float | None) -> None:
     expiry_s, issued = time.monotonic() + (math.inf if timeout_s is None else timeout_s), []
+    recovered_at_s.set(time.monotonic())
     with _under_way(queues):
         for queue in queues:
             with Step(queue, expiry_s):
@@ -38,8 +40,13 @@ def recover(queues: Sequence[CommandQueue], timeout_s: float | None) -> None:
         _conclude(issued)
 
 
-async def recover_in_task(queues: Sequence[CommandQueue], caller: Any) -> None:
-    """`caller` is the task that made the call, which `wait_for` or `shield` may hand to another."""
+def recover_in_task(queues: Sequence[CommandQueue], caller: Any) -> Coroutine[Any, Any, None]:
+    """`caller` is the calling task, whose coroutine `wait_for` or `shield` may hand to another."""
+    recovered_at_s.set(time.monotonic())
+    return _recover_in_task(queues, caller)
+
+
+async def _recover_in_task(queues: Sequence[CommandQueue], caller: Any) -> None:
     import asyncio  # Slow to import, and already loaded wherever something is awaited.
 
     issued = []
@@ -69,9 +76,15 @@ def _under_way(queues: Sequence[CommandQueue]) -> Iterator[None]:
 
 def _issue(queue: CommandQueue) -> _Issued:
     recovered_in = queue.streams.generation.results.failures.refusals.recovered_in[queue.index]
-    doubts = queue.sequencer.issuers.doubts(recovered_in, queue.sequencer.number)
-    ref = queue.command(CALL, queue.sets.everyone, recovery.recover, (doubts,), {})
+    steps, latest = queue.sequencer.issuers.steps, queue.sequencer.number
+    doubts = queue.sequencer.issuers.doubts(recovered_in, latest)
+    if steps.last_recovery:  # Every request that one failure has refused may call it.
+        command, verdict, doubted = steps.last_recovery
+        if not verdict.done() and (command, doubted) == (max(queue.sequencer.sets.latest()), doubts[0][:2]):
+            return _Issued(queue, command, verdict)
+    ref = queue.command(CALL, queue.sets.everyone, recovery.recover, doubts, {})
     verdict = ref.fetch()
+    steps.last_recovery = ref.command, verdict, doubts[0][:2]
     verdict.add_done_callback(partial(_note, queue, ref.command))  # Its caller may give up waiting.
     return _Issued(queue, ref.command, verdict)
 
@@ -98,8 +111,7 @@ def _conclude(issued: list[_Issued]) -> None:
 def end_if_never_recovered(queue: CommandQueue) -> None:
     """Never blocks."""
     generation = queue.streams.generation
-    times_s = list(generation.results.failures.refusals.times_s[queue.index].values())
-    is_overdue = len(times_s) > _MOST_REFUSALS and time.monotonic() - times_s[_MOST_REFUSALS] > _UNRECOVERED_S
+    is_overdue = time.monotonic() - generation.results.failures.refusals.since_s(queue.index) > _UNRECOVERED_S
     if is_overdue and not queue.sequencer.issuers.steps.recovering:
         text = (
             f"stream {queue.index} kept refusing messages after a command had failed, and was not recovered "

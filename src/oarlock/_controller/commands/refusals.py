@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import math
+from collections import Counter
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -9,7 +11,8 @@ from msgspec.structs import replace
 from oarlock._protocol.commands import MAX_STREAMS, Raised, split_key
 from oarlock.errors import MessageRefused
 
-_KEPT = 64
+_TOO_MANY = 3
+"""On one rank, since a single bad request has all its later stages refused."""
 
 
 class Failure(Protocol):
@@ -21,20 +24,29 @@ class Failure(Protocol):
 class Refusals:
     def __init__(self) -> None:
         self.latest_failure, self.recovered_in = [0] * MAX_STREAMS, [0] * MAX_STREAMS
-        self.times_s: list[dict[int, float]] = [{} for _ in range(MAX_STREAMS)]
-        """By stream, the first such commands since `recover`, and when each one's error is ripe."""
+        self.times_s: list[dict[int, tuple[int, float]]] = [{} for _ in range(MAX_STREAMS)]
+        """By stream, each rank's first such commands since `recover`: the rank, and when each is ripe."""
 
     def note(self, key: int, failure: Failure, earlier: Failure | None) -> None:
         """`earlier` is another rank's error of that command. A refusal gives way to what caused it."""
         stream, command = split_key(key)
         self.latest_failure[stream] = max(self.latest_failure[stream], command)
-        times_s, is_own = self.times_s[stream], failure.raised.root == key
+        times_s, rank, is_own = self.times_s[stream], failure.raised.rank, failure.raised.root == key
         if not _is_refusal(failure):
             times_s.pop(command, None)
             if earlier and _is_refusal(earlier) and earlier.raised.root == key:
                 earlier.raised, earlier.host = replace(failure.raised, root=key), failure.host
-        elif is_own and not earlier and len(times_s) < _KEPT:
-            times_s[command] = failure.ripe_at_s
+        elif is_own and not earlier and [each[0] for each in times_s.values()].count(rank) < _TOO_MANY:
+            times_s[command] = rank, failure.ripe_at_s
+
+    def since_s(self, stream: int) -> float:
+        """Since when some rank has had too many. It needs no lock."""
+        counts = Counter[int]()
+        for rank, at_s in list(self.times_s[stream].values()):
+            counts[rank] += 1
+            if counts[rank] == _TOO_MANY:
+                return at_s
+        return math.inf
 
     def is_revoked(self, stream: int) -> bool:
         return self.latest_failure[stream] > self.recovered_in[stream]

@@ -110,6 +110,7 @@ class Sequencer:
         self.everyone = self.sets.everyone
         self.issuers: Issuers = Issuers()
         self._of_thread = self.issuers.of_thread
+        exclusive.steps.append(self.issuers.steps)
         self.numbering = Numbering()
         self.numbering.least_cost, self.numbering.barred = MIN_COST_BYTES, generation.loop_ident or 0
         self.numbering.generation = generation
@@ -180,6 +181,8 @@ class Sequencer:
                 with steps.lock:
                     steps.revoke_if_broken(self.revoke)
             issuer = self.issuers.of(task)
+        if self.issuers.doubted_at_s and kind <= CALL and self.issuers.is_whole_step(issuer):
+            detail |= commands.WHOLE_STEP
         try:
             issuer.issuing_after = numbering.number
             # A call that can be cancelled must be numbered under the lock.
@@ -301,6 +304,7 @@ class Sequencer:
         self._generation.refuse_if_forked()
         if self._generation.is_interrupted():
             raise RuntimeError(_INTERRUPTED)
+        block.may_split_steps = True  # A plain call on an event loop could not wait for them.
         if not self._exclusive.enter(block, math.inf if may_block.get() else 0, self._check_ticket):
             raise WouldBlock
 

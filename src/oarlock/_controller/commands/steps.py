@@ -44,6 +44,8 @@ class Steps(Turns):
         """Held to join a line, or to look along one. Its holder never waits."""
         self.recovering: set[object] = set()
         """The calls of `recover` that are under way."""
+        self.last_recovery: tuple[int, Future[int], object] | None = None
+        """Its command, its verdict, and the commands for which it may be refused."""
         self._begun: set[Step] = set()
         """Those that have issued a command, until their ends have been looked at."""
 
@@ -51,6 +53,9 @@ class Steps(Turns):
         """The caller is about to issue one. Returns whether it is in a block."""
         self._begun.update(blocks := [each for each in inside.get() if each.steps is self and each.is_open()])
         return bool(blocks)
+
+    def half_issued(self) -> list[Step]:
+        return [each for each in list(self._begun) if each.is_open()]
 
     def revoke_if_broken(self, revoke: Callable[[], None]) -> None:
         """Hold `lock`."""
@@ -72,9 +77,10 @@ class Step(Turns):
         self._queue: CommandQueue | None = queue
         """Only until it is entered, since contexts keep a block for longer than its session."""
         self._ahead: Step | None = None
-        self._thread = 0
+        self.thread = 0
         self._ending = SimpleQueue[object]()
         """Gets the type of the exception that ends the block, or None. From then on it is never empty."""
+        self._ended_by: list[object] = []
         self._exit, self.is_open = self._ending.put, self._ending.empty
         self._waiting = threading.Lock()
         self._waiting.acquire()
@@ -87,7 +93,7 @@ class Step(Turns):
             sleep_s = _FIRST_POLL_S
             for ahead in self._await_turn(queue, blocks_thread=True):
                 queue.fetches.callbacks.settle_while_blocked()
-                if ahead._ahead:  # Only the next in line polls, since leaving a block wakes nobody.
+                if ahead and ahead._ahead:  # Only the next in line polls, since leaving wakes nobody.
                     ahead._waiting.acquire(timeout=_LOOK_S)
                 else:
                     time.sleep(sleep_s)
@@ -105,7 +111,7 @@ class Step(Turns):
         self._closed.set_running_or_notify_cancel()  # So that no waiter can cancel it.
         try:
             for ahead in self._await_turn(queue, blocks_thread=False):
-                if ahead._closed:
+                if ahead and ahead._closed:
                     await asyncio.wait([asyncio.wrap_future(ahead._closed)], timeout=_LOOK_S)
                 else:
                     await asyncio.sleep(_POLL_S)
@@ -119,9 +125,11 @@ class Step(Turns):
         self._closed.set_result(None)
 
     def has_raised(self) -> bool:
-        """Of a block that has ended. It says so only once."""
-        self._ending.put(None)
-        return self._ending.get() is not None
+        """Of a block that has ended. Hold `Steps.lock`."""
+        if not self._ended_by:
+            self._ending.put(None)
+            self._ended_by += map(self._ending.get, [True])  # Ctrl-C cannot come between taking and keeping.
+        return self._ended_by[0] is not None
 
     def _take_queue(self) -> CommandQueue:
         queue, self._queue = self._queue, None
@@ -129,17 +137,19 @@ class Step(Turns):
             raise RuntimeError("each `with` needs its own call of step()")
         return queue
 
-    def _await_turn(self, queue: CommandQueue, blocks_thread: bool) -> Iterator[Step]:
-        """Joins the line, and yields the nearest open block ahead for as long as there is one."""
+    def _await_turn(self, queue: CommandQueue, blocks_thread: bool) -> Iterator[Step | None]:
+        """Joins the line, and while it must wait yields the nearest open block ahead, if there is one."""
         streams, began_s = queue.streams, time.monotonic()
         streams.generation.refuse_if_forked()
         streams.generation.check()
         with self.steps.lock:
-            line, self._thread = self.steps.callers_step() or self.steps, threading.get_ident()
+            line, self.thread = self.steps.callers_step() or self.steps, threading.get_ident()
             self._ahead, line.last = line.last, self
-            if blocks_thread and any(each._thread == self._thread for each in _open_from(self._ahead)):
+            if blocks_thread and any(each.thread == self.thread for each in _open_from(self._ahead)):
                 raise RuntimeError("another task on this thread is in a step: use `async with`, or `aio`")
-        while ahead := self._nearest_ahead():
+        while (ahead := self._nearest_ahead()) or (
+            time.monotonic() < streams.exclusive.wanted_until_s and not is_in_step()
+        ):
             if (now_s := time.monotonic()) >= self._expiry_s:
                 raise TimeoutError("another thread or task was still inside `step()`")
             if streams.exclusive.callers_block and now_s - began_s > _PATIENCE_IN_EXCLUSIVE_S:
@@ -159,6 +169,10 @@ class Step(Turns):
     def _nearest_ahead(self) -> Step | None:
         with self.steps.lock:
             return next(_open_from(self._ahead), None)
+
+
+def is_in_step() -> bool:
+    return any(each.is_open() for each in inside.get())
 
 
 def _open_from(step: Step | None) -> Iterator[Step]:
