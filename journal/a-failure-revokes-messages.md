@@ -41,3 +41,25 @@ Measured on a shared 32-core machine, at a load of about 17:
 - **Stages that run a step apart in shared commands** defeat the exception: in command n one sends value n, and the other expects n - 1. A link on which that was last seen gets no exception.
   The first version noted dropped values only every 20 ms, and a test got a shifted value. If the link's very first `send` is the one that fails, nothing tells such a program from one whose
   first request was bad, and the rule delivers. 0.6.0 ended the generation there.
+
+## What an independent check, run by a model, found
+
+A driver served random requests, a tenth of them bad and a tenth abandoned, and checked every value. It varied threads and tasks, the stages' order, tensor-parallel groups, `torch.distributed`,
+values of up to 8 MB, pauses, and three hosts with TLS. None of its 27 first runs gave a wrong value, nor did `ScheduleGPipe`. Six ended the generation, for the second and third reasons below.
+
+**Stages a step apart were shifted by any error before their first value,** even an unrelated one, after which 0.6.0 answered rightly. The exception permitted unless it had seen a lag. Now it needs evidence:
+the link's last value was level, or the sender's first and latest failed commands failed at the receiver too, as a bad first request does. A value that is dropped though its command succeeded at
+the receiver is evidence against. Four of five such programs are now refused. The price is that a one-command pipeline with no warm-up needs `recover()` if a command fails on its sender alone before its first step.
+The fifth is in the README. A receiver that fails in the command that starts its sender does exactly what it does on a bad first request, so refusing one would stop the other.
+Nor can anything show a head start that fails on a link which was level until then.
+
+**The members of a tensor-parallel stage failed at different places,** so one skipped a sum, after some 400 steps with `isend` and `irecv`. Two things depended on timing:
+
+| Was | Is |
+|---|---|
+| A failed command's `isend` counted only if it had been written by then. | It goes on from a copy, which also removes the last byte. This alone still ended 3 runs of 3. |
+| A posted `irecv` that was refused revoked its worker's messages at once, wherever the command had got to. | It does so when it is waited for. With both, 3 runs of 3 lived, through 4,900 good steps. |
+
+**A stage whose leader alone sends or receives still ends the generation,** since its other members are in a collective that the leader never enters. The leader could stand in for it with dummy data.
+But it would first have to learn, after every refusal, whether each other member has finished or what it waits in, which takes a time slice for each queued step, and the monitor's help between hosts. That was not built.
+The manual has the leader share its refusal instead.

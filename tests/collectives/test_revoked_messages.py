@@ -248,6 +248,48 @@ def test_stages_that_run_a_step_apart_in_shared_commands_are_not_shifted(bad_ran
         assert [outcome(each, 1) for each in refs[-2:]] == [REFUSED] * 2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks just like a bad first request")
+def test_a_receiver_that_fails_during_its_senders_head_start_is_not_shifted():
+    with oarlock.Session(2) as session:
+        answers = [outcome(session.call(tick, number, 1, 0), 1) for number in range(2)]
+    assert answers[1] in (0, REFUSED)
+
+
+def led_stage(text, shares_refusals):
+    """Ranks 0 and 1 are the first stage, and 2 and 3 the second. Only their leaders have a link."""
+    rank, value = oarlock.rank(), None
+    group = oarlock.group([rank & 2, rank | 1])
+    if rank < 2:
+        value = group.allreduce(np.array([int(text)]))
+    try:
+        if rank == 0:
+            oarlock.send(value, 2)
+        elif rank == 2:
+            value = oarlock.recv(0)
+    except oarlock.MessageRefused as refusal:
+        if not shares_refusals:
+            raise
+        value = refusal
+    if rank >= 2 and isinstance(value := group.broadcast_object(value), Exception):
+        raise value
+    return rank >= 2 and int(value[0])
+
+
+SKIPS = pytest.mark.xfail(strict=True, raises=oarlock.CollectiveMismatch, reason="a leader skips a broadcast")
+
+
+@pytest.mark.parametrize("shares_refusals", [True, pytest.param(False, marks=SKIPS)])
+def test_stages_whose_leaders_alone_send_outlive_a_bad_request(shares_refusals):
+    def step(text):
+        session.on([0, 1]).send(led_stage, text, shares_refusals)
+        return session.on([2, 3]).call(led_stage, text, shares_refusals)
+
+    with failing_session(4) as session:
+        assert list(map(outcome, [step(text) for text in "1x34"])) == [2, *[REFUSED] * 3]
+        session.recover()
+        assert outcome(step("5")) == 10
+
+
 def on_a_thread(send):
     with ThreadPoolExecutor(1) as pool:
         pool.submit(send).result()

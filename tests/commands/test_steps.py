@@ -304,7 +304,7 @@ def test_a_sessions_recover_covers_failed_streams_and_leaves_sound_ones_alone(ga
         assert [outcome(each.on(1).call(oarlock.recv, 0)) for each in (sound, failed)] == [1, 2]
 
 
-def test_what_would_wait_for_ever_for_a_step_raises():
+def test_what_would_wait_for_ever_for_a_step_raises(tmp_path):
     async def hold(begin):
         async with session.step():
             await begin.wait()
@@ -322,6 +322,8 @@ def test_what_would_wait_for_ever_for_a_step_raises():
         begin.set()
         await asyncio.sleep(0)
         with pytest.raises(RuntimeError, match="aio"), session.exclusive():
+            pass
+        with session.trace(tmp_path / "trace.json"):  # It changes no answer, so it need not wait.
             pass
         holder.cancel()
 

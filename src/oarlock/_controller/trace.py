@@ -15,6 +15,7 @@ from typing import Any
 import msgspec
 
 from oarlock._controller.commands.api import SessionCommands
+from oarlock._controller.commands.exclusive_and_busy import Block
 from oarlock._controller.exhaustion import naming_limits
 from oarlock._protocol.spec import Member
 from oarlock.errors import SessionEnded
@@ -36,12 +37,12 @@ def record(
             file = stack.enter_context(open(path, "wb"))  # First, so that a bad path costs no run.
 
         def write() -> None:
-            with session.exclusive():
+            with Block(session._queue.sequencer.enter_exclusive):
                 recorded = session.call(tracing.stop)
             with naming_limits(), file:
                 file.write(msgspec.json.encode({"traceEvents": list(_events(members, recorded.gather()))}))
 
-        with session.exclusive():
+        with Block(session._queue.sequencer.enter_exclusive):
             session.send(tracing.start)
         try:
             yield
