@@ -1,6 +1,7 @@
 """A failed command shifts no tensor of `torch.distributed` onto another, and leaves nobody waiting."""
 
 import contextlib
+import time
 from datetime import timedelta
 
 import pytest
@@ -129,6 +130,28 @@ def test_an_irecv_that_is_refused_stops_no_send_before_its_wait(session):
     session.on(0).send(until, lambda: current().p2p._revocation.may_refuse())
     relayed = session.on(0).call(relay)
     assert (outcome(session.on(1).call(receive_step)), outcome(relayed)) == (3, REFUSED)
+
+
+def test_a_failed_commands_half_read_irecv_does_not_overwrite_the_next_commands_value(session):
+    def fail(tensor):
+        dist.irecv(tensor, 0)
+        while not tensor[0]:
+            time.sleep(0)
+        check(True)
+
+    def receive(tensor):
+        dist.recv(tensor[-1:], 2)
+        receive_step()  # It follows the rest of the large value.
+        return int(tensor[-1])
+
+    def step(tensor):
+        return receive(tensor) if dist.get_rank() == 1 else send_step(2)
+
+    tensor = session.call(torch.zeros, 1 << 23, dtype=torch.int64)
+    session.send(step, tensor)
+    session.on(0).send(lambda tensor: dist.send(tensor.fill_(1), 1), tensor)
+    session.on(1).send(fail, tensor)
+    assert outcome(session.call(step, tensor), 1) == 2
 
 
 def test_a_failed_commands_half_sent_isend_arrives_as_it_was_though_its_tensor_is_reused(session):

@@ -63,3 +63,5 @@ Nor can anything show a head start that fails on a link which was level until th
 **A stage whose leader alone sends or receives still ends the generation,** since its other members are in a collective that the leader never enters. The leader could stand in for it with dummy data.
 But it would first have to learn, after every refusal, whether each other member has finished or what it waits in, which takes a time slice for each queued step, and the monitor's help between hosts. That was not built.
 The manual has the leader share its refusal instead.
+
+**A failed command's half-read `irecv` went on filling its tensor,** over what the next command had received there from another rank, in 10 tries of 10. The failed command now waits for the rest, which is already on its way.

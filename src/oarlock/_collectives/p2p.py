@@ -58,8 +58,8 @@ class _Peer:
     told: Stamp | None = None
     """That of the latest notice."""
     is_draining: bool = False
-    is_awaited: bool = False
-    """Whether the message that is being read has its receive."""
+    filling: Transfer | None = None
+    """The receive of the message that is being read."""
     marker: Transfer | None = None
     """While `recover` waits for the peer's."""
 
@@ -243,7 +243,7 @@ class PointToPoint:
             partial(self._read_next, rank),
         )
         reader.is_only_draining = lambda: (
-            on_helper_thread() and not (peer.is_awaited or peer.marker or matching.is_wanted(rank))
+            on_helper_thread() and not (peer.filling or peer.marker or matching.is_wanted(rank))
         )
         peer: _Peer = _Peer(writer, writing, sends, reader, reading)
         return self._peers.setdefault(rank, peer)
@@ -283,7 +283,7 @@ class PointToPoint:
     # Failures. The public methods are for the thread that runs commands.
 
     def revoke(self) -> None:
-        """The running command has failed."""
+        """The running command has failed. The next may reuse the arrays of its transfers."""
         health, revocation = self._health, self._revocation
         with self._matching.lock:
             revocation.fail(health.command)
@@ -297,6 +297,8 @@ class PointToPoint:
             except MemoryError as error:
                 peer.writer.break_off(error)
         self._tender.wake()
+        for receive in filter(None, [peer.filling for peer in list(self._peers.values())]):
+            self._wait(receive, math.inf)
 
     def send_markers(self) -> list[int]:
         """Begins a `recover`. Returns the ranks that must read up to this worker's marker."""
@@ -380,16 +382,16 @@ class PointToPoint:
         """Reads a message's body, for the oldest receive that accepts it or for a later one."""
         matching, peer, message = self._matching, self._peers[rank], Message(rank, tag, header, stamp, None)
         with matching.lock:
-            transfer = matching.take_posted(message)
+            transfer = peer.filling = matching.take_posted(message)
         if transfer:
             self._check(rank, transfer.tag, transfer.buffer, tag, header)
-        peer.is_awaited = bool(transfer)
         message = Message(
             rank, tag, header, stamp, peer.reader.read_body(header, transfer.buffer if transfer else None)
         )
         peer.reader.moved()
         with matching.lock:  # A receive may have been posted while the bytes were arriving.
-            if not (transfer := transfer or matching.take_posted(message)) and header.scope != _NOTICE_SCOPE:
+            transfer = peer.filling = transfer or matching.take_posted(message)
+            if not transfer and header.scope != _NOTICE_SCOPE:
                 matching.unexpected.append(message)
                 if self._revocation.is_stale(stamp, next_command := self._next_command()):
                     matching.drop_stale(next_command)
@@ -399,9 +401,8 @@ class PointToPoint:
                 peer.marker = None
                 marker.complete()
         if transfer:
-            peer.is_awaited = True
             self._finish(transfer, message)
-        peer.is_awaited = False
+        peer.filling = None
         self._spread_failure()
 
     def _spread_failure(self) -> None:
