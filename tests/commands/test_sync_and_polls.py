@@ -160,7 +160,7 @@ async def poll_in_task(ref):
             return await asyncio.wait_for(ref.aio.get(), 0.02)
 
 
-def test_coroutines_that_poll_side_by_side_add_one_fetch_each_and_get_their_errors(local, gate):
+def test_coroutines_that_poll_side_by_side_add_two_fetches_each_and_get_their_errors(local, gate):
     refs = [local.call(lambda: (gate.wait(), int("bad"))) for _ in range(3)]
 
     async def main():
@@ -169,7 +169,7 @@ def test_coroutines_that_poll_side_by_side_add_one_fetch_each_and_get_their_erro
         following = local.call(int)
         gate.open()
         assert list(map(type, await polls)) == [CommandError] * 3
-        assert following.command - refs[-1].command <= 4
+        assert following.command - refs[-1].command <= 7
 
     asyncio.run(main())
 
@@ -239,25 +239,47 @@ class OutlastsEachPoll:
         return int, (7,)
 
 
-@pytest.mark.long
-@pytest.mark.parametrize(
-    "get",
-    [lambda ref: ref.get(timeout_s=0), lambda ref: asyncio.run(asyncio.wait_for(ref.aio.get(), 0.02))],
-    ids=["blocking", "aio"],
-)
-def test_polls_that_are_each_shorter_than_the_transfer_are_told_to_use_fetch(local, tmp_path, get):
-    def poll():
-        with pytest.raises(TimeoutError):
-            get(ref)
-        with polls.open("a") as file:
-            file.write(".")
+def poll_in_vain(get, polls):
+    with pytest.raises(TimeoutError):
+        get()
+    with polls.open("a") as file:
+        file.write(".")
 
+
+@pytest.mark.long
+def test_polls_that_are_each_shorter_than_the_transfer_are_told_to_use_fetch(local, tmp_path):
     (polls := tmp_path / "polls").touch()
     ref = local.on(0).call(OutlastsEachPoll, polls)
     with pytest.raises(RuntimeError, match=r"`fetch\(\)`"):
-        until(poll, 60)
+        until(lambda: poll_in_vain(lambda: ref.get(timeout_s=0), polls), 60)
     polls.unlink()
     assert ref.get(timeout_s=60) == ref.fetch().result(60) == 7
+
+
+def test_coroutines_are_told_so_in_the_log_and_stay_cancelled(local, tmp_path, caplog):
+    def get():
+        asyncio.run(asyncio.wait_for(ref.aio.get(), 0.02))
+
+    (polls := tmp_path / "polls").touch()
+    ref = local.on(0).call(OutlastsEachPoll, polls)
+    until(lambda: poll_in_vain(get, polls) or "`fetch()`" in caplog.text, 60)
+    polls.unlink()
+    assert asyncio.run(ref.aio.get()) == 7
+
+
+def test_a_client_that_leaves_does_not_put_off_the_next_ones_fetch(local, gate):
+    log = local.call(lambda: (gate.wait(), Log())[1])
+
+    async def main():
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(log.aio.get(), 0.01)
+        read = asyncio.create_task(log.aio.get())
+        await asyncio.sleep(0)
+        local.send(Log.add, log, 1)
+        gate.open()
+        assert (await read).entries == []
+
+    asyncio.run(main())
 
 
 def test_the_error_of_an_abandoned_fetch_goes_to_on_error(local, gate, errors):

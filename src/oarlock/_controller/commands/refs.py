@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import logging
 import marshal
 from typing import Any, NamedTuple, NoReturn, Protocol
 
@@ -16,6 +17,7 @@ from oarlock._native import call_when_freed, marshal_value
 from oarlock._protocol.commands import PREFETCH_BYTES, resolve
 
 _MOST_WASTED = 20
+_LATE = f"the value of command %d was late {_MOST_WASTED} times in a row: {ANEW}"
 
 
 class _GivenUp(NamedTuple):
@@ -24,6 +26,8 @@ class _GivenUp(NamedTuple):
     fetch: Need | None = None
     wasted: int = 0
     """How many in a row were late although their command had finished."""
+    before: Need | None = None
+    """A coroutine waits only for this, the last but one, so that a client that leaves delays no other."""
 
 
 _NONE = _GivenUp()
@@ -90,23 +94,22 @@ class Ref(Handle):
         fetches = self.queue.fetches
         if timeout_s is None:
             return fetches.get(*self._request(count), rank)
-        earlier, wasted = (given_up := self._given_up or {}).get(rank, _NONE)
+        earlier, wasted, _ = (given_up := self._given_up or {}).get(rank, _NONE)
         request, sequencer, ranks = self._request(count, earlier)
         if values := fetches.get_within(request, sequencer, ranks, rank, timeout_s, earlier):
             given_up.pop(rank, None)
             return values
-        if request.fetch:
-            self._give_up(request, rank, wasted + bool(earlier))
+        if request.fetch and self._give_up(request, rank, wasted + bool(earlier)):
+            raise RuntimeError(_LATE % self.command)  # A loop would swallow a `TimeoutError`, and never end.
         raise fetches.timeout(request, timeout_s)
 
-    def _give_up(self, request: Request, rank: int | None, wasted: int) -> None:
+    def _give_up(self, request: Request, rank: int | None, wasted: int) -> bool:
+        """Returns whether it is time to tell the program."""
         ranks = self.holders if rank is None else self.queue.sequencer.sets.of([rank])
         self._given_up = given_up = self._given_up or {}
-        given_up[rank] = _GivenUp((request.fetch, ranks), wasted % _MOST_WASTED)
-        if wasted == _MOST_WASTED:  # A loop would swallow a `TimeoutError`, and never end.
-            raise RuntimeError(
-                f"the value of command {self.command} was late {wasted} times in a row: {ANEW}"
-            )
+        before = given_up.get(rank, _NONE).fetch
+        given_up[rank] = _GivenUp((request.fetch, ranks), wasted % _MOST_WASTED, before)
+        return wasted == _MOST_WASTED
 
     def get(self, rank: int | None = None, timeout_s: float | None = None) -> Any:
         """Blocks for one worker's value, by default the lowest rank's. The caller owns the copy.
@@ -151,7 +154,7 @@ class AsyncRef:
 
     async def _fetch(self, count: int, rank: int | None) -> Any:
         ref, fetches, bridge = self._ref, self._ref.queue.fetches, self._ref.queue.bridge
-        earlier, wasted = (given_up := ref._given_up or {}).get(rank, _NONE)
+        _, wasted, earlier = (given_up := ref._given_up or {}).get(rank, _NONE)
         issued: list[tuple[Request, Fetch]] = []
 
         def ask_once() -> Fetch:
@@ -168,8 +171,9 @@ class AsyncRef:
             future = await bridge.run(ask_once, look=lambda: fetches.raise_if_failed(ref._request(count)[0]))
             value = await future
         except BaseException:
-            if issued and not issued[0][1].done():
-                ref._give_up(issued[0][0], rank, wasted)
+            if issued and not issued[0][1].done() and ref._give_up(issued[0][0], rank, wasted):
+                # An error would undo the cancellation, and the next caller may be another client.
+                logging.getLogger("oarlock").warning(_LATE, ref.command)
             raise
         given_up.pop(rank, None)
         return value
