@@ -17,7 +17,7 @@ from tests.host.test_console import LINES, Wrapper, write_out
 from tests.support import sessions as rig
 from tests.support.fleet import kept_address
 from tests.support.processes import Process, until
-from tests.support.proxy import proxied_session
+from tests.support.proxy import Proxy, proxied_session
 
 ON_A_FULL_DISK = "sh", "-c", 'exec "$@" > /dev/full', "sh"
 
@@ -78,6 +78,22 @@ def test_output_that_is_on_a_slow_link_at_a_fault_is_shown_or_counted(capfd):
     missing_bytes, err = print_behind_a_fault(capfd)
     assert missing_bytes in (0, -1)  # A line that was cut short is shown with an end.
     assert "rank 2's host was still on its way" in err
+
+
+def test_a_script_succeeds_though_a_fault_cut_short_the_output_of_an_earlier_attempt(tmp_path):
+    (script := tmp_path / "script.py").write_text(
+        "import os\n"
+        "if os.environ['TORCHELASTIC_RESTART_COUNT'] == '0':\n"
+        "    print('x' * 500_000, flush=True)\n"
+        "    os.kill(os.getpid(), 9)"
+    )
+    with rig.fleet_of(1) as (host,), Proxy(host) as proxy:
+        proxy.piece_bytes = lambda: 1000
+        proxy.filter = lambda piece, *_: time.sleep(0.1 * (b"x" * 99 in piece)) or piece
+        run = "-m", "oarlock", "run", "--hosts", proxy.address, "--max-restarts", 1, script
+        with rig.Program(sys.executable, *run) as program:
+            status, _, err = program.finish()
+    assert status == 0 and "output were lost" in err
 
 
 @pytest.mark.long

@@ -130,6 +130,20 @@ def test_a_close_finishes_every_compressed_file_that_plain_python_does(tmp_path)
     assert by_python and by_python <= set(take_finished())
 
 
+def test_the_finalizer_of_a_hook_may_call_a_function_that_a_command_has_patched(tmp_path):
+    source = f"""
+        import threading, time
+        time.time = lambda real=time.time: real()
+        class Hook:
+            log = open({str(tmp_path / "log")!r}, "wb", 0)
+            def __del__(self): self.log.write(b"%d" % time.time())
+        threading.excepthook = Hook()
+    """
+    with oarlock.Session(1) as session:
+        session.send(exec, textwrap.dedent(source), {})
+    assert (tmp_path / "log").read_text()
+
+
 KEEPERS = {
     "finalizer": "kept = Saver()",
     "class attribute": "Saver.one = Saver()",

@@ -102,10 +102,10 @@ def _acts_at_teardown(each: Any, harmless: Set[type]) -> bool:
         return True
 
 
-def _new_values_in_old_modules() -> list[tuple[weakref.ref[types.ModuleType], str]]:
+def _new_values_in_old_modules() -> list[tuple[weakref.ref[types.ModuleType], str, bool]]:
     new = {id(each) for each in gc.get_objects() if type(each) is not types.ModuleType}
     return [
-        (weakref.ref(module), name)
+        (weakref.ref(module), name, type(value) is types.FunctionType)
         for module in list(sys.modules.values())
         if type(module) is types.ModuleType and module not in (sys, builtins) and id(vars(module)) not in new
         for name, value in list(vars(module).items())
@@ -140,11 +140,13 @@ class _AfterCollection:
             for name in reversed(list(each)) if each.get("__name__") == "__main__" else ():
                 if not str(name).startswith("__"):
                     each[name] = None
-        for reference, name in self._places:
-            if (module := reference()) is not None:
-                module.__dict__[name] = None
         copyreg.dispatch_table.clear()
-        gc.collect()
+        # Functions go last, since a finalizer may call one that a command has patched in.
+        for are_functions in sorted({False, *(place[2] for place in self._places)}):
+            for reference, name, is_function in self._places:
+                if is_function == are_functions and (module := reference()) is not None:
+                    module.__dict__[name] = None
+            gc.collect()
 
 
 _has_flushed, _watching = threading.Event(), threading.Lock()

@@ -87,6 +87,7 @@ def run(
         console.wait_written(math.inf if not stop.number else 0)
     if lost_bytes := sum(session.dropped_output_bytes for session in sessions):
         say(f"{lost_bytes} bytes of the scripts' output were lost")
-        status = status or 1
+        # The fault that ends an earlier attempt may cut its output short.
+        status = status or int(sessions[-1].dropped_output_bytes > 0)
     if status := 128 + stop.number if stop.number else status:
         raise typer.Exit(status)
