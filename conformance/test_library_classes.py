@@ -1,4 +1,4 @@
-"""A script's subclasses of PyTorch's, transformers' and pydantic's classes act on a worker as they do here.
+"""A script's subclasses of the tested libraries' classes act on a worker as they do here.
 
 Each case defines `f()`. Together they cover every hook that `_codec/class_hooks.py` allows.
 """
@@ -137,6 +137,31 @@ CASES = {
             doubled, wide = _pytree.tree_map(lambda x: 2 * x, output), Wide(extra=5, n_embd=24)
             assert (type(doubled), type(model.config), model.layer.runs) == (Output, Config, 2)
             return registered, doubled[0].tolist(), model.config.other, Config().width, wide.to_dict()
+    """,
+    "estimators": """
+        import sklearn
+        from sklearn.base import BaseEstimator, RegressorMixin, TransformerMixin
+        from sklearn.pipeline import make_pipeline
+        class Scale(TransformerMixin, BaseEstimator):
+            def __init__(self, by=2): self.by = by
+            def fit(self, X, y=None): return self
+            def transform(self, X): return X * self.by + SHIFT
+            def get_feature_names_out(self, names=None): return ["scaled"]
+        class Bare(Scale, auto_wrap_output_keys=None):
+            def transform(self, X): return -X
+        class Mean(RegressorMixin, BaseEstimator):
+            def fit(self, X, y, weights=None):
+                self.mean_ = np.average(y, weights=weights)
+                return self
+            def predict(self, X): return X[:, 0] + self.mean_
+        SHIFT = 1
+        def f():
+            with sklearn.config_context(enable_metadata_routing=True):
+                model = make_pipeline(Scale(3), Bare(), Mean().set_fit_request(weights=True))
+                model = sklearn.clone(model).fit(X := np.eye(2), [4, 8], weights=[3, 1])
+                hooked = [(each._sklearn_auto_wrap_output_keys, dir(each)) for each in (Scale, Bare)]
+                public = [(keys, [name for name in names if name[0] != "_"]) for keys, names in hooked]
+                return model.predict(X).tolist(), repr(model), public, repr(Mean().get_metadata_routing())
     """,
     "models with validators": """
         class Kind(enum.Enum):

@@ -21,6 +21,10 @@ STATEFUL = {
     "a bound method": "import itertools\nnew = itertools.count().__next__\ndef f(): return new()",
     "a default": "def f(seen=[]): seen.append(1)",
     "an attribute": "def f(): f.calls += 1\nf.calls = 0",
+    "a new attribute": "def f():\n if not hasattr(f, 'model'): f.model = 1",
+    "a dispatch table": "import functools\ng = functools.singledispatch(id)\ndef f(): g.register(int, abs)",
+    "a cached property": "import dataclasses, functools\n@dataclasses.dataclass(frozen=True)\n"
+    "class C: seen = functools.cached_property(lambda _: [])\nc = C()\ndef f(): c.seen.append(1)",
     "a cell": "def make(n):\n def f():\n  nonlocal n\n  n += 1\n return f\nf = make(0)",
     "a decorator's table": "def memo(g, seen): return lambda: seen.setdefault(1, g())\nf = memo(int, {})",
 }

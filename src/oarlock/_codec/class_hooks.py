@@ -18,6 +18,8 @@ _TESTED = {
     "pydantic._internal._model_construction.ModelMetaclass",
     "pydantic.main.BaseModel",
     "pydantic.root_model.RootModel",
+    "sklearn.utils._metadata_requests._MetadataRequester",
+    "sklearn.utils._set_output._SetOutputMixin",
     "torch._C._TensorMeta",
     "torch.autograd.function.FunctionMeta",
     "torch.utils._python_dispatch.TorchDispatchMode",

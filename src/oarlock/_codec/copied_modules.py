@@ -11,6 +11,7 @@ from collections.abc import Iterable
 from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
 from typing import Any, NoReturn
 
+from oarlock._codec import cached
 from oarlock._codec.immutables import is_immutable
 from oarlock._codec.names import is_sent_by_value, name_of
 
@@ -18,7 +19,13 @@ _MADE_FOR_EACH_CALL = ("torch.autograd.grad_mode",)
 """A decorator such as `torch.no_grad()` only clones its object."""
 
 
-def check(function: FunctionType, used: Iterable[str], assigned: Iterable[str], cells: list[Any]) -> None:
+def check(
+    function: FunctionType,
+    used: Iterable[str],
+    assigned: Iterable[str],
+    cells: list[Any],
+    attributes: Iterable[tuple[str, str]],
+) -> None:
     """`used` are the globals in its code. The functions that it leads to are checked as they travel."""
     namespace, name = function.__globals__, function.__qualname__
     own = dict(zip(function.__code__.co_freevars, cells, strict=True))
@@ -27,6 +34,10 @@ def check(function: FunctionType, used: Iterable[str], assigned: Iterable[str], 
             if variable in assigned or variable == "globals":
                 _refuse(module, f"{name} assigns {'globals()' if variable == 'globals' else variable}")
             _check_value(module, f"{variable}, which {name} uses,", namespace.get(variable))
+        for variable, attribute in attributes:
+            owner = namespace.get(variable)
+            if type(owner) is FunctionType and not name_of(owner) and not attribute.endswith("__"):
+                _refuse(module, f"{name} uses {variable}.{attribute}")
     # What a call has made travels as a copy from an imported module too.
     is_kept = "<locals>" not in name or any(each is function for each in list(namespace.values()))
     if is_kept and is_sent_by_value(module := str(function.__module__)):
@@ -78,7 +89,7 @@ def _check_value(module: str, what: str, value: Any) -> None:
         parts = (value.__self__,)
     elif kind is functools.partial:
         parts = value.func, *value.args, *value.keywords.values()
-    elif getattr(vars(kind).get("__dataclass_params__"), "frozen", False):
+    elif getattr(vars(kind).get("__dataclass_params__"), "frozen", False) and not cached.names_in(value):
         parts = tuple(getattr(value, field, None) for field in kind.__dataclass_fields__)
     else:
         _refuse(module, f"{what} holds an object of type {kind.__name__} that can change")

@@ -46,7 +46,7 @@ class CodeInfo:
     def __init__(self, code: CodeType) -> None:
         self.code, self.may_compile = code, compiled.note_code(code)
         self.globals, self.assigned = variables_of(code)
-        self._attributes = sorted(
+        self.attributes = sorted(
             ("" if owner in self.assigned else owner, name) for owner, name in attributes_of(code)
         )
         self._submodules: dict[tuple[str, str], tuple[int, list[str]]] = {}
@@ -62,7 +62,7 @@ class CodeInfo:
         return names
 
     def _below(self, package: str, variable: str = "") -> list[str]:
-        paths = {f"{package}.{name}": None for owner, name in self._attributes if owner in ("", variable)}
+        paths = {f"{package}.{name}": None for owner, name in self.attributes if owner in ("", variable)}
         return [each for path in paths if sys.modules.get(path) for each in (path, *self._below(path))]
 
 
@@ -113,7 +113,7 @@ def library_of(function: FunctionType) -> str:
 def _check_if_a_modules(function: FunctionType) -> None:
     if not (is_generated(function) or library_of(function)):
         info, cells = code_info(function.__code__), list(map(contents_of, function.__closure__ or ()))
-        copied_modules.check(function, info.globals, info.assigned, cells)
+        copied_modules.check(function, info.globals, info.assigned, cells, info.attributes)
 
 
 def describe(function: FunctionType) -> tuple[Any, ...]:

@@ -42,14 +42,14 @@ def variables_of(code: types.CodeType) -> tuple[tuple[str, ...], frozenset[str]]
 
 
 def attributes_of(code: types.CodeType) -> set[tuple[str, str]]:
-    """The attributes that `code` reads, each after the global that it is read from, or else after ""."""
+    """The attributes that `code` reads or sets, each after the global that has it, or else after ""."""
     found = set()
     for each in nested_code(code):
         owner = ""
         for instruction in dis.get_instructions(each):
             if instruction.is_jump_target:
                 owner = ""
-            if instruction.opname in ("LOAD_ATTR", "LOAD_METHOD"):
+            if instruction.opname in ("LOAD_ATTR", "LOAD_METHOD", "STORE_ATTR"):
                 found.add((owner, instruction.argval))
             if instruction.opname != "EXTENDED_ARG":
                 owner = instruction.argval if instruction.opname == "LOAD_GLOBAL" else ""
