@@ -14,6 +14,7 @@ The price is that a dict which is only read is refused too. The remedy is one ar
 Only the functions that travel are checked, with their globals, cells, defaults and attributes, so an unused table does no harm. Code that has the module object can reach everything, so then all globals are checked, and the copy
 refuses assignments. A closure that a call has returned is not the module's state, and travels as it would from an imported module. A class's data already lasts on a worker.
 
-It does not see an attribute that a function first gives itself on the worker.
+An independent check, run by a model, found three kinds of state that were still forgotten: an attribute that a function first gives itself on the worker, a `singledispatch` table, and a frozen dataclass's `cached_property`.
+Now code is refused if it names an attribute of a function that travels by value, and so is such a dataclass. A `setattr` on a function is still not seen.
 
 **Test.** tests/codec/test_copied_modules.py.

@@ -26,4 +26,7 @@ The guess was that these libraries already worked. On 0.6.0, 5 of the 11 new tes
 
 Pydantic's metaclass no longer runs on the receiver. All that it makes is in the class's attributes.
 
+An independent check, run by a model, sent classes of dataclasses, attrs, enums, typing, NumPy, torch, transformers, pydantic and scikit-learn to workers, back, and between them, from a script and an IPython kernel.
+None came out wrong. This rule refused two that 0.6.0 ran. A scikit-learn estimator is common in notebooks, and its two hooks now have a conformance test and are listed. A subclass of a script's own class under `typing_extensions.deprecated` stays refused.
+
 **Tests.** tests/codec/test_class_hooks.py, conformance/test_library_classes.py.

@@ -29,7 +29,11 @@ An independent check, run by a model, found what that cost, and two faults of th
 | Short polls of rank 0, while rank 1 is busy for 3 s | 0.40 s | 3.0 s | 0.35 s |
 
 So a coroutine now waits for the abandoned fetch too, and keeps its place: a later command first issues the waiting fetch. Other fetches do not, or two polls would set each other off.
-Commands between the polls can therefore still add one fetch each. The `RuntimeError` replaces the twentieth cancellation, since raising it in the next `get` would refuse a patient caller.
+Commands between the polls can therefore still add one fetch each. At first the `RuntimeError` replaced the twentieth cancellation, since raising it in the next `get` would refuse a patient caller.
+
+A second check, also run by a model, had many requests read one ref. Of 45 that were cancelled, 2 raised `RuntimeError`, and a loop that catches `Exception` outlived its cancellation. So a coroutine now only logs that message.
+One client that left also cost the next 1.06 s in place of 0.55, behind a queue of 0.55 s, and let a blocking `send` or a `close` overtake its fetch. A coroutine now waits for the last abandoned fetch but one, which gave 0.55 s again.
+A poll then queues two fetches in place of one. After two cancellations in a row, a blocking call can still overtake the next fetch.
 
 Abandoned fetches are kept by rank. A repeated fetch goes only to the rank that has the value: a host with a busy rank answers only at its pings, 0.25 s apart, so a fetch that began at one ping and had 0.1 s was always late.
 The check also found that an abandoned `get` lost the error of a value that cannot be pickled. That goes to `on_error` again.

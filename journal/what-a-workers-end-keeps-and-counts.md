@@ -11,10 +11,15 @@ The first version did not collect, and the test showed that a class, which is a 
 
 A `logging.StreamHandler`'s file and `sys.excepthook`'s lack their ends under Python too, and still do.
 
+An independent check, run by a model, patched `time.time` in a command, and a hook's finalizer then found `None` there and lost its write. Functions are now dropped after the other values have been collected.
+A finalizer that the patch itself keeps alive still finds `None`.
+
 ## Output on a slow link
 
 Of 500,000 bytes printed behind a slow link at a fault, those that had not come were not counted. The count cannot go on the output's link, where it waits behind them. The link for commands closes before the workers' last second.
 But an agent answers `Stop` only once the relay has gone, so the relay tells its agent the total, and every answer carries it. The controller subtracts what it heard. A host that is lost has given its total up to its last answer.
+
+That count made `oarlock run` exit with 1 after a restart that succeeded. It still reports every attempt's loss, but only the last attempt's decides its status.
 
 ## A survivor that is killed
 

@@ -75,16 +75,69 @@ def test_a_container_with_one_name_is_freed_when_the_worker_replaces_it(run):
     """)
 
 
+def test_a_call_in_which_it_would_arrive_as_two_is_refused(run):
+    run("class A: table = {}\ns.send(A)\nTABLE = A.table")
+    with pytest.raises(TypeError, match=r"variable 'TABLE' and in A\.table.*its own copy"):
+        run("s.call(lambda: A.table is TABLE)")
+    run("assert s.call(lambda: A.table).get() == {}")
+
+
+def test_so_is_one_in_which_an_object_inside_it_would(run):
+    run("SUMS = np.zeros(1)\nTABLE = {'sums': SUMS}\nclass A: table = TABLE")
+    with pytest.raises(TypeError, match=r"ndarray is in the variable 'TABLE' and in A\.table"):
+        run("s.call(lambda: (A, TABLE['sums'] is SUMS))")
+    run("assert s.call(lambda: A.table is TABLE).get()")
+
+
+def test_several_classes_may_hold_it(run):
+    run("""
+        CONFIG = {"labels": ["a"]}
+        class Data: config = CONFIG
+        s.send(Data)
+        class Net: config, heads = CONFIG, {"first": CONFIG["labels"]}
+        def same(): return Data.config is Net.config is CONFIG and Net.heads["first"] is CONFIG["labels"]
+        assert s.call(same).gather() == s.call(same).gather() == [True] * 2
+    """)
+
+
+def test_but_not_once_a_worker_has_made_their_copies_differ(run):
+    run("TABLE = []\nclass A: table = TABLE\nclass B: table = TABLE\ns.send(lambda: B.table.append(1))")
+    with pytest.raises(oarlock.CommandError, match=r"'TABLE' and in A\.table and B\.table.*its own copy"):
+        run("s.call(lambda: A.table is B.table is TABLE).get()")
+    run("assert s.call(lambda: B.table).get() == [1]")
+
+
+def test_a_list_of_labels_may_get_its_other_name_at_any_time(run):
+    run("""
+        class Net: sizes = {"small": [1], "large": [2]}
+        s.send(Net)
+        for name, size in Net.sizes.items():
+            assert s.call(lambda: Net.sizes[name] is size).get()
+    """)
+
+
+def test_a_class_that_is_reached_only_through_it_gets_its_variables(run):
+    run("""
+        KINDS = {}
+        class Layer:
+            kinds = KINDS
+            def __init_subclass__(cls): cls.kinds["dense"] = cls
+        class Dense(Layer):
+            def scale(self): return SCALE
+        for SCALE in (1, 2):
+            assert s.call(lambda: KINDS["dense"]().scale()).get() == SCALE
+    """)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="class data is copied once, and globals afresh")
 @pytest.mark.parametrize(
     "source",
     [
-        "class A: table = {}\ns.send(A)\nB, TABLE = A, A.table",
-        "TABLE = {}\nclass A: table = TABLE\nclass B: table = TABLE",
+        "T = {}\nclass A: t = T\nassert s.call(lambda a: a.t is T, s.call(A)).get()",
+        "T = np.zeros(1)\nclass A: t = T\nassert s.call(lambda: A.t is T).get()",
+        "class A: t = {}\nclass B: t = A.t\nassert s.call(lambda: A.t is B.t).get()",
     ],
-    ids=["named after the class was sent", "in two classes"],
+    ids=["the class is not named", "an array", "no variable"],
 )
-def test_a_call_in_which_it_would_arrive_as_two_is_refused(run, source):
+def test_any_object_that_a_class_shares_arrives_as_one(run, source):
     run(source)
-    with pytest.raises(TypeError, match=r"variable 'TABLE' and in A\.table.*its own copy"):
-        run("s.call(lambda: A.table is B.table is TABLE)")
-    run("assert s.call(lambda: A.table).get() == {}")

@@ -1,8 +1,8 @@
 """Has a dict, list or set arrive as one, if it is both in a class's data and in a variable of a call.
 
 The variable gets the object that came in the class, which the worker remembers. It remembers only those that
-the program had another name for, so that it frees all others when the class lets go of them. A call that
-needs one of those others is refused.
+the program had another name for, or that are cheap to keep, so that it frees all others when the class lets
+go of them. A call that needs one of those others is refused.
 """
 
 from __future__ import annotations
@@ -13,8 +13,11 @@ from collections.abc import Iterable, Iterator
 from types import FunctionType
 from typing import Any, NamedTuple
 
-from oarlock._codec import functions
+from oarlock._codec import cached, constants, functions, skeletons
 from oarlock._codec.classes import NAMED, registry
+from oarlock._codec.contents import is_mutable
+from oarlock._codec.pickler import Call, Pickler
+from oarlock._compat.pickling import pickled, write_ahead, write_stand_ins
 
 _MAX_SEARCHED = 10_000
 """Items inside a script's variables, which may hold a data set. What the search misses is refused."""
@@ -24,8 +27,6 @@ class Place(NamedTuple):
     """Where a class holds a container."""
 
     uid: bytes
-    version: int
-    """Attributes of one version arrive in one pickle, and so share their objects."""
     attribute: str
     number: int | None
     """Among the containers that workers remember for that attribute."""
@@ -65,35 +66,91 @@ def with_other_names(cls: type, methods: list[FunctionType]) -> set[int]:
     return set(map(id, containers_in(roots, _MAX_SEARCHED)))
 
 
+def is_cheap_to_keep(container: Any) -> bool:
+    """As labels and sizes are. A dict, or an empty list, may be where a worker stores its weights."""
+    is_filled = type(container) in (list, set) and bool(container)
+    return is_filled and all(type(each) in (str, int, float, bool) for each in container)
+
+
+class StandIns(NamedTuple):
+    found: dict[int, tuple[str, Any, list[Place]]]
+    """By id: a variable, a container in it, and where the call's classes hold that."""
+    classes: list[type]
+    """All that the call names. It must bring their variables, even if only a container leads to them."""
+
+    def dump(self, pickler: Pickler, value: Any, class_for: Any) -> None:
+        pairs = [
+            (each, Call(_as_one, variable, [(Call(class_for, place.uid), *place) for place in places]))
+            for variable, each, places in self.found.values()
+        ]
+        write_stand_ins(pickler, pickler.text, pairs)
+        write_ahead(pickler, pickler.text, self.classes)
+        pickler.dump(value)
+        copied = pickled(pickler).keys() - self.found.keys()
+        for variable, container, places in self.found.values():
+            for key, each in cached.objects_in(container, is_mutable).items():
+                if key in copied and not constants.is_constant(each):
+                    raise _refusal(variable, each, places)
+
+
 def find(
-    tables: list[dict[int, list[Place]]], code: list[FunctionType], of_methods: Iterable[tuple[str, Any]]
-) -> list[tuple[Any, Place]]:
+    tables: list[dict[int, list[Place]]],
+    code: list[FunctionType],
+    of_methods: Iterable[tuple[str, Any]],
+    classes: list[type],
+) -> StandIns | None:
     """The containers in a call's variables that its classes hold too. `tables` has each class's, by id."""
     found = {}
     for name, value in itertools.chain(of_methods, *map(_variables_of, code)):
         for each in containers_in([value]):
-            if places := [place for table in tables for place in table.get(id(each), ())]:
-                if any(place.number is None or place[:2] != places[0][:2] for place in places):
-                    raise TypeError(_refusal(name, each, places))
-                found[id(each)] = each, places[0]
-    return list(found.values())
+            if places := list({place: None for table in tables for place in table.get(id(each), ())}):
+                if any(place.number is None for place in places):
+                    raise _refusal(name, each, places)
+                found[id(each)] = name, each, places
+    return StandIns(found, classes) if found else None
 
 
-def _refusal(variable: str, value: Any, places: list[Place]) -> str:
+def _refusal(variable: str, value: Any, places: list[Place]) -> TypeError:
     owners: list[Any] = [registry.by_uid[each.uid].existing() for each in places]
     names = sorted({f"{cls.__qualname__}.{each.attribute}" for cls, each in zip(owners, places, strict=True)})
-    return (
+    return TypeError(
         f"one {type(value).__name__} is in the variable {variable!r} and in {' and '.join(names)}, and would "
         f"arrive as separate objects. Reach it only through {names[0]}, or give each name its own copy."
     )
 
 
-def remembered(cls: type, place: tuple[Any, ...]) -> Any:
-    """On the worker, once the class is up to date."""
-    uid, _, attribute, number = place
-    if not (held := registry.by_uid[uid].remembered.get(NAMED + attribute)):
-        raise RuntimeError(
-            f"a variable shares {cls.__qualname__}.{attribute}, which came here from another worker. "
-            "Name the class in a command for all workers first."
-        )
-    return held[number]()
+def _as_one(variable: str, holders: list[tuple[Any, ...]]) -> Any:
+    """On the worker. Each class came with a copy of its own, and those are merged while they are equal."""
+    one = None
+    with registry.lock:
+        for cls, uid, attribute, number in holders:
+            if not (held := registry.by_uid[uid].remembered.get(NAMED + attribute)):
+                raise RuntimeError(
+                    f"a variable shares {cls.__qualname__}.{attribute}, which came here from another worker. "
+                    "Name the class in a command for all workers first."
+                )
+            if one is None:
+                one = held[number]()
+            elif (copy := held[number]()) is not one:
+                if not (_are_equal(copy, one) and _replace(cls, attribute, copy, one)):
+                    raise _refusal(variable, one, [Place(*each[1:]) for each in holders])
+                held[number] = cached.held(one)
+    return one
+
+
+def _are_equal(one: Any, other: Any) -> bool:
+    try:
+        return bool(one == other)
+    except Exception:  # As with arrays inside.
+        return False
+
+
+def _replace(cls: type, attribute: str, old: Any, new: Any) -> bool:
+    """Returns whether the attribute is rid of `old`, which it is not if a tuple holds that."""
+    if vars(cls).get(attribute) is old:
+        skeletons.set_attribute(cls, attribute, new)
+    for parent in containers_in(roots := [vars(cls).get(attribute)]):
+        for key, each in list(dict.items(parent) if isinstance(parent, dict) else enumerate(parent)):
+            if each is old:
+                parent[key] = new
+    return all(each is not old for each in containers_in(roots))

@@ -67,7 +67,7 @@ def _sent_of(owner: Any) -> dict[str, Any]:
     return {name: each for name, each in vars(owner).items() if name in state and state[name] is each}
 
 
-def _inside(value: Any, is_mutable: Callable[[Any], bool], ends: Container[int] = ()) -> dict[int, Any]:
+def objects_in(value: Any, is_mutable: Callable[[Any], bool], ends: Container[int] = ()) -> dict[int, Any]:
     """By id, the mutable objects that it leads to, without looking into `ends`."""
     remaining, seen, found = [value], set(), {}
     for each in remaining:
@@ -102,7 +102,7 @@ def entries(
     `pickled` has the order of the objects in the attribute, without its entries.
     """
     sent = list(map(_sent_of, owners))
-    inside = _inside(value, lambda each: id(each) in pickled and is_mutable(each))
+    inside = objects_in(value, lambda each: id(each) in pickled and is_mutable(each))
     places: dict[int, Place] = {id(owner): (index, "") for index, owner in enumerate(owners)}
     for index, (owner, attributes) in enumerate(zip(owners, sent, strict=True)):
         for name in sorted(attributes.keys() - names_in(owner)):
@@ -115,7 +115,7 @@ def entries(
         for name in filter(attributes.__contains__, names_in(owner)):
             # A value may also reach these in ways that the walk does not take, as through a closure.
             own = {id(each): each for each in (owner, *attributes.values())}
-            shared = own | _inside(attributes[name], is_mutable, places)
+            shared = own | objects_in(attributes[name], is_mutable, places)
             anchors = {places[key]: each for key, each in shared.items() if key in places}
             found[f"{PREFIX}{attribute} {index} {name}"] = Entry(attributes[name], anchors)
     return owners + deeper, found

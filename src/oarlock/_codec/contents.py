@@ -52,6 +52,10 @@ def mutable_parts(name: str, value: Any) -> list[Any]:
     return found
 
 
+def is_mutable(value: Any) -> bool:
+    return type(value) in (list, dict) or any(each is value for each in mutable_parts("", value))
+
+
 def _parts_of(value: Any) -> Iterable[Any] | None:
     """None if the value itself can change."""
     kind = type(value)

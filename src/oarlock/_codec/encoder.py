@@ -32,7 +32,7 @@ from oarlock._codec.pickler import Call, Handle, Pickler, reduce_member
 from oarlock._codec.sharing import Shared, find_shared, shared_globals, shared_scope
 from oarlock._codec.snapshots import UidPickler
 from oarlock._codec.values import Canonical, Serialized
-from oarlock._compat.pickling import pickled, seeded_memo, write_stand_ins
+from oarlock._compat.pickling import pickled, seeded_memo
 from oarlock._native import MARSHAL_VERSION, is_plain, is_unchanged, marshal_positional
 
 Encoded = tuple[int, bytes | list[Any] | Serialized, Sequence[Any], object, Brought | None]
@@ -82,8 +82,7 @@ class _CallPickler(Pickler):
         self.reset()
 
     def reset(self) -> None:
-        self.stand_ins: Sequence[tuple[Any, Call]] = ()
-        """The containers that its variables share with its classes, each with how a worker finds it."""
+        self.stand_ins: aliases.StandIns | None = None
         self.captures: dict[Any, Any] = {}
         """What each function and class captured, so that every pass over one call writes the same."""
         self.tokens: dict[int, bytes] | None = None
@@ -314,10 +313,8 @@ class _CallPickler(Pickler):
         tables = [each.containers for sent in self.classes for each in sent.with_data if each.containers]
         if tables and not all(map(pickled(self).keys().isdisjoint, map(dict.keys, tables))):
             variables = (each for sent in self.classes for each in sent.variables.by_name())
-            self.stand_ins = [
-                (value, Call(aliases.remembered, Call(_CLASS_FOR, place.uid), tuple(place)))
-                for value, place in aliases.find(tables, self.functions, variables)
-            ]
+            named = [sent.cls for sent in self.classes]
+            self.stand_ins = aliases.find(tables, self.functions, variables, named)
 
     def _may_share(self) -> bool:
         for each in self.classes:
@@ -333,8 +330,9 @@ class _CallPickler(Pickler):
         scope: Any = Call(shared_scope, shared) if shared else {}
         self.methods_alone, self.shared, self.scope, self.constants = methods_alone, shared, scope, held
         if self.stand_ins:
-            write_stand_ins(self, self.text, self.stand_ins)
-        self.dump(value)
+            self.stand_ins.dump(self, value, _CLASS_FOR)
+        else:
+            self.dump(value)
 
 
 def _name_the_variable(sent: SentClass, error: Exception) -> None:

@@ -21,7 +21,7 @@ from oarlock._codec import aliases, cached, cells, classes, constants, enums, fu
 from oarlock._codec.assignments import assignments_to
 from oarlock._codec.blocks import Block
 from oarlock._codec.classes import ClassRecord, Update, record_of, registry
-from oarlock._codec.contents import mutable_parts
+from oarlock._codec.contents import is_mutable, mutable_parts
 from oarlock._codec.identity import all_classes
 from oarlock._codec.names import is_sent_by_value, name_of
 from oarlock._codec.pickler import Call, Handle, Pickler
@@ -209,10 +209,6 @@ def _attributes_of(cls: type) -> dict[str, Any]:
     return enums.attributes_of(cls, found) if isinstance(cls, enum.EnumType) else found
 
 
-def _is_mutable(value: Any) -> bool:
-    return type(value) in (list, dict) or any(each is value for each in mutable_parts("", value))
-
-
 def _guarded(cls: type) -> tuple[Any, ...]:
     tables = [(each,) for name in CLASS_TABLES if type(each := vars(cls).get(name)) is dict]
     members = enums.guarded(cls) if isinstance(cls, enum.EnumType) else ()
@@ -262,7 +258,7 @@ class Snapshot:
             ]
             self.serial, self.has_data = self.record.serial, bool(self._data)
             versions = self.record.versions()
-            self.containers = self._places_of(containers, versions)
+            self.containers = self._places_of(containers)
             """By id, where the class holds each dict, list and set."""
             self._containers = containers  # So that no other object gets their ids.
             of_record = make_guard(((vars(self.record), "serial", ...),), None)
@@ -290,14 +286,12 @@ class Snapshot:
         self.size_bytes = sum(len(update.block) for update in self.record.updates)
         self._idle: list[_FingerprintPickler] = []
 
-    def _places_of(
-        self, containers: dict[str, list[Any]], versions: dict[str, int]
-    ) -> dict[int, list[aliases.Place]]:
+    def _places_of(self, containers: dict[str, list[Any]]) -> dict[int, list[aliases.Place]]:
         places: dict[int, list[aliases.Place]] = {}
         for name, found in containers.items():
             numbers = {at: number for number, at in enumerate(self.record.named.get(name, ()))}
             for at, each in enumerate(found):
-                place = aliases.Place(self.record.uid, versions.get(name, 0), name, numbers.get(at))
+                place = aliases.Place(self.record.uid, name, numbers.get(at))
                 places.setdefault(id(each), []).append(place)
         return places
 
@@ -351,7 +345,7 @@ class Snapshot:
         if not (whole := attributes[name]).remembered:
             return
         whole_parts = pickled(whole.pickler)
-        remembered, entries = cached.entries(name, whole.value, whole.remembered, whole_parts, _is_mutable)
+        remembered, entries = cached.entries(name, whole.value, whole.remembered, whole_parts, is_mutable)
         attributes[name] = whole._replace(remembered=remembered)
         for entry, value in entries.items():
             mutable[entry] = mutable_parts(entry, value.value)
@@ -380,7 +374,9 @@ class Snapshot:
         others = aliases.with_other_names(self.cls, code) if any(map(containers.get, changed)) else ()
         for name in changed:
             record.named[name] = [
-                at for at, each in enumerate(containers.get(name, ())) if id(each) in others
+                at
+                for at, each in enumerate(containers.get(name, ()))
+                if id(each) in others or aliases.is_cheap_to_keep(each)
             ]
         # An update that holds a replaced value is written again without it, for later sessions and streams.
         stale = [update for update in record.updates if not update.versions.keys().isdisjoint(changed)]

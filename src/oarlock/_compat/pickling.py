@@ -34,10 +34,15 @@ def pickled(pickler: pickle.Pickler) -> dict[int, tuple[int, Any]]:
     return pickler.memo.copy()
 
 
+def write_ahead(pickler: pickle.Pickler, text: list[Any], value: Any) -> None:
+    """Adds to the pickle in `text` a value that the receiver loads and drops. The pickle goes on."""
+    pickler.dump(value)
+    text[-1] = text[-1].removesuffix(pickle.STOP) + pickle.POP
+
+
 def write_stand_ins(pickler: pickle.Pickler, text: list[Any], pairs: Sequence[tuple[Any, Any]]) -> None:
     """Begins a pickle in `text`. In the rest of it, the first of each pair arrives as the second does."""
-    pickler.dump([stand_in for _, stand_in in pairs])
-    text[-1] = text[-1].removesuffix(pickle.STOP) + pickle.POP
+    write_ahead(pickler, text, [stand_in for _, stand_in in pairs])
     memo = pickled(pickler)
     for value, stand_in in pairs:
         memo[id(value)] = memo.pop(id(stand_in))[0], value
