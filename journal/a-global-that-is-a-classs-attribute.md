@@ -34,6 +34,9 @@ It ran 44 small programs as scripts and in an IPython kernel. Seven that only re
 | `LABELS` in both a dataset and a model was refused. | The worker merges the classes' copies while they are equal, and otherwise refuses. |
 | A list was refused if its other name was a local variable, came later, or lay behind a data set that used up the search. | Workers remember every list or set that has items, all numbers or text. Not so a dict: `{"version": 0}` may gain weights, which would then outlive a swap. |
 
+Each call that named a class with a container also copied its pickle's memo, which took a method's `send` from 29 to 35 µs, and from 62 to 105 with 200 requests in its arguments.
+Now only a call with a container or tuple among its variables does. The others cost the same as with no check, within the noise. Those still pay 4 µs for a small list, and about 40 for 200 requests.
+
 It looked for a shorter rule, and found none. These were reasoned about, and not built:
 
 | Option | Why not |

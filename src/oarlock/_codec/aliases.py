@@ -19,6 +19,7 @@ from oarlock._codec.contents import is_mutable
 from oarlock._codec.pickler import Call, Pickler
 from oarlock._compat.pickling import pickled, write_ahead, write_stand_ins
 
+_WALKED = dict, list, set, tuple
 _MAX_SEARCHED = 10_000
 """Items inside a script's variables, which may hold a data set. What the search misses is refused."""
 
@@ -32,12 +33,26 @@ class Place(NamedTuple):
     """Among the containers that workers remember for that attribute."""
 
 
+def has_container(captures: dict[Any, Any]) -> bool:
+    """Whether any of a call's variables is one. It spares most calls a look at all that they have pickled."""
+    values: list[Any] = []
+    for key, entry in captures.items():
+        if type(key) is int and entry[2]:
+            values += *entry[2][0].values(), *entry[2][1]
+        elif type(key) is not int and entry:
+            for _, by_name in entry[0]:
+                values += by_name.values()
+            for _, _, value in entry[1]:
+                values.append(value)
+    return any(map(issubclass, map(type, values), itertools.repeat(_WALKED)))
+
+
 def containers_in(roots: Iterable[Any], max_items: int = sys.maxsize) -> Iterator[Any]:
     """Nearest first, through containers and tuples."""
     remaining, seen = [list(roots)], set()
     for items in remaining:
         for each in items:
-            if issubclass(kind := type(each), (dict, list, set, tuple)) and id(each) not in seen:
+            if issubclass(kind := type(each), _WALKED) and id(each) not in seen:
                 seen.add(id(each))
                 if not issubclass(kind, tuple):
                     yield each

@@ -247,7 +247,7 @@ class _CallPickler(Pickler):
             if sent.constants:
                 held |= sent.constants
             has_data = has_data or bool(sent.with_data)
-        if has_data and (self.functions or self.has_variables):
+        if has_data and aliases.has_container(self.captures):
             self._find_aliases()
         if shared or self.stand_ins or (held and not held.keys().isdisjoint(pickled(self))):
             self._again(value, methods_alone, shared, held)
