@@ -187,7 +187,7 @@ class Stream:
             yield
         self.excused_ns, self.busy_from_ns, self.wait = self._excused_ns(), None, None
         if work.raises:
-            self.worker.host.failures.append(Failure(self.rank, number, number, "the traceback", self.index))
+            self.worker.host.failures.append(Failure(self.rank, number, "the traceback", self.index))
 
     def _excused_ns(self):
         return self.excused_ns + (self.worker.now_ns - self.busy_from_ns if self.busy_from_ns else 0)

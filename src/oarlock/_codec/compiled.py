@@ -37,9 +37,3 @@ def has_seen(codes: list[CodeType]) -> bool:
 def unseen_copy(code: CodeType) -> CodeType:
     consts = tuple(unseen_copy(const) if type(const) is CodeType else const for const in code.co_consts)
     return code.replace(co_consts=consts)
-
-
-def forget_all() -> None:
-    """For a function whose code has been replaced, which a graph that inlined it would not notice."""
-    if COMPILER in sys.modules:
-        sys.modules["torch._dynamo"].reset_code_caches()

@@ -72,9 +72,6 @@ class MismatchFinder:
     def find(self, members: list[StreamHistory], now: float) -> Cause | None:
         """`members` has one stream of every rank."""
         waits = {member.rank: wait for member in members if member.waits and (wait := _collective_of(member))}
-        return self._find(members, waits, now)
-
-    def _find(self, members: list[StreamHistory], waits: dict[int, Wait], now: float) -> Cause | None:
         for rank, wait in waits.items():
             assert wait.entered
             for peer in wait.peers:

@@ -180,11 +180,10 @@ class WorkerReport(Struct, array_like=True):
 
 
 class Failure(Struct, tag=True):
-    """User code raised, in `root` or in a later `command` that used its result."""
+    """User code raised, in `command` or in an earlier one whose result it used."""
 
     rank: int
     command: int
-    root: int
     traceback: str
     stream: int = 0
     is_exhaustion: bool = False

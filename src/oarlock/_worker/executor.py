@@ -7,7 +7,7 @@ import logging
 import marshal
 import threading
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from types import CoroutineType
 from typing import Any
 
@@ -33,7 +33,6 @@ from oarlock._protocol.commands import (
     held,
     key_of,
     resolve,
-    split_key,
 )
 from oarlock._protocol.environment import Place
 from oarlock._protocol.health import Failure
@@ -77,7 +76,7 @@ class Executor:
         """The latest command whose function was called."""
         self._span: tuple[str, int] | None = None
         """While a trace is recorded: the name of the function that is running, and when it began."""
-        self._handlers: dict[int, Callable[[int, int, Payload], None]] = {
+        self._handlers: dict[int, Callable[[int, int, Payload], object]] = {
             SEND: self._send,
             CALL: self._call,
             commands.CONFIGURE: lambda detail, _number, payload: _configure(detail, marshal.loads(payload)),
@@ -85,7 +84,7 @@ class Executor:
             commands.SCATTER: self._scatter,
             commands.FETCH: self._fetch,
             commands.FREE: self._free,
-            commands.END_TRACE: lambda _detail, _number, _payload: _end_trace(health),
+            commands.END_TRACE: lambda _detail, _number, _payload: health.record_spans(False),
             commands.SYNC: lambda _detail, number, _payload: self._acknowledge(number),
             commands.AFTER: self._after,
             commands.SUBSET: self._subset,
@@ -303,19 +302,12 @@ class Executor:
             return error.raised
         return describe(error, health.rank, self._first_key + number)
 
-    def _targets(self) -> Collection[int]:
-        return self._health.targets or range(self._health.size)
-
-    def _tell_monitor(self, number: int, raised: Raised, is_exhaustion: bool = False) -> None:
-        health, root = self._health, split_key(raised.root)[1]
-        health.tell(Failure(health.rank, number, root, raised.traceback, health.stream, is_exhaustion))
-
     def _report(self, number: int, error: BaseException, is_value: bool = False) -> Raised:
         health, raised = self._health, self._describe(number, error)
         permits.note_failure()
         if not is_value:
             this_worker().context(health).p2p.revoke()
-        self._tell_monitor(number, raised, bool(exhaustion(error)))
+        health.tell(Failure(health.rank, number, raised.traceback, health.stream, bool(exhaustion(error))))
         self._replier.failure(commands.FAILURE, self._first_key + number, raised)
         permits.end_command(health)
         health.unheard.clear()
@@ -346,10 +338,6 @@ def _is_call(detail: int, payload: Payload, kind_at: int) -> bool:
     """Whether a wrapped command runs a function of the program's."""
     kind_at += commands.BUSY_PREFIX.size * (payload[kind_at] == commands.BUSY)
     return payload[kind_at] in (SEND, CALL) and not detail & PUT
-
-
-def _end_trace(health: StreamHealth) -> None:
-    health.record_spans(False)
 
 
 def _configure(is_place: int, change: Any) -> None:

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import contextlib
-import gc
 import io
 import sys
 import weakref
@@ -17,15 +16,9 @@ BUFFERED_FILES: tuple[type, ...] = (io.TextIOWrapper, io.BufferedWriter, io.Buff
 _references: list[weakref.ref[Any]] = []
 
 
-def remember_files() -> None:
-    """Those that have been made since the collector's objects were last frozen."""
-    found = [each for each in gc.get_objects() if issubclass(type(each), BUFFERED_FILES)]
-    _references.extend(map(weakref.ref, found))
-
-
 def watch_files() -> None:
     """Once, in a worker. Any earlier, it would note the relay's files, whose descriptors have been reused."""
-    remember_files()
+    _references.extend(map(weakref.ref, (sys.stdout, sys.stderr)))  # No user code has run yet.
     for kind, base in enumerate(BUFFERED_FILES):
         classes = [base]
         for each in classes:

@@ -96,10 +96,6 @@ class CommandLinks:
         self.batching = False
         """While true, the loop flushes on a timer, and writers need not."""
 
-    @property
-    def open(self) -> bool:
-        return any(host.open for host in self._hosts)
-
     def greet(self, stream: ByteStream, watch: Watch) -> int:
         """Reads a new relay's first message, and returns the store's port."""
         return store_port_in(read_frame(Inbound(stream, limit_bytes=1 << 16), watch))
