@@ -13,6 +13,7 @@ from functools import partial
 from typing import TYPE_CHECKING, Any
 
 from oarlock._compat.tasks import calling_task
+from oarlock._controller.commands.exclusive_and_busy import Block
 from oarlock._controller.commands.steps import Step
 
 if TYPE_CHECKING:
@@ -104,7 +105,6 @@ class AsyncSession(AsyncStream):
         import asyncio  # Slow to import, and already loaded wherever something is awaited.
 
         from oarlock._controller.commands.async_bridge import TURN_S
-        from oarlock._controller.commands.exclusive_and_busy import Block
 
         streams = self._queue.streams
         for queue in list(streams.queues):
@@ -114,5 +114,5 @@ class AsyncSession(AsyncStream):
             while not streams.exclusive.attempt(block):
                 await asyncio.sleep(TURN_S)
                 streams.generation.check()
-            streams.generation.results.marks.begin(block.is_open)
+            streams.exclusive.make_one_change(block)
             yield

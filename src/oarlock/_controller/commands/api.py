@@ -7,13 +7,13 @@ from __future__ import annotations
 
 import operator
 import os
-import threading
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import AbstractContextManager, contextmanager
+from collections.abc import Callable, Iterable
+from contextlib import AbstractContextManager
 from functools import partial
 from typing import TYPE_CHECKING, Any, NoReturn
 
 from oarlock._controller.commands.aio import AsyncSession, AsyncStream, AsyncWorkers
+from oarlock._controller.commands.exclusive_and_busy import Block
 from oarlock._controller.commands.steps import Step
 from oarlock._controller.exhaustion import naming_limits
 from oarlock._controller.log_levels import LevelTracker, up_to_date
@@ -184,23 +184,18 @@ class SessionCommands(Stream):
 
         Other threads wait to issue commands until the block ends. The block itself waits for no worker.
         """
-        from oarlock._controller.commands.exclusive_and_busy import Block
-
         exclusive, generation = self._streams.exclusive, self._streams.generation
 
         def enter(block: Block) -> None:
             generation.refuse_if_forked()
             exclusive.enter(block, float("inf"), generation.check)
-            generation.results.marks.begin(block.is_open)
+            exclusive.make_one_change(block)
 
         return Block(enter)
 
-    @contextmanager
-    def _as_one_change(self) -> Iterator[None]:
+    def _as_one_change(self) -> AbstractContextManager[None]:
         """Meanwhile any thread's command that fails on only some workers ends the generation."""
-        with (gate := threading.Lock()):
-            self._streams.generation.results.marks.begin(gate.locked, covers_all=True)
-            yield
+        return Block(partial(self._streams.exclusive.make_one_change, covers_all=True))
 
     def busy(self, timeout_s: float) -> AbstractContextManager[None]:
         """Commands that this thread issues inside may each take that long, as with `oarlock.busy`."""

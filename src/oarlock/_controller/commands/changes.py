@@ -3,52 +3,15 @@
 Once a worker has missed one, later results are held back until every worker that got it has missed it too.
 If one finishes it instead, the generation ends.
 
-It does no I/O. Callers hold the results' lock, but for `Marks`.
+It does no I/O. Callers hold the results' lock.
 """
 
 from __future__ import annotations
 
-import itertools
 from collections.abc import Callable
-from contextvars import ContextVar
 from dataclasses import dataclass
-from typing import NamedTuple
 
 from oarlock._protocol.commands import Miss, split_key
-
-
-class _Mark(NamedTuple):
-    number: int
-    is_open: Callable[[], bool]
-    covers_all: bool
-
-
-_inside: ContextVar[tuple[_Mark, ...]] = ContextVar("oarlock_marks", default=())
-
-
-class Marks:
-    """The blocks whose commands are one change. Any thread may use this."""
-
-    def __init__(self) -> None:
-        self.blocks: dict[_Mark, None] = {}
-        """Oldest first. While there are none, commands need not look."""
-        self._numbers = itertools.count(1)
-
-    def begin(self, is_open: Callable[[], bool], covers_all: bool = False) -> None:
-        """It covers the calling thread, or the calling task and those that it starts, or else all."""
-        self.current()
-        mark = _Mark(next(self._numbers), is_open, covers_all)
-        _inside.set((*(each for each in _inside.get() if each.is_open()), mark))
-        self.blocks[mark] = None
-
-    def current(self) -> int:
-        """The number of the caller's outermost block, or 0."""
-        for mark in list(self.blocks):
-            if not mark.is_open():
-                self.blocks.pop(mark, None)
-            elif mark.covers_all or mark in _inside.get():
-                return mark.number
-        return 0
 
 
 @dataclass(slots=True)

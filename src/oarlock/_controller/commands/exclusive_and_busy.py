@@ -6,6 +6,7 @@ Each applies to the thread that opened it, or in asyncio to the task, and to all
 from __future__ import annotations
 
 import contextlib
+import itertools
 import math
 import numbers
 import threading
@@ -74,6 +75,9 @@ class Exclusive:
         self.barrier: dict[int, int] = {}
         """Replaced, and never changed."""
         self._held_back: set[object] = set()
+        self.changes: dict[Block, tuple[int, bool]] = {}
+        """What `make_one_change` was given, oldest first. While there is none, commands need not look."""
+        self._change_numbers = itertools.count(1)
         self.steps: list[Steps] = []
         self.wanted_until_s = 0.0
 
@@ -82,6 +86,20 @@ class Exclusive:
         """The innermost open block that the caller is in."""
         own = _inside.get()
         return next((block for block in reversed(self.blocks) if block in own and block.is_open()), None)
+
+    def make_one_change(self, block: Block, covers_all: bool = False) -> None:
+        """All workers must get through its commands, or none (changes.py). An update covers all callers."""
+        self.callers_change()
+        self.changes[block] = next(self._change_numbers), covers_all
+
+    def callers_change(self) -> int:
+        """The number of the outermost that covers the caller, or 0. It forgets those that have ended."""
+        for block, (number, covers_all) in self.changes.copy().items():
+            if not block.is_open():
+                self.changes.pop(block, None)
+            elif covers_all or block in _inside.get():
+                return number
+        return 0
 
     def keeps_caller_out(self) -> bool:
         if not all(block.is_open() for block in self.blocks):

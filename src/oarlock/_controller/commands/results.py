@@ -23,7 +23,7 @@ from collections.abc import Callable, Sequence
 from typing import Any, TypeAlias
 
 from oarlock._codec.values import allocate
-from oarlock._controller.commands.changes import Changes, Marks
+from oarlock._controller.commands.changes import Changes
 from oarlock._controller.commands.failures import KEPT_ERRORS, Failure, Failures
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.exhaustion import named
@@ -95,7 +95,7 @@ class Results:
         """The last command that is known to have finished, by stream and then by rank."""
         self.requests: dict[int, Request] = {}
         """Those that are not settled, each after its inputs."""
-        self.failures, self.changes, self.marks = Failures(), Changes(), Marks()
+        self.failures, self.changes = Failures(), Changes()
         self.is_wary = False
         """Whether any request may have to be held back."""
         self._is_ending = False

@@ -105,7 +105,7 @@ class Sequencer:
     def __init__(self, generation: Generation, stream: int, exclusive: Exclusive, busy: Busy) -> None:
         self._generation, self._links, self._stream = generation, generation.links, stream
         self._exclusive, self._busy, self._busy_blocks = exclusive, busy, busy.open_blocks
-        self._marks, self._marked_blocks = generation.results.marks, generation.results.marks.blocks
+        self._changes = exclusive.changes
         self.sets = RankSets(stream, generation.spec.size)
         self.everyone = self.sets.everyone
         self.issuers: Issuers = Issuers()
@@ -172,7 +172,7 @@ class Sequencer:
         outer, noted = kind, ranks if kind <= CALL or kind == SCATTER else None
         if ranks.mask or self._busy_blocks:
             outer, payload = self._wrap(kind, payload, ranks)
-        if self._marked_blocks and kind <= CALL and (block := self._marks.current()):
+        if self._changes and kind <= CALL and (block := self._exclusive.callers_change()):
             outer, payload = commands.IN_BLOCK, _prefixed(commands.BLOCK_PREFIX.pack(block, outer), payload)
         own, numbering = ticket.get(), self.numbering
         task = own.task if own else calling_task()
