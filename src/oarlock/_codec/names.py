@@ -13,7 +13,8 @@ import types
 from collections.abc import Iterator
 from typing import Any
 
-from oarlock._codec.module_files import exact_name, import_exactly
+from oarlock._codec.module_files import exact_name, import_exactly, outermost_first
+from oarlock._codec.sent_modules import is_within
 from oarlock._compat.pickling import SINGLETONS, modules_sent_by_value
 from oarlock._native import find_at
 
@@ -43,14 +44,7 @@ def is_importable(module: str) -> bool:
 
 
 def is_sent_by_value(module: str) -> bool:
-    return module not in _SCRIPTS and not BY_VALUE_MODULES.isdisjoint(_packages(module))
-
-
-def _packages(module: str) -> Iterator[str]:
-    """The module, and each package around it."""
-    while module:
-        yield module
-        module = module.rpartition(".")[0]
+    return module not in _SCRIPTS and is_within(module, BY_VALUE_MODULES)
 
 
 def _place(name: str) -> _Place:
@@ -69,7 +63,7 @@ def _candidates(value: Any) -> Iterator[str]:
         yield _TYPE_NAMES[id(value)]
     elif isinstance(value, _METHODS):
         # Such as random.gauss, a method of a hidden object whose state must not be copied.
-        for package in _packages(type(value.__self__).__module__):
+        for package in reversed([*outermost_first(type(value.__self__).__module__)]):
             yield f"{package}:{getattr(value, '__name__', '?')}"
     else:
         yield from SINGLETONS.get((type(value).__module__, type(value).__name__), ())

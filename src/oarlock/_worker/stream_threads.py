@@ -8,7 +8,6 @@ from __future__ import annotations
 
 import functools
 import inspect
-import sys
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -16,6 +15,8 @@ from typing import Any
 
 from oarlock._collectives import context
 from oarlock._collectives.permits import is_inherited
+from oarlock._compat.imports import when_imported
+from oarlock._compat.multiprocessing_pools import POOL_MODULE
 from oarlock._native import current_permit
 from oarlock._worker import late_work
 
@@ -25,14 +26,12 @@ _POOL_FUNCTIONS = "func", "callback", "error_callback"
 
 def pass_streams_on() -> None:
     """Call it once, before any command can keep a method that is not wrapped."""
+    when_imported(_wrap_pool, POOL_MODULE)
     original_start = threading.Thread.start
     original_submit: Callable[..., Any] = ThreadPoolExecutor.submit
 
     @functools.wraps(original_start)
     def start(thread: threading.Thread) -> None:
-        # That module is slow to import. Its pools start their threads as they are made.
-        if pool_type := getattr(sys.modules.get("multiprocessing.pool"), "ThreadPool", None):
-            _wrap_pool(pool_type)
         run = _Job(thread.run, is_needed=not thread.daemon, is_thread=True)
 
         def bind_and_run() -> None:
@@ -77,10 +76,9 @@ class _Job:
         return functools.partial, (self._function,)
 
 
-@functools.cache
-def _wrap_pool(pool_type: type) -> None:
+def _wrap_pool(module: Any) -> None:
     for name in _POOL_METHODS:
-        setattr(pool_type, name, _with_jobs(getattr(pool_type, name)))
+        setattr(module.ThreadPool, name, _with_jobs(getattr(module.ThreadPool, name)))
 
 
 def _with_jobs(method: Callable[..., Any]) -> Callable[..., Any]:
