@@ -162,7 +162,7 @@ class Decoder:
                 table.pop(number, None)
         self._definitions.blocks.update(definitions)
         stale = self._update(exports, first_values, users) if exports else []
-        return stale + [each for entry in variables for each in self._bind(users, *entry)]
+        return stale + (self._bind(users, *variables) if variables else [])
 
     def drop_class(self, uid: bytes) -> None:
         """A reply may have brought the class back to the controller, which has then sent it again."""

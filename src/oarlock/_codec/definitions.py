@@ -125,14 +125,14 @@ class Brought(NamedTuple):
 
 
 class Payload(Serialized):
-    """That of a definition. Whoever postpones it must call `on_issued` once it has gone."""
+    """That of a definition."""
 
     on_issued: Callable[[], object] = bool
     brought: Brought | None = None
 
 
-Define = Callable[[Payload], bool | None]
-"""Issues a definition. Or it returns True, and issues it just ahead of the call that is being encoded."""
+Define = Callable[[Payload], None]
+"""Issues a definition, now or just ahead of the call that is being encoded. Then calls its `on_issued`."""
 
 
 class Definitions:
@@ -272,7 +272,7 @@ class Definitions:
         definitions: dict[int, bytes] | None = None,
         exports: Sequence[Export] = (),
         first_values: Sequence[bytes] = (),
-        variables: Sequence[tuple[dict[bytes, bool], bytes, bool]] = (),
+        variables: tuple[dict[bytes, bool], bytes, bool] | None = None,
         handles: Sequence[Any] = (),
         about: Iterable[Snapshot] = (),
         dropped: Sequence[int] = (),
@@ -291,12 +291,10 @@ class Definitions:
         try:
             payload = self.payload(dropped=dropped, **contents)
             payload.on_issued, payload.brought = on_issued, brought
-            is_postponed = self._define(payload)
+            self._define(payload)
         except BaseException:
             self._dropped += dropped
             raise
-        if not is_postponed:
-            on_issued()
 
     def _drop_with(self, owner: object, release: Callable[[], None]) -> None:
         watchers = self._watchers

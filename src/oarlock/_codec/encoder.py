@@ -491,7 +491,7 @@ class Encoder:
         block, handles = pickler.variables_alone(due)
         variables = {sent.uid: has_variables[sent] for sent in due}, block, is_final
         about = [each for sent in due for each in sent.family]
-        payload = self._sent.payload(variables=[variables], handles=handles, about=about)
+        payload = self._sent.payload(variables=variables, handles=handles, about=about)
         payload.brought = brought
         for sent in due if is_final else ():
             # A change that nobody could load is tried again, and then all the class's users must try.

@@ -134,29 +134,26 @@ class Fetches:
         if request.count and isinstance(request.error, Failure):
             self._failures.abandoned.append(request.error)
 
-    def get(self, request: Request, sequencer: Sequencer, ranks: Ranks, rank: int | None) -> list[Any]:
-        """The value of `rank`, or with None, of every holder. `ranks` are all whose outcome matters."""
-        ask = partial(self._ask, request, sequencer, ranks, rank, look=partial(self.raise_if_failed, request))
-        self._wait_or_withdraw(request, ask, ranks, self._expiry_s(None))
-        return _values(request)
-
-    def get_within(
+    def get(
         self,
         request: Request,
         sequencer: Sequencer,
         ranks: Ranks,
         rank: int | None,
-        timeout_s: float,
-        earlier: Need | None,
-    ) -> list[Any] | None:
-        """None if it is late. Asks only once an `earlier` fetch has left the queue."""
+        timeout_s: float | None = None,
+        earlier: Need | None = None,
+    ) -> list[Any]:
+        """The value of `rank`, or with None, of every holder. `ranks` are all whose outcome matters.
+
+        Empty if it is late. Asks only once an `earlier` fetch has left the queue.
+        """
         expiry_s = self._expiry_s(timeout_s)
         if earlier:
             if not self._wait_or_withdraw(*self._behind(earlier, request), earlier[1], expiry_s):
-                return None
+                return []
             expiry_s = max(expiry_s, time.monotonic() + _LEAST_FETCH_S)
         ask = partial(self._ask, request, sequencer, ranks, rank, look=partial(self.raise_if_failed, request))
-        return _values(request) if self._wait_or_withdraw(request, ask, ranks, expiry_s) else None
+        return _values(request) if self._wait_or_withdraw(request, ask, ranks, expiry_s) else []
 
     async def wait_behind(self, earlier: Need, request: Request) -> None:
         waiting, register = self._behind(earlier, request)

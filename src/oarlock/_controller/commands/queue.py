@@ -183,7 +183,6 @@ class CommandQueue:
     def issue_definitions(self, definitions: list[Payload]) -> None:
         for payload in definitions:
             self._define(payload)
-            payload.on_issued()
 
     def _release(self, captured: Captured) -> Encoded:
         self.issue_definitions(captured.definitions)
@@ -205,18 +204,17 @@ class CommandQueue:
             )
         )
 
-    def _define(self, payload: Payload) -> bool:
+    def _define(self, payload: Payload) -> None:
         """Workers resolve its refs at once, so it waits for them. A rank need not hold them all."""
         for ref in payload.handles:
             self._check_owner(ref)
         if (postponed := _capturing.get()) is not None:
-            postponed.append(payload)
-            return True
+            return postponed.append(payload)
         for ref in payload.handles:
             if ref.queue is not self:
                 self._order_after(ref, self.sets.everyone)
         self._issue_serialized(commands.DEFINE, 0, payload, self.sets.everyone, payload.brought)
-        return False
+        payload.on_issued()
 
     def _room(self, ranks: Ranks) -> int:
         """The most bytes that travel in a command itself."""

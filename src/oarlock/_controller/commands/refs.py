@@ -96,7 +96,7 @@ class Ref(Handle):
             return fetches.get(*self._request(count), rank)
         earlier, wasted, _ = (given_up := self._given_up or {}).get(rank, _NONE)
         request, sequencer, ranks = self._request(count, earlier)
-        if values := fetches.get_within(request, sequencer, ranks, rank, timeout_s, earlier):
+        if values := fetches.get(request, sequencer, ranks, rank, timeout_s, earlier):
             given_up.pop(rank, None)
             return values
         if request.fetch and self._give_up(request, rank, wasted + bool(earlier)):
