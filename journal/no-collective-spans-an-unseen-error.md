@@ -52,3 +52,26 @@ A pushed value that fails to load has changed nothing, so `sync()` before the sw
 
 With several streams, each message carries those counters. A small one took 8.2 to 10.5 µs without them, 12.1 to 14.1 with them marshalled, and 10.9 to 13.2 with them
 joined as raw words, which is kept. With one stream it carries nothing: 7.2 to 11.6 µs before, and 9.0 to 11.3 after.
+
+## An independent check, run by a model
+
+It tried some 800 random combinations of swap, block, step, stream, layout and timing, 300 seeds of chained refs, 20 of torch's forms, and services with 16 tasks, also under TLS and
+pauses. No swap inside a block gave a mixture, no members disagreed, and 21,606 bad requests with 60,505 departed clients did not stop a pipeline of two pairs. These were mended:
+
+| Find | Cause | Mended by |
+|---|---|---|
+| After a block or a load failed on one host, `sync` and queued fetches hung, and nothing ended. | A miss was compared only with the acknowledgement in hand, and the other host's had come before it. | Comparing it with every rank's |
+| A supervised session refused every sum for all of a 25 s trial. | A kept `TimeoutError` held the failed ref. In a cycle, one did so for about 5 s, until the collector ran. | The supervisor ends it at a refusal 5 s after that error's first. Without one it lives, since a notebook can still get the error. |
+| After 1,500 partial errors, `sync` until it returned left a sum to end the generation. | The summary of old errors cleared only its first. | A `sync` that returns clears everything up to its command. |
+| After 10,200 bad requests that had failed alike, one `sync` had the generation ended. | That first one was cleared only on the rank that could still name it. | The summary clears nothing. Keeping its keys instead would make this worse. |
+| One dropped error slowed a pipeline's step for good, from 81-151 µs to 147-260. | Each command for other ranks had the group compare again. | Only the rank whose `company` shrinks asks for that: 59-76 µs before the error, and 54-63 after, at a lower load. |
+
+Three are left as known issues:
+
+- **Messages within one command span a plain swap's failure.** To the runtime that is a bad request in the last stage, which must stop nothing.
+- **A stage's or replica's dropped error ends a later collective of all.** In a supervised pipeline, 5 of 10 good updates that held a barrier failed so. Its commands are those of a
+  failed part of a swap, and an ending is better than a mixture.
+- **A refused group skips a wider collective.** The others are in the middle of its plan, and nothing can call one off.
+
+Long queues of failures cost quadratic time. 1,000 unloadable commands between a group's sums took 9.7 s, and between a pipeline's steps 15.7 s, against 0.7 and 1.3 s in 0.6.0, because the
+news that they are settled waits in the same queue. 10,500 refused sums in one queue took over a minute.

@@ -20,7 +20,7 @@ from xxhash import xxh3_64_intdigest
 
 EVERYONE = -1
 KEPT_FAILURES = 10_000
-"""An older one stays in its digest, and can no longer be cleared."""
+"""An older one stays in its digest, and only `clear_up_to` can clear it."""
 _versions = itertools.count(1)
 
 Summary: TypeAlias = tuple[dict[int, int], int]
@@ -51,6 +51,14 @@ class Ledger:
         """By key, oldest first: the key of the command that raised the error, and the targets."""
         self._skipped: dict[int, set[int]] = {}
         """By a failed command's key, those that failed for want of its result."""
+        self._last_unnamed = 0
+        self._was_shown = False
+
+    def narrow(self, targets: frozenset[int]) -> None:
+        """A call for only these ranks has succeeded here, which may overturn a verdict."""
+        self.company &= targets
+        if self._was_shown:
+            self.touch()
 
     def touch(self) -> None:
         """Has every group of this stream compare again."""
@@ -65,12 +73,23 @@ class Ledger:
         self._toggle(key, targets)
         self.touch()
         if len(self._failures) > KEPT_FAILURES:
-            self._forget(next(iter(self._failures)))
+            self._last_unnamed = next(iter(self._failures))
+            self._forget(self._last_unnamed)
 
     def clear(self, seen: int) -> None:
         """The program has had a command's error, and so that of the commands that needed its result."""
         for key in {seen, *self._skipped.get(seen, ())} & self._failures.keys():
             self._toggle(key, self._forget(key))
+
+    def clear_up_to(self, seen: int) -> None:
+        """The program has had every error of this stream up to that command."""
+        if self._last_unnamed <= seen:
+            self.digests.clear()
+            for key, (_, targets) in list(self._failures.items()):
+                if key <= seen:
+                    self._forget(key)
+                else:
+                    self._toggle(key, targets)
 
     def drop_common(self) -> None:
         """All the workers have found that they agree, so the commands for all can never matter again."""
@@ -91,6 +110,7 @@ class Ledger:
         return targets
 
     def summary(self) -> Summary:
+        self._was_shown = True
         return self.digests, mask_of(self.company)
 
     def roots(self, targets: int) -> dict[int, int]:

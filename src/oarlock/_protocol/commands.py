@@ -6,6 +6,7 @@ A *key* names one command among all streams.
 
 from __future__ import annotations
 
+import enum
 import struct
 from typing import Any, NamedTuple
 
@@ -66,13 +67,21 @@ def key_of(stream: int, command: int) -> int:
     return stream << _NUMBER_BITS | command
 
 
-def told_key(key: int, is_miss: bool) -> int:
-    """Among a FREE's keys: the program has had that command's error, or its misses are settled."""
-    return ~(key << 1 | is_miss)
+class Told(enum.IntEnum):
+    """The program has had a command's error, or all of its stream's so far, or their misses are settled."""
+
+    SEEN = 0
+    ALL_SEEN = 1
+    SETTLED = 2
 
 
-def split_told_key(told: int) -> tuple[int, bool]:
-    return ~told >> 1, bool(~told & 1)
+def told_key(key: int, what: Told) -> int:
+    """It goes among a FREE's keys."""
+    return ~(key << 2 | what)
+
+
+def split_told_key(told: int) -> tuple[int, int]:
+    return divmod(~told, 4)
 
 
 def split_key(key: int) -> tuple[int, int]:

@@ -279,7 +279,7 @@ class Executor:
             if not health.ledger.company <= health.targets and _is_call(detail, payload, width):
                 self._outcomes.note_own_call(health.targets)
             health.targets = None
-        elif (health.ledger.digests or self._outcomes.block) and _is_call(detail, payload, width):
+        elif self._outcomes.block and _is_call(detail, payload, width):
             self._outcomes.note_left_out()
 
     def _in_block(self, detail: int, number: int, payload: Payload) -> None:

@@ -41,22 +41,20 @@ class Outcomes:
                 health.misses.in_part_of_block = self.block, miss, raised.traceback
                 self._end_if_block_is_partial()
 
-    def hear(self, key: int, is_miss: bool) -> None:
+    def hear(self, key: int, what: int) -> None:
         """Takes the two parts of a `told_key`."""
-        (self._health.misses.settle if is_miss else self._health.ledger.clear)(key)
+        ledger = self._health.ledger
+        (ledger.clear, ledger.clear_up_to, self._health.misses.settle)[what](key)
 
     def note_own_call(self, targets: frozenset[int]) -> None:
         """The current command was a call for only some ranks, this one among them."""
         if self._failed_in != self._health.command:
-            self._health.ledger.company &= targets
+            self._health.ledger.narrow(targets)
 
     def note_left_out(self) -> None:
-        """The current command is a call for other ranks."""
-        if self._health.ledger.digests:
-            self._health.ledger.touch()
-        if self.block:
-            self._health.misses.left_out_in_block = self.block
-            self._end_if_block_is_partial()
+        """The current command is a block's call for other ranks."""
+        self._health.misses.left_out_in_block = self.block
+        self._end_if_block_is_partial()
 
     def _end_if_block_is_partial(self) -> None:
         misses = self._health.misses

@@ -31,12 +31,15 @@ GRACE_S = 0.75
 in a collective, the generation ends within this time, and the caller gets that instead."""
 SHOWN_WITHIN_S = 0.1
 """After a pause it is held for longer: until the monitor has judged this much of the time after it."""
+UNSEEN_S = 5.0
+"""How long one unseen error may go on having a supervised session's collectives refused."""
 left_to_others: ContextVar[dict[Failures, Callable[[int], bool]]] = ContextVar("oarlock_left_to_others")
 """By key, the errors that the caller's `sync` leaves unseen: for an update, those of earlier requests."""
 
 
 class Failure:
     __slots__ = (
+        "blamed_at_s",
         "fed",
         "folded_into",
         "host",
@@ -52,6 +55,7 @@ class Failure:
     def __init__(self, raised: Raised, host: str, now_s: float) -> None:
         self.raised, self.host, self.ripe_at_s = raised, host, now_s + GRACE_S
         self.is_reported = self.is_claimed = False
+        self.blamed_at_s = 0.0
         self.named: set[int] = set()
         """The keys of the commands that it has failed, while refs name them."""
         self.fed: list[weakref.ref[object]] = []
@@ -133,9 +137,17 @@ class Failures:
         failure.is_claimed = True
         self.unreported.pop(failure, None)
 
+    def _is_unseen(self, failure: Failure) -> bool:
+        return bool(failure.folded_into) or self.unseen.get(failure.raised.root) is failure
+
+    def note_blamed(self, failure: Failure, now_s: float) -> bool:
+        """It has had a collective refused. Returns whether that has gone on for too long."""
+        failure.blamed_at_s = failure.blamed_at_s or now_s
+        return now_s - failure.blamed_at_s > UNSEEN_S and self._is_unseen(failure)
+
     def is_lost(self, failure: Failure) -> bool:
         """Whether it is unseen, and no ref or future could raise it."""
-        if not failure.folded_into and self.unseen.get(failure.raised.root) is not failure:
+        if not self._is_unseen(failure):
             return False
         is_claimed = failure.is_claimed and failure not in list(self.abandoned)
         return not (failure.named or is_claimed or any(request() for request in failure.fed))

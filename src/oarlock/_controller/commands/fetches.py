@@ -12,7 +12,7 @@ from typing import Any, NoReturn, TypeAlias
 
 from oarlock._codec.flat import unflatten
 from oarlock._codec.values import load
-from oarlock._controller.commands.failures import GRACE_S, SHOWN_WITHIN_S, Failure
+from oarlock._controller.commands.failures import GRACE_S, SHOWN_WITHIN_S, Failure, left_to_others
 from oarlock._controller.commands.futures import CallbackThread, Fetch
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.results import Error, Need, Request
@@ -20,7 +20,7 @@ from oarlock._controller.commands.sequencer import Look, Sequencer, WouldBlock
 from oarlock._controller.exhaustion import named
 from oarlock._controller.generation import Generation, ignoring_the_end
 from oarlock._os.latch import Latch
-from oarlock._protocol.commands import FETCH, FLAT_VALUE, PREFETCH, split_key, told_key
+from oarlock._protocol.commands import FETCH, FLAT_VALUE, PREFETCH, Told, split_key, told_key
 from oarlock._protocol.timing import PING_S
 from oarlock.errors import Cause, CollectiveMismatch, CommandError
 
@@ -324,6 +324,10 @@ class Fetches:
         if isinstance(request.error, Cause):
             self._raise(request.error)
         self.raise_unseen(stream)
+        for command, ranks in request.needs:  # Folded errors have no keys left to be cleared by.
+            has_folded = self._failures.may_be_folded(ranks.first_key + 1)
+            if has_folded and not request.error and self._failures not in left_to_others.get({}):
+                self._sequencers()[ranks.stream].told.add(told_key(ranks.first_key + command, Told.ALL_SEEN))
         return not request.error
 
     def drain(self, sequencers: Sequence[Sequencer]) -> None:
@@ -357,19 +361,19 @@ class Fetches:
             self._tell_seen(error)
 
     def _tell_seen(self, failure: Failure) -> None:
-        self._tell_workers([failure.raised.root, *failure.shared], is_miss=False)
+        self._tell_workers([failure.raised.root, *failure.shared], Told.SEEN)
 
-    def _tell_workers(self, keys: list[int], *, is_miss: bool) -> None:
+    def _tell_workers(self, keys: list[int], what: Told) -> None:
         """Ahead of every stream's next command, since any may have needed a failed command's result."""
         for sequencer in self._sequencers():
-            sequencer.told.update([told_key(key, is_miss) for key in keys])
+            sequencer.told.update([told_key(key, what) for key in keys])
 
     def _deliver_ripe_errors(self) -> None:
         """To those who wait for them, and then the rest to `on_error`."""
         results, failures, now_s = self._results, self._failures, time.monotonic()
         if results.changes.missed_by_all:
             with results.lock:
-                self._tell_workers(results.take_settled_misses(), is_miss=True)
+                self._tell_workers(results.take_settled_misses(), Told.SETTLED)
         if not (failures.by_key or failures.unreported or failures.abandoned):
             return
         self._ripe_s = now_s = now_s - max(self._generation.health.unjudged_s + SHOWN_WITHIN_S - GRACE_S, 0)
@@ -419,7 +423,8 @@ class Fetches:
             first = self._failures.take_unseen(stream, is_shown)
         self._report(unreported)
         if first:
-            self._tell_seen(first)
+            if first.streams:  # A fold has none. Only some workers might still know the key that it shows.
+                self._tell_seen(first)
             raise first.error()
 
     def close(self) -> None:

@@ -98,6 +98,8 @@ class Results:
         self.failures, self.changes = Failures(), Changes()
         self.is_wary = False
         """Whether any request may have to be held back."""
+        self.stuck: Cause | None = None
+        """Why a supervisor should end the generation: an unseen error keeps having collectives refused."""
         self._is_ending = False
         self._held: set[int] = set()
         self.prefetched = 0, b""
@@ -135,7 +137,7 @@ class Results:
     def acknowledge(self, stream: int, first: int, done: list[int]) -> None:
         self.done[stream][first : first + len(done)] = done
         if self.is_wary:
-            self._review_changes(stream, first, done)
+            self._review_changes(stream)
         if not (waiting := self._waiting[stream]):
             return
         for ranks, heap in list(waiting.items()):
@@ -164,8 +166,8 @@ class Results:
         keys = (ranks.first_key + command for command, ranks in request.needs)
         return self._is_ending or any(map(self.changes.may_precede, keys))
 
-    def _review_changes(self, stream: int, first: int, done: list[int]) -> None:
-        if partial := self.changes.find_partial(stream, first, done):
+    def _review_changes(self, stream: int) -> None:
+        if partial := self.changes.find_partial(stream, 0, self.done[stream]):
             self._fault(missed_change(self._spec, *partial))
         for number in sorted(self._held):
             if request := self.requests.get(number):
@@ -202,6 +204,10 @@ class Results:
                 self._fault(lost_error(self._spec, rank, key, f"It is over {KEPT_ERRORS} errors old."))
         elif failures.is_lost(failure) and failure not in map(self.known_error, self.requests.values()):
             self._fault(lost_error(self._spec, rank, key, failure.raised.traceback))
+        elif failures.note_blamed(failure, time.monotonic()):
+            self.stuck = self.stuck or lost_error(
+                self._spec, rank, key, failure.raised.traceback, is_kept=True
+            )
 
     def advance_all(self) -> None:
         for request in list(self.requests.values()):

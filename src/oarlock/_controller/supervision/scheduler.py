@@ -168,6 +168,8 @@ class Scheduler(Generic[_T]):
         for each in roster.serving:
             each.blocks.count()  # Or the closed ones would pile up.
             each.session._end_if_never_recovered()
+            if cause := each.session._generation.results.stuck:
+                each.session._generation.fault(cause)
         endings, roster.endings = roster.endings, []
         for ending, replica in endings:
             self._unreported.append(ending)
