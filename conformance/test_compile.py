@@ -7,6 +7,7 @@ import pytest
 import torch
 
 import oarlock
+from tests.support.held_back import held_back
 from tests.support.processes import until
 from tests.support.work import Gate
 
@@ -171,9 +172,9 @@ def test_a_method_with_a_closure_compiles_to_one_graph_beside_another_stream(scr
         slow, old = session.call(run, net, cls, gate.wait), run(cls(), cls)
         until(lambda: gate.reached)
         gains[2] = torch.full((1,), 100.0)
-        later = other.call(run, net, cls)
+        later = held_back(other.call, run, net, cls)
         gate.open()
-        assert (slow.get(), later.get()) == (old, run(cls(), cls))
+        assert (slow.get(), *later.result()) == (old, run(cls(), cls))
         assert session.call(script["compilations"]).get() == graphs
         twin = script["make"]([3, 4, torch.ones(1)])
         assert other.call(run, other.call(script["build"], twin), twin).get() == (7, 7)

@@ -1,5 +1,7 @@
 """A script's PyTorch model does not keep streams from overlapping."""
 
+import pytest
+
 import oarlock
 from tests.codec.scripts import run
 
@@ -39,3 +41,12 @@ def test_steps_run_beside_a_loop_of_the_same_model(caplog):
         assert [session.call(script["step"], model, x).get() for x in (1, 2)] == [1, 2]
         session.send(cls.stop, model)
         assert loop.get() is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they share their globals, for torch.compile")
+def test_a_global_that_only_the_commands_function_reads_is_no_change_to_its_model(caplog):
+    script = run(SCRIPT, batch=[1])
+    with oarlock.Session(1) as session:
+        for stream in (session, session.stream()):
+            assert stream.call(eval("lambda: Model and batch", script)).get() == [1]
+    assert "overlap" not in caplog.text

@@ -14,6 +14,7 @@ import pytest
 import oarlock
 from tests.codec.scripts import run
 from tests.codec.test_namespaces import Unpickled
+from tests.support.held_back import held_back
 from tests.support.processes import until
 
 
@@ -135,8 +136,9 @@ def test_a_scatter_brings_globals_that_a_late_stream_has_replaced(session, gate)
     late.send(gate.wait)
     late.send(layer)
     script["GAIN"] = 2
-    session.scatter([layer(), layer()])
+    scattered = held_back(session.scatter, [layer(), layer()])
     gate.open()
+    scattered.result()
     session.sync()
     assert session.call(lambda each: each.gain(), session.scatter([layer(), layer()])).gather() == [2, 2]
 

@@ -1,6 +1,9 @@
 """Streams that change nothing overlap, so a lasting loop on one of them holds up no other."""
 
+import asyncio
+import sys
 import time
+from functools import partial
 
 import pytest
 
@@ -9,6 +12,7 @@ from oarlock._controller.commands import shared_state
 from tests.codec.scripts import run
 from tests.codec.test_hints import living
 from tests.support import work
+from tests.support.held_back import held_back
 from tests.support.processes import until
 
 ORDINARY = """
@@ -122,22 +126,24 @@ def test_the_log_says_once_why_commands_stop_overlapping(session, caplog, use):
     assert ("'helper'" if "helper" in use else "'TABLE'") in message and "to a module" in message
 
 
-def loop_with_progress(stop):
-    while not oarlock.allreduce(len(stop)):
+def loop_with_progress(stop, ranks=None):
+    while not (oarlock.group(ranks) if ranks else oarlock).allreduce(len(stop)):
         pass
 
 
 @pytest.mark.parametrize("barrier", ["exclusive", "a change"])
 def test_a_barrier_behind_a_loop_that_only_a_later_command_stops_names_both(barrier):
+    """No caller waits for a loop on only some ranks, so a change gets behind it."""
     cls = run("class Model: scale = 1")["Model"]
-    with oarlock.Session(2, command_timeout_s=2) as session:
+    with oarlock.Session(3, command_timeout_s=2) as session:
         other, stop = session.stream(), session.put([])
         session.call(cls).get()
-        loop = other.call(loop_with_progress, stop)
         if barrier == "exclusive":
+            loop = other.call(loop_with_progress, stop)
             with session.exclusive():
                 stopping = session.call(list.append, stop, 1)
         else:
+            loop = other.on([0, 1]).call(loop_with_progress, stop, [0, 1])
             cls.scale = 2
             stopping = session.call(list.append, stop, cls)
         with pytest.raises(
@@ -156,19 +162,84 @@ def test_a_barrier_waits_out_a_backlog_that_is_longer_than_the_timeout():
             assert session.call(int).get() == 0
 
 
-def test_a_change_behind_a_command_that_has_lasted_is_refused_and_the_session_lives(session, monkeypatch):
-    monkeypatch.setattr(shared_state, "LASTING_S", 0)
-    script = run("SCALE = 1\nclass Model:\n def scale(self): return SCALE")
-    other, stop, model = session.stream(), session.put([]), session.call(script["Model"])
-    loop = other.call(loop_with_progress, stop)
-    until(lambda: session._streams.shared._running.get(1, [0])[0] == loop.command)
-    script["SCALE"] = 2
-    with pytest.raises(oarlock.Refused, match=f"changes 'SCALE'.* command {loop.command} of stream 1"):
-        session.send(script["Model"])
+@pytest.fixture
+def impatient(monkeypatch):
+    """Call it once all commands that should end have."""
+    return partial(monkeypatch.setattr, shared_state, "LASTING_S", 0.3)
+
+
+READER = "SCALE = {}\nclass Model:\n def scale(self): return SCALE\n def run(self, f, *args): return f(*args)"
+
+
+@pytest.mark.parametrize("caller", ["thread", "task"])
+@pytest.mark.parametrize("new", [2, [2]])
+def test_a_change_behind_a_new_loop_is_refused_and_the_session_lives(session, impatient, new, caller):
+    script = run(READER.format(1))
+    other, stop, model = session.stream(), session.put([]), session.call(cls := script["Model"])
+    other.call(id, stop).gather()
+    impatient()
+    loop, script["SCALE"] = other.call(loop_with_progress, stop), new
+    with pytest.raises(oarlock.Refused, match=f"change of 'SCALE'.* command {loop.command} of stream 1"):
+        session.send(cls) if caller == "thread" else asyncio.run(session.aio.send(cls))
     assert session.call(lambda model: model.scale(), model).gather() == [1, 1]
     session.send(list.append, stop, 1)
     loop.gather()
-    assert session.call(script["Model"].scale, model).gather() == [2, 2]
+    assert session.call(cls.scale, model).gather() == [new, new]
+
+
+def test_a_change_that_waits_for_a_loop_does_not_hold_back_the_command_that_stops_it(session):
+    script = run(READER.format(1))
+    stop, model = session.put([]), session.call(script["Model"])
+    session.stream().send(loop_with_progress, stop)
+    script["SCALE"] = 2
+    scales = held_back(session.call, script["Model"].scale, model)
+    session.send(list.append, stop, 1)
+    assert scales.result() == [2, 2]
+
+
+def test_a_call_behind_a_lasting_command_that_runs_alone_is_refused_unless_it_means_to_wait(
+    session, gate, impatient
+):
+    def patiently(*arguments):
+        with session.busy(60):
+            return third.call(*arguments)
+
+    cls, other, third = run(READER.format([]))["Model"], session.stream(), session.stream()
+    slow = other.call(cls.run, session.call(cls), gate.wait)
+    until(lambda: session._streams.shared._running.get(1, [0])[0] == slow.command)
+    impatient()
+    with pytest.raises(oarlock.Refused, match=f"'SCALE'.* command {slow.command} of stream 1.* a module"):
+        session.call(int)
+    later = [held_back(session.call, bool, slow), held_back(patiently, bool)]
+    gate.open()
+    assert [each.result() for each in later] == [[False, False]] * 2
+
+
+def test_the_first_copy_of_a_mutable_variable_holds_up_no_other_stream(session):
+    model, stop = run(READER.format([]))["Model"](), session.put([])
+    loop = session.stream().call(model.run, loop_with_progress, stop)
+    session.send(list.append, stop, 1)
+    assert loop.gather() == [None, None]
+
+
+def test_a_change_does_not_wait_for_a_stage_whose_partner_comes_later(session):
+    cls, streams = run(READER.format([]))["Model"], [session.stream(), session.stream()]
+    model = session.call(cls)
+    for stream in streams:
+        stream.on(0).send(cls.run, model, lambda: oarlock.send(bytes(8 << 20), to=1))
+    received = [stream.on(1).call(cls.run, model, lambda: len(oarlock.recv(0))) for stream in streams]
+    assert [each.get() for each in received] == [8 << 20] * 2
+
+
+def test_a_librarys_own_folder_and_a_look_at_annotations_wait_for_no_loop(session, monkeypatch, tmp_path):
+    cls, stop = run(READER.format(1))["Model"], session.put([])
+    loop = session.stream().call(cls().run, loop_with_progress, stop)
+    (vendored := tmp_path / "site-packages/library/vendored").mkdir(parents=True)
+    monkeypatch.setattr(sys, "path", [*sys.path, str(vendored)])
+    assert not cls.__annotations__
+    session.send(list.append, stop, cls)
+    loop.gather()
+    assert str(vendored) in session.call(lambda: sys.path).get()
 
 
 def test_a_long_command_does_not_keep_the_closures_of_classes_that_come_and_go_beside_it(session, gate):
@@ -188,5 +259,25 @@ def test_a_long_command_does_not_keep_the_closures_of_classes_that_come_and_go_b
         request()
     try:
         until(lambda: not living(session))
+    finally:
+        gate.open()
+
+
+@pytest.mark.xfail(strict=True, raises=oarlock.Refused, reason="a slow command cannot be told from a loop")
+def test_a_change_waits_for_a_command_that_is_only_slow(session, impatient):
+    cls = run(READER.format([]))["Model"]
+    impatient()
+    session.stream().send(cls().run, time.sleep, 2)
+    session.send(cls)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it may be a pipeline's stage")
+def test_a_change_behind_a_new_loop_on_some_ranks_is_refused(session, gate):
+    cls = run(READER.format([]))["Model"]
+    session.send(cls)
+    session.stream().on(0).send(gate.wait)
+    try:
+        with pytest.raises(oarlock.Refused):
+            session.send(cls)
     finally:
         gate.open()

@@ -1,8 +1,12 @@
 """What streams share changes only between commands, so a command sees one version of it on every rank."""
 
 import asyncio
+import gc
+import importlib
 import random
+import sys
 import textwrap
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,6 +17,7 @@ import oarlock
 from tests.codec.scripts import run
 from tests.codec.test_namespaces import Unpickled
 from tests.commands.test_interrupt_sweeps import sweep
+from tests.support.held_back import held_back
 from tests.support.processes import until
 
 VERSIONS = """
@@ -202,9 +207,9 @@ def test_a_generator_reads_the_closure_of_the_command_that_resumes_it(streams, g
     session.send(gate.wait)
     until(lambda: gate.reached)
     word = "new"
-    got = other.call(lambda words, _: next(words), words, Model)
+    got = held_back(other.call, lambda words, _: next(words), words, Model)
     gate.open()
-    assert got.get() == "new"
+    assert got.result() == ["new"]
 
 
 def test_each_command_has_its_own_attributes_of_a_function_that_a_class_holds(streams, gate):
@@ -218,13 +223,142 @@ def test_each_command_has_its_own_attributes_of_a_function_that_a_class_holds(st
     slow = streams[0].call(script["gain"], gate.wait)
     until(lambda: gate.reached)
     script["gain"].value = 2
-    later = streams[1].call(script["gain"])
-    with pytest.raises(TimeoutError):
-        later.get(timeout_s=0.2)
+    later = held_back(streams[1].call, script["gain"])
     gate.open()
-    assert (slow.get(), later.get()) == (1, 2)
+    assert (slow.get(), later.result()) == (1, [2])
 
 
 def test_a_second_stream_leaves_the_parameters_in_a_methods_code(streams):
     cls = run("class Model:\n def step(self, x, sizes=[1]): pass")["Model"]
     assert [each.call(lambda: cls.step.__code__.co_argcount).get() for each in streams] == [3, 3]
+
+
+def sum_beside_a_command_that_names(cls, model, session, other):
+    """Rank 0 adds its value before that command. Without a barrier, rank 1 adds its own after."""
+    session.on(1).send(time.sleep, 0.3)
+    total = session.call(lambda model: oarlock.allreduce(model.scale()).item(), model)
+    time.sleep(0.1)
+    other.call(id, cls).gather()
+    return total.get()
+
+
+class Installed:
+    """Loads as 100, once there is a file."""
+
+    def __init__(self, path):
+        self.path = path
+
+    def __reduce__(self):
+        return int, (Unpickled(self.path.read_text),)
+
+
+@pytest.mark.parametrize("change", ["Model.library = plugin", "library = plugin"])
+def test_a_change_that_no_worker_could_load_is_still_a_change_once_they_can(change, tmp_path, monkeypatch):
+    name = f"plugin_{len(change)}"
+    (file := tmp_path / f"{name}.py").write_text("e = 100")
+    monkeypatch.syspath_prepend(tmp_path)
+    script = run(f"""
+        import math as library, {name} as plugin
+        class Model:
+            library = library
+            def scale(self): return int(max(self.library.e, library.e))
+    """)
+    hidden, cls = file.rename(tmp_path / "hidden"), script["Model"]
+    with oarlock.Session(2) as session:
+        other, model = session.stream(), session.call(cls)
+        exec(change, script)
+        with pytest.raises(oarlock.CommandError, match=name):
+            other.call(id, cls).gather()
+        hidden.rename(file)
+        session.call(importlib.invalidate_caches).gather()
+        assert sum_beside_a_command_that_names(cls, model, session, other) == 4
+        assert sum_beside_a_command_that_names(cls, model, session, other) == 200
+    del sys.modules[name]
+
+
+def test_a_change_that_loads_at_its_second_try_mixes_no_sum_before_the_first_is_reported(tmp_path, gate):
+    cls = run("class Model:\n gain = 1\n def scale(self): return self.gain")["Model"]
+    with oarlock.Session(2) as session:
+        other, model = session.stream(), session.call(cls)
+        other.on(1).send(gate.wait)
+        cls.gain = Installed(file := tmp_path / "gain")
+        first = other.call(id, cls)
+        session.on(1).send(time.sleep, 0.5)
+        seen = session.call(lambda model: model.scale(), model)
+        gate.open()
+        with pytest.raises(oarlock.CommandError, match="FileNotFoundError"):
+            first.gather()
+        file.write_text("100")
+        other.call(id, cls).gather()
+        assert seen.gather() == [1, 1]
+
+
+@pytest.mark.parametrize("method", ["lambda self: NEW", "lambda self, *, new=1: new"])
+def test_a_new_methods_variable_changes_between_commands_though_its_first_call_failed(method):
+    script = run("class Model:\n def scale(self): return 0", NEW=1)
+    cls = script["Model"]
+    with oarlock.Session(2) as session:
+        other, model = session.stream(), session.call(cls)
+        cls.scale = eval(method, script)
+        with pytest.raises(TypeError, match="cannot pickle"):
+            other.call(cls.scale, threading.Lock())
+        script["NEW"] = 100
+        (cls.scale.__kwdefaults__ or {}).update(new=100)
+        assert sum_beside_a_command_that_names(cls, model, session, other) == 2
+
+
+@pytest.mark.parametrize("decorator", ["", "@functools.wraps(lambda: 0)"])
+def test_an_attribute_that_workers_give_a_helper_stays(decorator):
+    cls = run(f"""
+        {decorator}
+        def helper(): pass
+        class Model:
+            def __init__(self): helper.gain = 100
+            def scale(self): return getattr(helper, "gain", 1)
+    """)["Model"]
+    with oarlock.Session(2) as session:
+        (model := session.call(cls)).gather()
+        assert sum_beside_a_command_that_names(cls, model, session, session.stream()) == 200
+
+
+def test_objects_keep_their_closures_when_later_classes_take_the_memory_of_their_own(streams):
+    def job(number):
+        class Job:
+            def value(self):
+                return number
+
+        return streams[0].call(eval("lambda cls: cls()", {}), Job)
+
+    jobs = [(job(number), gc.collect())[0] for number in range(20)]
+    assert streams[0].call(lambda: [each.value() for each in jobs]).get() == list(range(20))
+
+
+def test_a_stream_that_opens_late_is_as_patient_with_a_change_as_the_first(gate):
+    script = run("TABLE = {}\nclass Layer:\n def table(self): return TABLE")
+    with oarlock.Session(2, stall_timeout_s=1) as session:
+        session.send(script["Layer"])
+        script["TABLE"].update(first=script["Layer"], then=Unpickled(lambda: oarlock.rank() and gate.wait()))
+        with session.busy(60):
+            session.send(len, script["TABLE"])
+        until(lambda: gate.reached)
+        total = held_back(session.stream().call, oarlock.allreduce, 1)
+        with pytest.raises(TimeoutError):
+            total.result(3)
+        gate.open()
+        assert total.result() == [2, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="variables are stored as they are unpickled")
+def test_a_thread_from_an_earlier_command_does_not_see_a_half_filled_value():
+    script = run("""
+        from concurrent.futures import ThreadPoolExecutor
+        class Layer:
+            def start(self): Layer.pool = ThreadPoolExecutor(1)
+            def word(self): return TABLE.get("word")
+            def ask_the_thread(self): return self.pool.submit(self.word).result()
+        TABLE = {"class": Layer, "seen": None, "word": "same"}
+    """)
+    with oarlock.Session(1) as session:
+        session.send(script["Layer"]().start)
+        script["TABLE"]["seen"] = Unpickled(script["Layer"]().ask_the_thread)
+        assert session.call(dict.get, script["TABLE"], "seen").get() == "same"

@@ -14,6 +14,7 @@ import pytest
 
 import oarlock
 from tests.support import sessions as rig
+from tests.support.held_back import held_back
 from tests.support.processes import until
 
 
@@ -60,11 +61,9 @@ def test_a_stream_keeps_its_directory_while_another_follows_a_later_change(gate,
         session.send(gate.wait)
         earlier, expected = session.call(os.getcwd), os.getcwd()
         monkeypatch.chdir(tmp_path)
-        later = session.stream().call(os.getcwd)
-        with pytest.raises(TimeoutError):
-            later.get(timeout_s=0.2)
+        later = held_back(session.stream().call, os.getcwd)
         gate.open()
-        assert later.get() == str(tmp_path)
+        assert later.result() == [str(tmp_path)]
         assert earlier.get() == expected
 
 
@@ -78,11 +77,9 @@ def test_a_pools_job_runs_in_the_directory_of_the_command_that_submits_it(gate, 
         other.send(gate.wait)
         earlier = other.call(ask, pool)
         monkeypatch.chdir(tmp_path)
-        later = session.call(ask, pool)
-        with pytest.raises(TimeoutError):
-            later.get(timeout_s=0.2)
+        later = held_back(session.call, ask, pool)
         gate.open()
-        assert later.get() == str(tmp_path)
+        assert later.result() == [str(tmp_path)]
         assert (earlier.get(), session.call(os.getcwd).get()) == (first, str(tmp_path))
 
 
@@ -97,11 +94,9 @@ def test_a_running_commands_thread_stays_in_its_directory(gate, folders, monkeyp
         running, first = session.call(ask_a_thread), os.getcwd()
         until(lambda: gate.reached)
         monkeypatch.chdir(folders[0])
-        later = session.stream().call(os.getcwd)
-        with pytest.raises(TimeoutError):
-            later.get(timeout_s=0.2)
+        later = held_back(session.stream().call, os.getcwd)
         gate.open()
-        assert later.get() == str(folders[0])
+        assert later.result() == [str(folders[0])]
         assert running.get() == [first]
 
 

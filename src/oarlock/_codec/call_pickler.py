@@ -12,8 +12,8 @@ from typing import Any, NoReturn
 from oarlock._codec import aliases, classes, compiled, constants, functions, methods, module_functions
 from oarlock._codec.blocks import Block, Body
 from oarlock._codec.decoder import seeds
-from oarlock._codec.definitions import Brought, Definitions, SentClass
-from oarlock._codec.marks import Marker, has_token
+from oarlock._codec.definitions import Definitions, SentClass
+from oarlock._codec.marks import NO_CALL, Brought, LastCall, Marker, has_token
 from oarlock._codec.names import look_up, name_of
 from oarlock._codec.namespaces import kept
 from oarlock._codec.pickler import Call, Handle, Pickler, reduce_member
@@ -30,6 +30,7 @@ class _Seed:
         raise NotImplementedError("pickle only checks that this is callable")
 
 
+_MAX_EARLIER = 8
 _NEW = copyreg.__newobj__  # type: ignore[attr-defined]
 _DEFINITIONS, _CLASS_FOR, _RESOLVE = _Seed(), _Seed(), _Seed()
 _MEMO, PREFIX = seeded_memo(seeds(_DEFINITIONS, _CLASS_FOR, _RESOLVE))
@@ -157,6 +158,8 @@ class CallPickler(Pickler):
             # It outlasts the command, so it must not hold the globals of the command's other functions.
             own = key[1] if self.shared and key[1] in self.shared[0] else -key[1]
             build = kept, (token, functions.build, _DEFINITIONS, sent.number, self.scope, own, cells)
+            if function.__dict__:
+                return *build, entry[2], None, None, functions.refill
         return *build, entry[2], None, None, functions.fill
 
     def _brings(self, cls: type) -> bool:
@@ -191,7 +194,7 @@ class CallPickler(Pickler):
             by_slot = [(uid, slot, value) for uid, slot, value in captured[1]]
             captured = [(others, values.copy()) for others, values in captured[0]], by_slot, captured[2]
         if method and (attributes := methods.attributes_if_only_held(cls, method)) is not None:
-            self.with_attributes = method if attributes else self.with_attributes
+            self.with_attributes = f"{method}.__dict__" if attributes else self.with_attributes
             return *find, (captured, attributes), None, None, methods.bind_with_attributes
         # As its state, the variables are in place before any instance is unpickled.
         return find[0], find[1], captured, None, None, methods.bind
@@ -220,47 +223,57 @@ class CallPickler(Pickler):
         may_share = self.functions and self._may_share()
         shared = find_shared(self.functions, self.classes) if may_share else None
         held: dict[int, Any] = {}
-        has_data = False
+        has_data = has_changed = False
         for sent in self.classes:
             if not sent.is_used:
                 sent.family[0].record.use()
                 sent.is_used = True
             if sent.constants:
                 held |= sent.constants
-            has_data = has_data or bool(sent.with_data)
+            has_data, has_changed = has_data or bool(sent.with_data), has_changed or bool(sent.changes)
         if has_data and aliases.has_container(self.captures):
             self._find_aliases()
         if shared or self.stand_ins or (held and not held.keys().isdisjoint(pickled(self))):
             self._again(value, methods_alone, shared, held)
-        if not (self.has_variables or self.used_tokens or self.with_attributes or shared):
+        if not (self.has_variables or self.used_tokens or self.with_attributes or shared or has_changed):
             return None
         if shared:
             self.also = shared_globals([self.captures[id(each)] for each in self.functions], shared)
-        first, objects = self.pins[0], self._captured_objects()
-        if not (last := first.last).serves(objects):
-            last = first.last = last.followed_by(self._mark(), objects)
+        last: LastCall = (first := self.pins[0]).last
+        if last.ids != [Marker.found_assigned, *map(id, self._captured_objects(last.has_helpers))]:
+            last = first.last = self._find_marks(last, first.earlier)
         elif last.changes:
             first.last = last._replace(changes=0)
         if last.tokens != self.used_tokens:
             self.tokens = last.tokens
             self._again(value, methods_alone, shared, self.constants)
-        return Brought(last.marks, last.mutable or self.with_attributes)
+        return last.brought._replace(mutable=self.with_attributes) if self.with_attributes else last.brought
 
-    def _captured_objects(self) -> list[Any]:
-        """All that the marks depend on."""
-        objects = [*self.pins, *self.functions]
-        entry: Any
-        for key, entry in (*self.captures.items(), (None, self.also)):
-            if type(key) is int and entry[2]:
-                values, cells, attributes, _ = entry[2]
-                objects += *values, *values.values(), *cells
-                for each in attributes.values() if attributes else ():
-                    objects += (*each, *each.values()) if type(each) is dict else each
-            elif type(key) is not int and entry:
+    def _find_marks(self, latest: LastCall, earlier: dict[object, LastCall]) -> LastCall:
+        """`earlier` has a few calls that began as this one does, by the ids of their pins."""
+        last = earlier.get(key := (*map(id, self.pins),), NO_CALL)
+        if last.ids != [Marker.found_assigned, *map(id, self._captured_objects(last.has_helpers))]:
+            if len(earlier) >= _MAX_EARLIER:
+                earlier.clear()
+            objects = self._captured_objects((marker := self._mark()).has_helpers)
+            before = latest if latest.brought is last.brought else last
+            last = earlier[key] = before.followed_by(marker, self.pins, objects)
+        return last
+
+    def _captured_objects(self, has_helpers: bool) -> list[Any]:
+        """All that the marks depend on. A function counts only if a class's variable may lead to it."""
+        objects: list[Any] = [*self.pins, *self.functions] if has_helpers else self.pins.copy()
+        for key, entry in (self.captures | {None: self.also} if self.also else self.captures).items():
+            if type(key) is not int and entry:
                 for others, values in entry[0]:
                     objects += methods.others_in(others), *values, *values.values()
                 for _, slot, each in entry[1]:
                     objects += (*each, *each.values()) if slot == "__kwdefaults__" and each else (each,)
+            elif has_helpers and entry and entry[2]:
+                values, cells, attributes, _ = entry[2]
+                objects += *values, *values.values(), *cells
+                for each in attributes.values() if attributes else ():
+                    objects += (*each, *each.values()) if type(each) is dict else each
         return objects
 
     def _mark(self) -> Marker:
@@ -271,6 +284,8 @@ class CallPickler(Pickler):
         for variables in named.values():
             assigned |= variables.assigned
         marker = Marker(self.captures, assigned, shared)
+        for sent in self.classes:
+            marker.marks |= sent.changes
         for version, variables in named.items():
             marker.add_variables(variables, self.captures.get(version))
         if self.also:

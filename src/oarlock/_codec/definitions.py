@@ -18,7 +18,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from types import FunctionType
-from typing import Any, NamedTuple
+from typing import Any
 
 from oarlock._codec import functions, methods
 from oarlock._codec.assignments import start_noting
@@ -26,7 +26,7 @@ from oarlock._codec.blocks import Block
 from oarlock._codec.classes import ClassRecord, Export, registry
 from oarlock._codec.constants import PICKLE_HOOKS
 from oarlock._codec.identity import WeakIdentityMap
-from oarlock._codec.marks import CLASS, LastCall, Marks
+from oarlock._codec.marks import CLASS, NO_CALL, Brought, LastCall, Marks, unknown
 from oarlock._codec.names import head_of
 from oarlock._codec.pickler import Call, is_ordinary
 from oarlock._codec.snapshots import Snapshot, UidPickler, family_of, joined
@@ -67,7 +67,7 @@ class SentFunction:
         """Those that each call captures, if they are defined."""
         self.guard: list[Any] = []
         """A quick sign that it serves a function. When that fails, `serves` decides."""
-        self.last = LastCall({}, {})
+        self.last, self.earlier = NO_CALL, dict[object, LastCall]()
 
     def serves(self, function: FunctionType) -> bool:
         annotations, namespace = function_annotations(function), function.__globals__
@@ -87,8 +87,10 @@ class SentClass:
         self.family, self.cls, self.uid = family, family[0].cls, family[0].record.uid
         self.handles = [handle for each in family for handle in each.handles]
         self.variables = methods.Variables((each.record, one) for each in family for one in each.methods)
+        self.changes: Marks = {each.record: {CLASS: each.serial} for each in family if each.has_changed}
+        """A command that names the class makes these, if the workers could not load them before."""
         self.version = self.uid, *(each.serial for each in family)
-        self.last = LastCall({}, {})
+        self.last, self.earlier = NO_CALL, dict[object, LastCall]()
         self.guard = joined([each.guard for each in family])
         self.abc_token = min(each.abc_token for each in family)
         self.with_data = [each for each in family if each.has_data]
@@ -112,16 +114,6 @@ class SentClass:
         is_local = any("<locals>" in method.__qualname__ for _, method, _ in self.variables.slots)
         self.cycle = self if is_local or self.handles else None
         """If the class may hold refs, only this keeps the entry, so that one collection frees both."""
-
-
-class Brought(NamedTuple):
-    """What a command or a definition stores in the state that all streams share."""
-
-    marks: Marks
-    mutable: str = ""
-    """The name of a variable that gets a fresh copy, if any does."""
-    ahead: Payload | None = None
-    """Gives the same variables to all workers, and must go just ahead of the command."""
 
 
 class Payload(Serialized):
@@ -208,7 +200,9 @@ class Definitions:
         note_sent = partial(self._note_sent, result, due)
         if due:
             handles += [handle for each in due for handle in each.handles]
-            brought = Brought({each.record: {CLASS: each.serial} for each in due})
+            filled = ((each.record, one) for each in due for one in each.methods)
+            fills = unknown(methods.Variables(filled)) if first_values else None
+            brought = Brought({each.record: {CLASS: each.serial} for each in due}, fills=fills)
             self.send(
                 note_sent, brought, exports=exports, first_values=first_values, handles=handles, about=due
             )

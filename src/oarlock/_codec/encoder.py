@@ -19,9 +19,9 @@ from oarlock._codec import classes, methods
 from oarlock._codec.arrays import bundled
 from oarlock._codec.call_pickler import PREFIX, CallPickler
 from oarlock._codec.decoder import BLOCK, FLAT, PICKLE, POSITIONAL
-from oarlock._codec.definitions import Brought, ClassUsers, Define, Definitions, Payload
+from oarlock._codec.definitions import ClassUsers, Define, Definitions, Payload
 from oarlock._codec.flat import flatten, with_tail
-from oarlock._codec.marks import Known, LastCall
+from oarlock._codec.marks import Brought, Known
 from oarlock._codec.names import BY_VALUE_MODULES, head_of, known_names, name_of
 from oarlock._codec.pickler import Handle
 from oarlock._codec.snapshots import UidPickler
@@ -110,7 +110,7 @@ class Encoder:
                 form, payload = BLOCK, Serialized.of(pickler.written(), handles)
             if named:
                 is_final = len(ranks) < self._size or (is_value and self._sent.has_users(named))
-                is_due = is_final or (brought and self._goes_ahead(brought, pins[0].last))
+                is_due = is_final or (brought and not brought.mutable and self._goes_ahead(brought, pins[0]))
                 if is_due and (ahead := self._variables(pickler, brought, is_final)):
                     brought = (brought or Brought({}))._replace(ahead=ahead)
                 self._sent.note_users(named, ranks)
@@ -119,13 +119,14 @@ class Encoder:
             pickler.reset()
             self._idle.append(pickler)
 
-    def _goes_ahead(self, brought: Brought, last: LastCall) -> bool:
+    def _goes_ahead(self, brought: Brought, first: Any) -> bool:
         """A new constant does, so that no other stream, even a later one, has to wait for the command's end.
 
         An only stream does not pay for that again and again.
         """
-        is_worth_it = not brought.mutable and (last.changes < 2 or self._known.has_streams)
-        return is_worth_it and bool(self._known.differences(brought.marks))
+        if self._known.has(brought) or (first.last.changes > 1 and not self._known.has_streams):
+            return False
+        return bool(self._known.differences(brought.marks))
 
     def _flatten(
         self, name: str | int, args: tuple[Any, ...], kwargs: dict[str, Any], pin: object, limit_bytes: int

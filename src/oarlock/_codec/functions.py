@@ -223,6 +223,12 @@ def fill(function: FunctionType, captured: Captured) -> None:
             setattr(function, name, value)
 
 
+def refill(function: FunctionType, captured: Captured) -> None:
+    """For a function that outlasts its command. Attributes that code here has given it stay."""
+    vars(function).update((captured[2] or {}).pop("__dict__", {}))
+    fill(function, captured)
+
+
 def reduce_method(method: Any) -> tuple[Any, ...]:
     """A bound method is looked up on its object again, if that is where it came from."""
     owner, function = method.__self__, method.__func__

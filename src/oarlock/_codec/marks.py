@@ -13,7 +13,6 @@ import enum
 import functools
 import logging
 import marshal
-import operator
 import re
 import weakref
 from collections.abc import Collection, Sequence
@@ -54,12 +53,28 @@ _tokens: WeakIdentityMap[tuple[Any, bytes]] = WeakIdentityMap()
 has_token = _tokens.get
 
 
+class Brought(NamedTuple):
+    """What a command or a definition stores in the state that all streams share."""
+
+    marks: Marks
+    mutable: str = ""
+    """The name of a variable that gets a fresh copy, if any does."""
+    ahead: Any = None
+    """A definition that gives all workers the same variables, and must go just ahead of the command."""
+    fills: Marks | None = None
+    """The variables that a changed class's definition gives some value, where they have none."""
+    checked: list[int] | None = None
+    """Holds the latest version of `Known` that had all the marks."""
+
+
 class Known:
     """The marks of what one generation's workers will have, once they have run all that has been issued."""
 
     def __init__(self) -> None:
         self._tables = weakref.WeakKeyDictionary[Any, dict[str, Any]]()
-        self.has_streams = False
+        self.has_streams, self._version = False, 0
+        self.unconfirmed: dict[tuple[int, str], dict[str, Any]] = {}
+        """The tables with changes that workers may yet fail to load, by their ids and the names."""
 
     def differences(self, marks: Marks) -> list[tuple[Any, str]]:
         """Holders and names. A first value is no difference, since nothing can have read another."""
@@ -69,14 +84,30 @@ class Known:
                 found += [(holder, name) for name, mark in new.items() if table.get(name, mark) != mark]
         return found
 
-    def has(self, marks: Marks) -> bool:
-        for holder, new in marks.items():
-            if (table := self._tables.get(holder)) is None or not new.items() <= table.items():
-                return False
+    def has_a_copy(self, marks: Marks, mutable: str) -> bool:
+        """Of any mutable variable among them. If `mutable` is none of those, they may have one of that."""
+        fresh = [(each, name) for each, new in marks.items() for name, mark in new.items() if mark is UNKNOWN]
+        is_marked = any(name == mutable for _, name in fresh)
+        return not is_marked or any(name in self._tables.get(holder, ()) for holder, name in fresh)
+
+    def has(self, brought: Brought) -> bool:
+        version, checked = self._version, brought.checked or [-1]
+        if checked[0] != version:
+            for holder, new in brought.marks.items():
+                if (table := self._tables.get(holder)) is None or not new.items() <= table.items():
+                    return False
+            checked[0] = version
         return True
 
     def set(self, holder: Any, name: str, mark: Any) -> None:
-        self._tables[holder][name] = mark
+        table = self._tables[holder]
+        self.unconfirmed[id(table), name] = table
+        table[name], self._version = mark, self._version + 1
+
+    def confirm(self, were_loaded: bool) -> None:
+        for (_, name), table in () if were_loaded else self.unconfirmed.items():
+            table[name], self._version = UNKNOWN, self._version + 1
+        self.unconfirmed = {}
 
     def note_first_values(self, marks: Marks) -> None:
         for holder, new in marks.items():
@@ -84,42 +115,48 @@ class Known:
             table |= new | table
 
 
+def unknown(variables: methods.Variables) -> Marks:
+    marks: Marks = {}
+    for uid, (_, names, _) in variables.namespaces.items():
+        marks[variables.records[uid]] = dict.fromkeys(names, UNKNOWN)
+    for _, method, slot in variables.slots:
+        if isinstance(slot, str):
+            marks.setdefault(method, {})[slot] = UNKNOWN
+        else:
+            marks[cells.name_at(method, slot)] = {method.__code__.co_freevars[slot]: UNKNOWN}
+    return marks
+
+
 class LastCall(NamedTuple):
     """The latest that began with some function or class. The next nearly always captures the same objects."""
 
     tokens: dict[int, bytes]
-    marks: Marks
-    mutable: str = ""
+    brought: Brought
+    has_helpers: bool = False
     changes: int = -1
     """How many calls in a row have had other marks than the one before."""
     ids: Sequence[int] = ()
-    alive: Sequence[weakref.ref[Any]] = ()
+    """Those of the objects that it captured, until one of them dies. A dict that is gone errs safely."""
     held: Sequence[Any] = ()
 
-    def serves(self, objects: list[Any]) -> bool:
-        is_same = self.ids == [Marker.found_assigned, *map(id, objects)]
-        return is_same and id(None) not in map(id, map(operator.call, self.alive))
-
-    def followed_by(self, marker: Marker, objects: list[Any]) -> LastCall:
-        """An id stands for a constant only while that lives. A dict or list that is gone errs safely."""
-        ids, alive, held = [marker.assignments, *map(id, objects)], [], []
+    def followed_by(self, marker: Marker, pins: list[Any], objects: list[Any]) -> LastCall:
+        ids, marks = [marker.assignments, *map(id, objects)], marker.marks
+        # A holder is found by the id of its cell or globals, so it must not outlive their classes.
+        held = [weakref.ref(each, lambda _: marks.clear()) for each in pins]
         for each in objects:
             if type(each).__weakrefoffset__:
-                alive.append(weakref.ref(each))
+                held.append(weakref.ref(each, lambda _: ids.clear()))
             elif methods.is_literal(each):
                 held.append(each)
             elif type(each) not in (dict, list):
-                ids = []
-        changes = self.changes + 1 if marker.marks != self.marks else 0
-        return LastCall(
-            marker.tokens,
-            marker.marks,
-            marker.mutable,
-            changes,
-            [] if marker.has_fields else ids,
-            alive,
-            held,
-        )
+                ids.clear()
+        changes = self.changes + 1 if marks != self.brought.marks else 0
+        brought = Brought(marks, marker.mutable, checked=[-1])
+        known_by = [] if marker.has_fields else ids
+        return LastCall(marker.tokens, brought, marker.has_helpers, changes, known_by, held)
+
+
+NO_CALL = LastCall({}, Brought({}))
 
 
 class _Mutable(Exception):
@@ -143,7 +180,7 @@ class Marker:
         """The name of a variable that is no constant, if there is one."""
         self.tokens: dict[int, bytes] = {}
         """By id, for the constants whose identity shows: functions and frozen dataclasses."""
-        self.assignments, self.has_fields = Marker.found_assigned, False
+        self.assignments, self.has_fields, self.has_helpers = Marker.found_assigned, False, False
 
     def add_globals(self, record: Namespace, names: Collection[str], entry: Any) -> None:
         """`names` are all that the code reads. `entry` is the namespace's in `Values`, if it has one."""
@@ -212,7 +249,7 @@ class Marker:
             return list(inside).index(id(value))
         kind = type(value)
         if kind is FunctionType and (captured := self._captures.get(id(value))):
-            inside[id(value)] = value
+            inside[id(value)], self.has_helpers = value, True
             label, parts = self._function(*captured)
         elif name := name_of(value):
             return name

@@ -9,7 +9,6 @@ from __future__ import annotations
 import threading
 import weakref
 from collections.abc import Callable
-from types import FunctionType
 from typing import Any
 
 KEY = "__oarlock_namespace__"
@@ -74,8 +73,4 @@ def kept(token: bytes, make: Callable[..., Any], *arguments: Any) -> Any:
     """One object for as long as its token is the same, so that storing it again disturbs no other stream."""
     if (found := _kept.get(token)) is None:
         found = _kept.setdefault(token, make(*arguments))
-    elif type(found) is FunctionType and vars(found) and any(name[:2] != "__" for name in vars(found)):
-        found = _kept[token] = make(
-            *arguments
-        )  # Code here has given it attributes, which a fresh copy lacks.
     return found

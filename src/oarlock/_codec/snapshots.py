@@ -199,7 +199,7 @@ def _attributes_of(cls: type) -> dict[str, Any]:
     found = {name: value for name, value in own.items() if not skeletons.is_made_with_class(cls, name, value)}
     found["__annotations__"] = annotations_of(cls)
     found[classes.BASES] = cls.__bases__
-    found[classes.ORDER] = tuple(name for name in own if name not in CLASS_CACHES)
+    found[classes.ORDER] = tuple(name for name in own if name not in {*CLASS_CACHES, "__annotations__"})
     if bases := _virtual_bases(abc.get_cache_token()).get(id(cls)):
         found[classes.VIRTUAL_BASES] = tuple(
             base for base in bases if abc.ABCMeta.__subclasscheck__(base, cls)

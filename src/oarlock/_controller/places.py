@@ -7,7 +7,9 @@ may have come from a file that the path does not lead to.
 from __future__ import annotations
 
 import ctypes
+import functools
 import os
+import re
 import struct
 import sys
 import threading
@@ -24,6 +26,7 @@ _AT_FDCWD, _EMPTY_PATH_AND_DONT_SYNC, _INODE_AND_BIRTH = -100, 0x5000, 0x900
 _STATX_IDENTITY = struct.Struct("32xQ40xqI44xII")
 # `os.stat` lets go of the GIL, which a busy thread would then keep for 5 ms.
 _statx, _status = getattr(ctypes.PyDLL(None), "statx", None), ctypes.create_string_buffer(256)
+_INSIDE_A_LIBRARY = re.compile(rb"/(site|dist)-packages/")
 _Seen = tuple[tuple[int, ...], list[str], int]
 _UNSEEN: _Seen = (), [], 0
 
@@ -95,7 +98,7 @@ class SentPlace:
 
     def __init__(self, tracker: PlaceTracker) -> None:
         self._tracker, self._version = tracker, 0
-        self._seen = _UNSEEN
+        self._seen, self._sent = _UNSEEN, tracker.place
 
     def is_current(self) -> bool:
         directory, path, modules = self._seen
@@ -107,9 +110,21 @@ class SentPlace:
             and self._version == self._tracker.place.version
         )
 
-    def catch_up(self, send: Callable[[Place], object]) -> None:
-        """If `send` raises, the change stays due."""
+    def catch_up(self, send: Callable[[Place], object], is_in_the_way: Callable[[], bool]) -> None:
+        """If `send` raises, the change stays due. So does a library's own, while it `is_in_the_way`."""
         seen, place = self._tracker.latest()
         if place.version != self._version:
+            if _programs_part(place) == _programs_part(self._sent) and is_in_the_way():
+                return
             send(place)
-        self._version, self._seen = place.version, seen
+        self._version, self._seen, self._sent = place.version, seen, place
+
+
+@functools.lru_cache(8)
+def _programs_part(place: Place) -> Place:
+    """Some libraries put folders of their own on the path as they are imported, and do so on workers too."""
+    before, after = (
+        tuple(each for each in part if not _INSIDE_A_LIBRARY.search(each))
+        for part in (place.path_before, place.path_after)
+    )
+    return place._replace(version=0, path_before=before, path_after=after)

@@ -54,8 +54,8 @@ class Workers:
         if (
             not kwargs
             and self._stream_levels in up_to_date
-            and self._is_in_place()
             and (payload := encode(fn, args))
+            and self._is_in_place()
         ):
             return self._queue.plain_ref(self._sequencer.issue(CALL, 0, payload, ranks), ranks)
         return self._queue.command(CALL, ranks, fn, args, kwargs)  # type: ignore[no-any-return]
@@ -66,8 +66,8 @@ class Workers:
         if (
             not kwargs
             and self._stream_levels in up_to_date
-            and self._is_in_place()
             and (payload := encode(fn, args))
+            and self._is_in_place()
         ):
             self._sequencer.issue(SEND, 0, payload, self._ranks)
         else:

@@ -27,9 +27,11 @@ class Changes:
         """Those that some workers have missed, and others have yet to finish."""
         self.missed_by_all: dict[object, int] = {}
         """Their keys, until the workers are told."""
+        self.heard = 0
 
     def hear(self, miss: Miss, traceback: str) -> None:
         """Hearing the same twice is harmless."""
+        self.heard += 1
         if miss.change not in self.missed_by_all:
             missed = self.in_doubt.setdefault(miss.change, _Missed(miss, traceback))
             missed.ranks |= 1 << miss.rank

@@ -75,6 +75,10 @@ class Exclusive:
         self.barrier: dict[int, int] = {}
         """Replaced, and never changed."""
         self._held_back: set[object] = set()
+        self.turn: int | None = None
+        """While shared state is changing, the only stream that may issue without the next two calls."""
+        self.await_turn: Callable[[int, float, Callable[[], None]], bool]
+        self.take_turn: Callable[[int], None]
         self.changes: dict[Block, tuple[int, bool]] = {}
         """What `make_one_change` was given, oldest first. While there is none, commands need not look."""
         self._change_numbers = itertools.count(1)
@@ -131,10 +135,13 @@ class Exclusive:
             self._held_back.discard(caller)
         return True
 
-    def _set_blocks(self, blocks: tuple[Block, ...]) -> None:
+    def set_barrier(self) -> None:
         for numbering in self.numberings:
             numbering.limit = -1  # First, so that no command slips in behind the barrier.
         self.barrier = {stream: numbering.number for stream, numbering in enumerate(self.numberings)}
+
+    def _set_blocks(self, blocks: tuple[Block, ...]) -> None:
+        self.set_barrier()
         self.blocks = blocks
 
     def shut(self) -> None:

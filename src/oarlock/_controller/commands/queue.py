@@ -15,8 +15,9 @@ from contextvars import ContextVar
 from functools import partial
 from typing import Any, NamedTuple
 
-from oarlock._codec.definitions import Brought, ClassUsers, Payload
+from oarlock._codec.definitions import ClassUsers, Payload
 from oarlock._codec.encoder import Encoded, Encoder
+from oarlock._codec.marks import Brought
 from oarlock._codec.values import Serialized
 from oarlock._collectives.links import is_far
 from oarlock._controller.commands.async_bridge import AsyncBridge
@@ -67,7 +68,8 @@ class Streams:
         self.exclusive, self.busy = Exclusive(self.fetches.callbacks.settle_while_blocked), Busy()
         self.queues: list[CommandQueue] = []
         self.open_transfers: set[int] = set()
-        self.class_users, self.shared = ClassUsers(), SharedState(generation, self.exclusive)
+        self.class_users = ClassUsers()
+        self.shared: SharedState = SharedState(generation, self.exclusive, self.busy, self.sequencers)
         self._opening = interruptible(threading.RLock())
         generation.health.issued = lambda: [queue.sequencer.number for queue in self.queues]
         generation.health.given = lambda: [queue.sets.given() for queue in self.queues]
@@ -122,8 +124,6 @@ class CommandQueue:
         self._inline_bytes = INLINE_BYTES
         if is_near and spec.transport == "auto":
             self._inline_bytes = NEAR_INLINE_BYTES
-        self._passed = [0] * MAX_STREAMS
-        """For each other stream, a command that comes before this one's next, on every worker."""
         self._staged: deque[tuple[int, dict[int, int]]] = deque()
         """Commands that may be unfinished, with the bytes that were staged for them, by rank."""
 
@@ -191,11 +191,14 @@ class CommandQueue:
     def send_place(self) -> None:
         """Has the workers follow any change of the controller's directory or `sys.path`."""
         if not self.place.is_current():
-            self.place.catch_up(self._issue_place)
+            self.place.catch_up(self._issue_place, partial(self.streams.shared.others_are_busy, self.index))
 
     def _issue_place(self, place: Place) -> None:
-        with self.streams.shared.alone(self.sequencer, "the directory or sys.path"):
-            self.sequencer.issue(commands.CONFIGURE, 1, marshal.dumps(tuple(place)), self.sets.everyone)
+        shared, payload = self.streams.shared, marshal.dumps(tuple(place))
+        with shared.alone(self.sequencer, what := "os.getcwd() or sys.path"):
+            number = self.sequencer.issue(commands.CONFIGURE, 1, payload, self.sets.everyone)
+            with self.streams.exclusive.lock:
+                shared.note_change(self.index, number, what)
 
     def _send_log_levels(self) -> None:
         self.log_levels.catch_up(
@@ -313,7 +316,7 @@ class CommandQueue:
         """Has `ranks` wait for another stream's command. Keeps the result until this stream is past it."""
         ref.queue.sequencer.shared.setdefault(ref.key, set()).add(self.sequencer)
         stream, waiters = ref.holders.stream, self.sets.of(ref.involved.members & ranks.members)
-        if ref.command > self._passed[stream]:
+        if ref.command > self.sequencer.passed[stream]:
             done = self._results.done
             if min(done[stream][rank] for rank in waiters.order) < ref.command:
                 self.sequencer.issue(commands.AFTER, 0, marshal.dumps([(stream, ref.command)]), waiters)
@@ -321,7 +324,7 @@ class CommandQueue:
                 with contextlib.suppress(WouldBlock):  # The others' outcome counts too, and should come soon.
                     ref.queue.sequencer.sync(0)
             if not waiters.mask:
-                self._passed[stream] = ref.command
+                self.sequencer.passed[stream] = ref.command
 
     def ref(self, number: int, ranks: Ranks, remote: Sequence[Ref]) -> Ref:
         """The ref of a command that used `remote`. Its cost does not depend on what those used in turn."""

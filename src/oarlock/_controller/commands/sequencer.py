@@ -129,6 +129,8 @@ class Sequencer:
         """PREFETCH if the next CALL is likely to be awaited at once, and otherwise 0. Only a guess."""
         self.prefetching = 0
         """The latest command that had that bit."""
+        self.passed = [0] * commands.MAX_STREAMS
+        """For each other stream, a command that comes before this one's next, on every worker."""
         self._barrier: dict[int, int] = {}
         self._checkpointed = self._repaid = self._last_sync = 0
         self._checkpoints: deque[tuple[int, int]] = deque()
@@ -253,6 +255,7 @@ class Sequencer:
         look: Look | None = None,
         post: Callable[..., int] | None = None,
     ) -> int:
+        uses_classes = bool(noted or post)
         generation, exclusive, post = self._generation, self._exclusive, post or self.numbering.post
         generation.refuse_if_forked()
         generation.check()
@@ -271,6 +274,9 @@ class Sequencer:
                 look()
 
         while not is_users or exclusive.wait(expiry_s, check_and_look):
+            needed_turn = uses_classes and exclusive.turn not in (None, self._stream)
+            if needed_turn and not exclusive.await_turn(self._stream, expiry_s, check_and_look):
+                break
             until_s = _next_look_s(expiry_s, look)
             patience_s = -1 if until_s == math.inf else max(until_s - time.monotonic(), 0) + grace_s
             # Ctrl-C can land just after a call, which would leave the lock held, but not after unpacking.
@@ -287,10 +293,14 @@ class Sequencer:
                     check()
                     if is_users and exclusive.keeps_caller_out():
                         continue
+                    if uses_classes and exclusive.turn not in (None, self._stream):
+                        if not needed_turn:
+                            continue
+                        exclusive.take_turn(self._stream)
                     self._pass_barrier()
                     if (number := post(self.write, kind, detail, payload, noted, limit)) < 0:
                         continue
-                    if not exclusive.blocks:
+                    if not exclusive.blocks and exclusive.turn in (None, self._stream):
                         self.numbering.limit = limit
                     return number
             finally:
@@ -299,13 +309,14 @@ class Sequencer:
             raise RuntimeError(_INTERRUPTED)
         raise WouldBlock
 
-    def enter_exclusive(self, block: Block) -> None:
+    def enter_exclusive(self, block: Block, wait_first: Callable[..., bool] = lambda *_: True) -> None:
         """For a block that the runtime opens around a command. It waits and raises as `issue` would."""
         self._generation.refuse_if_forked()
         if self._generation.is_interrupted():
             raise RuntimeError(_INTERRUPTED)
         block.may_split_steps = True  # A plain call on an event loop could not wait for them.
-        if not self._exclusive.enter(block, math.inf if may_block.get() else 0, self._check_ticket):
+        patience = math.inf if may_block.get() else 0, self._check_ticket
+        if not (wait_first(*patience) and self._exclusive.enter(block, *patience)):
             raise WouldBlock
 
     def _check_ticket(self) -> None:

@@ -4,6 +4,12 @@ They share a script's classes, their methods' variables, the directory and the p
 those is issued as if inside `exclusive`. A command is compared with what the workers have, and numbered,
 under one hold of `Exclusive.lock`. A mark is unknown from before a change is issued until after, so Ctrl-C
 can only cause a barrier too many.
+
+If the workers cannot load a change, each command that names its class tries again. So until they are known to
+have loaded it, streams take turns, with a barrier between. If they have not, its marks become unknown.
+
+Only barriers keep sums right. But one behind a loop would hold back the command that stops the loop, and
+cannot be withdrawn. So a caller first waits here, unnumbered, and is refused if a command lasts.
 """
 
 from __future__ import annotations
@@ -15,20 +21,21 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-from oarlock._codec.definitions import Brought, Payload
-from oarlock._codec.marks import UNKNOWN, Known
-from oarlock._controller.commands.exclusive_and_busy import Block, Exclusive
+from oarlock._codec.definitions import Payload
+from oarlock._codec.marks import UNKNOWN, Brought, Known
+from oarlock._controller.commands.exclusive_and_busy import Block, Busy, Exclusive
 from oarlock._controller.commands.ranks import Ranks
-from oarlock._controller.commands.sequencer import Sequencer
+from oarlock._controller.commands.results import Request
+from oarlock._controller.commands.sequencer import LOOK_S, Look, Sequencer
 from oarlock._controller.generation import Generation
-from oarlock._native import Numbering
+from oarlock._os.latch import Latch
 from oarlock._protocol.commands import DEFINE
 from oarlock._protocol.timing import PING_S
 from oarlock.errors import Refused
 
 _log = logging.getLogger("oarlock")
 LASTING_S = 30.0
-"""A command that has run for this long may be a loop, and a change behind it would stop every stream."""
+"""A command that has run for this long may be a loop."""
 
 
 class _IsChange(Exception):
@@ -36,21 +43,32 @@ class _IsChange(Exception):
 
 
 class SharedState:
-    def __init__(self, generation: Generation, exclusive: Exclusive) -> None:
-        self._done, self._exclusive = generation.results.done, exclusive
+    def __init__(
+        self,
+        generation: Generation,
+        exclusive: Exclusive,
+        busy: Busy,
+        sequencers: Callable[[], list[Sequencer]],
+    ) -> None:
+        self._generation = generation
+        self._exclusive, self._busy, self._sequencers = exclusive, busy, sequencers
+        self._results, self._done = generation.results, generation.results.done
         self.known = Known()
-        self._last_change: float = 0
-        """While there is one stream, the latest command that was one."""
+        self._changes: dict[int, tuple[float, str]] = {}
+        """By stream, its latest change that may be unfinished, and what that changes."""
+        self._misses = 0
+        """How many the workers had reported when the first unconfirmed change was issued."""
         self._running: dict[int, tuple[int, float]] = {}
         """By stream, its first unfinished command, and since when it has been."""
         self._has_said = 0
+        self._exclusive.await_turn, self._exclusive.take_turn = self._await_turn, self._take_turn
         generation.soon(lambda: generation.loop.every(PING_S, self._tick))
 
     def add_stream(self) -> None:
         """The first stream has set no barriers. Call it with the lock held."""
         self.known.has_streams = bool(numberings := self._exclusive.numberings)
-        if len(numberings) == 1 and self._last_change:
-            last = int(min(self._last_change, numberings[0].number))
+        if len(numberings) == 1 and self._changes:
+            last = int(min(self._changes[0][0], numberings[0].number))
             self._exclusive.barrier = {0: max(last, self._exclusive.barrier.get(0, 0))}
 
     def issue(
@@ -64,51 +82,68 @@ class SharedState:
         ranks: Ranks,
     ) -> int:
         """Like `Sequencer.issue`. `define` issues a definition on the same stream."""
-        post, name = partial(self._post, sequencer.numbering, brought, kind), brought.mutable
-        if not (brought.ahead and brought.mutable):
+        name = brought.mutable
+        if not (brought.ahead and name):
             if brought.ahead:
                 define(brought.ahead)
             try:
-                return sequencer.issue(kind, detail, payload, ranks, post=partial(post, False))
+                post = partial(self._post, sequencer, brought, kind, False)
+                return sequencer.issue(kind, detail, payload, ranks, post=post)
             except _IsChange as change:
                 (name,) = change.args
-        with self.alone(sequencer, repr(name), bool(brought.mutable)):
+        with self.alone(sequencer, name, bool(brought.mutable)):
             if brought.ahead:
                 define(brought.ahead)
-            return sequencer.issue(kind, detail, payload, ranks, post=partial(post, True))
+            post = partial(self._post, sequencer, brought, kind, True)
+            return sequencer.issue(kind, detail, payload, ranks, post=post)
 
     def _post(
-        self, numbering: Numbering, brought: Brought, kind: int, is_alone: bool, *arguments: Any
+        self, sequencer: Sequencer, brought: Brought, kind: int, is_alone: bool, *arguments: Any
     ) -> int:
+        known, marks = self.known, brought.marks
         with self._exclusive.lock:
-            if (is_known := self.known.has(brought.marks)) and not brought.mutable:
-                return numbering.post(*arguments)
-            changes, before = [] if is_known else self.known.differences(brought.marks), self._last_change
-            if is_change := bool(changes or brought.mutable):
-                if not is_alone and (brought.ahead or self.known.has_streams):
-                    raise _IsChange(brought.mutable or changes[0][1] or changes[0][0].existing().__qualname__)
-                self._last_change = math.inf
+            if (is_known := known.has(brought)) and not brought.mutable:
+                return sequencer.numbering.post(*arguments)
+            if is_known and not known.has_streams:  # A hot path: a fresh copy on the only stream.
+                self._changes[0], self._exclusive.turn = (math.inf, brought.mutable), 0
+                if (number := sequencer.numbering.post(*arguments)) > 0:
+                    self._changes[0] = number, brought.mutable
+                return number
+            changes = [] if is_known else known.differences(marks)
+            if not changes and not (
+                brought.mutable and (is_known or known.has_a_copy(marks, brought.mutable))
+            ):
+                known.note_first_values(marks)
+                return sequencer.numbering.post(*arguments)
+            name = brought.mutable or changes[0][1] or changes[0][0].existing().__qualname__
+            if not is_alone and (brought.ahead or known.has_streams):
+                raise _IsChange(name)
+            self.note_change(stream := sequencer.everyone.stream, math.inf, name)
             if not is_known:
-                self.known.note_first_values(brought.marks)
-            for holder, name in changes:
-                self.known.set(holder, name, UNKNOWN)
-            number = numbering.post(*arguments)
-            self._last_change = number if is_change and number > 0 else before
-            if kind == DEFINE and number > 0:  # A call stores nothing if one of its arguments fails.
-                for holder, name in changes:
-                    self.known.set(holder, name, brought.marks[holder][name])
+                known.note_first_values(marks | (brought.fills or {}))
+                self._misses = self._misses if self.known.unconfirmed else self._results.changes.heard
+            for each in changes:
+                known.set(*each, UNKNOWN)
+            if (number := sequencer.numbering.post(*arguments)) > 0:
+                self._changes[stream] = number, name
+                # A call stores nothing if one of its arguments fails.
+                for holder, variable in changes if kind == DEFINE else ():
+                    known.set(holder, variable, marks[holder][variable])
             return number
+
+    def note_change(self, stream: int, number: float, what: str) -> None:
+        """Call it with the lock held, inside `alone` if there are other streams."""
+        self._changes[stream], self._exclusive.turn = (number, what), stream
 
     def alone(self, sequencer: Sequencer, what: str, is_mutable: bool = False) -> Block:
         """For a `with` statement that issues a change of `what`."""
-        if self.known.has_streams and not self._exclusive.callers_block:
-            others = [each for each in self._unfinished() if each[0] != sequencer.everyone.stream]
-            self._refuse_behind_a_loop(others, what)
+        stream = sequencer.everyone.stream
+        if self.known.has_streams and self._has_said < 2 and not self._exclusive.callers_block:
             if is_mutable:
                 self._say(2, _MUTABLE, what)
-            elif others:
+            elif self.others_are_busy(stream):
                 self._say(1, _CHANGED, what)
-        return Block(sequencer.enter_exclusive)
+        return Block(partial(sequencer.enter_exclusive, wait_first=partial(self._await_others, stream, what)))
 
     def _say(self, weight: int, text: str, what: str) -> None:
         """Once, but a passing change must not hide a reason that lasts."""
@@ -117,40 +152,110 @@ class SharedState:
         if weight > said:
             _log.warning(text, what)
 
-    def _refuse_behind_a_loop(self, others: list[tuple[int, int]], what: str) -> None:
-        """Where a barrier waits for that command already, one more does no harm."""
-        self._exclusive.keeps_caller_out()  # It sets the barrier of a block that has ended.
-        for stream, command in others:
-            seen, since = self._running.get(stream, (0, 0))
-            if (
-                seen == command > self._exclusive.barrier.get(stream, 0)
-                and (age_s := time.monotonic() - since) > LASTING_S
-            ):
-                raise Refused(
-                    f"this call changes {what}, which all streams share, so all would wait for command "
-                    f"{command} of stream {stream}, which has been running for {age_s:.0f} s. End that "
-                    "command first, or make this call inside session.exclusive() to wait for it"
-                )
+    def others_are_busy(self, stream: int) -> bool:
+        return any(min(self._done[each]) < last for each, last in self._issued().items() if each != stream)
 
-    def _unfinished(self) -> list[tuple[int, int]]:
-        firsts = (
-            (stream, each, min(self._done[stream]) + 1)
-            for stream, each in enumerate(self._exclusive.numberings)
-        )
-        return [(stream, first) for stream, numbering, first in firsts if first <= numbering.number]
+    def _issued(self) -> dict[int, int]:
+        return {each.everyone.stream: max(each.sets.latest()) for each in self._sequencers()}
+
+    def _await_others(self, stream: int, what: str, expiry_s: float, check: Look) -> bool:
+        """Before a barrier. It adds no wait for a command that a ref or the user's own block waits for."""
+        self._exclusive.keeps_caller_out()  # It sets the barrier of a block that has ended.
+        self._settle()
+        barrier, passed = {} if self._changes else self._exclusive.barrier, self._sequencers()[stream].passed
+        due = {each: n for each, n in self._issued().items() if n > max(passed[each], barrier.get(each, 0))}
+        return self._await(stream, what, due, expiry_s, check)
+
+    def _await_turn(self, stream: int, expiry_s: float, check: Look) -> bool:
+        """Before a command that follows another stream's change."""
+        for each, (number, what) in self._changes.copy().items():
+            last = int(min(number, self._sequencers()[each].number))
+            if not self._await(stream, what, {each: last}, expiry_s, check, bool(self.known.unconfirmed)):
+                return False
+        return True
+
+    def _take_turn(self, stream: int) -> None:
+        self._settle()
+        if self.known.unconfirmed:
+            self._exclusive.set_barrier()
+            self._exclusive.turn = stream
+
+    def _settle(self) -> None:
+        with self._exclusive.lock:
+            for each, (number, _) in list(self._changes.items()):
+                if min(self._done[each]) >= min(number, self._exclusive.numberings[each].number):
+                    del self._changes[each]
+            if not self._changes:
+                if is_missed := bool(self.known.unconfirmed) and self._misses != self._results.changes.heard:
+                    self._exclusive.set_barrier()
+                self.known.confirm(not is_missed)
+                self._exclusive.turn = None
+
+    def _await(
+        self, stream: int, what: str, due: dict[int, int], expiry_s: float, check: Look, lingers: bool = False
+    ) -> bool:
+        """Whether the commands up to those that are `due`, by stream, are out of the way by `expiry_s`.
+
+        One for only some ranks may be a stage whose partner the caller has yet to issue. So nobody waits for
+        those, or if the caller `lingers`, only until two pings could have told of their end.
+        """
+        if self._exclusive.callers_block:
+            return True
+        linger_until_s = time.monotonic() + 2 * PING_S * lingers
+        for each, last in due.items():
+            sequencer, done, request = self._sequencers()[each], self._done[each], None
+            for_all, reached = last if lingers else min(last, sequencer.everyone.last), Latch()
+            try:
+                while min(done) < last and (each != stream or lingers):
+                    check()
+                    self._refuse_if_lasting(stream, each, what)
+                    if max(done) >= for_all and linger_until_s <= time.monotonic():
+                        break
+                    if (left_s := expiry_s - time.monotonic()) <= 0:
+                        return False
+                    if not request:
+                        request = Request([(last, sequencer.everyone)], (), 0, reached.set, True)
+                        with self._results.lock:
+                            self._results.add(request)
+                        sequencer.force_sync()
+                        self._generation.links.flush()
+                    reached.wait(min(left_s, LOOK_S))
+            finally:
+                if request:
+                    with self._results.lock:
+                        self._results.requests.pop(request.id, None)
+        return True
+
+    def _refuse_if_lasting(self, stream: int, other: int, what: str) -> None:
+        command, since = self._running.get(other, (0, 0))
+        age_s, passed = time.monotonic() - since, self._sequencers()[stream].passed[other]
+        if command > max(min(self._done[other]), passed) and age_s > max(LASTING_S, self._busy.timeout_s()):
+            raise Refused(
+                f"a change of {what!r}, which all streams share, would make this call wait for command "
+                f"{command} of stream {other}, which has been running for {age_s:.0f} s. If that is only "
+                "slow, call session.sync() first, or make this call inside session.busy(). If it is a loop, "
+                "make changes before it starts, or undo the change and stop it. A class whose methods use a "
+                "mutable variable changes with each command that names it: move that class to a module"
+            )
 
     def _tick(self) -> None:
-        for stream, command in self._unfinished():
-            if self._running.get(stream, (0, 0))[0] != command:
-                self._running[stream] = command, time.monotonic()
+        for stream, numbering in enumerate(self._exclusive.numberings):
+            first = min(self._done[stream]) + 1
+            if self._running.get(stream, (0, 0))[0] < first <= numbering.number:
+                self._running[stream] = first, time.monotonic()
+        if self._exclusive.turn is not None and self._exclusive.lock.acquire(False):
+            try:
+                self._settle()
+            finally:
+                self._exclusive.lock.release()
 
 
 _MUTABLE = (
     "Commands that name a script's class no longer overlap those of other streams: each brings a fresh copy "
-    "of %s, which the class's methods share and which is mutable or assigned. Such a command must not wait "
+    "of %r, which the class's methods share and which is mutable or assigned. Such a command must not wait "
     "for one on another stream. Move the class to a module, or make that variable a constant or an attribute."
 )
 _CHANGED = (
-    "Commands do not overlap across a change of %s, which all streams share. Later commands wait until every "
+    "Commands do not overlap across a change of %r, which all streams share. Later commands wait until every "
     "stream has finished its earlier ones."
 )
