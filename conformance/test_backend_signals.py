@@ -168,11 +168,35 @@ dist.all_reduce(x)
 def test_a_stuck_peer_keeps_no_handler_from_running(tmp_path):
     with pytest.raises(subprocess.CalledProcessError) as caught:
         run_script(tmp_path, "late_s = 20" + LATE_PEER)
-    assert caught.value.stdout == "[rank 0] failed\n" and "after it got SIGTERM" in caught.value.stderr
+    # The generation's end sends a SIGTERM of its own, which may come too late to merge with the held one.
+    assert caught.value.stdout in ("[rank 0] failed\n", "[rank 0] failed\n" * 2)
+    assert "after it got SIGTERM" in caught.value.stderr
 
 
 def test_a_handler_sees_no_unfinished_result_of_a_long_call(tmp_path):
     assert run_script(tmp_path, "late_s = 7" + LATE_PEER) == "[rank 0] 2.0\n"
+
+
+def test_a_script_that_sets_a_flag_may_finish_a_long_step_and_save(tmp_path):
+    source = """
+stop = []
+signal.signal(signal.SIGTERM, lambda *_: stop.append(True))
+def signal_in_the_call():
+    while not oarlock._collectives.context.current().health.is_waiting():
+        time.sleep(0.01)
+    for pid in pids:
+        os.kill(pid, signal.SIGTERM)
+dist.all_gather_object(pids := [0, 0], os.getpid())
+if dist.get_rank():
+    while not stop:
+        time.sleep(0.01)
+    time.sleep(18)
+else:
+    threading.Thread(target=signal_in_the_call).start()
+dist.all_reduce(x := torch.ones(1))
+dist.get_rank() or print(stop, x.item())
+"""
+    assert run_script(tmp_path, source) == "[rank 0] [True] 2.0\n"
 
 
 def test_a_native_event_loop_counts_a_signal_once_in_a_long_call(tmp_path):

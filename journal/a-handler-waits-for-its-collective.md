@@ -18,7 +18,11 @@ That replaces two guesses: by which functions were installed, and by a frame's a
 
 Only the last was built. Other signals, such as a scheduler's early SIGUSR1, end nothing. A session needs no such limit, since its waits are bounded already.
 
-**What remains.** After a failed call the array's contents are unspecified, as with gloo, and a handler still runs then. A script that sets a flag on SIGTERM, and whose one call
-then lasts over 15 s, now loses its generation.
+**The limit lost checkpoints.** An independent check, run by a model, sent SIGTERM to a script that only sets a flag, while one rank was 20 s late. The call failed after 15 s, and the save after the step, which 0.6.0 made,
+never came. A SIGHUP that only reopens a log ended the job in the same way. Any other limit would lose one kind of script or the other. But the late rank is outside the call, so it has run the same handler already.
+Once that has returned on any rank, the script means to go on, and no call is failed for that signal. This only withholds a refusal, and what follows is as with gloo.
+
+**What remains.** After a failed call the array's contents are unspecified, and a handler still runs then: in that check it saved half a sum after a peer's death, as in 0.6.0. Dropping the handler would lose every save after a fault.
+A handler also runs beside the calls of other threads and streams, as with gloo. Holding it for those would starve it beside a lasting loop. And a rank that spends the 15 s in one native call runs no handler, so the limit then applies.
 
 **Tests.** tests/collectives/test_signals.py and conformance/test_backend_signals.py. One test of hangs used a handler to stop a thread inside a collective. It now uses a profile function.

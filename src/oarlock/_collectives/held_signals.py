@@ -25,6 +25,8 @@ _Handler: TypeAlias = Callable[[int, FrameType | None], object]
 _OnInterrupt: TypeAlias = Callable[[str, BaseException], object]
 _held: dict[int, tuple[_Handler, float]] = {}
 """With the time at which each came. Only the main thread changes it."""
+survived: set[int] = set()
+"""The signals whose handlers have returned, as one that only sets a flag does."""
 
 
 def holding_signals(
@@ -70,6 +72,7 @@ def _run_or_hold(handler: _Handler, came_at: float, number: int, frame: FrameTyp
         _held.setdefault(number, (handler, came_at))
     else:
         handler(number, frame)
+        survived.add(number)
 
 
 def _release(frame: FrameType) -> None:

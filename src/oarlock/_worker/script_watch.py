@@ -15,7 +15,8 @@ import time
 import traceback
 from types import FrameType
 
-from oarlock._collectives.held_signals import held_longer_than
+from oarlock._collectives.context import this_worker
+from oarlock._collectives.held_signals import held_longer_than, survived
 from oarlock._collectives.nonblocking import waiting_with_timeout
 from oarlock._compat.threads import waits_for_a_thread
 from oarlock._health.status_table import ALL_BLOCKED_NS, MAIN_WAIT_NS
@@ -29,6 +30,7 @@ _REQUESTS_TO_STOP = {signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUI
 _NOT_FOR_WORK = {*_REQUESTS_TO_STOP, signal.SIGCHLD}
 _MOST_HELD_S = SCRIPT_EXIT_S / 2
 """A script that was told to stop has the other half of its time to save."""
+_GOES_ON_KEY = "oarlock.run/goes on after signal {:d}"
 _WAITING_MODULES = "oarlock._collectives.", "oarlock._torch.process_group", "oarlock._torch.group_streams"
 
 
@@ -63,12 +65,20 @@ def watch_script(health: StreamHealth) -> None:
         wait = health.wait_of(main) if blocked.get(main) else None
         words[MAIN_WAIT_NS] = wait.since_ns if wait else 0
         words[ALL_BLOCKED_NS] = (words[ALL_BLOCKED_NS] or now_ns()) if is_hopeless else 0
-        for number in _REQUESTS_TO_STOP & held_longer_than(_MOST_HELD_S):
+        with contextlib.suppress(SessionEnded):
+            _fail_a_call_that_holds_up_a_stop(health)
+
+
+def _fail_a_call_that_holds_up_a_stop(health: StreamHealth) -> None:
+    """Unless any rank's handler has returned. That script saves after its step, which needs the call."""
+    store = this_worker().store
+    for number in _REQUESTS_TO_STOP & survived:
+        survived.discard(number)
+        store.set(_GOES_ON_KEY.format(number), b"")
+    for number in _REQUESTS_TO_STOP & held_longer_than(_MOST_HELD_S):
+        if not store.check([_GOES_ON_KEY.format(number)]):
             name = signal.Signals(number).name
-            with contextlib.suppress(SessionEnded):
-                health.fail(
-                    f"still waited for other ranks {_MOST_HELD_S:g} s after it got {name}", WorkerStuck
-                )
+            health.fail(f"still waited for other ranks {_MOST_HELD_S:g} s after it got {name}", WorkerStuck)
 
 
 def _may_act_on_a_signal(main: int) -> bool:
