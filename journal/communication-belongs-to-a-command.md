@@ -54,8 +54,39 @@ come from the running command, and then have the same permit.
 
 So those stay, and with them `thread_waits.py` and the wait graph's waits that are aside.
 
-**A bad request that races its own job still ends the generation.** With `gather(to_thread(allreduce), reject())` on 4 workers, the job enters its sum on some ranks and is refused on the others, which is
-a skipped collective. Sessions survived 2, 2, 2 and 4 such requests in 0.6.0, and 1 in each of four runs now. No sum was wrong. Surviving it needs a collective that can be abandoned half-way.
+**A bad request that raced its own job at first ended the generation.** With `gather(to_thread(allreduce), reject())` on 4 workers, the job enters its sum on some ranks and is refused on the others, which is
+a skipped collective. Sessions survived 2, 2, 2 and 4 such requests in 0.6.0, and 1 in each of four runs with permits. No sum was wrong. The next section mends it.
 
 **Tests.** tests/collectives/test_left_running.py, tests/commands/test_async_failures.py and conformance/test_backend_threads.py. Without the wait for guests, four of them fail. In two of those
 a collective of two rounds was broken off at its second.
+
+## A failed command lets its jobs finish
+
+An independent check, run by a model, found that race to be the usual outcome. It tried nine forms of a step that fails on every rank beside its own summing job: `gather`, `TaskGroup`, `wait_for`, both
+pools and a streaming thread. Eight ended a session of 4 workers within three bad requests. Random steps on one or two streams, a quarter of them bad, ended 38 sessions of 40.
+
+The moment of a failure differs between ranks, so it cuts their jobs at different calls. But they agree on a job's end, and on a long gap between its calls. So the permit now lasts until one of those.
+That permits nothing new: it is as if the command had waited before it raised.
+
+| Option | Outcome |
+|---|---|
+| Abandon the collective | Not built. The rank that skipped it would have to hear of it before its next one, at every failure. |
+| Wait for every job | Not built. A lasting job would hang the command. |
+| Wait until the jobs end or are quiet for 250 polls, and half the stall limit at most | 40 of 40 random sessions lived, and seven forms survived all of 20 requests. But the one form that had survived now ended: a `TaskGroup` that fails at once had cancelled the job on the ranks whose thread had not woken yet. |
+| **Also let a free thread always win against `cancel`** | All nine forms survived, as did 40 of 40 random sessions, and 15 of 15 between hosts with TLS, against 2 before. |
+
+A bad request beside a long job that never communicates went from 1.6 ms to 291. So a worker whose jobs have never communicated waits only 10 polls, and that request takes 13 ms.
+Ranks can still disagree if a gap is about as long as the wait, if the job outlasts the limit, or if a cancellation leaves them with different jobs. That is a skipped collective, and never a wrong sum.
+
+**A stream that had run nothing barred threads.** `model = session.call(load)` followed by `session.stream()` ended the generation if the load used a thread. A stream now counts from its first call, since until
+then it cannot have handed anybody work.
+
+**Left as they are.**
+
+- A running command, or its job, that sums the items of a queue which two streams fill gave 201 and 102, for 3 and 300. Each sum is that command's own, of what it passed, so it is the program's race. The manual now says so.
+- A thread that a failed command left dies of its refusal, and a later command that waits for it waits for `command_timeout_s`. Nothing tells it from a thread that nobody needs.
+
+DDP, PowerSGD, FSDP, activation checkpointing, tensor parallelism, pipelining and DataLoader workers gave the same sums of weights as a script, on one stream, on two, and through `to_thread`. So did `async_save` in sessions.
+In a script, a save on the default group beside FSDP fails, as it does in 0.6.0 and under torchrun.
+
+**Tests.** tests/collectives/test_bad_requests.py.

@@ -298,3 +298,34 @@ def test_a_recv_that_a_failed_step_left_waiting_takes_no_later_steps_value():
 def test_a_collective_that_bypasses_the_public_calls_gets_no_later_commands_tag():
     with oarlock.Session(1) as session, pytest.raises(oarlock.CollectiveMismatch, match="does not work for"):
         session.call(lambda engine: engine.ask(current().world.barrier), started(session)).get()
+
+
+def test_a_stream_that_has_run_nothing_bars_no_thread(gate):
+    def load():
+        gate.wait()
+        until(lambda: any(each.name == "oarlock-stream1" for each in threading.enumerate()))
+        (engine := Engine()).start()
+        return engine.ask(total, 1)
+
+    with oarlock.Session(2) as session:
+        model = session.call(load)
+        answer = session.stream().call(abs, model)
+        gate.open()
+        assert answer.gather() == [2, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="nothing shows that a command waits for it")
+def test_a_command_hears_that_a_failed_commands_thread_was_refused():
+    def start(requests, answers):
+        on_a_thread(lambda: answers.put(total(requests.get())))
+        raise ValueError("a bad request")
+
+    def ask(requests, answers):
+        requests.put(1)
+        answers.get(timeout=2)
+
+    with oarlock.Session(1) as session:
+        queues = session.call(queue.Queue), session.call(queue.Queue)
+        assert session.call(start, *queues).fetch().exception()
+        if session.call(ask, *queues).fetch().exception().type_name == "Empty":
+            raise TimeoutError

@@ -79,6 +79,8 @@ class StreamHealth:
         self.done = self.table.done(self.rank - self.table.node.first, stream)
         self._leased = self.done.leased
         self.command = 0
+        self.called_in = 0
+        """The latest command whose function was called."""
         self.targets: frozenset[int] | None = None
         """Who got the current command, if not everybody."""
         self.pending: Callable[[], None] | None = None
@@ -153,6 +155,10 @@ class StreamHealth:
         thread = threading.get_ident()
         streams = list(self._streams.values()) if self.is_original else []
         return next((health for health in streams if health._thread == thread), None)
+
+    def has_other_callers(self) -> bool:
+        """Whether another of this worker's streams has ever called a function of the program's."""
+        return any(health.called_in for health in list(self._streams.values()) if health is not self)
 
     def record_spans(self, is_on: bool) -> dict[int, list[Span]]:
         """Starts or stops a trace on every stream of this worker. Returns what was recorded, by stream."""

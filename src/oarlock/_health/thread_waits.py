@@ -9,6 +9,7 @@ import contextlib
 import functools
 import sys
 import threading
+import time
 import weakref
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
@@ -27,6 +28,8 @@ from oarlock._compat.threads import threads_of, waits_for_a_thread
 from oarlock._protocol.timing import PING_S, now_s
 
 HELPER_NAME = "oarlock-nonblocking"
+POLL_S, BRIEF_POLLS = 0.001, 250
+"""A brief wait for a thread counts its polls, so that a pause of the process does not use it up."""
 _Node: TypeAlias = Any
 """A thread's id, a future of either kind, or the result of a `multiprocessing` pool."""
 
@@ -58,6 +61,7 @@ _jobs = weakref.WeakValueDictionary[int, Future[Any]]()
 _backlogs = weakref.WeakValueDictionary[int, _Backlog]()
 """By the id of each of its pool's threads."""
 _have_exchanged = weakref.WeakSet[Future[Any]]()
+_HAS_A_THREAD = "_oarlock_has_a_thread"
 
 
 def on_helper_thread() -> bool:
@@ -74,14 +78,15 @@ def track_waits() -> None:
     name_waiting_threads()
     when_imported(_track_pools, POOL_MODULE)
     original_submit: Callable[..., Any] = ThreadPoolExecutor.submit
-    original_begin = Future.set_running_or_notify_cancel
+    original_begin, original_cancel = Future.set_running_or_notify_cancel, Future.cancel
 
     @functools.wraps(original_submit)
     def submit(pool: ThreadPoolExecutor, /, *args: Any, **kwargs: Any) -> Any:
         job = original_submit(pool, *args, **kwargs)
         backlog = vars(pool).setdefault("_oarlock_backlog", _Backlog())
-        _backlogs.update(dict.fromkeys(threads_of(pool), backlog))
+        _backlogs.update(dict.fromkeys(threads := threads_of(pool), backlog))
         backlog.jobs[job] = None
+        vars(job)[_HAS_A_THREAD] = len(backlog.jobs) <= len(threads)
         job.add_done_callback(backlog.forget)
         return job
 
@@ -90,6 +95,16 @@ def track_waits() -> None:
         _jobs[threading.get_ident()] = job
         return original_begin(job)
 
+    @functools.wraps(original_cancel)
+    def cancel(job: Future[Any]) -> bool:
+        """Always loses the race with a free thread, or the job's collectives would run on only some ranks."""
+        for _ in range(BRIEF_POLLS * vars(job).pop(_HAS_A_THREAD, False)):
+            if job.running() or job.done():
+                break
+            time.sleep(POLL_S)
+        return original_cancel(job)
+
+    Future.cancel = cancel  # type: ignore[method-assign, assignment]
     ThreadPoolExecutor.submit = submit  # type: ignore[method-assign, assignment]
     Future.set_running_or_notify_cancel = begin  # type: ignore[method-assign, assignment]
 

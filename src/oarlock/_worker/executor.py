@@ -72,8 +72,6 @@ class Executor:
         self._outcomes = Outcomes(health, replier)
         self._frames: list[Any] = []
         """Those that have been received and not begun."""
-        self._called_in = 0
-        """The latest command whose function was called."""
         self._span: tuple[str, int] | None = None
         """While a trace is recorded: the name of the function that is running, and when it began."""
         self._handlers: dict[int, Callable[[int, int, Payload], object]] = {
@@ -165,7 +163,7 @@ class Executor:
     def _before_call(self) -> None:
         """The lease is checked again after decoding, which can take any time."""
         self._health.check()
-        self._called_in = self._health.command
+        self._health.called_in = self._health.command
 
     def _begin_span(self, function: Any) -> None:
         self._span = str(getattr(function, "__qualname__", type(function).__name__)), now_ns()
@@ -321,7 +319,8 @@ class Executor:
 
     def _report_call(self, number: int, error: BaseException) -> Raised:
         raised = self._report(number, error)
-        self._outcomes.note_failure(raised, number != self._called_in and _is_for_want_of_a_load(error))
+        is_unloaded = number != self._health.called_in and _is_for_want_of_a_load(error)
+        self._outcomes.note_failure(raised, is_unloaded)
         return raised
 
     def _report_unnamed(self, number: int, error: BaseException) -> None:

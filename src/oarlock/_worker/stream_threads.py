@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from oarlock._collectives import context
-from oarlock._collectives.permits import is_inherited
+from oarlock._collectives.permits import is_inherited, live_jobs
 from oarlock._compat.imports import when_imported
 from oarlock._compat.multiprocessing_pools import POOL_MODULE
 from oarlock._native import current_permit
@@ -58,15 +58,17 @@ class _Job:
     ) -> None:
         """A close that breaks off a job which `is_needed` has lost work."""
         self._function, self._health, self._is_needed = function, context.current_health(), is_needed
-        self._permit, self._is_inherited = current_permit.get(None), is_thread or is_inherited.get()
+        self.permit, self._is_inherited = current_permit.get(None), is_thread or is_inherited.get()
+        live_jobs[id(self)] = self
 
     def __call__(self, /, *args: Any, **kwargs: Any) -> Any:
         if not self._health.calling_stream():
-            current_permit.set(self._permit)
+            current_permit.set(self.permit)
             is_inherited.set(self._is_inherited)
         try:
             return self._function(*args, **kwargs)
         except BaseException as error:
+            live_jobs.pop(id(self), None)  # Its traceback keeps it alive.
             if self._is_needed:
                 late_work.note_failure(self._health, error)
             raise

@@ -13,7 +13,6 @@ import zlib
 
 from oarlock._collectives.context import bind_stream
 from oarlock._collectives.held_signals import run_or_hold
-from oarlock._collectives.permits import note_second_stream
 from oarlock._compat.signals import route_handlers
 from oarlock._health.stream_health import StreamHealth
 from oarlock._health.thread_waits import track_waits
@@ -70,7 +69,6 @@ class Streams:
             raise ValueError(f"there is no stream {hello.body!r}")
         health = self._health.for_stream(hello.body[0])
         if not self._threads:
-            note_second_stream()
             # NumPy imports it at the first use, and that can fail when two threads make it together.
             with contextlib.suppress(ImportError, OSError, MemoryError):  # A stream needs less than it does.
                 importlib.import_module("numpy.random")
