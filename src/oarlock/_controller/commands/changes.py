@@ -40,14 +40,14 @@ class Changes:
             self.missed_by_all[miss.change] = miss.key
         self.in_doubt.pop(miss.change, None)
 
-    def find_partial(self, stream: int, first: int, done: list[int]) -> tuple[Miss, str] | None:
-        """A miss and its traceback, if one of the ranks from `first` on has made that change."""
+    def find_partial(self, stream: int, done: list[int]) -> tuple[Miss, str] | None:
+        """A miss and its traceback, if some rank has made that change, perhaps before the miss was heard."""
         furthest = max(done)
         for missed in self.in_doubt.values():
             its_stream, command = split_key(missed.first.key)
             if its_stream == stream and command <= furthest:
                 others = missed.first.targets & ~missed.ranks
-                if any(last >= command and others >> rank & 1 for rank, last in enumerate(done, first)):
+                if any(last >= command and others >> rank & 1 for rank, last in enumerate(done)):
                     return missed.first, missed.traceback
         return None
 

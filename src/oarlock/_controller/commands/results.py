@@ -167,7 +167,7 @@ class Results:
         return self._is_ending or any(map(self.changes.may_precede, keys))
 
     def _review_changes(self, stream: int) -> None:
-        if partial := self.changes.find_partial(stream, 0, self.done[stream]):
+        if partial := self.changes.find_partial(stream, self.done[stream]):
             self._fault(missed_change(self._spec, *partial))
         for number in sorted(self._held):
             if request := self.requests.get(number):
