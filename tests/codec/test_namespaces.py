@@ -1,5 +1,6 @@
 """A command's methods read the variables that it captured, whatever other streams run meanwhile."""
 
+import gc
 import inspect
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -360,3 +361,22 @@ def test_a_closure_that_a_decorated_method_made_sees_later_changes(session):
         """,
         s=session,
     )
+
+
+@pytest.mark.parametrize("streams", [1, 2])
+def test_a_new_class_shares_no_cell_with_a_dead_one_whose_address_it_took(streams):
+    def make(number):
+        class Model:
+            def value(self):
+                return number
+
+        return Model
+
+    with oarlock.Session(1) as session:
+        for _ in range(streams - 1):
+            session.stream()
+        builders, models = [run("def build(cls): return cls()")["build"] for _ in range(30)], []
+        for number, build in enumerate(builders):
+            models.append(session.call(build, make(number)))
+            gc.collect()
+        assert session.call(lambda *models: [each.value() for each in models], *models).get() == [*range(30)]
