@@ -204,13 +204,18 @@ def test_a_call_behind_a_lasting_command_that_runs_alone_is_refused_unless_it_me
         with session.busy(60):
             return third.call(*arguments)
 
+    def after_a_free(*arguments):
+        spare.clear()
+        return session.call(*arguments)
+
+    spare = [session.call(int)]
     cls, other, third = run(READER.format([]))["Model"], session.stream(), session.stream()
     slow = other.call(cls.run, session.call(cls), gate.wait)
     until(lambda: session._streams.shared._running.get(1, [0])[0] == slow.command)
     impatient()
     with pytest.raises(oarlock.Refused, match=f"'SCALE'.* command {slow.command} of stream 1.* a module"):
         session.call(int)
-    later = [held_back(session.call, bool, slow), held_back(patiently, bool)]
+    later = [held_back(after_a_free, bool, slow), held_back(patiently, bool)]
     gate.open()
     assert [each.result() for each in later] == [[False, False]] * 2
 

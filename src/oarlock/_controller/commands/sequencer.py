@@ -255,7 +255,7 @@ class Sequencer:
         look: Look | None = None,
         post: Callable[..., int] | None = None,
     ) -> int:
-        uses_classes = bool(noted or post)
+        uses_classes = is_users and bool(noted or post)
         generation, exclusive, post = self._generation, self._exclusive, post or self.numbering.post
         generation.refuse_if_forked()
         generation.check()
