@@ -9,6 +9,7 @@ import pytest
 import oarlock
 from tests.fleet.test_retirement import start_a_restart
 from tests.fleet.test_supervisor_hosts import drained_towards_one_spare
+from tests.fleet.test_update import Model, load
 from tests.support import sessions as rig
 from tests.support.fleet import check_serves
 from tests.support.processes import until
@@ -58,3 +59,21 @@ def test_a_drain_ends_no_service_for_a_host_on_which_set_up_fails():
             check_serves(supervisor.current())
         except oarlock.CommandError as error:
             raise AssertionError("nothing serves") from error
+
+
+@pytest.mark.xfail(strict=True, raises=oarlock.CommandError, reason="the update's collective is refused")
+def test_a_requests_unread_error_on_one_rank_fails_no_update_that_has_a_collective():
+    with oarlock.Supervisor(Model, 2, on_error=id) as supervisor:
+        with supervisor.use() as model:
+            failed = model.session.call(lambda: 1 / oarlock.rank())
+        supervisor.update(Model.answer)
+        with pytest.raises(oarlock.CommandError):
+            failed.get()
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the pool's thread is taken for a request's")
+def test_an_update_may_use_a_thread_pool_after_replace(monkeypatch):
+    with ThreadPoolExecutor(1) as pool, oarlock.Supervisor(Model, 1) as supervisor:
+        monkeypatch.setattr(supervisor._scheduler.updater, "_limits_s", (60, 1))
+        supervisor.replace()
+        supervisor.update(lambda model: pool.submit(load(1), model).result())

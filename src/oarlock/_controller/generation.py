@@ -210,6 +210,7 @@ class Generation:
             self.end(ending_for(error, "the controller could not go on", SessionEnded))
             raise
         finally:
+            self.loop_ident = None  # Another thread may get it before anybody has joined this one.
             self.health.disconnect()
 
     def soon(self, action: Callable[[], object]) -> None:
@@ -321,7 +322,6 @@ class Generation:
         """Stops the loop, once it has passed the ending on, and closes the links that it read."""
         self.soon(self.loop.stop)
         self._thread.join()
-        self.loop_ident = None  # Another thread may get it.
         self._close_loop()
         self.links.close()
 

@@ -15,7 +15,6 @@ import copy
 import weakref
 from collections import deque
 from collections.abc import Callable
-from contextvars import ContextVar
 
 from msgspec.structs import replace
 
@@ -33,8 +32,6 @@ SHOWN_WITHIN_S = 0.1
 """After a pause it is held for longer: until the monitor has judged this much of the time after it."""
 UNSEEN_S = 5.0
 """How long one unseen error may go on having a supervised session's collectives refused."""
-left_to_others: ContextVar[dict[Failures, Callable[[int], bool]]] = ContextVar("oarlock_left_to_others")
-"""By key, the errors that the caller's `sync` leaves unseen: for an update, those of earlier requests."""
 
 
 class Failure:
@@ -103,6 +100,8 @@ class Failures:
         """Claimed by futures that nobody will read. Appending takes no lock, so a finalizer may do it."""
         self.released: set[int] = set()
         """Keys of failed commands that no ref names any longer."""
+        self.is_anothers: Callable[[int], bool] | None = None
+        """During an update, whether the calling thread's `sync` must leave the error with that key unseen."""
         self.refusals = Refusals()
         self.ranks: dict[int, int] = {}
         """For each of `by_key`, a bit for each rank on which it has failed."""
@@ -185,7 +184,7 @@ class Failures:
 
     def take_unseen(self, stream: int | None, is_shown: Callable[[int], bool]) -> Failure | None:
         """The first, on one stream or on any, but for those whose key `is_shown`."""
-        is_left = left_to_others.get({}).get(self, lambda _: False)
+        is_left = self.is_anothers or (lambda _: False)
         for streams, fold in self._folds.items():
             if fold.count and (stream is None or stream in streams) and not is_left(fold.first.raised.root):
                 return self._folds.pop(streams).summary()

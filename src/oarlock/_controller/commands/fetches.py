@@ -12,7 +12,7 @@ from typing import Any, NoReturn, TypeAlias
 
 from oarlock._codec.flat import unflatten
 from oarlock._codec.values import load
-from oarlock._controller.commands.failures import GRACE_S, SHOWN_WITHIN_S, Failure, left_to_others
+from oarlock._controller.commands.failures import GRACE_S, SHOWN_WITHIN_S, Failure
 from oarlock._controller.commands.futures import CallbackThread, Fetch
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.results import Error, Need, Request
@@ -326,7 +326,7 @@ class Fetches:
         self.raise_unseen(stream)
         for command, ranks in request.needs:  # Folded errors have no keys left to be cleared by.
             has_folded = self._failures.may_be_folded(ranks.first_key + 1)
-            if has_folded and not request.error and self._failures not in left_to_others.get({}):
+            if has_folded and not request.error and not self._failures.is_anothers:
                 self._sequencers()[ranks.stream].told.add(told_key(ranks.first_key + command, Told.ALL_SEEN))
         return not request.error
 

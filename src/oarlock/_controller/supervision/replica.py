@@ -16,7 +16,7 @@ _T = TypeVar("_T")
 
 
 class Loan:
-    """One call of `current`. It lasts until its thread or task asks again."""
+    """One call of `current`. It lasts until its thread or task asks again, or ends."""
 
     on_drop: weakref.ref[Loan] | None = None
 
@@ -39,19 +39,20 @@ class Loans:
         loan.on_drop = weakref.ref(loan, self.dropped.append)
         return loan
 
-    def are_out(self) -> bool:
-        return bool(self.open or self.dropped)
-
 
 def hosts_of(session: Session) -> list[str]:
     return [member.host for member in session.members]
 
 
-@dataclass(eq=False, frozen=True)
+@dataclass(eq=False)
 class Update:
     """One call of `update`. Two calls with the same function are two updates."""
 
     fn: Callable[[Any], object]
+    is_awaited: bool = True
+    """Its caller clears this, so that no later request gets one that the scheduler has yet to undo."""
+    longest_s: float = 0
+    """That it has taken on one session."""
 
 
 @dataclass(eq=False)

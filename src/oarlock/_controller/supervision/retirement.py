@@ -6,6 +6,7 @@ says that it has finished. Its session goes early if nothing refers to it, or if
 
 from __future__ import annotations
 
+import gc
 import math
 import os
 import time
@@ -44,6 +45,7 @@ class Retiree:
         self.is_lingering = False
         """It has been idle, but the program may come back to it."""
         self._since = time.monotonic()
+        self._collect_at, self._collect_every_s = 0.0, _QUIET_S
         # Otherwise the program reaches the workers in some way of its own, which nothing here can see.
         self._is_traceable = session._is_borrowed()
 
@@ -72,13 +74,17 @@ class Retiree:
             elif not (self._is_lent or session._is_suspect()):
                 return
             elif now - active_at >= _QUIET_S and not session._is_suspect():
-                is_in_time = now - unhurried_at <= hurry_s and now - active_at < self._longest_pause_s
-                may_be_paused = is_in_time and self._loans.are_out()
+                may_be_paused = now - unhurried_at <= hurry_s and self._may_pause(now - active_at)
                 is_done = (self.is_hurried and not may_be_paused) or self._is_forgotten()
                 if is_done and not self._is_busy(issued):  # A last command may have come meanwhile.
                     return
                 self.is_lingering = True
             time.sleep(_POLL_S)
+
+    def _may_pause(self, pause_s: float) -> bool:
+        if self._loans.open:
+            return pause_s < self._longest_pause_s
+        return bool(self._loans.dropped) and self._is_traceable and pause_s < _OUTAGE_PAUSE_S
 
     def end(self, left_s: float) -> None:
         """Unless it is hurried, workers' threads get `left_s`. The program's exit waits for them."""
@@ -122,4 +128,10 @@ class Retiree:
         if not self._is_traceable:
             return False
         self.replica = None
+        # A collection pauses the whole program, so cycles are looked for only while its callers wait anyway.
+        is_due = self.is_hurried and gc.isenabled() and time.monotonic() >= self._collect_at
+        if is_due and self.session._is_borrowed():
+            gc.collect()
+            self._collect_at = time.monotonic() + self._collect_every_s
+            self._collect_every_s *= 2
         return not self.session._is_borrowed()

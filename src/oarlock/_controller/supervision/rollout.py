@@ -11,6 +11,7 @@ from typing import Generic, TypeVar
 
 from oarlock._controller.supervision.replica import Replica, Update
 from oarlock._controller.supervision.roster import Roster
+from oarlock._controller.supervision.routing import fittest
 from oarlock._controller.supervision.waiter import Overdue
 
 _T = TypeVar("_T")
@@ -34,7 +35,8 @@ class Rollout(Generic[_T]):
         """Returns a session to run the update on. `end_run` or `fail` must follow."""
         roster = self._roster
         updated = [each for each in roster.serving if each.update is self.update]
-        if updated and len(updated) >= sum(each.update is roster.latest for each in roster.serving):
+        fit = [each.update for each in fittest(roster.serving)]
+        if updated and fit.count(self.update) >= fit.count(roster.latest):
             roster.shown = self.update  # Half way, so that as many as possible serve before and after.
         lacking = [each for each in (*roster.standbys, *roster.serving) if each.update is not self.update]
         if roster.paused not in lacking:
@@ -44,6 +46,7 @@ class Rollout(Generic[_T]):
             if updated and may_finish:
                 roster.latest = self.update
         elif paused.is_updating:
+            self.update.longest_s = max(self.update.longest_s, now - self._since)
             if now - self._since > self._run_limit_s:
                 remedy = "if it needs longer, give the supervisor more patience_s"
                 self.fail(Overdue(f"the update took over {self._run_limit_s:g} s on one session: {remedy}"))

@@ -69,7 +69,7 @@ class Scheduler(Generic[_T]):
         self.enders: dict[Session, threading.Thread] = {}
         """The threads that retire or discard a session."""
         self.is_suspended = False
-        """After something that retrying would not mend, nothing is built until `current` is called."""
+        """After something that retrying would not mend, nothing is built until the program asks again."""
 
     def ask(self, waiter: Waiter[_T]) -> None:
         """For any thread. The waiter is woken for certain only if the builder is still open afterwards."""
@@ -79,6 +79,12 @@ class Scheduler(Generic[_T]):
     def resize(self, replicas: int) -> None:
         """For any thread."""
         self._inbox.put(partial(self._resize, replicas))
+        self.start()
+
+    def resume(self) -> None:
+        """For any thread."""
+        if self.is_suspended:
+            self._inbox.put(partial(setattr, self, "is_suspended", False))
         self.start()
 
     def start(self) -> None:
@@ -162,9 +168,9 @@ class Scheduler(Generic[_T]):
         self.updater.collect()
         roster.review()
         self._begin_move()
+        self._attend_all()  # Or an update that is retried would take each new session from the requests.
         is_one_near = any(each.is_catching_up and not self._seems_hung(each) for each in self._set_ups)
         self.updater.advance(self.waiters, time.monotonic(), may_finish=not is_one_near)
-        roster.publish()
         for each in roster.serving:
             each.blocks.count()  # Or the closed ones would pile up.
             each.session._end_if_never_recovered()
@@ -179,9 +185,7 @@ class Scheduler(Generic[_T]):
                 self._spare_backoff.reset()
             self._builder.blame.ended(ending, hosts_of(replica.session))
             self._note_failure(ending)
-        for waiter in self.waiters:
-            if waiter.is_waiting:
-                self._attend(waiter)
+        self._attend_all()
         with contextlib.suppress(ResourceExhausted):  # The next turn tries again.
             self._end_sessions()
         for attempt in self._attempts:
@@ -198,6 +202,12 @@ class Scheduler(Generic[_T]):
         if replica:
             self._moving = roster.retire(replica)
             self._hurry_retiring()
+
+    def _attend_all(self) -> None:
+        self._roster.publish()
+        for waiter in self.waiters:
+            if waiter.is_waiting:
+                self._attend(waiter)
 
     def _attend(self, waiter: Waiter[_T]) -> None:
         outdated = [each for each in self._attempts if each.version < waiter.arrived_at_version]
@@ -302,6 +312,8 @@ class Scheduler(Generic[_T]):
 
     def _seems_hung(self, job: Job) -> bool:
         limit_s = self._hung_after_s(self._builder.longest_set_up_s)
+        if latest := self._roster.latest:  # Every set-up now ends with it, though none may have yet.
+            limit_s = max(limit_s, self._hung_after_s(latest.longest_s))
         return time.monotonic() - job.in_users_code_since > limit_s * len(self.jobs)
 
     def _is_free(self) -> bool:

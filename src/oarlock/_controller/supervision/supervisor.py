@@ -86,7 +86,7 @@ class Supervisor(Generic[_T]):
         """How many replicas are set up and alive, including any that an update holds. Never blocks."""
         if self._builder.is_closed or self._is_forked():
             return 0
-        self._scheduler.start()  # A program may send no request until enough of them serve.
+        self._scheduler.resume()  # A program may send no request until enough of them serve.
         return sum(not each.session.ending for each in self._roster.serving)
 
     def resize(self, n: int) -> None:
@@ -248,6 +248,8 @@ class Supervisor(Generic[_T]):
             yield
         finally:
             waiter.has_left = True
+            if waiter.update:
+                waiter.update.is_awaited = False
 
     def _outcome(self, waiter: Waiter[_T]) -> Replica[_T]:
         if waiter.replica:
@@ -256,8 +258,8 @@ class Supervisor(Generic[_T]):
         if waiter.timeout_s is not None and not (waiter.is_final and waiter.error):
             raise Overdue(f"no session could serve within {waiter.timeout_s:g} s") from waiter.error
         raise waiter.error or Overdue(
-            f"no session was set up within {self._longest_wait_s:g} s: if set_up or the start needs longer, "
-            "give the supervisor more patience_s"
+            f"no session was set up within {self._longest_wait_s:g} s: if set_up, an update or the start "
+            "needs longer, give the supervisor more patience_s"
         )
 
     def _is_forked(self) -> bool:

@@ -11,7 +11,6 @@ from contextvars import ContextVar, copy_context
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
-from oarlock._controller.commands.failures import left_to_others
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.replica import Replica, Update
 from oarlock._controller.supervision.rollout import Rollout
@@ -30,17 +29,22 @@ def apply(update: Update, session: Session, value: object) -> None:
     """Blocks until the update's commands have finished. Raises their errors, and no earlier command's."""
     streams, results = session._streams, session._generation.results
     earlier = dict(enumerate(each.number for each in streams.sequencers()))
+    has_requests = bool(streams.exclusive.callers_block)
 
     def is_earlier(key: int) -> bool:
         stream, command = split_key(key)
         return command <= earlier.get(stream, 0)
 
+    def is_anothers(key: int) -> bool:
+        is_a_request = has_requests and _applying.get() is not update
+        return is_earlier(key) != is_a_request
+
     def call() -> None:
         _applying.set(update)
-        left_to_others.set({results.failures: is_earlier})
         if inspect.iscoroutine(returned := update.fn(value)):
             asyncio.run(returned)
 
+    results.failures.is_anothers = is_anothers  # It stays if this raises, since the session is then ended.
     with session._as_one_change():
         copy_context().run(call)
     streams.fetches.drain(streams.sequencers())
@@ -51,6 +55,7 @@ def apply(update: Update, session: Session, value: object) -> None:
     for key in sorted(failed):
         if not is_earlier(key) and failed[key] in unseen:
             streams.fetches._raise(failed[key])
+    results.failures.is_anothers = None
 
 
 @dataclass(eq=False)
