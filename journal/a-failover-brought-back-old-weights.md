@@ -32,4 +32,21 @@ An update that puts 512 MiB on four workers over loopback, three times each:
 | Pushed inside `fn` | 0.33, 0.14, 0.20 s |
 | Pushed before with `keep=True`, as the manual shows | 0.052, 0.045, 0.047 s |
 
-**Tests.** `tests/fleet/test_update.py`.
+## What a check found
+
+An independent check, run by a model, recorded every rank's version in each answer, under kills, pauses, drains, resizes and failing updates, with and without TLS. Of about 290,000 answers none was mixed,
+or older than an update that had returned. That record and directed scripts found these.
+
+| Found | Cause | Mended by |
+|---|---|---|
+| 1 of 22 updates whose command failed on every rank returned normally. | A `sync()` of a caller of `current()` had taken the error, and the update looks only for unseen ones. | The rule now goes both ways: during an update, each side's `sync` leaves the other's errors. Then 48 of 48 raised. |
+| Waiting requests got `RuntimeError`, in 4 of about 760 restarts after failed updates, on one core. | The session kept its I/O thread's id until it had joined that thread. The thread for the restart began in between, got that id, and was taken for a finalizer. | The I/O thread clears its own id. None of 429 restarts then raised, and a test forces the order. The first guess, a table that changed during a request's iteration, was wrong: 412 killed sessions showed nothing. |
+| Requests got a cancelled update's weights up to 7 ms after the call had raised. | The scheduler notices only at its next turn. | The caller marks the update, and requests read the mark. Waking the scheduler would only shorten the gap. |
+| After one `OSError` of a restart's `set_up`, `serving` stayed 0. | Only a request tried again, and a load balancer sends none while its probe fails. | Reading `serving` tries again, with the usual back-off. |
+| Requests went to a silent replica, and failed, beside a healthy updated one. | The silent one counted towards half way. | Only those that routing would choose count. |
+| An update that was retried in a loop kept a request waiting for the whole 8 s. | It took each new session first. | Waiting requests go first: 0.25 s. |
+| An `fn` of 18 s ran in three set-ups at once, for one missing replica. | It seemed hung, beside earlier set-ups that had no `fn`. | Its own time counts towards that limit. |
+
+Left as they are: choosing a replica counts every open block, so 10,000 blocks at once took 3.6 s to enter, and 1,000 took 0.06 s. `close` gives each busy replica its 7 s in turn.
+
+**Tests.** `tests/fleet/test_update.py` and `tests/fleet/test_serving_through_updates.py`.

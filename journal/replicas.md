@@ -33,6 +33,15 @@ Two guesses about callers of `current()` went: that a thread which has ended has
 same limits. Two remain. Without the check that nothing refers to the session, every drain of such a program takes `retire_timeout_s`. Without the check that its threads have asked again, a plain loop is down for 10 s, not 1,
 in each drain that needs a restart.
 
+An independent check, run by a model, then put both deleted guesses back. Its program had a thread for each request, and a model that keeps one of its own bound methods, which is a cycle.
+
+| One run each | 0.6.0 | Without the guesses | With them again |
+|---|---|---|---|
+| Longest wait in a drain that needs a restart | 1.5 s | 10.6 s | 1.7 s |
+| A second `replace()`, with room for two sessions | 0.7 s | 59.3 s | 0.9 s |
+
+Callers of `use` never reach either guess, so deleting them had gained those nothing.
+
 ## Measured
 
 On a shared 32-core machine, with other tests running, in two alternating runs. The second was on a busier machine.
@@ -44,6 +53,6 @@ On a shared 32-core machine, with other tests running, in two alternating runs. 
 
 Three runs of 40 s mixed six threads of requests with 509 updates, 72 killed workers, 63 resizes and 22 calls of `replace()`. None of 73,790 answers was a mixture, came from an update that had already raised,
 or was older than a successful update that had been seen. The longest wait for an answer was 0.83 s. Nine later runs, some with more kills or disturbed, had no wrong answer either, and waits of up to 6.6 s.
-In one of them two requests raised `RuntimeError`. That run kept no traceback, and neither the other eight nor 60 short runs repeated it, so its cause is unknown.
+In one of them two requests raised `RuntimeError`. That run kept no traceback, and neither the other eight nor 60 short runs repeated it, but an independent check later [found the cause](a-failover-brought-back-old-weights.md#what-a-check-found).
 
 **Tests.** `tests/fleet/test_replicas.py`. `tests/fleet/test_supervisor_orders.py` runs the roster and the rollout through 100 seeded orders of 300 events. It caught each of five faults that were planted in them.
