@@ -1,0 +1,36 @@
+# Finding the healthy hosts
+
+Ordinary faults kept a service from hosts that were healthy and had room. The figures are single runs on one busy machine, with network namespaces for hosts.
+
+## A host that drops full-size packets
+
+Three hosts, a session on two, and an MTU of 1400 on one switch port: 8 requests of 8 failed, in each of three runs. The blame looked like the culprit, but it was right:
+by the end the bad host weighed 17, and the healthy ones 10 and 3. The search was at fault. It waited for no suspect, and by then all three were suspects, so the slots that the
+session held already always won. Now it takes a suspect only when no less blamed host has yet to answer. The fourth request is served.
+The cost is up to 3 s of waiting for a silent host, and only when the alternative is a host with more blame.
+
+A set-up that succeeds clears its hosts' blame, so a host that ended every generation afterwards could only tie with one that had failed once, and held slots win ties. Its weight now grows with its streak.
+
+## A silent first nameserver
+
+The C library gives it 5 s, and a host had 3 s to answer, the lookup included. So no placement succeeded, and the error blamed the host. Now the lookup comes before the host's
+clock starts, and an error names DNS. A longer limit for answers would have slowed the handling of every dead host.
+
+That alone would add 5 s to each search of a restart. So after 0.5 s a name's last answer stands in, while the lookup goes on and refreshes it. A cache with a lifetime
+would also hide a change of address from a healthy resolver. A stale address admits nobody, since the handshake checks the secret. Callers join a slow lookup that is under way.
+
+## A certificate that has expired
+
+The agent checked only that its files loaded. Reading the end date would miss an expired or foreign authority, a certificate that is not yet valid, and one for only
+one end. So every 2 s the agent shakes hands with itself in memory, and a failure shows in its status, health pages, metric and log.
+
+## A slow holder of a kept shard
+
+256 MiB took 2.4 s from the controller at 1 Gbit/s, but a holder at 100 Mbit/s was always preferred, which cannot take less than 21 s. These were considered and not built:
+
+- To skip drained hosts: a drained host is the usual source in a move, and others can be slow too.
+- A least rate: what is slow depends on the network.
+- To let the controller send beside the holder: it would wait for each chunk that a slow reader had claimed, and would be loaded by every long transfer.
+
+Instead the readers stop after 3 s, and the controller times two chunks of its own. If it is twice as fast, it takes over. If not, the holders go on, for four times as long. The put now takes 5.2 s.
+A review discards the chunks in flight, and a host that is itself still receiving the shard for another session is not used after it. Neither cost has been measured.

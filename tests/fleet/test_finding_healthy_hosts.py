@@ -1,0 +1,128 @@
+"""Trouble with one host, nameserver or certificate keeps nobody from the hosts that are healthy."""
+
+import http.client
+import os
+import shutil
+import socket
+import threading
+import time
+
+import pytest
+
+import oarlock
+from oarlock._controller.placement.host_selection import ANSWER_S, SlotSearch
+from oarlock._controller.placement.suspects import BLAME, Suspects, blame_of
+from oarlock._controller.supervision.blame import Blame
+from oarlock._controller.transfer import push
+from oarlock._io.secret import load_secret
+from tests.io.test_tls import folders  # noqa: F401  (A fixture.)
+from tests.support.fleet import agent, check_serves, status_of, until
+from tests.support.proxy import Proxy
+from tests.transfer.test_sources import SHARD, holds
+
+
+@pytest.fixture(scope="module")
+def hosts():
+    with oarlock.local_fleet(2, 1) as fleet:
+        yield fleet.hosts
+
+
+def test_slots_held_on_a_failing_host_are_given_up_for_a_less_blamed_one(hosts):
+    suspects = Suspects()
+    suspects.add(hosts[0], 2 * BLAME)
+    suspects.add(hosts[1])
+    held = SlotSearch(hosts[:1], load_secret(), 1, ()).run(time.monotonic() + 30)
+    [chosen] = SlotSearch(hosts, load_secret(), 1, suspects).run(time.monotonic() + 30, held)
+    chosen.close()
+    until(lambda: all(status_of(host).free for host in hosts))
+    assert chosen.connector.host == hosts[1]
+
+
+def test_a_host_that_keeps_failing_after_set_up_comes_to_outweigh_one_that_failed_once():
+    blame = Blame(suspects := Suspects())
+    suspects.add("once")
+    for _ in range(4):
+        blame.set_up_succeeded(["always"])
+        blame.ended(oarlock.WorkerLost("", "", host="always"), ["always"])
+    assert blame_of("always", suspects) > blame_of("once", suspects)
+
+
+@pytest.fixture
+def nameserver(hosts, monkeypatch):
+    """An event. It answers for its `host` only while that is set."""
+    answers, real = threading.Event(), socket.getaddrinfo
+    name = f"n{os.urandom(4).hex()}.test"
+    answers.host = hosts[0].replace("127.0.0.1", name)
+
+    def resolve(host, *args, **options):
+        if os.fsdecode(host) == name:
+            answers.wait()
+            host = "127.0.0.1"
+        return real(host, *args, **options)
+
+    monkeypatch.setattr(socket, "getaddrinfo", resolve)
+    yield answers
+    answers.set()
+
+
+def test_a_silent_nameserver_is_named(nameserver, monkeypatch):
+    monkeypatch.setattr("oarlock._controller.placement.host_selection.ANSWER_S", 0.2)
+    with pytest.raises(oarlock.FleetFull, match=f"DNS has not answered for {nameserver.host}"):
+        oarlock.Session(1, hosts=[nameserver.host], placement_timeout_s=0.2)
+
+
+def test_a_name_may_take_longer_to_resolve_than_a_host_may_to_answer(nameserver):
+    nameserver.wait = lambda: time.sleep(ANSWER_S + 0.5)
+    with oarlock.Session(1, hosts=[nameserver.host]) as session:
+        check_serves(session)
+
+
+def test_a_known_host_is_found_while_no_nameserver_answers(nameserver):
+    nameserver.set()
+    status_of(nameserver.host)
+    nameserver.clear()
+    with oarlock.Session(1, hosts=[nameserver.host]) as session:
+        check_serves(session)
+
+
+def readiness(process):
+    connection = http.client.HTTPConnection(process.http, timeout=30)
+    try:
+        connection.request("GET", "/readyz")
+        response = connection.getresponse()
+        return response.status, b"certificate" in response.read()
+    finally:
+        connection.close()
+
+
+@pytest.mark.parametrize("fault", ["expired", "foreign"])
+def test_an_agent_is_ready_only_while_its_certificate_is_accepted(fault, folders, tmp_path):  # noqa: F811
+    shutil.copytree(folders[fault], tmp_path, dirs_exist_ok=True)
+    env = {**os.environ, "OARLOCK_TLS": str(tmp_path)}
+    with agent("--slots", "1", "--http", "127.0.0.1:0", env=env) as process:
+        until(lambda: readiness(process) == (503, True))
+        shutil.copytree(folders["good"], tmp_path, dirs_exist_ok=True)
+        until(lambda: readiness(process) == (200, False))
+
+
+@pytest.mark.parametrize("is_controller_quicker", [True, False])
+def test_a_slow_holder_is_left_only_for_a_quicker_controller(is_controller_quicker, monkeypatch):
+    monkeypatch.setattr(push, "_FIRST_REVIEW_S", 1)
+    if not is_controller_quicker:
+        monkeypatch.setattr(push._Push, "_time_sending", lambda *_: 0.01)
+    passed = []
+
+    def crawl(piece, *_):
+        passed.append(len(piece))
+        time.sleep(len(piece) / (2e6 if is_controller_quicker else 20e6))
+        return piece
+
+    with oarlock.local_fleet(3, 1) as fleet, oarlock.Session(1, hosts=fleet.hosts[:1]) as occupant:
+        occupant.put(SHARD, keep=True)
+        with (
+            Proxy(fleet.hosts[0]) as proxy,
+            oarlock.Session(2, hosts=[proxy.address, *fleet.hosts[1:]]) as session,
+        ):
+            proxy.filter = crawl
+            assert holds(session, session.put(SHARD, keep=True))
+    assert (sum(passed) < SHARD.nbytes / 2) == is_controller_quicker
