@@ -34,6 +34,7 @@ _AILMENTS = {
     "an import fails": "raise ImportError('a broken installation')",
     "memory runs out": "raise MemoryError",
     "workers die": "os.kill(os.getpid(), 9)",
+    "workers exit": "os._exit(1)",
 }
 
 

@@ -65,6 +65,38 @@ def test_each_worker_of_each_generation_imports_a_users_module(where, write_modu
     assert (tmp_path / "log").read_text().split() == ["seen"] * 6
 
 
+@pytest.mark.parametrize("where", ["auto", "hosts"])
+def test_an_upgrade_during_the_imports_is_never_half_seen(where, write_module, tmp_path, monkeypatch):
+    for version in (1, 2):
+        (tmp_path / str(version)).mkdir()
+        write_module(f"{version}/second", f"VERSION = {version}")
+        write_module(
+            f"{version}/first",
+            f"""
+            import os
+            if (VERSION := {version}) == 1 and os.environ["RANK"] == "2":
+                os.replace("{tmp_path}/next", "{tmp_path}/current")
+            import second
+            """,
+        )
+    (tmp_path / "current").symlink_to("1"), (tmp_path / "next").symlink_to("2")
+    monkeypatch.syspath_prepend(tmp_path / "current")
+    with rig.open_session(3, where, preload=["first"]) as session:
+        assert evaluate(session, "first", "VERSION, second.VERSION") == [(2, 2)] * 3
+
+
+def test_a_preload_may_generate_a_module_unless_that_keeps_changing(write_module):
+    source = """
+        import os, pathlib, time
+        def generate(): pathlib.Path(__file__).with_name("made.py").write_text(str(eval(os.environ["TEXT"])))
+        generate(), __import__("made"), generate()
+    """
+    write_module("maker", source), write_module("made", "")
+    oarlock.Session(1, preload=["maker"], env={"TEXT": "1"}).close()
+    with pytest.raises(oarlock.Refused, match=r"made\.py changed during the imports"):
+        oarlock.Session(1, preload=["maker"], env={"TEXT": "time.time()"}).close()
+
+
 def test_a_library_that_oarlock_needs_comes_from_the_sessions_path_too(tmp_path, monkeypatch):
     original = Path(__import__("cloudpickle").__file__).parent
     for owner in ("agent", "controller"):

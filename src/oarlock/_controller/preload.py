@@ -16,10 +16,10 @@ from oarlock._controller.environment import POLL_S, ImportTimer, refusal, start_
 from oarlock._controller.generation import Generation
 from oarlock._os.limits import error_quoted_in
 from oarlock._protocol.environment import Environment
-from oarlock._protocol.module_commands import import_modules, receive_files, use_files
+from oarlock._protocol.module_commands import check_imports, import_modules, receive_files, use_files
 from oarlock._protocol.spec import Spec
 from oarlock._protocol.timing import END_S
-from oarlock.errors import CommandError, OutOfResources, WorkerLost
+from oarlock.errors import CommandError, OutOfResources, Refused, WorkerLost
 
 _LONGEST_S = 1e6
 
@@ -39,6 +39,12 @@ def load_modules(
         if wanted.preload:
             with _refusing("preloading", spec):
                 _wait(generation, session.call(import_modules, wanted.preload), timer)
+            try:
+                with _refusing("preloading", spec):
+                    _wait(generation, session.call(check_imports), timer)
+            except Refused as error:
+                vars(error)["is_passing"] = True  # An upgrade, of which the ranks may have different parts.
+                raise
 
 
 @contextlib.contextmanager

@@ -146,7 +146,7 @@ class Session(SessionCommands):
         self._begin(placement, settings, 1)
 
     def _begin(self, placement: Placement, settings: _Settings, count: int) -> None:
-        """Hosts give up on a controller that is held while it starts, through no fault of theirs."""
+        """Tries again if hosts gave up on a controller that was held, or an upgrade overtook the imports."""
         self._at_exit = AtExit(self.close)
         for attempts_left in reversed(range(_START_ATTEMPTS)):
             self._owner = owner = Owner()
@@ -163,15 +163,16 @@ class Session(SessionCommands):
                 return
             except BaseException as error:
                 was_held = owner.was_held and isinstance(error, SessionEnded | ChannelError | FleetFull)
+                is_passing = bool(attempts_left) and hasattr(error, "is_passing")
                 if not has_workers:
                     owner.ask(bool)
                     placement.release()  # Ctrl-C may have come between two steps that would have undone it.
                     owner.wait()
                 else:
-                    self._end("the controller gave up starting the session", keep_slots=False, grace_s=0)
+                    self._end("the controller gave up starting the session", keep_slots=is_passing, grace_s=0)
                 if was_held:
                     placement.suspected.intersection_update(suspected)
-                if not (was_held and attempts_left):
+                if not (is_passing or (was_held and attempts_left)):
                     raise
 
     def _start(self, placement: Placement, settings: _Settings, count: int) -> None:

@@ -5,8 +5,12 @@ from __future__ import annotations
 import importlib
 import os
 import sys
+from collections.abc import Sequence
+from importlib.machinery import PathFinder
 from importlib.util import find_spec
 from pathlib import Path
+
+from xxhash import xxh3_64_intdigest
 
 from oarlock._codec import sent_modules
 from oarlock._codec.module_files import outermost_first
@@ -38,6 +42,39 @@ def use_files(modules: list[str], generation: str) -> None:
                 )
 
 
+class _NotedFiles:
+    """An import hook that finds nothing, and notes what each module's file holds just before it is read."""
+
+    def __init__(self) -> None:
+        self.digests: dict[str, int | None] = {}
+
+    def find_spec(self, name: str, path: Sequence[str] | None = None, target: object = None) -> None:
+        if (spec := PathFinder.find_spec(name, path)) and spec.origin:
+            self.digests.setdefault(spec.origin, _digest_of(spec.origin))
+
+
+def _digest_of(path: str) -> int | None:
+    """By content, since every rank's import may generate the same module again."""
+    try:
+        return xxh3_64_intdigest(Path(path).read_bytes())
+    except OSError:
+        return None
+
+
+_noted = _NotedFiles()
+
+
 def import_modules(names: tuple[str, ...]) -> None:
+    sys.meta_path.insert(0, _noted)
     for name in names:
         importlib.import_module(name)
+    # A new list, since a thread may be going through the old one.
+    sys.meta_path = [each for each in sys.meta_path if each is not _noted]
+
+
+def check_imports() -> None:
+    """Once all ranks have imported. A file that has gone may have been a temporary one."""
+    while _noted.digests:
+        path, digest = _noted.digests.popitem()
+        if _digest_of(path) not in (digest, None):
+            raise ImportError(f"{path} changed during the imports: start again once it has settled")
