@@ -7,6 +7,7 @@ import gzip
 import os
 import random
 import signal
+import subprocess
 import sys
 
 import numpy as np
@@ -116,3 +117,16 @@ def test_after_a_fault_a_survivor_saves_its_work_and_exits_cleanly(has_finalizer
         assert session._generation.output.exit_codes[0] == 0
     assert (tmp_path / "log").read_text() == "4000000.0" and not (tmp_path / "native").exists()
     assert gzip.decompress((tmp_path / "zip").read_bytes()) == b"x"
+
+
+def test_a_generic_model_of_a_sent_module_is_not_taken_for_another_version(tmp_path):
+    (tmp_path / "pages.py").write_text("""if True:
+        import pydantic, typing
+        class Page(pydantic.BaseModel, typing.Generic[T := typing.TypeVar("T")]): item: T
+    """)
+    script = """if True:
+        import oarlock, pages
+        with oarlock.Session(1, py_modules=[pages]) as session:
+            assert session.call(lambda page: page, pages.Page[int](item=3)).get().item == 3
+    """
+    subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=True)

@@ -52,7 +52,7 @@ def write(tmp_path, monkeypatch):
         return path
 
     yield write
-    for name in [name for name in sys.modules if name.partition(".")[0] == "sent"]:
+    for name in [name for name in sys.modules if name.partition(".")[0] in ("sent", "sent_child")]:
         del sys.modules[name]
 
 
@@ -159,6 +159,8 @@ def test_a_shared_library_finds_an_optional_module_that_was_sent(write, monkeypa
 CLASSES = {
     "named tuple": "class Box(typing.NamedTuple): {0}: int; {1}: int",
     "dataclass": "@dataclasses.dataclass\nclass Box: {0}: int = 0; other: int = 0; {1} = 0",
+    "slots": "@dataclasses.dataclass(frozen=True, slots=True)\nclass Box: {0}: int; {1}: int",
+    "struct": "import msgspec\nclass Box(msgspec.Struct): {0}: int; {1}: int",
     "plain": "class Box:\n width = 0\n def __init__(self, first, _): self.{0} = first",
 }
 
@@ -183,6 +185,41 @@ def test_an_object_of_older_code_is_refused_if_its_fields_have_changed(kind, wri
             assert second.call(getattr, box, "height").get() == 2
             with pytest.raises(TypeError, match="different versions"):
                 box.get()
+
+
+@pytest.mark.parametrize("make", ["child.Box()", "type('Own', (base.Box,), {})()", "base.F.a | base.F.z"])
+def test_inherited_fields_and_combined_flags_of_older_code_are_refused(make, write):
+    source = "import enum\nF = enum.Flag('F', '{0} {1} z')\nclass Box:\n def __init__(self): self.{0} = 5"
+    write("sent.py", source.format(*"ab")), write("sent_child.py", "import sent\nclass Box(sent.Box): pass")
+    base, child = map(importlib.import_module, ("sent", "sent_child"))
+    value = eval(make, {"base": base, "child": child, "__name__": "__main__"})
+    with oarlock.Session(1, py_modules=[base, child]) as first:
+        assert type(first.call(lambda: value).get()) is type(value)
+        write("sent.py", source.format(*"ba"))
+        with first.restart() as second, pytest.raises(oarlock.CommandError, match="different versions"):
+            second.call(id, value).get()
+
+
+def test_a_class_of_a_protocol_is_not_taken_for_another_version(write):
+    source = """
+        import argparse, typing
+        class Shaped(typing.Protocol): pass
+        class Box(Shaped, argparse.FileType): pass
+    """
+    write("sent.py", source)
+    with oarlock.Session(1, py_modules=[module := importlib.import_module("sent")]) as session:
+        assert session.call(repr, module.Box("w")).get() == "Box('w')"
+
+
+def test_an_object_of_a_sent_class_that_a_scripts_class_holds_arrives_as_one(write):
+    write("sent.py", "class Mode:\n def __init__(self): self.name = 'train'")
+    mode = (module := importlib.import_module("sent")).Mode()
+
+    class Modes:
+        TRAIN = mode
+
+    with oarlock.Session(1, py_modules=[module]) as session:
+        assert session.call(lambda given: given is Modes.TRAIN, mode).get()
 
 
 @pytest.mark.parametrize("take", ["STEPS['a']", "kept", "adder(1)"])

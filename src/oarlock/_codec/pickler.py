@@ -21,7 +21,7 @@ from oarlock._codec.blocks import Body, Progress
 from oarlock._codec.exceptions import reduce_exception
 from oarlock._codec.identity import reduce_unique
 from oarlock._codec.names import is_importable, is_sent_by_value, look_up, name_of
-from oarlock._codec.sent_modules import is_within, reduce_instance, sent
+from oarlock._codec.sent_modules import packages_of, sent, with_check
 from oarlock._codec.tensors import is_tensor, reduce_tensor
 from oarlock._compat.classes import is_heap_type
 from oarlock._compat.enums import enum_members
@@ -139,13 +139,20 @@ class Pickler(pickle.Pickler):
             return reduced
         if is_tensor(value):
             return reduce_tensor(value, self.may_be_resized)
-        return reduce_instance(value) if sent and is_within(kind.__module__, sent) else NotImplemented
+        if sent and (packages := packages_of(kind)):
+            return with_check(value, packages, self.reduce_instance(value))
+        return NotImplemented
+
+    def reduce_instance(self, value: Any) -> Any:
+        """A subclass's recipe for an object that would otherwise be left to pickle."""
+        return NotImplemented
 
     def _reduce_special(self, value: Any) -> Any:
         if isinstance(value, np.ndarray):
             return self._reduce_array(value)
         if isinstance(value, enum.Enum):
-            return reduce_member(value)
+            packages = packages_of(type(value)) if (recipe := reduce_member(value)) is NotImplemented else ()
+            return with_check(value, packages, recipe) if packages else recipe
         if isinstance(value, Handle):
             return self.reduce_handle(value)
         if isinstance(value, LazyArray):

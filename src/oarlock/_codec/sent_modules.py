@@ -9,12 +9,14 @@ from __future__ import annotations
 
 import copyreg
 import dis
+import enum
 import functools
 import importlib.util
 import inspect
 from collections.abc import Callable
 from types import CodeType
 from typing import Any
+from weakref import WeakKeyDictionary
 
 from oarlock._compat.bytecode import nested_code
 from oarlock._compat.classes import annotations_of
@@ -23,6 +25,7 @@ sent: set[str] = set()
 """In a worker, the modules and packages that it was sent. In a controller, all that it has sent."""
 received: set[str] = set()
 """The same in a worker, and empty in a controller."""
+_known_fields: WeakKeyDictionary[type, tuple[tuple[str, ...], str]] = WeakKeyDictionary()
 _REMEDY = (
     "The controller and the workers have different versions of that module of py_modules. "
     "Reload it in the controller, or start that anew, and restart the session"
@@ -36,35 +39,57 @@ def is_within(module: object, roots: set[str]) -> bool:
     return bool(name)
 
 
-def reduce_instance(value: Any) -> Any:
-    """Pickle's own recipe, with a check ahead of it."""
+def packages_of(cls: type) -> tuple[str, ...]:
+    """The sent packages that define a class or its bases."""
+    packages: tuple[str, ...] = ()
+    for base in cls.__mro__[:-1]:
+        if is_within(base.__module__, sent):
+            packages += (base.__module__.partition(".")[0],)
+    return packages
+
+
+def with_check(value: Any, packages: tuple[str, ...], recipe: Any) -> Any:
+    """That recipe, or else pickle's own, with a check ahead of it."""
     cls: Any = type(value)
-    reducer = copyreg.dispatch_table.get(cls)
-    if isinstance(recipe := reducer(value) if reducer else value.__reduce_ex__(5), str):
+    if recipe is NotImplemented:
+        reducer = copyreg.dispatch_table.get(cls)
+        recipe = reducer(value) if reducer else value.__reduce_ex__(5)
+    if isinstance(recipe, str):
         return recipe
-    return _make_instance, (cls, _fields_of(cls), *recipe[:2]), *recipe[2:]
+    return _make_instance, (cls, packages, _fields_of(cls, packages), *recipe[:2]), *recipe[2:]
 
 
-def _make_instance(cls: type, fields: str, make: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
-    if fields != (own := _fields_of(cls)):
+def _make_instance(
+    cls: type, packages: tuple[str, ...], fields: str, make: Callable[..., Any], arguments: tuple[Any, ...]
+) -> Any:
+    if fields != (own := _fields_of(cls, packages)):
         name = f"{cls.__module__}.{cls.__qualname__}"
         raise TypeError(f"the sender's {name} has the fields ({fields}), and this one ({own}). {_REMEDY}")
     return make(*arguments)
 
 
-@functools.lru_cache(maxsize=1024)
-def _fields_of(cls: type) -> str:
-    """A named tuple's in order, and then those that the class declares, or assigns as it makes an object."""
-    names, package = set[str](), cls.__module__.partition(".")[0]
-    for base in (each for each in cls.__mro__ if is_within(each.__module__, {package})):
-        names.update(annotations_of(base))
+def _fields_of(cls: type, packages: tuple[str, ...]) -> str:
+    """Those that the packages declare, and then those that they assign as they make an object.
+
+    The first keep their order, since many classes pickle their fields by position.
+    """
+    if (known := _known_fields.get(cls)) and known[0] == packages:
+        return known[1]
+    declared, assigned, roots = list[str](), set[str](), set(packages)
+    for base in (each for each in cls.__mro__ if is_within(each.__module__, roots)):
+        declared += getattr(base, "_fields", ()) if issubclass(base, tuple) else ()
+        declared += annotations_of(base)
+        if issubclass(base, enum.Flag):  # A combination travels as its number.
+            declared += (f"{name}={each.value}" for name, each in base.__members__.items())
         for method in filter(None, map(vars(base).get, ("__init__", "__post_init__"))):
-            if code := getattr(inspect.unwrap(method), "__code__", None):
-                names.update(
-                    step.argval for step in dis.get_instructions(code) if step.opname == "STORE_ATTR"
-                )
-    ordered = list(getattr(cls, "_fields", ())) if issubclass(cls, tuple) else []
-    return ", ".join([*ordered, *sorted(names.difference(ordered))])
+            # `Protocol` copies another's `__init__` into a class as it makes the first object.
+            code = getattr(inspect.unwrap(method), "__code__", None)
+            if code and is_within(method.__module__, roots):
+                steps = dis.get_instructions(code)
+                assigned.update(step.argval for step in steps if step.opname == "STORE_ATTR")
+    fields = ", ".join(dict.fromkeys([*declared, *sorted(assigned)]))
+    _known_fields[cls] = packages, fields
+    return fields
 
 
 def check_code(code: CodeType, module_globals: dict[str, Any]) -> None:
