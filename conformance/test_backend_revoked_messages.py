@@ -67,6 +67,18 @@ def test_a_stage_that_fails_before_torchs_send_or_recv_shifts_nothing(session, b
     assert list(map(outcome, answers)) == [0, "ValueError" if bad_rank else REFUSED, REFUSED]
 
 
+@pytest.mark.parametrize("source", [0, None])
+@pytest.mark.parametrize("bad_rank", [0, 1])
+def test_no_tensor_crosses_an_unseen_error_of_only_one_end(session, bad_rank, source):
+    def step():
+        return receive_step(source=source) if dist.get_rank() else send_step(4)
+
+    (pair := session.on([0, 1])).send(step)
+    failed = pair.call(lambda: check(dist.get_rank() == bad_rank))
+    assert [outcome(each, 1) for each in (pair.call(step), failed)] == ["CollectiveRefused", "ValueError"]
+    assert outcome(pair.call(step), 1) == 4
+
+
 def test_recover_discards_tensors_of_every_tag(session):
     for tag in (1, 2):
         session.on(0).send(send_step, tag, tag=tag)

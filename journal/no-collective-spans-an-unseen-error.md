@@ -68,7 +68,7 @@ pauses. No swap inside a block gave a mixture, no members disagreed, and 21,606 
 
 Three are left as known issues:
 
-- **Messages within one command span a plain swap's failure.** To the runtime that is a bad request in the last stage, which must stop nothing.
+- **Messages within one command span a plain swap's failure.** To the runtime that is a bad request in the last stage, which must stop nothing. That proved wrong: see a-bad-step-or-half-a-swap.md.
 - **A stage's or replica's dropped error ends a later collective of all.** In a supervised pipeline, 5 of 10 good updates that held a barrier failed so. Its commands are those of a
   failed part of a swap, and an ending is better than a mixture.
 - **A refused group skips a wider collective.** The others are in the middle of its plan, and nothing can call one off.

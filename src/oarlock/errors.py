@@ -20,7 +20,7 @@ class FleetFull(Refused):
 
 
 class CollectiveRefused(OarlockError):
-    """On every member: a command failed on only some of them, and the program had not got that error."""
+    """A command failed on only some workers of a collective or `recv`, and its error is unseen."""
 
 
 class MessageRefused(OarlockError):

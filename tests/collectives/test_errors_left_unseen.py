@@ -98,6 +98,14 @@ def test_a_sync_makes_no_difference_of_old_bad_requests_that_failed_alike(forget
     assert pair.call(total, [0, 1]).get() == 2
 
 
+def test_a_refusal_names_an_error_behind_many_that_failed_alike():
+    with quiet() as session:
+        for _ in range(100):
+            session.send(fail_on, range(3))
+        failed = session.call(fail_on, [1])
+        assert f"command {failed.command} failed on rank 1" in refused(session.call(total))
+
+
 def test_a_replicas_dropped_error_is_not_compared_again_at_every_step(tmp_path):
     def step():
         assert [session.on(ranks).call(total, ranks).get() for ranks in ([0, 1], [2, 3])] == [2, 2]
@@ -111,18 +119,6 @@ def test_a_replicas_dropped_error_is_not_compared_again_at_every_step(tmp_path):
         step()
         session.on([0, 1]).send(fail_on, [0, 1])
         assert [has_compared(), has_compared()] == [True, False]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a bad request in the last stage")
-def test_a_pipeline_in_one_command_mixes_nothing_after_a_plain_swap():
-    def step(model):
-        return model["weight"] + oarlock.recv(0) if oarlock.rank() else oarlock.send(model["weight"], 1)
-
-    with quiet(2) as session:
-        model = session.put({"weight": 1})
-        session.send(lambda: (fail_on([1]), model.update(weight=100)))
-        answer = session.call(step, model).fetch(1)
-        assert answer.exception(60) or answer.result() in (2, 200)
 
 
 @pytest.mark.xfail(strict=True, raises=oarlock.CollectiveMismatch, reason="it looks like part of a swap")

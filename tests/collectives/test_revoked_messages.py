@@ -248,6 +248,13 @@ def test_stages_that_run_a_step_apart_in_shared_commands_are_not_shifted(bad_ran
         assert [outcome(each, 1) for each in refs[-2:]] == [REFUSED] * 2
 
 
+def test_a_sender_that_fails_in_its_head_start_shifts_no_stage_that_was_level():
+    with failing_session(2) as session:
+        session.send(stage, "b0")
+        refs = [session.call(tick, number, 0, 0) for number in range(2)]
+        assert outcome(refs[1], 1) == "CollectiveRefused"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks just like a bad first request")
 def test_a_receiver_that_fails_during_its_senders_head_start_is_not_shifted():
     with oarlock.Session(2) as session:

@@ -1,6 +1,6 @@
 """Decides whether workers may combine their values, given the commands that have failed on them.
 
-_health/ledger.py and misses.py have the rules. This runs only after some command has failed.
+_health/ledger.py, pair_ledger.py and misses.py have the rules. This runs only after some command has failed.
 """
 
 from __future__ import annotations
@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable
 from typing import Any, NoReturn
 
-from oarlock._health.ledger import KEPT_FAILURES, Difference, differences
+from oarlock._health.ledger import KEPT_FAILURES, Difference, Entry, differences
 from oarlock._health.mismatch import command_name, missed_change
 from oarlock._health.misses import judge
 from oarlock._health.stream_health import StreamHealth
@@ -18,6 +18,7 @@ from oarlock._protocol.commands import Miss, key_of
 from oarlock._protocol.timing import SUSPECT_S
 from oarlock.errors import CollectiveMismatch, CollectiveRefused
 
+_FEW_FAILURES = 64
 Gather = Callable[[Any], dict[int, Any]]
 """Gives every member's value, by rank."""
 
@@ -58,22 +59,46 @@ def _end(health: StreamHealth, miss: Miss) -> NoReturn:
 
 def _refuse(health: StreamHealth, what: str, difference: Difference, gather: Gather) -> NoReturn:
     targets, (one, other) = difference
-    roots = gather(health.ledger.roots(targets) if health.rank in (one, other) else {})
-    if not (keys := roots[one].keys() ^ roots[other].keys()):
-        health.fail(
-            f"cannot finish {what}: ranks {one} and {other} differ over a command that failed more than "
-            f"{KEPT_FAILURES} unseen errors ago. Get each command's error, by a fetch or `sync`",
-            CollectiveMismatch,
-        )
+    for count in (
+        _FEW_FAILURES,
+        None,
+    ):  # Each refusal in a queue adds a failure, behind the one that differs.
+        roots = gather(health.ledger.roots(targets, count) if health.rank in (one, other) else {})
+        if keys := roots[one].keys() ^ roots[other].keys():
+            break
+    else:
+        _end_for_an_old_error(health, what, one, other)
     failed, spared = (one, other) if (key := min(keys)) in roots[one] else (other, one)
     root = roots[failed][key]
     if health.rank == failed:
-        health.on_refusal(key, root)
+        health.on_refusal(key, root, failed)
+    raise _refusal(what, Entry(key, root, targets), failed, spared)
+
+
+def refuse_value(health: StreamHealth, sender: int, failed: int, entry: Entry) -> NoReturn:
+    """Takes the verdict of a `PairLedger`."""
+    what = f"a recv from rank {sender}"
+    if not entry.root:
+        _end_for_an_old_error(health, what, sender, health.rank)
+    health.on_refusal(entry.key, entry.root, failed)
+    raise _refusal(what, entry, failed, health.rank if failed == sender else sender)
+
+
+def _end_for_an_old_error(health: StreamHealth, what: str, one: int, other: int) -> NoReturn:
+    health.fail(
+        f"cannot finish {what}: ranks {one} and {other} differ over a command that failed more than "
+        f"{KEPT_FAILURES} unseen errors ago. Get each command's error, by a fetch or `sync`",
+        CollectiveMismatch,
+    )
+
+
+def _refusal(what: str, entry: Entry, failed: int, spared: int) -> CollectiveRefused:
+    key, root, targets, _ = entry
     why = f", for want of the result of {command_name(root)}" if root != key else ""
     unlike = (
         f"but not on rank {spared}" if targets >> spared & 1 else f"and rank {spared} has run other commands"
     )
-    raise CollectiveRefused(
+    return CollectiveRefused(
         f"{what} is refused, because {command_name(key)} failed on rank {failed}{why}, {unlike}, so their "
         "states may differ. Get that command's error, by a fetch or `sync`, and then issue this one again"
     )

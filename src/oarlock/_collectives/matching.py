@@ -17,6 +17,8 @@ from oarlock._codec.values import bytes_of
 from oarlock._collectives.messages import Header, Kind
 from oarlock._collectives.nonblocking import Request
 from oarlock._collectives.revocation import Revocation, Stamp, Targets
+from oarlock._health.ledger import Entry
+from oarlock._health.pair_ledger import News
 
 OWN_SCOPE = ""
 
@@ -25,11 +27,14 @@ class Transfer(Request):
     """A send or a receive that has been started."""
 
     stamp: Stamp = 0, 0, 0, 0
+    news: News = None
     """A send's."""
     command = 0
     targets: Targets = None
     """Those of the command in which a receive began."""
     refusal: str | None = None
+    unlike: tuple[int, Entry] | None = None
+    """A failure on only one end, which forbids the use of a received value."""
     is_borrowed = False
     """Whether a send's array may be reused by the next command, if its own fails before it waits."""
 

@@ -28,6 +28,7 @@ from oarlock._collectives.links import Links
 from oarlock._collectives.revocation import Stamp
 from oarlock._collectives.ring_transport import RingTransport
 from oarlock._collectives.socket_transport import CHUNK_BYTES, SocketTransport
+from oarlock._health.pair_ledger import News
 from oarlock._health.rounds import Round
 from oarlock._health.status_table import HAS_ASIDE, HAS_SENT
 from oarlock._health.stream_health import StreamHealth
@@ -47,6 +48,7 @@ class Header(NamedTuple):
     kind: Kind
     dtype: np.dtype
     shape: tuple[int, ...]
+    news: News = None
     standing: bytes = b""
     """The sender's (_health/misses.py)."""
 
@@ -124,6 +126,7 @@ class Writer(_Direction):
         kind: Kind,
         body: Any,
         stamp: Stamp,
+        news: News,
         read: Callable[[int, int], Any] | None = None,
     ) -> None:
         """`body` is a C-contiguous array or, for a pickle, a `Serialized`.
@@ -142,10 +145,10 @@ class Writer(_Direction):
             health.row.sent[self._peer] = number = health.row.sent[self._peer] + 1
             health.words[HAS_SENT] = 1
             dtype, shape = (_BYTE, (body.size_bytes,)) if kind == "pickle" else (body.dtype, body.shape)
-            if is_short and dtype.names is None and dtype.metadata is None:
+            if is_short and not news and dtype.names is None and dtype.metadata is None:
                 header = opening + _pack(scope, kind, dtype, shape)
             else:
-                header, long = b"", pickle.dumps(Header(scope, kind, dtype, shape, standing))
+                header, long = b"", pickle.dumps(Header(scope, kind, dtype, shape, news, standing))
                 stream.send_message(
                     opening + pickle.dumps(len(long)), tag, number, np.frombuffer(long, np.uint8), on_progress
                 )

@@ -23,7 +23,7 @@ import numpy as np
 
 from oarlock._codec.tensors import is_tensor, to_array
 from oarlock._codec.values import Serialized, load
-from oarlock._collectives.agreement import check_message
+from oarlock._collectives.agreement import check_message, refuse_value
 from oarlock._collectives.buffers import deliver, describe, is_plain, to_overwrite
 from oarlock._collectives.links import Links
 from oarlock._collectives.matching import OWN_SCOPE, Matching, Message, Transfer
@@ -31,10 +31,13 @@ from oarlock._collectives.messages import Header, Kind, Reader, Writer
 from oarlock._collectives.nonblocking import Driver
 from oarlock._collectives.notices import Tender
 from oarlock._collectives.revocation import Doubts, Revocation, Stamp, Targets
+from oarlock._health.ledger import Entry
+from oarlock._health.pair_ledger import PairLedger
 from oarlock._health.status_table import IDLE, RUNS_ALONE
 from oarlock._health.stream_health import StreamHealth
 from oarlock._health.thread_waits import on_helper_thread
 from oarlock._io.byte_stream import SLICE_S
+from oarlock._protocol.commands import key_of
 from oarlock._protocol.health import Wait
 from oarlock._protocol.timing import now_ns
 from oarlock.errors import CollectiveMismatch, MessageRefused
@@ -55,6 +58,7 @@ class _Peer:
     sends: deque[Transfer]
     reader: Reader
     reading: Driver
+    ledger: PairLedger
     told: Stamp | None = None
     """That of the latest notice."""
     is_draining: bool = False
@@ -68,7 +72,7 @@ class PointToPoint:
     """One stream's messages. Any thread may use it, also during a collective."""
 
     def __init__(self, health: StreamHealth, links: Links) -> None:
-        self._health, self._links = health, links
+        self._health, self._links, self._first_key = health, links, key_of(health.stream, 0)
         self._peers: dict[int, _Peer] = {}
         self._revocation, self._partners = Revocation(health.rank), links.partners()
         self._matching = Matching(self._revocation)
@@ -80,6 +84,7 @@ class PointToPoint:
         """The latest command that came with `WHOLE_STEP`."""
         self._is_forked = False
         os.register_at_fork(after_in_child=lambda: setattr(self, "_is_forked", True))
+        health.ledger.before_forgetting = self._prune_ledgers
         self._tender = Tender(health, links, self._revocation, self._tend)
         self._tender.wake()
 
@@ -90,16 +95,16 @@ class PointToPoint:
             kind, value = "pickle", Serialized(value, on_progress=peer.writer.moved)
         elif type(value) is not np.ndarray:
             kind, value = "tensor", to_array(value)
-        stamp = self._stamp(rank)
+        stamp, news = self._stamp(rank), peer.ledger.tell(self._first_key + health.command)
         if not peer.writing.acquire_idle():
             transfer = Transfer(True, (rank,), OWN_SCOPE, tag, kind, value)
-            transfer.stamp = stamp
+            transfer.stamp, transfer.news = stamp, news
             peer.sends.append(transfer)
             self.wait(transfer)
             return
         try:
             entered_ns = health.enter_exchange()
-            peer.writer.write(OWN_SCOPE, tag, kind, value, stamp)
+            peer.writer.write(OWN_SCOPE, tag, kind, value, stamp, news)
         finally:
             peer.writing.release()
         health.leave_exchange("send", entered_ns, peer.writer.note_caller())
@@ -136,6 +141,9 @@ class PointToPoint:
                     if value is not None:
                         if header.standing or health.misses.known:
                             check_message(health, rank, stamp[0], header.standing)
+                        peer.ledger.hear(sent_in := self._first_key + stamp[0], header.news)
+                        if unlike := peer.ledger.take(sent_in, self._first_key + command):
+                            self._refuse_value(rank, command, unlike)
                         return header.kind, value
             finally:
                 peer.reading.release()
@@ -147,6 +155,7 @@ class PointToPoint:
         peer, tag = self._peer(rank, "send to"), _checked(tag)
         transfer = Transfer(True, (rank,), scope, tag, "array", array)
         transfer.stamp = self._stamp(rank)
+        transfer.news = peer.ledger.tell(self._first_key + transfer.stamp[0])
         transfer.is_borrowed = not self._health.words[RUNS_ALONE]  # No command follows a script.
         peer.sends.append(transfer)
         peer.writer.note_caller()
@@ -164,14 +173,26 @@ class PointToPoint:
         return transfer
 
     def wait(self, transfer: Transfer, timeout_s: float = math.inf) -> bool:
-        """Returns whether the transfer finished in time. Raises `SessionEnded` or `MessageRefused`."""
+        """Returns whether the transfer finished in time. Raises `SessionEnded`, or a receive's refusal."""
         if (is_done := self._wait(transfer, timeout_s)) and transfer.refusal:
-            with self._matching.lock:
-                self._revocation.fail(transfer.command)  # Even if the command catches the error.
-                self._matching.refuse_hopeless()
-            self._tender.wake()
+            for rank in transfer.peers:
+                self._peers[rank].ledger.note_step(self._first_key + transfer.command)
+            self._note_refusal(transfer.command)
             raise MessageRefused(transfer.refusal)
+        if is_done and transfer.unlike:
+            self._refuse_value(transfer.peers[0], transfer.command, transfer.unlike)
         return is_done
+
+    def _refuse_value(self, sender: int, command: int, unlike: tuple[int, Entry]) -> NoReturn:
+        self._note_refusal(command)
+        refuse_value(self._health, sender, *unlike)
+
+    def _note_refusal(self, command: int) -> None:
+        """It is a failure even if the command catches the error."""
+        with self._matching.lock:
+            self._revocation.fail(command)
+            self._matching.refuse_hopeless()
+        self._tender.wake()
 
     def _wait(self, transfer: Transfer, timeout_s: float) -> bool:
         health, peer = self._health, self._peers[transfer.peers[0]]
@@ -245,7 +266,8 @@ class PointToPoint:
         reader.is_only_draining = lambda: (
             on_helper_thread() and not (peer.filling or peer.marker or matching.is_wanted(rank))
         )
-        peer: _Peer = _Peer(writer, writing, sends, reader, reading)
+        ledger = PairLedger(health.ledger, health.rank, rank)
+        peer: _Peer = _Peer(writer, writing, sends, reader, reading, ledger)
         return self._peers.setdefault(rank, peer)
 
     def _stamp(self, rank: int) -> Stamp:
@@ -264,7 +286,15 @@ class PointToPoint:
         try:
             transfer = sends[0]
             read = transfer.copy_part if transfer.is_borrowed and on_helper_thread() else None
-            writer.write(transfer.scope, transfer.tag, transfer.kind, transfer.buffer, transfer.stamp, read)
+            writer.write(
+                transfer.scope,
+                transfer.tag,
+                transfer.kind,
+                transfer.buffer,
+                transfer.stamp,
+                transfer.news,
+                read,
+            )
             if transfer.scope != _NOTICE_SCOPE:
                 writer.moved()
             sends.popleft().buffer = None
@@ -300,6 +330,11 @@ class PointToPoint:
         for receive in filter(None, [peer.filling for peer in list(self._peers.values())]):
             self._wait(receive, math.inf)
 
+    def _prune_ledgers(self) -> None:
+        with self._matching.lock:
+            for peer in list(self._peers.values()):
+                peer.ledger.prune()
+
     def send_markers(self) -> list[int]:
         """Begins a `recover`. Returns the ranks that must read up to this worker's marker."""
         with self._matching.lock:
@@ -328,6 +363,7 @@ class PointToPoint:
             revocation.is_recovering = False
             if is_allowed:
                 revocation.recover(orphan)
+                self._health.ledger.recovered_in = self._first_key + revocation.marker
                 unexpected[:] = [each for each in unexpected if each.stamp[0] > revocation.marker]
 
     def _tend(self, rank: int) -> None:
@@ -382,6 +418,8 @@ class PointToPoint:
         """Reads a message's body, for the oldest receive that accepts it or for a later one."""
         matching, peer, message = self._matching, self._peers[rank], Message(rank, tag, header, stamp, None)
         with matching.lock:
+            if header.scope != _NOTICE_SCOPE:
+                peer.ledger.hear(self._first_key + stamp[0], header.news)
             transfer = peer.filling = matching.take_posted(message)
         if transfer:
             self._check(rank, transfer.tag, transfer.buffer, tag, header)
@@ -413,6 +451,10 @@ class PointToPoint:
     def _finish(self, transfer: Transfer, message: Message) -> None:
         self._check(message.peer, transfer.tag, transfer.buffer, message.tag, message.header)
         check_message(self._health, message.peer, message.stamp[0], message.header.standing)
+        with self._matching.lock:
+            transfer.unlike = self._peers[message.peer].ledger.take(
+                self._first_key + message.stamp[0], self._first_key + transfer.command
+            )
         if transfer.scope == OWN_SCOPE:
             transfer.buffer = message.value
         elif message.value is not transfer.buffer:  # It came before its receive, for which nobody need wait.

@@ -13,7 +13,7 @@ from __future__ import annotations
 
 import functools
 import itertools
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import NamedTuple, TypeAlias
 
 from xxhash import xxh3_64_intdigest
@@ -34,6 +34,15 @@ class Difference(NamedTuple):
     ranks: tuple[int, int]
 
 
+class Entry(NamedTuple):
+    """A failed command. With no `root`, it stands for earlier ones too, which can no longer be named."""
+
+    key: int
+    root: int
+    targets: int
+    is_step: bool = False
+
+
 def _digest(key: int) -> int:
     return xxh3_64_intdigest(key.to_bytes(8, "little"))
 
@@ -51,7 +60,16 @@ class Ledger:
         """By key, oldest first: the key of the command that raised the error, and the targets."""
         self._skipped: dict[int, set[int]] = {}
         """By a failed command's key, those that failed for want of its result."""
-        self._last_unnamed = 0
+        self._seen: dict[int, int] = {}
+        """The latest errors that the program has had, of any rank, and the command that said so."""
+        self.before_forgetting: Callable[[], object] = bool
+        """Called while `is_cleared` still knows of the oldest of those."""
+        self.step = 0
+        """The key of the latest command that sent or received here, or waited in vain for a value."""
+        self._failed_steps: set[int] = set()
+        self.recovered_in = 0
+        """The key of the latest `recover`."""
+        self.latest = self._last_unnamed = self._all_seen_to = self._common_to = 0
         self._was_shown = False
 
     def narrow(self, targets: frozenset[int]) -> None:
@@ -67,7 +85,9 @@ class Ledger:
     def add(self, key: int, root: int, targets: int) -> None:
         if key in self._failures:
             return
-        self._failures[key] = root, targets
+        if key == self.step:
+            self._failed_steps.add(key)
+        self._failures[key], self.latest = (root, targets), key
         if root != key:
             self._skipped.setdefault(root, set()).add(key)
         self._toggle(key, targets)
@@ -76,13 +96,18 @@ class Ledger:
             self._last_unnamed = next(iter(self._failures))
             self._forget(self._last_unnamed)
 
-    def clear(self, seen: int) -> None:
+    def clear(self, seen: int, told_in: int) -> None:
         """The program has had a command's error, and so that of the commands that needed its result."""
+        self._seen[seen] = told_in
+        if len(self._seen) > 2 * KEPT_FAILURES:
+            self.before_forgetting()
+            self._seen = dict(list(self._seen.items())[KEPT_FAILURES:])
         for key in {seen, *self._skipped.get(seen, ())} & self._failures.keys():
             self._toggle(key, self._forget(key))
 
     def clear_up_to(self, seen: int) -> None:
         """The program has had every error of this stream up to that command."""
+        self._all_seen_to = max(self._all_seen_to, seen)
         if self._last_unnamed <= seen:
             self.digests.clear()
             for key, (_, targets) in list(self._failures.items()):
@@ -95,7 +120,24 @@ class Ledger:
         """All the workers have found that they agree, so the commands for all can never matter again."""
         if self.digests.pop(EVERYONE, None):
             for key in self.roots(EVERYONE):
+                self._common_to = key
                 self._forget(key)
+
+    def failures_after(self, after: int) -> list[Entry]:
+        """Oldest first. Any thread may ask."""
+        newer = itertools.takewhile(lambda each: each[0] > after, reversed(self._failures.copy().items()))
+        entries = [Entry(key, *rest, key in self._failed_steps) for key, rest in newer]
+        if self._last_unnamed > after:
+            entries.append(Entry(self._last_unnamed, 0, EVERYONE))
+        return entries[::-1]
+
+    def is_cleared(self, entry: Entry) -> bool:
+        """Of a failure on any rank."""
+        key, root, targets, _ = entry
+        if key <= self._all_seen_to or not root:
+            return key <= self._all_seen_to
+        is_common = targets == EVERYONE and key <= self._common_to
+        return is_common or key in self._seen or key <= self._seen.get(root, 0)
 
     def _toggle(self, key: int, targets: int) -> None:
         if digest := self.digests.pop(targets, 0) ^ _digest(key):
@@ -103,6 +145,7 @@ class Ledger:
 
     def _forget(self, key: int) -> int:
         root, targets = self._failures.pop(key)
+        self._failed_steps.discard(key)
         if root != key:
             self._skipped[root].remove(key)
             if not self._skipped[root]:
@@ -113,9 +156,10 @@ class Ledger:
         self._was_shown = True
         return self.digests, mask_of(self.company)
 
-    def roots(self, targets: int) -> dict[int, int]:
-        """For each failed command for `targets`, the key of the one that raised its error."""
-        return {key: root for key, (root, each) in self._failures.items() if each == targets}
+    def roots(self, targets: int, count: int | None = None) -> dict[int, int]:
+        """For each of the oldest failed commands for `targets`, the key of the one that raised its error."""
+        roots = ((key, root) for key, (root, each) in self._failures.items() if each == targets)
+        return dict(itertools.islice(roots, count))
 
 
 @functools.lru_cache(1024)

@@ -54,8 +54,8 @@ def missed_change(spec: Spec, miss: Miss, traceback: str) -> Cause:
 def lost_error(spec: Spec, rank: int, key: int, traceback: str, is_kept: bool = False) -> Cause:
     why = "the program keeps that error unread" if is_kept else "nobody can fetch that error any more"
     text = (
-        f"failed in {command_name(key)}, unlike other members of a later collective, and {why}. Get such an "
-        f"error before the next collective, or catch it inside its command, and return it:\n{traceback}"
+        f"failed in {command_name(key)}, unlike others in a later collective or recv, and {why}. Get such an "
+        f"error before the next step, or catch it inside its command, and return it:\n{traceback}"
     )
     return blame(spec, CollectiveMismatch, rank, split_key(key)[1], text)
 

@@ -93,8 +93,8 @@ class StreamHealth:
         """The refusals of that work for which nobody has waited. They fail the command."""
         self.ledger = Ledger(self.size)
         self.misses: Misses = streams[0].misses if stream else Misses(self.rank, self._touch_ledgers)
-        self.on_refusal: Callable[[int, int], object] = lambda _key, _root: None
-        """Gets the key and the root of a failure in `ledger` that has had a collective refused."""
+        self.on_refusal: Callable[[int, int, int], object] = lambda _key, _root, _rank: None
+        """Gets the key, root and rank of a failure that has had a collective or a value refused."""
         self.spans: deque[Span] | None = None
         """While a trace is being recorded: what this stream has done."""
         self._thread, self._local = 0, threading.local()

@@ -24,8 +24,8 @@ class Outcomes:
         self._health, self._replier, self._everyone = health, replier, frozenset(range(health.size))
         self.block = 0
         """The number of the `exclusive` block or the update that the current command is part of, or 0."""
-        self.blamed: dict[int, int] = {}
-        """The keys and roots of commands that have had a collective refused, until the controller is told."""
+        self.blamed: dict[int, tuple[int, int]] = {}
+        """By key, the root and rank of each failure that caused a refusal, until the controller is told."""
         self._failed_in = 0
         health.on_refusal = self._blame
         health.misses.add_stream(health.stream, health.words)
@@ -43,8 +43,13 @@ class Outcomes:
 
     def hear(self, key: int, what: int) -> None:
         """Takes the two parts of a `told_key`."""
-        ledger = self._health.ledger
-        (ledger.clear, ledger.clear_up_to, self._health.misses.settle)[what](key)
+        health = self._health
+        if what == commands.Told.SEEN:
+            health.ledger.clear(key, key_of(health.stream, health.command))
+        elif what == commands.Told.ALL_SEEN:
+            health.ledger.clear_up_to(key)
+        else:
+            health.misses.settle(key)
 
     def note_own_call(self, targets: frozenset[int]) -> None:
         """The current command was a call for only some ranks, this one among them."""
@@ -77,12 +82,12 @@ class Outcomes:
             self._replier.tell(commands.MISSED, key, marshal.dumps((miss[:], raised.traceback)))
         return miss
 
-    def _blame(self, key: int, root: int) -> None:
-        self.blamed[key] = root
+    def _blame(self, key: int, root: int, rank: int) -> None:
+        self.blamed[key] = root, rank
         if self._health.is_command_thread():  # No other may write replies.
             self.tell_blamed()
 
     def tell_blamed(self) -> None:
         while self.blamed:
-            key, root = self.blamed.popitem()
-            self._replier.tell(commands.BLAMED, key, marshal.dumps(root))
+            key, blamed = self.blamed.popitem()
+            self._replier.tell(commands.BLAMED, key, marshal.dumps(blamed))

@@ -196,7 +196,7 @@ class Results:
 
         self.add(Request([(command, holders)], on_settled=check, ignores_failures=True))
 
-    def _check_blamed(self, rank: int, key: int, root: int) -> None:
+    def _check_blamed(self, key: int, root: int, rank: int) -> None:
         """Ends the generation if nobody can fetch that error, since collectives would be refused for ever."""
         failures = self.failures
         if not (failure := failures.by_key.get(key) or failures.unseen.get(root)):
@@ -274,7 +274,7 @@ class Results:
             self.is_wary, (miss, traceback) = True, marshal.loads(payload)
             return self.changes.hear(Miss(*miss), traceback)
         if kind == commands.BLAMED:
-            return self._check_blamed(rank, number, marshal.loads(payload))
+            return self._check_blamed(number, *marshal.loads(payload))
         if kind == commands.RELEASED:
             return self._release(number)
         if not (request := self.requests.get(number)):
