@@ -34,7 +34,7 @@ An update that puts 512 MiB on four workers over loopback, three times each:
 
 ## What a check found
 
-An independent check, run by a model, recorded every rank's version in each answer, under kills, pauses, drains, resizes and failing updates, with and without TLS. Of about 290,000 answers none was mixed,
+An independent check, run by a model, recorded every rank's version in each answer, under kills, pauses, drains, resizes and failing updates, with and without TLS. Of about 310,000 answers none was mixed,
 or older than an update that had returned. That record and directed scripts found these.
 
 | Found | Cause | Mended by |
