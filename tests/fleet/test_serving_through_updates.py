@@ -56,6 +56,35 @@ def test_a_requests_sync_cannot_take_an_updates_error():
         request.result()
 
 
+def fail_on_rank_0():
+    return 1 / oarlock.rank()
+
+
+def test_a_bad_request_that_waits_for_an_update_is_no_part_of_it():
+    with oarlock.Supervisor(Model, 2) as supervisor, ThreadPoolExecutor(2) as pool:
+        session, update = supervisor.current().session, Held(load(1))
+        updating = pool.submit(supervisor.update, update)
+        assert update.reached.wait(60)
+        request = pool.submit(lambda: session.call(fail_on_rank_0).get())
+        until(lambda: session._streams.exclusive._held_back)
+        update.go.set()
+        with pytest.raises(oarlock.CommandError, match="ZeroDivisionError"):
+            request.result()
+        updating.result()
+        assert session.call(oarlock.allreduce, 1).get() == 2
+
+
+def test_an_update_that_fails_on_one_rank_of_a_lent_session_mixes_nothing():
+    def fail_and_go_on(model):
+        with contextlib.suppress(oarlock.CommandError):
+            model.session.call(fail_on_rank_0).get()
+
+    with oarlock.Supervisor(Model, 2, on_failure=id) as supervisor:
+        supervisor.current()
+        with pytest.raises(oarlock.CollectiveMismatch, match="ZeroDivisionError"):
+            supervisor.update(fail_and_go_on)
+
+
 def test_no_request_gets_an_update_once_it_has_been_cancelled(monkeypatch):
     async def cancel_and_ask():
         updating = asyncio.create_task(supervisor.update_async(on_the_last))

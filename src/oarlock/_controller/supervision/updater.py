@@ -45,7 +45,8 @@ def apply(update: Update, session: Session, value: object) -> None:
             asyncio.run(returned)
 
     results.failures.is_anothers = is_anothers  # It stays if this raises, since the session is then ended.
-    with session._as_one_change():
+    # An exclusive block is one change already, and leaves out the requests that wait for it to end.
+    with contextlib.nullcontext() if has_requests else session._as_one_change():
         copy_context().run(call)
     streams.fetches.drain(streams.sequencers())
     session._generation.check()
