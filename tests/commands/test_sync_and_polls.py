@@ -166,10 +166,10 @@ def test_coroutines_that_poll_side_by_side_add_two_fetches_each_and_get_their_er
     async def main():
         polls = asyncio.gather(*map(poll_in_task, refs), return_exceptions=True)
         await asyncio.sleep(0.3)
-        following = local.call(int)
+        queued = local._queue.sequencer.number - refs[-1].command
         gate.open()
         assert list(map(type, await polls)) == [CommandError] * 3
-        assert following.command - refs[-1].command <= 7
+        assert queued <= 6
 
     asyncio.run(main())
 
@@ -280,6 +280,31 @@ def test_a_client_that_leaves_does_not_put_off_the_next_ones_fetch(local, gate):
         assert (await read).entries == []
 
     asyncio.run(main())
+
+
+@pytest.mark.parametrize("later", ["send", "aio.send", "a block on another stream", "close"])
+def test_nothing_overtakes_a_get_however_many_were_cancelled_before(gate, later):
+    async def main(session):
+        log, other = session.call(Log), session.stream()
+        session.send(gate.wait)
+        for _ in range(4):
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(log.aio.get(), 0.01)
+        read = asyncio.create_task(log.aio.get())
+        await asyncio.sleep(0)
+        if later == "send":
+            session.send(Log.add, log, 1)
+        elif later == "aio.send":
+            await session.aio.send(Log.add, log, 1)
+        elif later != "close":
+            with session.exclusive():
+                other.send(Log.add, log, 1)
+        gate.open()
+        session.close() if later == "close" else session.sync()
+        assert (await read).entries == []
+
+    with oarlock.Session(1) as session:
+        asyncio.run(main(session))
 
 
 def test_the_error_of_an_abandoned_fetch_goes_to_on_error(local, gate, errors):

@@ -270,6 +270,8 @@ class SessionCommands(Stream):
 
     def _drain_commands(self) -> None:
         """Takes no more commands, and waits for those of every stream, or for the end."""
+        for sequencer in self._streams.sequencers():
+            sequencer.try_postponed()
         self._streams.exclusive.shut()
         self._streams.fetches.drain(self._streams.sequencers())
 

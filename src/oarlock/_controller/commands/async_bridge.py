@@ -30,7 +30,6 @@ class _Backlog:
     def __init__(self) -> None:
         self.calls: deque[tuple[Future[Any], Callable[[], Any]]] = deque()
         """The first is under way."""
-        self.postponed: dict[Callable[[], object], None] = {}
         self._lock = threading.Lock()
 
     def add(self, call: Callable[[], _T]) -> Future[_T]:
@@ -71,15 +70,18 @@ class AsyncBridge:
         return self._inside.setdefault(block, _Backlog()) if block else self._outside
 
     @contextlib.contextmanager
-    def ahead_of_commands(self, fetch: Callable[[], object]) -> Iterator[None]:
-        """Keeps the place of a fetch that waits: it is issued early if a command would overtake it."""
-        context, postponed = contextvars.copy_context(), self._backlog().postponed
-        context.run(ticket.set, Ticket())
-        postponed[call := partial(context.run, fetch)] = None
+    def ahead_of_commands(self, fetch: Callable[[], object], stream: int) -> Iterator[bool]:
+        """Keeps the place of a fetch that waits: it is issued early if a command would overtake it.
+
+        Yields False if it has no place yet, being behind a block or other coroutines' calls.
+        """
+        exclusive, barrier = self._exclusive, self._exclusive.barrier
         try:
-            yield
+            if has_place := not (exclusive.keeps_caller_out() or self._backlog().calls):
+                exclusive.postponed[fetch] = stream, barrier
+            yield has_place
         finally:
-            postponed.pop(call, None)
+            exclusive.postponed.pop(fetch, None)
 
     async def run(
         self,
@@ -98,9 +100,6 @@ class AsyncBridge:
         import asyncio  # Slow to import, and already loaded wherever something is awaited.
 
         backlog = self._backlog()
-        for fetch in list(backlog.postponed) if backlog.postponed and not look else ():
-            backlog.add(fetch)
-            backlog.postponed.pop(fetch, None)
         token = may_block.set(False)
         try:
             if is_quick and not backlog.calls:

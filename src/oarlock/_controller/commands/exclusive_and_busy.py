@@ -84,6 +84,8 @@ class Exclusive:
         self._change_numbers = itertools.count(1)
         self.steps: list[Steps] = []
         self.wanted_until_s = 0.0
+        self.postponed: dict[Callable[[], object], tuple[int, object]] = {}
+        """Fetches that wait for an abandoned one, each with its stream and the barrier that it follows."""
 
     @property
     def callers_block(self) -> Block | None:
@@ -139,6 +141,16 @@ class Exclusive:
         for numbering in self.numberings:
             numbering.limit = -1  # First, so that no command slips in behind the barrier.
         self.barrier = {stream: numbering.number for stream, numbering in enumerate(self.numberings)}
+
+    def issue_postponed(self, stream: int) -> None:
+        """Issues the fetches that the stream's next command would overtake. It waits as that would."""
+        for fetch, (own, barrier) in self.postponed.copy().items():
+            if own == stream or barrier is not self.barrier:
+                fetch()
+                with self.lock:
+                    if self.postponed.get(fetch) and barrier is not self.barrier:
+                        self.set_barrier()  # The last one was set without this fetch.
+                    self.postponed.pop(fetch, None)
 
     def _set_blocks(self, blocks: tuple[Block, ...]) -> None:
         self.set_barrier()

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import logging
 import marshal
 from typing import Any, NamedTuple, NoReturn, Protocol
@@ -164,11 +165,13 @@ class AsyncRef:
             return issued[0][1]
 
         try:
-            if earlier:
-                with bridge.ahead_of_commands(ask_once):
+            with contextlib.ExitStack() as place:
+                if earlier and place.enter_context(bridge.ahead_of_commands(ask_once, ref.holders.stream)):
                     await fetches.wait_behind(earlier, ref._request(count)[0])
-                wasted += 1
-            future = await bridge.run(ask_once, look=lambda: fetches.raise_if_failed(ref._request(count)[0]))
+                    wasted += 1
+                future = await bridge.run(
+                    ask_once, look=lambda: fetches.raise_if_failed(ref._request(count)[0])
+                )
             value = await future
         except BaseException:
             if issued and not issued[0][1].done() and ref._give_up(issued[0][0], rank, wasted):

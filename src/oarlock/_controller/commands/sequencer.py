@@ -41,6 +41,7 @@ from oarlock._protocol import commands
 from oarlock._protocol.commands import CALL, FETCH, FREE, MIN_COST_BYTES, SCATTER, SEND, WINDOW_BYTES
 from oarlock._protocol.health import LONG_BACKLOG
 from oarlock._protocol.timing import PING_S
+from oarlock.errors import SessionEnded
 
 _CHECKPOINT_BYTES = WINDOW_BYTES // 8
 """Cost between two checkpoints. One repays the cost before it, once every worker has passed it."""
@@ -105,7 +106,7 @@ class Sequencer:
     def __init__(self, generation: Generation, stream: int, exclusive: Exclusive, busy: Busy) -> None:
         self._generation, self._links, self._stream = generation, generation.links, stream
         self._exclusive, self._busy, self._busy_blocks = exclusive, busy, busy.open_blocks
-        self._changes = exclusive.changes
+        self._changes, self._postponed = exclusive.changes, exclusive.postponed
         self.sets = RankSets(stream, generation.spec.size)
         self.everyone = self.sets.everyone
         self.issuers: Issuers = Issuers()
@@ -167,6 +168,8 @@ class Sequencer:
 
         Raises `SessionEnded`, or what `look` does. `post` takes the place of `numbering.post`, and may raise.
         """
+        if self._postponed and kind != FETCH and kind in _USERS_KINDS:
+            self._exclusive.issue_postponed(self._stream)
         if self.freed or self.told:
             self._free(expiry_s, None, look)
         if is_prefetch := kind == CALL and self.prefetch:
@@ -213,6 +216,16 @@ class Sequencer:
         if number != self.number or self.everyone.lowest(self._generation.results.done) >= number:
             self._last_sync = number = self.issue(commands.SYNC, 0, b"", self.everyone, expiry_s, look)
         return number
+
+    def try_postponed(self) -> None:
+        """Issues the stream's postponed fetches, unless that would mean a wait."""
+        token = may_block.set(False)
+        try:
+            with contextlib.suppress(WouldBlock, SessionEnded):
+                if not self._generation.cause:
+                    self._exclusive.issue_postponed(self._stream)
+        finally:
+            may_block.reset(token)
 
     def force_sync(self) -> int:
         """Like `sync`, but takes no lock, and needs no room. After the end it does nothing."""
