@@ -45,6 +45,40 @@ It looked for a shorter rule, and found none. These were reasoned about, and not
 | Let the call's fresh copy replace the attribute | It needs no search or stand-in. But it must refuse once a worker has changed the attribute, and objects that held the old copy are split from the new. |
 | Compare the copies after each command | Any later command can write, so each would pay for the comparison. |
 
-The two promises conflict: a call brings the controller's values, and a class's data is the worker's. The README lists what still arrives as two.
+The two promises conflict: a call brings the controller's values, and a class's data is the worker's.
+
+## One rule for every object
+
+Three cases still lost a write: an object that is no dict, list or set, a call that does not name the class, and an object that only two classes share.
+
+**Choice.** The controller gives each mutable object in an attribute a random key. A changed attribute gets new keys, except for objects that an unchanged attribute of any class holds too.
+A class that arrives with a known key takes the worker's object, so nothing is merged by equality any more, and classes may load in any order. A variable travels as the key.
+
+| Part | Chosen | Rejected, by reasoning |
+|---|---|---|
+| A call that meets the object | It names the class only if that attribute has changed, or if its stream lacks a change to the class. | Always name it. Reading `LABELS` would then reset the methods' globals, stop other streams, and fail if the class had gained a session. |
+| The workers' table | Strong only for the outermost object that has another name. Otherwise weak, or for a dict or list, its address and a hash of its items. | All strong, which keeps swapped weights alive. The address alone, which a new dict reuses at once. |
+| Putting the object into a later class | `deepcopy` with a prepared memo, which reaches tuples and `partial`s. | Writing into dicts and lists, which would refuse two classes that only read a list through a tuple. |
+| All three cases | | Refusing them. The controller cannot tell a reader from a writer. |
+
+The first version copied the pickler's memo in each call that had a mutable variable, once any class with data had been sent. A native walk of the variables alone replaced that.
+The sender's time for one `send`, in microseconds, in alternating runs under a load of about 120 on 32 cores:
+
+| The call has | Before | With the memo | With the native walk |
+|---|---|---|---|
+| An unshared list | 11.4, 12.0, 11.1 | 17.2, 17.5 | 12.4, 8.5, 8.3 |
+| The same, and 200 dicts as an argument | 54, 33, 37 | 117, 115 | 36, 55, 52 |
+| 200 unshared dicts in a global | 53, 52, 50 | 116, 72 | 48, 45, 46 |
+| A class with data, and an unshared list | 34, 25, 35 | 36, 21 | 27, 25, 23 |
+| A class, and a list that it shares | 110, 82, 119 | 130, 86 | 147, 91, 123 |
+| That list alone | 12, 8, 13, as a copy | 94, 95 | 109, 67, 79 |
+
+The first call with a class of 100,000 lists takes 1.8 to 2.2 s, against 0.7 to 0.8. The same 42 of the 44 programs run; the other two share nothing.
+The hope of less code failed: the merging went, but the keys and the workers' table are longer than it was.
+
+**What remains.** The README has three cases. A class that a worker made has no keys. A change is found by comparing pickles, which miss an equal object in place of an inner one. A `scatter`'s values do not go through a call's pickler.
+Two classes with no variable between them also differ from the controller's change until both have been named, as any change to a class waits for that.
+
+The half-filled global was left. Pickling the class first would store the dict whole, but a `__setstate__` inside the dict would then read the previous call's globals, which is a wrong answer with no thread involved.
 
 **Test.** tests/codec/test_aliases.py.

@@ -33,7 +33,10 @@ Commands between the polls can therefore still add one fetch each. At first the 
 
 A second check, also run by a model, had many requests read one ref. Of 45 that were cancelled, 2 raised `RuntimeError`, and a loop that catches `Exception` outlived its cancellation. So a coroutine now only logs that message.
 One client that left also cost the next 1.06 s in place of 0.55, behind a queue of 0.55 s, and let a blocking `send` or a `close` overtake its fetch. A coroutine now waits for the last abandoned fetch but one, which gave 0.55 s again.
-A poll then queues two fetches in place of one. After two cancellations in a row, a blocking call can still overtake the next fetch.
+A poll then queues two fetches in place of one.
+
+After two cancellations in a row, a blocking call could still overtake the next fetch, since only `aio` calls looked for waiting fetches. Every command now looks, where it is numbered, and so does `close`.
+After an `exclusive` block has begun or ended, a command of any stream issues them, and sets the barrier again.
 
 Abandoned fetches are kept by rank. A repeated fetch goes only to the rank that has the value: a host with a busy rank answers only at its pings, 0.25 s apart, so a fetch that began at one ping and had 0.1 s was always late.
 The check also found that an abandoned `get` lost the error of a value that cannot be pickled. That goes to `on_error` again.
