@@ -34,3 +34,12 @@ one end. So every 2 s the agent shakes hands with itself in memory, and a failur
 
 Instead the readers stop after 3 s, and the controller times two chunks of its own. If it is twice as fast, it takes over. If not, the holders go on, for four times as long. The put now takes 5.2 s.
 A review discards the chunks in flight, and a host that is itself still receiving the shard for another session is not used after it. Neither cost has been measured.
+
+## The slots of a dead standby
+
+When the serving session and its standby each lost a host, the restart waited out `placement_timeout_s` for slots that the dead standby kept for its own restart.
+Now, while nothing serves, every ended session but the one that is being restarted gives its slots back. Service returns within about 5 s, as it does with no standby.
+The cost is that another controller may take the standby's slots meanwhile.
+
+With that alone, the test still failed in 5 runs of 21. The two endings can be seen a moment apart, so the restart begins as that of a spare, which avoids the
+standby's hosts and waits for nothing. The scheduler now tells an attempt that is under way of the outage.

@@ -3,6 +3,7 @@
 import http.client
 import os
 import shutil
+import signal
 import socket
 import threading
 import time
@@ -15,8 +16,9 @@ from oarlock._controller.placement.suspects import BLAME, Suspects, blame_of
 from oarlock._controller.supervision.blame import Blame
 from oarlock._controller.transfer import push
 from oarlock._io.secret import load_secret
+from oarlock.bench.meters import process_tree
 from tests.io.test_tls import folders  # noqa: F401  (A fixture.)
-from tests.support.fleet import agent, check_serves, status_of, until
+from tests.support.fleet import agent, check_serves, hosts_of, signal_all, status_of, until
 from tests.support.proxy import Proxy
 from tests.transfer.test_sources import SHARD, holds
 
@@ -126,3 +128,25 @@ def test_a_slow_holder_is_left_only_for_a_quicker_controller(is_controller_quick
             proxy.filter = crawl
             assert holds(session, session.put(SHARD, keep=True))
     assert (sum(passed) < SHARD.nbytes / 2) == is_controller_quicker
+
+
+def test_an_outage_does_not_wait_for_the_slots_of_a_dead_standby():
+    made, failures = [], []
+    with (
+        oarlock.local_fleet(4, 1) as fleet,
+        oarlock.Supervisor(
+            lambda session: made.append(session) or session,
+            2,
+            hosts=fleet.hosts,
+            standby=1,
+            on_failure=lambda error: failures.append((len(made), type(error))),
+            placement_timeout_s=20,
+        ) as supervisor,
+    ):
+        supervisor.current()
+        until(lambda: supervisor._roster.standbys, 30)
+        lost = [fleet.pids[fleet.hosts.index(hosts_of(session)[-1])] for session in made]
+        signal_all([pid for each in lost for pid in process_tree(each)], signal.SIGKILL)
+        until(lambda: made[0].ending and made[1].ending)
+        check_serves(supervisor.current())
+        assert (2, oarlock.FleetFull) not in failures
