@@ -71,7 +71,7 @@ def test_a_stalled_disk_delays_no_error_restart_or_close(checkpoint, monkeypatch
         try:
             session.call(lack_the_files).gather()
             load = pool.submit(session.load_checkpoint, checkpoint, rule)
-            assert stalled.wait(30)
+            assert stalled.wait(30), load.done() and load.result()
             with raises_within(10, oarlock.SessionEnded):
                 if ending == "close":
                     session.close(timeout_s=5)
