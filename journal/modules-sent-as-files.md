@@ -31,3 +31,25 @@ A name carries nothing old, and means the new code. An instance carries its fiel
 give a wrong number. So it travels with their names. A lambda or closure carries its code, which the worker looks for in its own file, ignoring positions.
 
 Values cannot be checked. A constant that the controller took from its old module is an argument like any other, and a field may keep its name and change its meaning.
+
+## An independent check, run by a model
+
+**A fault deployed whatever was on the disk.** After an edit and a killed worker, the GPT-2 example resumed a text with another model. 0.6.0 gave the same text, since its code travelled by value.
+Replicas and standbys could likewise run different code for good. A supervisor now keeps the archive of its first session, or of its last `replace()` that set one up,
+and resolves relative paths once. A private copy in each example would have left every other service with the fault. Replacing all sessions whenever the files differ would roll out half a `git pull`.
+`Session.restart()` still reads the files again, since the program asks for that.
+
+**The comparison of fields had holes in both directions.**
+
+| Case | Was | Change |
+|---|---|---|
+| Two fields of a `msgspec.Struct`, or of a frozen dataclass with slots, change places | `top_p` got the temperature | Declared fields keep their order. That also refuses a reordered plain dataclass, which is simpler than knowing who pickles by position. |
+| A base in another sent module, or of a script's class | A renamed field read its default | The sender names the sent packages among the bases, and both sides compare those. |
+| A combination of flags | `A\|C` became `A\|B` | A flag's members are its fields. |
+| pydantic's `Page[int]`, whose module depends on who made it; a `Protocol`'s subclass, which gains an `__init__` at its first use | Refused with no edit | The sender's packages count, and only their own methods. |
+| An object that is both an argument and a script's class's attribute | Arrived as two | The check wraps that recipe, and no longer comes in its place. |
+
+A lambda still brings the controller's copy of its globals, as one from any module does.
+
+On three hosts with TLS that could not see the files, a package with data, a native extension, lazy imports and DataLoader workers of all three kinds worked.
+Two replicas and a standby gave 43,404 replies through random edits, kills, pauses, updates and replacements. None mixed versions within a reply, or was older than the last `replace()` or `update`.

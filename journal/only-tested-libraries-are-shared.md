@@ -74,3 +74,20 @@ a shared library's native object in a global, and the finalizer of an object tha
 |---|---|---|---|
 | Idle, or in a short step | 6.20, 6.05, 5.60 | 0.38, 0.49, 0.40 | 0.5 |
 | One in a long command | 5.73, 5.70, 5.74 | 1.29, 1.22, 1.28 | 1.5 |
+
+## An independent check, run by a model
+
+**A deploy during a start mixed versions.** One atomic switch of a `current` link, at a random moment of a start with three workers, left half of each version or differing ranks
+in 6 to 10 of 20 starts, and in none of 20 on 0.6.0. Its template compared files' times and started again, and that test had been kept only for shared libraries.
+
+Each worker now notes a digest of every module's file just before it imports it, and compares once all ranks have finished. A difference repeats the start, and none of 20 was then mixed.
+0.6.0's comparison with the clock would miss a link that is switched to older files. Contents count, and not times, because a module that every rank generates again is no upgrade.
+A module that is imported later, or a data file, can still be of another version. Only `py_modules` prevents that.
+
+| Also tried | Result |
+|---|---|
+| Another session's `env`, a package that is installed or removed later, a directory that is made anew, thread counts | Nothing stale or shared |
+| 13 ways to hold a compressed file or a temporary folder through a fault | Five lose the file's end in plain Python too. One more is lost only since the teardown is skipped: the private `torch._C.PyTorchFileWriter` in a global. |
+| A survivor that needs a teardown, among three workers, on a busy machine | From the kill to a new session 0.27 to 0.32 s with a `GzipFile`, and 0.43 to 0.44 s with its own extension module, against 0.26 to 0.32 s |
+| Two sessions in one directory, with different distributions on their paths, that start in turn | Each start imports PyTorch again, in 3.0 to 3.6 s, as every start of 0.6.0 did. Left. |
+| A preload that asserts its `WORLD_SIZE`, in a drain that needs a restart | The trial fails and the service goes on. Listed as a known issue, since a false size would break a preload that makes a process group. |

@@ -21,6 +21,7 @@ from oarlock._controller.placement.reservation import Reservation, ask_all
 from oarlock._io.byte_stream import deadline
 from oarlock._io.secret import load_secret
 from oarlock._protocol.agent import Take
+from tests.fleet.test_supervisor_hosts import drained_towards_one_spare
 from tests.host.test_environments import permitted
 from tests.support.fleet import COMMAND, agent, check_serves, hosts_of, leased, running, status_of, until
 
@@ -78,6 +79,15 @@ def test_a_refusal_by_every_host_is_final(pair):
     supervisor = oarlock.Supervisor(lambda session: session, 1, **options)
     with supervisor, pytest.raises(oarlock.Refused, match="absent"):
         supervisor.current()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a trial has only the ranks that move")
+def test_a_drain_moves_a_session_whose_preload_checks_its_size(tmp_path, monkeypatch, caplog):
+    (tmp_path / "sized.py").write_text("import os; assert os.environ['WORLD_SIZE'] == '2'")
+    monkeypatch.syspath_prepend(tmp_path)
+    with drained_towards_one_spare(lambda session: session, preload=["sized"]) as (_, first, _):
+        until(lambda: "sized.py" in caplog.text or first.ending, 30)
+    assert "sized.py" not in caplog.text
 
 
 def test_a_message_comes_with_all_of_its_descriptors_or_none():

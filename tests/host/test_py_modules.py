@@ -129,6 +129,32 @@ def test_an_edit_reaches_the_next_generation_and_no_worker_of_this_one(how, pack
             assert second.call(package.answer).gather() == [(2, "b")] * 2
 
 
+@pytest.mark.parametrize("options", [{}, {"standby": 1}, {"replicas": 2}], ids=str)
+def test_only_a_replace_that_succeeds_changes_a_supervisors_code(options, write, tmp_path, monkeypatch):
+    def after_faults():
+        seen = set()
+        for _ in range(1 + len(options)):
+            with supervisor.use() as session:
+                os.kill(session.members[0].pid, signal.SIGKILL)
+                until(lambda: session.ending)
+            with supervisor.use() as session:
+                seen.update(value_on(session))
+        return seen
+
+    monkeypatch.chdir(write("v1/sent.py", "VALUE = 1").parent)
+    modules = {"py_modules": ["sent.py"], "preload": ["sent"]}
+    with oarlock.Supervisor(lambda session: session, 1, **modules, **options) as supervisor:
+        until(lambda: supervisor.serving)
+        monkeypatch.chdir(tmp_path)
+        write("v1/sent.py", "VALUE = 2")
+        assert after_faults() == {1}
+        assert value_on(supervisor.replace()) == [2]
+        write("v1/sent.py", "VALUE = 3 / 0")
+        with pytest.raises(oarlock.Refused, match="ZeroDivisionError"):
+            supervisor.replace()
+        assert after_faults() == {2}
+
+
 def test_two_sessions_on_a_host_have_their_own_code_of_one_name(write):
     write("sent.py", "VALUE = 'the hosts'")
     paths = [write(f"v{number}/sent.py", f"VALUE = {number}") for number in (1, 2)]
@@ -196,8 +222,10 @@ def test_inherited_fields_and_combined_flags_of_older_code_are_refused(make, wri
     with oarlock.Session(1, py_modules=[base, child]) as first:
         assert type(first.call(lambda: value).get()) is type(value)
         write("sent.py", source.format(*"ba"))
-        with first.restart() as second, pytest.raises(oarlock.CommandError, match="different versions"):
-            second.call(id, value).get()
+        with first.restart() as second:
+            for _ in range(2):
+                with pytest.raises(oarlock.CommandError, match="different versions"):
+                    second.call(id, value).get()
 
 
 def test_a_class_of_a_protocol_is_not_taken_for_another_version(write):

@@ -55,7 +55,8 @@ _SPECIAL = (np.ndarray, Handle, LazyArray, Bundle, enum.Enum, BaseException)
 def is_ordinary(cls: type) -> bool:
     """Whether `Pickler` leaves every instance of a script's class to pickle's own rules."""
     special = (*_SPECIAL, type, ModuleType, getattr(sys.modules.get("torch"), "Tensor", type))
-    return not issubclass(cls, special) and not any("__call__" in vars(each) for each in cls.__mro__)
+    is_callable = any("__call__" in vars(each) for each in cls.__mro__)
+    return not (issubclass(cls, special) or is_callable or packages_of(cls))
 
 
 class Pickler(pickle.Pickler):

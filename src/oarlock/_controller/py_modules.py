@@ -7,6 +7,7 @@ import os
 import stat
 import sys
 from collections.abc import Collection, Iterator
+from contextvars import ContextVar
 from importlib.machinery import all_suffixes
 from pathlib import Path
 from types import ModuleType
@@ -21,10 +22,18 @@ _READ_ATTEMPTS = 5
 PyModule: TypeAlias = ModuleType | str | os.PathLike[str]
 Sources: TypeAlias = tuple[tuple[str, bytes], ...]
 """A file or folder for each module's name. Links stay, since they may lead elsewhere by the next restart."""
+kept_archive: ContextVar[bytes | None] = ContextVar("oarlock_kept_archive", default=None)
+"""If a supervisor has set it, a start sends this and reads nothing."""
+
+
+class _Found(Sources):
+    """These mean the same in any directory, and even once the files have gone."""
 
 
 def find_sources(py_modules: Collection[PyModule]) -> Sources:
     """Raises `TypeError`, `ValueError` or `FileNotFoundError`."""
+    if isinstance(py_modules, _Found):
+        return py_modules
     if isinstance(py_modules, str | bytes) or not isinstance(py_modules, Collection):
         raise TypeError(f"py_modules must be a list of modules or their paths, not {py_modules!r}")
     sources: dict[str, Path] = {}
@@ -34,7 +43,7 @@ def find_sources(py_modules: Collection[PyModule]) -> Sources:
         outer = next((each for each in sources if f"{name}.".startswith(f"{each}.")), name)
         if not path.resolve().is_relative_to(sources.setdefault(outer, path).resolve()):
             raise ValueError(f"py_modules has two sources of {name}: {sources[outer]} and {path}")
-    return tuple((name, bytes(path)) for name, path in sources.items())
+    return _Found((name, bytes(path)) for name, path in sources.items())
 
 
 def _locate(given: PyModule) -> tuple[str, Path]:
@@ -70,6 +79,8 @@ def _with_its_package(name: str, path: Path) -> tuple[str, Path]:
 
 def read_sources(sources: Sources) -> bytes:
     """An archive of the files as they all were at one moment. Raises `Refused`."""
+    if archive := kept_archive.get():
+        return archive
     problem = "its files keep changing"
     for _ in range(_READ_ATTEMPTS):
         try:

@@ -13,11 +13,13 @@ from functools import partial
 from typing import Any, Generic, TypeVar
 
 from oarlock._controller.environment import may_import_for
+from oarlock._controller.exhaustion import naming_limits
 from oarlock._controller.host_trial import try_hosts
 from oarlock._controller.placement.host_list import HostList
 from oarlock._controller.placement.placement import FleetPlacement, SupervisedHosts
 from oarlock._controller.placement.reservation import Reservation
 from oarlock._controller.placement.suspects import Suspects
+from oarlock._controller.py_modules import find_sources, kept_archive, read_sources
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.blame import Blame
 from oarlock._controller.supervision.replica import Replica, Update, hosts_of
@@ -97,8 +99,15 @@ class Builder(Generic[_T]):
         on_failure: Callable[[OarlockError], object],
         workers: int,
         options: dict[str, Any],
+        is_awaited: Callable[[int], bool],
     ) -> None:
+        """`is_awaited` tells any thread whether a call of `replace` waits for a version."""
+        self._is_awaited = is_awaited
         self._set_up, self._on_failure, self._workers, self._options = set_up, on_failure, workers, options
+        modules = options.get("py_modules")
+        options["py_modules"] = find_sources(() if modules is None else modules)
+        self._archive, self._archive_version = b"", -1
+        """The files of the newest version that has been set up, so that no fault changes the code."""
         self._hosts: SupervisedHosts | None = None
         self._suspected = Suspects()
         self.blame, self.is_local = Blame(self._suspected), options.get("hosts") is None
@@ -144,11 +153,12 @@ class Builder(Generic[_T]):
         if hosts := self._hosts:
             hosts.avoid, hosts.is_outage = attempt.avoid, attempt.is_outage
             hosts.may_share = not (attempt.can_wait and attempt.is_spare)
-        may_import_for.set(partial(self._may_import_for, attempt))
-        try:
+        archive = self._archive
+        if not archive or (attempt.version > self._archive_version and self._is_awaited(attempt.version)):
+            with naming_limits():
+                archive = read_sources(self._options["py_modules"])
+        with self._starting(attempt, archive):
             session = attempt.session = self._start_somewhere(attempt.session)
-        finally:
-            may_import_for.set(None)  # The program's code may start sessions of its own.
         self.longest_import_s, self.imports_given_up = max(self.longest_import_s or 0, attempt.imported_s), 0
         if self.is_closed:
             raise RuntimeError("the supervisor is closed")
@@ -167,7 +177,19 @@ class Builder(Generic[_T]):
             raise
         self.blame.set_up_succeeded(used)
         self.longest_set_up_s = max(self.longest_set_up_s or 0, time.monotonic() - began)
+        if attempt.version > self._archive_version:
+            self._archive, self._archive_version = archive, attempt.version
         return Replica(session, value, attempt.version, time.monotonic(), update)
+
+    @contextlib.contextmanager
+    def _starting(self, attempt: Attempt[_T], archive: bytes) -> Iterator[None]:
+        may_import_for.set(partial(self._may_import_for, attempt))
+        kept_archive.set(archive)
+        try:
+            yield
+        finally:  # The program's code may start sessions of its own.
+            may_import_for.set(None)
+            kept_archive.set(None)
 
     def _may_import_for(self, attempt: Attempt[_T], taken_s: float) -> bool:
         attempt.imported_s, may_go_on = taken_s, taken_s <= attempt.import_limit_s and not self.is_closed
@@ -217,14 +239,12 @@ class Builder(Generic[_T]):
         """Raises unless those hosts can load the workers' environment, since a restart cannot be undone."""
         if not (room and (session := attempt.draining)):
             return
-        may_import_for.set(partial(self._may_import_for, attempt))
         try:
-            try_hosts(session, room)
+            with self._starting(attempt, self._archive):
+                try_hosts(session, room)
         except (Refused, SessionEnded) as error:
             self._suspected.add(getattr(error, "host", None) or "")
             raise
-        finally:
-            may_import_for.set(None)
 
 
 def _note_placement(hosts: SupervisedHosts, nodes: Sequence[Node], role: str) -> None:

@@ -76,8 +76,10 @@ class Supervisor(Generic[_T]):
         if operator.index(standby) < 0:
             raise ValueError(f"standby must be a number of sessions, not {standby!r}")
         self._patience_s, self._longest_wait_s = patience_s, max(patience_s, _LEAST_WAIT_S)
-        self._roster = Roster[_T](_checked_replicas(replicas), standby)
-        self._builder = Builder(set_up, on_failure, workers, options)
+        self._roster = roster = Roster[_T](_checked_replicas(replicas), standby)
+        self._builder = Builder(
+            set_up, on_failure, workers, options, lambda version: version in roster.replacements
+        )
         self._scheduler = Scheduler(self._roster, self._builder, self._longest_wait_s, retire_timeout_s)
         self._loan: ContextVar[Loan | None] = ContextVar("oarlock_loan")
 
