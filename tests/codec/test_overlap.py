@@ -1,14 +1,16 @@
 """Streams that change nothing overlap, so a lasting loop on one of them holds up no other."""
 
 import asyncio
+import contextlib
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pytest
 
 import oarlock
-from oarlock._controller.commands import shared_state
+from oarlock._controller.commands import sequencer, shared_state
 from tests.codec.scripts import run
 from tests.codec.test_hints import living
 from tests.support import work
@@ -234,6 +236,57 @@ def test_a_change_does_not_wait_for_a_stage_whose_partner_comes_later(session):
         stream.on(0).send(cls.run, model, lambda: oarlock.send(bytes(8 << 20), to=1))
     received = [stream.on(1).call(cls.run, model, lambda: len(oarlock.recv(0))) for stream in streams]
     assert [each.get() for each in received] == [8 << 20] * 2
+
+
+def sum_with_a_change_between_two_stages(session, step):
+    """The sum needs the sender, which is blocked until the second stage runs."""
+    script, pipeline = run(READER.format(1)), session.stream()
+    model = session.call(cls := script["Model"])
+    script["SCALE"] = 2
+    with step(pipeline):
+        pipeline.on(0).send(lambda: oarlock.send(bytes(8 << 20), to=1))
+        total = held_back(session.call, lambda: oarlock.allreduce(cls.scale(model)))
+        received = pipeline.on(1).call(lambda: len(oarlock.recv(0)))
+    return received.get(), total.result()
+
+
+def test_a_change_waits_for_another_streams_half_issued_step(session, monkeypatch):
+    monkeypatch.setattr(sequencer, "STEP_PATIENCE_S", 60)
+    assert sum_with_a_change_between_two_stages(session, oarlock.Stream.step) == (8 << 20, [4, 4])
+
+
+def test_a_half_issued_step_may_wait_for_another_threads_change(session):
+    cls, pipeline = run(READER.format([]))["Model"], session.stream()
+    session.send(cls)
+    with ThreadPoolExecutor(1) as pool, pipeline.step():
+        pipeline.on(0).send(int)
+        assert pool.submit(session.call, cls().scale).result(30).get() == []
+
+
+def test_a_change_on_an_event_loop_does_not_wait_for_another_tasks_step(session, monkeypatch):
+    async def step(resumed):
+        async with pipeline.step():
+            pipeline.on(0).send(int)
+            await resumed.wait()
+
+    async def change():
+        stepping = asyncio.create_task(step(resumed := asyncio.Event()))
+        await asyncio.sleep(0)
+        scale = session.call(cls().scale).get()
+        resumed.set()
+        await stepping
+        return scale
+
+    monkeypatch.setattr(sequencer, "STEP_PATIENCE_S", float("inf"))
+    cls, pipeline = run(READER.format([]))["Model"], session.stream()
+    session.send(cls)
+    assert asyncio.run(change()) == []
+
+
+@pytest.mark.xfail(strict=True, raises=oarlock.WorkerStuck, reason="nothing says that a stage is yet to come")
+def test_a_change_may_come_between_stages_that_are_in_no_step():
+    with oarlock.Session(2, stall_timeout_s=2) as session:
+        assert sum_with_a_change_between_two_stages(session, contextlib.nullcontext) == (8 << 20, [4, 4])
 
 
 def test_a_librarys_own_folder_and_a_look_at_annotations_wait_for_no_loop(session, monkeypatch, tmp_path):

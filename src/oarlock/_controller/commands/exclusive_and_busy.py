@@ -35,7 +35,7 @@ class Block:
 
     def __init__(self, enter: Callable[[Block], object] = bool) -> None:
         self.thread: threading.Thread | None = None
-        self.may_split_steps = False
+        self.may_split: Callable[[Step], bool] = lambda step: False
         self._enter, self._gate = enter, threading.Lock()
         self._gate.acquire()
         self._exit, self.is_open = self._gate.__exit__, self._gate.locked
@@ -175,9 +175,9 @@ class Exclusive:
 
     def _steps_ahead(self, block: Block) -> list[Step]:
         """The half-issued ones. A caller that is inside a block or a step may be holding those up."""
-        if block.may_split_steps or self.blocks or is_in_step():
+        if self.blocks or is_in_step():
             return []
-        return [step for each in self.steps for step in each.half_issued()]
+        return [step for each in self.steps for step in each.half_issued() if not block.may_split(step)]
 
     def attempt(self, block: Block) -> bool:
         """Puts the caller inside `block`, unless it is another's turn."""

@@ -83,6 +83,8 @@ class Ticket:
 
 
 ticket: ContextVar[Ticket | None] = ContextVar("oarlock_ticket", default=None)
+STEP_PATIENCE_S = 2.0
+"""How long a change to shared state waits for a half-issued step, which may itself wait for the caller."""
 _sequencers: weakref.WeakSet[Sequencer] = weakref.WeakSet()
 
 
@@ -327,7 +329,12 @@ class Sequencer:
         self._generation.refuse_if_forked()
         if self._generation.is_interrupted():
             raise RuntimeError(_INTERRUPTED)
-        block.may_split_steps = True  # A plain call on an event loop could not wait for them.
+        # A barrier between two stages can block both. But a step of this thread, or one whose next call is
+        # behind this one among the stream's `aio` calls, cannot end while the caller waits.
+        own, thread, until_s = self.issuers.steps, threading.get_ident(), time.monotonic() + STEP_PATIENCE_S
+        block.may_split = lambda step: (
+            step.steps is own or step.thread == thread or until_s < time.monotonic()
+        )
         patience = math.inf if may_block.get() else 0, self._check_ticket
         if not (wait_first(*patience) and self._exclusive.enter(block, *patience)):
             raise WouldBlock
