@@ -224,6 +224,30 @@ def test_a_close_cancels_no_pool_job_that_a_task_awaits(pool_type, on_a_stream, 
     assert len(list(tmp_path.glob("*/cleaned up"))) == 5
 
 
+def test_a_process_pool_that_ends_as_the_exit_wakes_it_costs_no_threads_work(tmp_path):
+    def begin():
+        (pool := ProcessPoolExecutor(1)).submit(int).result()
+        manager = pool._executor_manager_thread
+        pipe = manager.thread_wakeup._writer
+
+        def write_late(data):
+            descriptor = pipe.fileno()
+            type(pipe)._send(pipe, data)  # Wakes the pool's thread, as its last result would.
+            manager.join(2)
+            os.write(descriptor, data)
+
+        def save(_pool):
+            threading.main_thread().join()
+            (tmp_path / "saved").touch()
+
+        pipe._send = write_late
+        threading.Thread(target=save, args=[pool]).start()
+
+    with oarlock.Session(1) as session:
+        session.call(begin).get()
+    assert (tmp_path / "saved").exists()
+
+
 @pytest.mark.parametrize("has_a_task", [False, True])
 def test_a_timer_that_needs_the_session_does_not_fail_a_close(has_a_task, tmp_path):
     async def begin():

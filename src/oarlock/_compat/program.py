@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import atexit
+import sys
 import threading
 import typing
 
@@ -17,7 +18,18 @@ def run_as_main(module: str, *, sets_argv: bool) -> None:
 def join_threads() -> None:
     """Waits for non-daemon threads, as the interpreter does first when it exits. It then does not again."""
     join, threading._shutdown = threading._shutdown, lambda: None  # type: ignore[attr-defined]
+    _keep_pools_pipes_open()
     join()
+
+
+def _keep_pools_pipes_open() -> None:
+    """Python 3.11 begins its wait by writing to a pipe of each process pool, with no lock.
+
+    A pool that ends just then closes that pipe. The write would raise, and no thread would be waited for.
+    """
+    wakeups = getattr(sys.modules.get("concurrent.futures.process"), "_threads_wakeups", {})
+    for each in list(wakeups.values()):
+        each._reader.close = each._writer.close = lambda: None
 
 
 def clear_typing_caches() -> None:
