@@ -30,3 +30,15 @@ The same cost explains why two tests in tests/health/test_busy_gil.py could over
 - **Fix.** From a tick at which written bytes are unacknowledged, polls prove that silence too. A hold that begins before that tick, at most 0.25 s after the write, is still excused.
 - **Rejected.** Letting the existing clock for acknowledgements prove it. That also runs for bytes which the controller has yet to write, and for a command that is issued just after a hold, so a far host would be blamed.
 - **Tests.** `test_a_hold_of_the_controllers_gil_is_charged_to_a_link_that_has_lost_a_command` and the next, in tests/health/test_busy_gil.py.
+
+## A late hold took a silent link's blame
+
+- **How it showed.** Once, on a loaded machine, `test_a_gil_that_is_taken_again_and_again_hides_no_silent_link` got `WorkerStuck` in place of `LinkFailed`, with holds of 1.2 s.
+- **A wrong guess** was that the new code before a collective gives the GIL up more often. The stack showed the reader already inside its plan, and 0.6.0 fails too.
+- **Cause.** When waits had been without hope for 7 s, the monitor blamed whoever was held at that moment, however briefly. A hold of 1.2 s shows only near its end, so the kind of
+  error depended on the holds' phase. With their start swept from 0 to 1.56 s after the silence, 7 of 40 runs were wrong in 0.6.0, and 2 of 40 in this tree. All started at 0.04 to 0.2 s
+  or 1.36 to 1.48 s. The test starts at 0.5 s, so it takes a delay to get there.
+- **Fix.** A held stream is not blamed if each of its waits polled in vain after half of the limit. The error is then what it would have been between two holds. No deadline changes.
+  At the bad phases, 0 of 45 runs were wrong, against 16 of 45 in 0.6.0. Both raised after 7.1 to 7.7 s.
+- **Rejected, unbuilt.** Judging by when the hold began would blame a live link after two long holds in a row, since bytes can lie unread. Giving the waiter more time would delay errors.
+- **Test.** `test_a_hold_that_begins_late_in_a_links_silence_does_not_take_the_blame`, on a simulated clock.

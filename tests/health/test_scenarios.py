@@ -20,6 +20,7 @@ from oarlock._protocol.health import (
     FullQueue,
     HostReport,
     Lease,
+    Stack,
     StreamReport,
     Wait,
     WorkerReport,
@@ -398,6 +399,31 @@ def test_a_lost_message_has_a_links_limit_however_long_workers_may_stall(gil_hel
         monitor.hear_host(world.spec.nodes[0], HostReport(now_ns, workers, [], now_ns, now_ns), now)
         cause = monitor.tick(now)
     assert (cause.kind, now) == ("LinkFailed", pytest.approx(ends_at, abs=0.3))
+
+
+@pytest.mark.parametrize(
+    ("polled_at", "held_at", "kind"),
+    [(5.5, 5.5, "LinkFailed"), (0.5, 5.5, "WorkerStuck"), (1, 1, "WorkerStuck")],
+)
+def test_a_hold_that_begins_late_in_a_links_silence_does_not_take_the_blame(polled_at, held_at, kind):
+    """Rank 1 has sent at once. Unless rank 0 has polled since, the message may lie unread."""
+    world = World(random.Random(0), (3,))
+    monitor, start_ns, cause, tick = world.monitor, 10**12, None, 0
+    while not cause and (tick := tick + 1) < 40:
+        now = tick / 4
+        now_ns, polled_ns, ran_ns = (start_ns + int(min(now, at) * 1e9) for at in (now, polled_at, held_at))
+        waits = [Wait(1, "recv", [1], message=1, since_ns=start_ns, looked_ns=ran_ns, polled_ns=polled_ns)]
+        workers = [
+            WorkerReport(0, now_ns, ran_ns, [StreamReport(idle=False, moved_ns=start_ns, waits=waits)]),
+            WorkerReport(1, now_ns, now_ns, [StreamReport(idle=False, moved_ns=start_ns, sent=[1, 0, 0])]),
+        ]
+        monitor.hear_heartbeat(now_ns, tick, now)
+        monitor.hear_controller(ControllerReport(now_ns), now)
+        monitor.hear_host(world.spec.nodes[0], HostReport(now_ns, workers, [], now_ns, now_ns), now)
+        monitor.tick(now)
+        monitor.hear_stack(Stack(0, 0))
+        cause = monitor.cause
+    assert (cause.kind, cause.rank, now) == (kind, 0, 7)
 
 
 def test_a_lease_only_grows_and_its_ending_is_final():

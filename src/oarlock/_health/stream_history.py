@@ -138,6 +138,10 @@ class StreamHistory:
     def is_held(self) -> bool:
         return self.held_since < math.inf
 
+    def has_polled_since(self, moment: float) -> bool:
+        """Whether it waits, and each of its waits has found nothing on its links after then."""
+        return min((self.clock.to_monitor(w.polled_ns) for w, _ in self.waits), default=-math.inf) > moment
+
     @property
     def waits_for_others(self) -> bool:
         """Whether its command does."""

@@ -378,7 +378,10 @@ class WaitGraph:
             ahead = {p for _, w, p in steps if not (w.peers and p.has_passed(waiter.rank, w))} - reached
             reached |= ahead
             frontier += ahead
-        if (held := min(reached, key=lambda each: (each.held_since, each.rank))).is_held:
+        # One that was still polling in vain after half of the limit is held by chance, and is not the cause.
+        halfway = hopeful_at + vertex.stall_limit_s(self._spec) / 2
+        suspects = (each for each in reached if each.is_held and not each.has_polled_since(halfway))
+        if held := min(suspects, key=lambda each: (each.held_since, each.rank), default=None):
             return causes.stalled(self._spec, held, "its peers needed it")
         path: dict[StreamHistory, Step] = {}
         while vertex not in path and (onward := steps_of(vertex)):
