@@ -189,6 +189,21 @@ def test_a_change_behind_a_new_loop_is_refused_and_the_session_lives(session, im
     assert session.call(cls.scale, model).gather() == [new, new]
 
 
+def test_a_change_behind_an_old_command_on_some_ranks_is_refused(session, gate, monkeypatch):
+    script = run(READER.format(1))
+    other, model = session.stream(), session.call(cls := script["Model"])
+    slow = other.on(0).call(gate.wait)
+    until(lambda: session._streams.shared._running.get(1, [0])[0] == slow.command)
+    monkeypatch.setattr(shared_state, "LASTING_S", 0)
+    script["SCALE"] = 2
+    with pytest.raises(oarlock.Refused, match=f"change of 'SCALE'.* command {slow.command} of stream 1"):
+        session.send(cls)
+    gate.open()
+    slow.get()
+    session.sync()
+    assert session.call(cls.scale, model).gather() == [2, 2]
+
+
 def test_a_change_that_waits_for_a_loop_does_not_hold_back_the_command_that_stops_it(session):
     script = run(READER.format(1))
     stop, model = session.put([]), session.call(script["Model"])

@@ -67,6 +67,18 @@ def test_a_stream_keeps_its_directory_while_another_follows_a_later_change(gate,
         assert earlier.get() == expected
 
 
+def test_a_command_for_some_ranks_keeps_its_directory_though_no_caller_waits(gate, tmp_path, monkeypatch):
+    with oarlock.Session(2) as session:
+        other, expected = session.stream(), os.getcwd()
+        earlier = session.on(0).call(lambda: (gate.wait(), os.getcwd())[1])
+        monkeypatch.chdir(tmp_path)
+        later = other.on(0).call(os.getcwd)
+        with pytest.raises(TimeoutError):
+            later.get(timeout_s=0.2)
+        gate.open()
+        assert (earlier.get(), later.get()) == (expected, str(tmp_path))
+
+
 def test_a_pools_job_runs_in_the_directory_of_the_command_that_submits_it(gate, tmp_path, monkeypatch):
     def ask(pool):
         return pool.submit(os.getcwd).result()
