@@ -77,4 +77,7 @@ def check_imports() -> None:
     while _noted.digests:
         path, digest = _noted.digests.popitem()
         if _digest_of(path) not in (digest, None):
-            raise ImportError(f"{path} changed during the imports: start again once it has settled")
+            raise ImportError(
+                f"{path} changed during the imports: start again once it has settled. "
+                "If a preload generates it, give it the same text every time, or each rank its own file"
+            )
