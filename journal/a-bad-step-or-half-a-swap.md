@@ -53,3 +53,13 @@ So the runtime's own barrier is not the cause, and making it wait for steps woul
 
 Each refusal gathered every failure to name the first that differs, and is itself a failure. It now tries the oldest 64 first. 3,000 queued refusals took 24.2 and 21.3 s before, and 13.5 and 8.7 s after,
 alternating at a load average of 140. Queues of commands that nobody can load still take quadratic time: each message lists every unsettled one.
+
+## An independent check, run by a model
+
+It found three kinds of bad request that the rule took for a swap. Each refused good steps, and ended the generation if its client had left.
+
+- **A later command needs the bad step's result,** as one that decodes does. It is skipped on only some ranks, and moves no value. It now counts as part of that step, just as if the two were one command.
+  The price is that a swap whose weights came by `send` in an earlier command can mix again, like one that sends them itself.
+- **The request fails where branches fork or join.** Of 120 cases over eight layouts of four ranks, 23 stopped good requests, and none did with the verdict switched off. No straight line was among them, a ring only if its stages catch `MessageRefused`, and no answer was wrong.
+  The failed worker had made no call, so only the branch in use knows that this was a step. Its word would race with the steps that are queued, so this was left. 0.6.0 ended in such forks and joins too.
+- **The request fails in a command ahead of its step.** Left, since a step may as well take a swap's result. 0.6.0 ended there too.

@@ -189,15 +189,54 @@ def test_an_unseen_error_on_part_of_a_later_stage_ends_nothing():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it makes the same calls as a bad request")
-@pytest.mark.parametrize("sends", [True, False])
+@pytest.mark.parametrize("sends", ["itself", "earlier", None])
 def test_a_plain_swap_that_looks_like_a_bad_request_mixes_nothing(sends):
     with quiet(2) as session:
         model = session.put({"weight": 1})
-        if sends:
+        if sends == "itself":
             session.send(lambda: swap(model, pass_value() or 7, [1]))
+        elif sends == "earlier":
+            session.send(swap, model, session.call(lambda: (pass_value(), fail_on([1]), 7)[-1]))
         else:
             for rank in range(2):
                 session.on(rank).send(swap, model, 7, [1])
             session.recover()
         answer = session.call(step, model).fetch(1)
         assert answer.exception(60) or answer.result() in ([1, 1], [7, 7])
+
+
+@pytest.mark.parametrize("client_leaves", [False, True])
+def test_a_command_that_needs_a_bad_steps_result_stops_no_other_request(client_leaves):
+    with quiet(3) as session:
+        session.send(step, model := session.put({"weight": 1}))
+        kept = []
+        for bad_stage in range(3):
+            for bad_at in range(4):
+                kept.append(session.call(len, session.call(step, model, 1, bad_stage, bad_at)))
+                if client_leaves:
+                    kept.clear()
+                assert session.call(step, model).get(2) == [1, 1, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=oarlock.OarlockError, reason="the idle branch takes it for a swap")
+@pytest.mark.parametrize("routes", [[(0, 1), (0, 2)], [(1, 0), (2, 0)]], ids=["fork", "join"])
+def test_a_bad_request_where_branches_meet_stops_no_other_branch(routes):
+    def route(sender, receiver, bad_ranks=()):
+        fail_on(bad_ranks)
+        if oarlock.rank() == sender:
+            oarlock.send(7, receiver)
+        return oarlock.rank() == receiver and oarlock.recv(sender)
+
+    with quiet(3) as session:
+        for each in routes:
+            session.send(route, *each)
+        session.send(route, *routes[0], [0])
+        assert session.call(route, *routes[1]).get(routes[1][1]) == 7
+
+
+@pytest.mark.xfail(strict=True, raises=oarlock.OarlockError, reason="it moves no value, like a swap")
+def test_a_bad_request_that_fails_ahead_of_its_step_stops_no_other():
+    with quiet(2) as session:
+        for bad_ranks in ([], [0]):
+            session.send(lambda _: pass_value(), session.call(fail_on, bad_ranks))
+        assert session.call(pass_value).get(1) == 7

@@ -126,7 +126,8 @@ class Ledger:
     def failures_after(self, after: int) -> list[Entry]:
         """Oldest first. Any thread may ask."""
         newer = itertools.takewhile(lambda each: each[0] > after, reversed(self._failures.copy().items()))
-        entries = [Entry(key, *rest, key in self._failed_steps) for key, rest in newer]
+        steps = self._failed_steps
+        entries = [Entry(key, root, targets, key in steps or root in steps) for key, (root, targets) in newer]
         if self._last_unnamed > after:
             entries.append(Entry(self._last_unnamed, 0, EVERYONE))
         return entries[::-1]

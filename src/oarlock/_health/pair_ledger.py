@@ -2,7 +2,8 @@
 
 A value that one command both sends and receives is judged like a collective of the two (ledger.py), but a
 pipeline's bad step does not count. That is a command in which the failed worker sent, was sent or waited for
-a value, or the other waited for it. After `recover`, so is any that only one of the two got.
+a value, or the other waited for it. So is one that was skipped for want of such a step's result and, after
+`recover`, any that only one of the two got.
 
 Messages go one way, so the two cannot compare. Each value names the sender's failures since its last, and the
 receiver judges. Commands are named by their keys.
@@ -81,7 +82,8 @@ class PairLedger:
         self._heard = deque(each for each in self._heard if each.key > up_to)
         for key in sorted((own.keys() ^ heard.keys()).difference(self._steps)):
             failed, spared = (self._rank, self._peer) if key in own else (self._peer, self._rank)
-            if not (entry := own.get(key) or heard[key]).is_step:
+            entry = own.get(key) or heard[key]
+            if not (entry.is_step or (entry.root != key and entry.root in self._steps)):
                 kind = failed, bool(entry.targets >> spared & 1)
                 self._extend(self._unlike.setdefault(kind, deque()), [entry])
 
