@@ -43,3 +43,25 @@ The cost is that another controller may take the standby's slots meanwhile.
 
 With that alone, the test still failed in 5 runs of 21. The two endings can be seen a moment apart, so the restart begins as that of a spare, which avoids the
 standby's hosts and waits for nothing. The scheduler now tells an attempt that is under way of the outage.
+
+## What an independent check, run by a model, found
+
+**An ordinary restart lost its standby's slots.** On a full fleet, one worker was killed in each session, and no host was lost. During a `set_up` of 2 s, a waiting rival
+took the standby's slots, which it could not on 0.6.0. Now ended sessions yield only once the search for slots has lasted 1 s. After the loss of a host that second falls within
+the wait for its workers' leases: service returned in 4.9 and 5.2 s, against 5.1 and 5.2 s before.
+
+**A healthy holder was called slow.** Two shards of 192 MiB were scattered at 200 Mbit/s, and a host kept one. Its reader stopped for the review at 3 s, but the review waited for
+the controller's send of the other shard, and counted that wait against the holder. Now readers go on while the controller is sending.
+
+| | Time | Sent by the controller |
+|---|---|---|
+| 0.6.0 | 8.6 s | 193 MiB |
+| Readers idle until the review | 14.5 s | 328 MiB |
+| Readers go on | 9.0 s | 193 MiB |
+
+To review no such round would have been simpler, but a holder at 30 Mbit/s would then need over 50 s. Beside a new shard of 16 MiB, that scatter takes 11.4 s.
+A review still costs a healthy `put` its chunks in flight: 10.9 and 11.7 s, against 10.7 s on 0.6.0.
+
+The outage's test forbade any `FleetFull`, but a spare's attempt rightly raises one if the two hosts die 0.2 s apart. It now asks for a new session well before the placement's timeout.
+
+No good certificate was refused: RSA, Ed25519, two curves, an intermediate authority, a chain, and 100 renewals. A name that moved was found as soon as one lookup had finished.

@@ -20,6 +20,7 @@ from oarlock.bench.meters import process_tree
 from tests.io.test_tls import folders  # noqa: F401  (A fixture.)
 from tests.support.fleet import agent, check_serves, hosts_of, signal_all, status_of, until
 from tests.support.proxy import Proxy
+from tests.transfer.test_shards import digest
 from tests.transfer.test_sources import SHARD, holds
 
 
@@ -130,8 +131,30 @@ def test_a_slow_holder_is_left_only_for_a_quicker_controller(is_controller_quick
     assert (sum(passed) < SHARD.nbytes / 2) == is_controller_quicker
 
 
+def test_a_holder_goes_on_while_the_controller_sends_another_shard(monkeypatch):
+    monkeypatch.setattr(push, "_FIRST_REVIEW_S", 0.3)
+    send, sent_to = push._Push._send, set()
+
+    def send_after_the_holder(self, loads, *rest):
+        sent_to.update(target.rank for target in loads)
+        until(lambda: not any(target.missing for target in self._targets if target.rank == 1), 30)
+        return send(self, loads, *rest)
+
+    with oarlock.local_fleet(3, 1) as fleet, oarlock.Session(1, hosts=fleet.hosts[:1]) as occupant:
+        occupant.put(SHARD, keep=True)
+        with (
+            Proxy(fleet.hosts[0]) as proxy,
+            oarlock.Session(2, hosts=[proxy.address, *fleet.hosts[1:]]) as session,
+        ):
+            proxy.filter = lambda piece, *_: time.sleep(len(piece) / 40e6) or piece
+            monkeypatch.setattr(push._Push, "_send", send_after_the_holder)
+            values = [SHARD[: 1 << 20], SHARD]
+            assert session.call(digest, session.scatter(values, keep=True)).gather() == [*map(digest, values)]
+    assert sent_to == {0}
+
+
 def test_an_outage_does_not_wait_for_the_slots_of_a_dead_standby():
-    made, failures = [], []
+    made = []
     with (
         oarlock.local_fleet(4, 1) as fleet,
         oarlock.Supervisor(
@@ -139,14 +162,35 @@ def test_an_outage_does_not_wait_for_the_slots_of_a_dead_standby():
             2,
             hosts=fleet.hosts,
             standby=1,
-            on_failure=lambda error: failures.append((len(made), type(error))),
-            placement_timeout_s=20,
+            placement_timeout_s=60,
         ) as supervisor,
     ):
         supervisor.current()
         until(lambda: supervisor._roster.standbys, 30)
         lost = [fleet.pids[fleet.hosts.index(hosts_of(session)[-1])] for session in made]
         signal_all([pid for each in lost for pid in process_tree(each)], signal.SIGKILL)
-        until(lambda: made[0].ending and made[1].ending)
+        until(lambda: len(made) == 3, 20)
         check_serves(supervisor.current())
-        assert (2, oarlock.FleetFull) not in failures
+
+
+def test_a_restart_that_has_room_leaves_a_dead_standby_its_slots():
+    made, may_finish = [], threading.Event()
+
+    def set_up(session):
+        made.append(session)
+        if len(made) == 3:
+            may_finish.wait(30)
+
+    with (
+        oarlock.local_fleet(2, 1) as fleet,
+        oarlock.Supervisor(set_up, 1, hosts=fleet.hosts, standby=1) as supervisor,
+    ):
+        supervisor.current()
+        until(lambda: supervisor._roster.standbys, 30)
+        signal_all([session.members[0].pid for session in made], signal.SIGKILL)
+        until(lambda: len(made) == 3 and made[0].ending and made[1].ending, 30)
+        try:
+            with pytest.raises(oarlock.FleetFull):
+                oarlock.Session(1, hosts=fleet.hosts, placement_timeout_s=0.5).close()
+        finally:
+            may_finish.set()

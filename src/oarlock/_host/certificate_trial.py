@@ -29,4 +29,6 @@ def rejection() -> str:
         return f"has a TLS certificate that is refused ({error.verify_message}): renew the files in {folder}"
     except (OSError, ValueError) as error:
         return f"cannot use its TLS certificate: {error}"
+    except MemoryError:  # That says nothing of the certificate, and must not end the agent.
+        pass
     return ""

@@ -188,9 +188,8 @@ class Scheduler(Generic[_T]):
         self._attend_all()
         with contextlib.suppress(ResourceExhausted):  # The next turn tries again.
             self._end_sessions()
-        if not (roster.serving or roster.standbys) and (hosts := self._builder._hosts):
-            # An attempt that began beside a serving session may be yet to place its own.
-            hosts.avoid, hosts.is_outage = {}, True
+        if not (roster.serving or roster.standbys):
+            self._builder.note_outage()
         for attempt in self._attempts:
             attempt.import_limit_s = self._import_limit_s(attempt)
         if self._is_free():
@@ -235,7 +234,7 @@ class Scheduler(Generic[_T]):
         for retiree in roster.retiring:
             self._end(retiree.session, partial(self._retire, retiree))
         # While nothing serves, the session that is being started may need the slots of any that has ended.
-        must_yield = self._set_ups and not (roster.serving or self._builder.is_local)
+        must_yield = not roster.serving and self._builder.lacks_slots
         spare = len(roster.spent) - (0 if must_yield else roster.missing)
         may_stay = not (roster.serving or self.is_suspended)  # Its slots may be the only ones to be had.
         for index, session in enumerate(list(roster.spent)):

@@ -282,15 +282,22 @@ class _Push:
         return len(few) / (time.monotonic() - began)
 
     def _carry_out(self, plan: Round) -> None:
-        streams, reviewed, reads = plan.streams(self._pusher.is_far), plan.fed_by_holders(), []
-        for target, hosts in plan.reads.items():
-            source = FromHosts(hosts, self._review_s if target.value in reviewed else math.inf)
-            request = target.request(source, sorted(target.missing), streams[target])
-            reads.append(partial(self._start, target, request))
+        streams, reviewed = plan.streams(self._pusher.is_far), plan.fed_by_holders()
+
+        def read(target: Target) -> None:
+            limit_s = self._review_s if target.value in reviewed else math.inf
+            while True:
+                source, overdue = FromHosts(plan.reads[target], limit_s), time.monotonic() + limit_s
+                self._start(target, target.request(source, sorted(target.missing), streams[target])).finish()
+                # The review waits for the controller's sends of other values, and holders must not.
+                if not (target.missing and plan.has_unsent and time.monotonic() >= overdue):
+                    return
+                limit_s *= _REVIEW_GROWTH
+
+        reads = [partial(read, target) for target in plan.reads]
         self._jobs.run(self._batch_of(plan.sends), Batch(reads, _MOST_REQUESTS))
-        for targets, chunks in plan.sends:
-            if chunks.intersection(*(target.missing for target in targets)):
-                raise ValueError("a value changed while it was being sent to workers")
+        if plan.has_unsent:
+            raise ValueError("a value changed while it was being sent to workers")
 
     def _batch_of(self, sends: list[Send]) -> Batch:
         if not (chunks := sum(len(send.chunks) for send in sends)):

@@ -111,6 +111,10 @@ class Round:
             if sources:
                 self.reads[target] = sources
 
+    @property
+    def has_unsent(self) -> bool:
+        return any(chunks & unseen(targets) for targets, chunks in self.sends)
+
     def fed_by_holders(self) -> dict[Value, list[Target]]:
         """The readers of each value of which the controller sends nothing."""
         readers, sent = dict[Value, list[Target]](), {send.targets[0].value for send in self.sends}
