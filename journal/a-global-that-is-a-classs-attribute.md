@@ -47,7 +47,7 @@ It looked for a shorter rule, and found none. These were reasoned about, and not
 
 The two promises conflict: a call brings the controller's values, and a class's data is the worker's.
 
-## One rule for every object
+## One rule for every object, tried and withdrawn
 
 Three cases still lost a write: an object that is no dict, list or set, a call that does not name the class, and an object that only two classes share.
 
@@ -80,5 +80,8 @@ The hope of less code failed: the merging went, but the keys and the workers' ta
 Two classes with no variable between them also differ from the controller's change until both have been named, as any change to a class waits for that.
 
 The half-filled global was left. Pickling the class first would store the dict whole, but a `__setstate__` inside the dict would then read the previous call's globals, which is a wrong answer with no thread involved.
+
+**Why it was withdrawn.** An independent check, run by a model, found programs that 0.6.0 answered rightly and this rule did not. In a call that did not name the class, a function in a shared dict read an old global,
+and a shared object kept an old `cached_property`. A call that only read a shared config was refused after a worker's `setdefault`, if a local variable or an object held it. The README lists what arrives as two without the rule.
 
 **Test.** tests/codec/test_aliases.py.

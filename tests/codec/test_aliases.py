@@ -1,4 +1,4 @@
-"""An object that is both in a class's data and a variable of a call, or in two classes."""
+"""An object that is both in a class's data and a variable of a call."""
 
 import sys
 import textwrap
@@ -8,8 +8,6 @@ import pytest
 
 import oarlock
 from tests.codec.scripts import PRELUDE
-
-OTHERS = ["np.zeros(1)", "collections.deque()", "collections.UserDict()", "bytearray(1)"]
 
 
 @pytest.fixture(scope="module")
@@ -26,8 +24,8 @@ def run(session, monkeypatch):
     return lambda source: exec(PRELUDE + textwrap.dedent(source), vars(script))
 
 
-@pytest.mark.parametrize("table", ["{}", "[]", "set()", "collections.defaultdict(list)", *OTHERS])
-def test_an_object_that_is_both_a_global_and_a_class_attribute_arrives_as_one(run, table):
+@pytest.mark.parametrize("table", ["{}", "[]", "set()", "collections.defaultdict(list)"])
+def test_a_dict_that_is_both_a_global_and_a_class_attribute_arrives_as_one(run, table):
     run(f"""
         TABLE, CONFIG = {table}, {{"inner": ({table},)}}
         class Model:
@@ -77,38 +75,18 @@ def test_a_container_with_one_name_is_freed_when_the_worker_replaces_it(run):
     """)
 
 
-def test_a_name_that_comes_after_a_worker_has_changed_a_dict_is_refused(run):
-    run("class A: table = {}\ns.send(lambda: A.table.update(a=1))\nTABLE = A.table\nclass B: table = TABLE")
-    with pytest.raises(oarlock.CommandError, match=r"variable 'TABLE' and in A\.table.*its own copy"):
-        run("s.call(lambda: TABLE).get()")
-    with pytest.raises(oarlock.CommandError, match=r"B\.table and in A\.table.*its own copy"):
-        run("s.call(B).get()")
-    run("assert s.call(lambda: A.table).get() == {'a': 1}")
+def test_a_call_in_which_it_would_arrive_as_two_is_refused(run):
+    run("class A: table = {}\ns.send(A)\nTABLE = A.table")
+    with pytest.raises(TypeError, match=r"variable 'TABLE' and in A\.table.*its own copy"):
+        run("s.call(lambda: A.table is TABLE)")
+    run("assert s.call(lambda: A.table).get() == {}")
 
 
-def test_one_that_comes_before_that_lasts(run):
-    run("""
-        class A: table = {"a": 0}
-        s.send(A)
-        TABLE = A.table
-        for value in (1, 2):
-            s.send(lambda: TABLE.update(a=value))
-            assert s.call(lambda: A.table).get() == {"a": value}
-    """)
-
-
-def test_an_object_inside_it_is_one_too(run):
-    run("""
-        SUMS = np.zeros(1)
-        TABLE = {"sums": SUMS}
-        class A: table = TABLE
-        assert s.call(lambda: A.table["sums"] is TABLE["sums"] is SUMS).get()
-        assert s.call(lambda sums: TABLE["sums"] is sums, SUMS).get()
-    """)
-
-
-def test_an_argument_alone_is_a_copy_of_the_controllers(run):
-    run("T = []\nclass A: t = T\ns.send(lambda: A.t.append(1))\nassert s.call(lambda t: t, T).get() == []")
+def test_so_is_one_in_which_an_object_inside_it_would(run):
+    run("SUMS = np.zeros(1)\nTABLE = {'sums': SUMS}\nclass A: table = TABLE")
+    with pytest.raises(TypeError, match=r"ndarray is in the variable 'TABLE' and in A\.table"):
+        run("s.call(lambda: (A, TABLE['sums'] is SUMS))")
+    run("assert s.call(lambda: A.table is TABLE).get()")
 
 
 def test_several_classes_may_hold_it(run):
@@ -122,28 +100,11 @@ def test_several_classes_may_hold_it(run):
     """)
 
 
-@pytest.mark.parametrize("table", ["{}", *OTHERS])
-def test_a_later_class_takes_the_workers_object_wherever_it_holds_it(run, table):
-    run(f"""
-        class A: t = {table}
-        s.send(A)
-        class B: pair, part = (np, A.t), functools.partial(len, A.t)
-        assert s.call(lambda: A.t is B.pair[1] is B.part.args[0]).get()
-    """)
-
-
-def test_it_keeps_what_the_worker_has_stored_until_the_controller_changes_it(run):
-    run("""
-        class A: t = []
-        class B: t = A.t
-        s.send(lambda: B.t.append(1))
-        assert s.call(lambda: (A.t, A.t is B.t)).get() == ([1], True)
-        A.t.append(2)
-        s.send(lambda: A.t.append(3))
-        assert s.call(lambda: (B.t, A.t is B.t)).get() == ([2, 3], True)
-        with oarlock.Session(1) as other:
-            assert other.call(lambda: (B.t, A.t is B.t)).get() == ([2], True)
-    """)
+def test_but_not_once_a_worker_has_made_their_copies_differ(run):
+    run("TABLE = []\nclass A: table = TABLE\nclass B: table = TABLE\ns.send(lambda: B.table.append(1))")
+    with pytest.raises(oarlock.CommandError, match=r"'TABLE' and in A\.table and B\.table.*its own copy"):
+        run("s.call(lambda: A.table is B.table is TABLE).get()")
+    run("assert s.call(lambda: B.table).get() == [1]")
 
 
 def test_a_list_of_labels_may_get_its_other_name_at_any_time(run):
@@ -168,75 +129,15 @@ def test_a_class_that_is_reached_only_through_it_gets_its_variables(run):
     """)
 
 
-@pytest.mark.parametrize("size", [0, 100_000], ids=["a small class", "a large class"])
-def test_a_call_need_not_name_the_class(run, size):
-    run(f"""
-        T = []
-        class A: t, weights = T, np.zeros({size})
-        class Other:
-            def size(self): return len(T)
-        def add(a, item):
-            T.append(item)
-            return a.t[:]
-        a = s.call(A)
-        assert s.call(add, a, 1).get() == [1]
-        assert s.call(Other().size).get() == 1
-        assert s.stream().call(add, a, 2).get() == [1, 2]
-        T.append(0)
-        assert s.call(add, a, 3).get() == [0, 3]
-        A.t = None
-        assert s.call(lambda: T).get() == [0]
-    """)
-
-
-def test_a_call_that_only_reads_it_brings_nothing_else_of_the_class(run):
-    run("""
-        LABELS, COUNT = ["a"], 0
-        class A:
-            labels, version = LABELS, 1
-            def count(self):
-                global COUNT
-                return (COUNT := COUNT + 1), self.version
-        a = s.call(A)
-        A.version, A.session = 2, s
-        for count in (1, 2):
-            assert s.call(lambda a: (*LABELS, *a.count()), a).get() == ("a", count, 1)
-    """)
-
-
-def test_a_class_that_could_not_be_loaded_does_not_spoil_it_for_the_next(run):
-    run("""
-        LABELS = ["a"]
-        class Bad:
-            def __reduce__(self): return int, ("bad",)
-        class Net: bad, labels = Bad(), LABELS
-    """)
-    with pytest.raises(oarlock.CommandError, match="bad"):
-        run("s.call(Net).get()")
-    run("class Net: labels = LABELS\nassert s.call(lambda: Net.labels is LABELS).get()")
-
-
-def test_what_a_worker_takes_out_of_it_is_freed(run):
-    run("""
-        import weakref
-        WEIGHTS = {"w": np.zeros(1)}
-        class A: weights = WEIGHTS
-        assert s.call(lambda: (A, weakref.ref(WEIGHTS.pop("w"))())[1]).get() is None
-    """)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the variable is not known to be the class's object"
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="class data is copied once, and globals afresh")
 @pytest.mark.parametrize(
     "source",
     [
-        "class A: t = [[]]\ns.send(A)\nT = A.t[0] = []\nassert s.call(lambda: A.t[0] is T).get()",
-        "A = s.call(lambda: type('A', (), {'t': []})).get()\nT = A.t\n"
-        "assert s.call(lambda a: a.t is T, s.call(A)).get()",
-        "T = []\nclass A: t = T\nassert s.call(lambda f: f(), s.scatter([lambda: A.t is T] * 2)).get()",
+        "T = {}\nclass A: t = T\nassert s.call(lambda a: a.t is T, s.call(A)).get()",
+        "T = np.zeros(1)\nclass A: t = T\nassert s.call(lambda: A.t is T).get()",
+        "class A: t = {}\nclass B: t = A.t\nassert s.call(lambda: A.t is B.t).get()",
     ],
-    ids=["it replaced an equal one", "a worker made the class", "a scattered function"],
+    ids=["the class is not named", "an array", "no variable"],
 )
 def test_any_object_that_a_class_shares_arrives_as_one(run, source):
     run(source)

@@ -1,136 +1,171 @@
-"""Has a call's variable stand for the worker's own object, if that is in the data of a class in use."""
+"""Has a dict, list or set arrive as one, if it is both in a class's data and in a variable of a call.
+
+The variable gets the object that came in the class, which the worker remembers. It remembers only those that
+the program had another name for, or that are cheap to keep, so that it frees all others when the class lets
+go of them. A call that needs one of those others is refused.
+"""
 
 from __future__ import annotations
 
-import enum
-import logging
+import itertools
 import sys
-from collections.abc import Callable, Container, Iterable, Iterator
-from types import FunctionType, ModuleType
+from collections.abc import Iterable, Iterator
+from types import FunctionType
 from typing import Any, NamedTuple
 
-from oarlock._codec import cached, class_data, functions
-from oarlock._codec.classes import registry
+from oarlock._codec import cached, constants, functions, skeletons
+from oarlock._codec.classes import NAMED, registry
 from oarlock._codec.contents import is_mutable
-from oarlock._codec.pickler import Call, Handle, Pickler
+from oarlock._codec.pickler import Call, Pickler
 from oarlock._compat.pickling import pickled, write_ahead, write_stand_ins
 
-NO_DATA = FunctionType, type, ModuleType, Handle, enum.Enum, logging.Logger
-"""What these hold does not travel in a variable that holds them."""
+_WALKED = dict, list, set, tuple
 _MAX_SEARCHED = 10_000
-"""Items inside a script's variables, which may hold a data set. What the search misses may be refused."""
+"""Items inside a script's variables, which may hold a data set. What the search misses is refused."""
 
 
 class Place(NamedTuple):
-    """Where a class holds an object."""
+    """Where a class holds a container."""
 
     uid: bytes
     attribute: str
-    key: bytes
+    number: int | None
+    """Among the containers that workers remember for that attribute."""
 
 
-Places = dict[int, list[Place]]
-"""By the ids of the objects."""
+def has_container(captures: dict[Any, Any]) -> bool:
+    """Whether any of a call's variables is one. It spares most calls a look at all that they have pickled."""
+    values: list[Any] = []
+    for key, entry in captures.items():
+        if type(key) is int and entry[2]:
+            values += *entry[2][0].values(), *entry[2][1]
+        elif type(key) is not int and entry:
+            for _, by_name in entry[0]:
+                values += by_name.values()
+            for _, _, value in entry[1]:
+                values.append(value)
+    return any(map(issubclass, map(type, values), itertools.repeat(_WALKED)))
 
 
-def variables_of(function: FunctionType) -> Iterator[tuple[str, Any]]:
+def containers_in(roots: Iterable[Any], max_items: int = sys.maxsize) -> Iterator[Any]:
+    """Nearest first, through containers and tuples."""
+    remaining, seen = [list(roots)], set()
+    for items in remaining:
+        for each in items:
+            if issubclass(kind := type(each), _WALKED) and id(each) not in seen:
+                seen.add(id(each))
+                if not issubclass(kind, tuple):
+                    yield each
+                inner = dict.values(each) if issubclass(kind, dict) else each if kind in (list, tuple) else ()
+                if len(inner) <= max_items:
+                    max_items -= len(inner)
+                    remaining.append(list(inner))
+
+
+def _variables_of(function: FunctionType) -> Iterator[tuple[str, Any]]:
     code = function.__code__
     yield from ((name, function.__globals__.get(name)) for name in functions.code_info(code).globals)
     yield from zip(code.co_freevars, map(functions.contents_of, function.__closure__ or ()), strict=True)
-    yield from (
-        (name, getattr(function, name) or None) for name in ("__defaults__", "__kwdefaults__", "__dict__")
-    )
 
 
-def objects_in(value: Any, memo: Container[int], ends: Container[int] = ()) -> dict[int, Any]:
-    """By id, the mutable objects in a value that a pickler with that memo has written."""
-    return cached.objects_in(value, lambda each: id(each) in memo and is_mutable(each), ends)
+def with_other_names(cls: type, methods: list[FunctionType]) -> set[int]:
+    """The ids of the containers in the variables around a class."""
+    modules = [
+        getattr(sys.modules.get(cls.__module__), "__dict__", {}),
+        *(each.__globals__ for each in methods),
+    ]
+    roots = [value for each in methods for _, value in _variables_of(each)]
+    roots += [default for each in methods for default in (each.__defaults__, each.__kwdefaults__)]
+    for module in {id(each): each for each in modules}.values():
+        roots += [value for name, value in module.copy().items() if name != "__builtins__"]
+    return set(map(id, containers_in(roots, _MAX_SEARCHED)))
 
 
-def with_other_names(cls: type, methods: list[FunctionType], own: Container[int]) -> set[int]:
-    """The ids of the outermost of a class's `own` objects that the variables and classes around it hold."""
-    module = getattr(sys.modules.get(cls.__module__), "__dict__", {})
-    remaining = [value for each in methods for _, value in variables_of(each)]
-    for namespace in {
-        id(module): module,
-        **{id(each.__globals__): each.__globals__ for each in methods},
-    }.values():
-        remaining += [value for name, value in namespace.copy().items() if name != "__builtins__"]
-    seen, limit = {id(cls)}, len(remaining) + _MAX_SEARCHED
-    for each in remaining:
-        if id(each) not in seen and id(each) not in own:
-            inner: Any = each if (kind := type(each)) is list or kind is tuple else ()
-            if issubclass(kind, dict):
-                inner = dict.values(each)
-            elif issubclass(kind, type) and vars(each).get("__module__") == cls.__module__:
-                inner = vars(each).values()
-            remaining += inner if len(remaining) + len(inner) <= limit else ()
-        seen.add(id(each))
-    return set(filter(own.__contains__, seen))
+def is_cheap_to_keep(container: Any) -> bool:
+    """As labels and sizes are. A dict, or an empty list, may be where a worker stores its weights."""
+    is_filled = type(container) in (list, set) and bool(container)
+    return is_filled and all(type(each) in (str, int, float, bool) for each in container)
 
 
 class StandIns(NamedTuple):
-    found: dict[int, tuple[str, Any]]
-    """By id: a variable, and an object in it that a class holds too."""
-    tables: dict[bytes, Places]
-    """By uid, those of the classes that hold them."""
+    found: dict[int, tuple[str, Any, list[Place]]]
+    """By id: a variable, a container in it, and where the call's classes hold that."""
     classes: list[type]
-    """All that the call names. It must bring their variables, even if only a shared object leads to them."""
+    """All that the call names. It must bring their variables, even if only a container leads to them."""
 
     def dump(self, pickler: Pickler, value: Any, class_for: Any) -> None:
-        pairs, walks = [], class_data.Walks()
-        for variable, each in self.found.values():
-            places = [place for table in self.tables.values() for place in table.get(id(each), ())]
-            pairs.append((each, Call(_own, variable, list(map(tuple, places)), class_for, walks)))
+        pairs = [
+            (each, Call(_as_one, variable, [(Call(class_for, place.uid), *place) for place in places]))
+            for variable, each, places in self.found.values()
+        ]
         write_stand_ins(pickler, pickler.text, pairs)
         write_ahead(pickler, pickler.text, self.classes)
         pickler.dump(value)
-
-    def add_inner(self, pickler: Pickler) -> bool:
-        """Adds the objects inside those found that the call also reaches otherwise, as by an argument."""
-        copied, count = pickled(pickler).keys() - self.found.keys(), len(self.found)
-        if copied := {address for table in self.tables.values() for address in table.keys() & copied}:
-            for variable, outer in list(self.found.values()):
-                inner = cached.objects_in(outer, is_mutable)
-                self.found.update({address: (variable, inner[address]) for address in inner.keys() & copied})
-        return len(self.found) > count
+        copied = pickled(pickler).keys() - self.found.keys()
+        for variable, container, places in self.found.values():
+            for key, each in cached.objects_in(container, is_mutable).items():
+                if key in copied and not constants.is_constant(each):
+                    raise _refusal(variable, each, places)
 
 
 def find(
-    variables: Iterable[tuple[str, Any]], memo: Container[int], held: set[int]
-) -> dict[int, tuple[str, Any]]:
-    """The outermost objects in a call's variables whose ids are in `held`."""
-    return {
-        address: (name, each)
-        for name, value in variables
-        if not issubclass(type(value), NO_DATA)
-        for address, each in objects_in(value, memo, held).items()
-        if address in held
-    }
+    tables: list[dict[int, list[Place]]],
+    code: list[FunctionType],
+    of_methods: Iterable[tuple[str, Any]],
+    classes: list[type],
+) -> StandIns | None:
+    """The containers in a call's variables that its classes hold too. `tables` has each class's, by id."""
+    found = {}
+    for name, value in itertools.chain(of_methods, *map(_variables_of, code)):
+        for each in containers_in([value]):
+            if places := list({place: None for table in tables for place in table.get(id(each), ())}):
+                if any(place.number is None for place in places):
+                    raise _refusal(name, each, places)
+                found[id(each)] = name, each, places
+    return StandIns(found, classes) if found else None
 
 
-def _own(
-    variable: str,
-    places: list[tuple[bytes, str, bytes]],
-    class_for: Callable[[bytes], type],
-    walks: class_data.Walks,
-) -> Any:
-    """On the worker. Any one class will do, since another may be a first try that could not be loaded."""
-    name, errors = f"the variable {variable!r}", list[Exception]()
-    for uid, attribute, key in places:
-        try:
-            cls = class_for(uid)
-        except Exception as error:
-            error.add_note(
-                f"A class was loaded because {name} shares its attribute {attribute!r}. Give that a copy."
-            )
-            errors.append(error)
-            continue
-        with registry.lock:
-            entry = class_data.entries.get(key) if all(each[2] == key for each in places) else None
-            if entry is None or (found := entry.find(walks, name)) is None:
-                errors.append(class_data.refusal(name, f"{cls.__qualname__}.{attribute}"))
-            else:
-                entry.reference = entry.reference or cached.held(found)
-                return found
-    raise errors[0]
+def _refusal(variable: str, value: Any, places: list[Place]) -> TypeError:
+    owners: list[Any] = [registry.by_uid[each.uid].existing() for each in places]
+    names = sorted({f"{cls.__qualname__}.{each.attribute}" for cls, each in zip(owners, places, strict=True)})
+    return TypeError(
+        f"one {type(value).__name__} is in the variable {variable!r} and in {' and '.join(names)}, and would "
+        f"arrive as separate objects. Reach it only through {names[0]}, or give each name its own copy."
+    )
+
+
+def _as_one(variable: str, holders: list[tuple[Any, ...]]) -> Any:
+    """On the worker. Each class came with a copy of its own, and those are merged while they are equal."""
+    one = None
+    with registry.lock:
+        for cls, uid, attribute, number in holders:
+            if not (held := registry.by_uid[uid].remembered.get(NAMED + attribute)):
+                raise RuntimeError(
+                    f"a variable shares {cls.__qualname__}.{attribute}, which came here from another worker. "
+                    "Name the class in a command for all workers first."
+                )
+            if one is None:
+                one = held[number]()
+            elif (copy := held[number]()) is not one:
+                if not (_are_equal(copy, one) and _replace(cls, attribute, copy, one)):
+                    raise _refusal(variable, one, [Place(*each[1:]) for each in holders])
+                held[number] = cached.held(one)
+    return one
+
+
+def _are_equal(one: Any, other: Any) -> bool:
+    try:
+        return bool(one == other)
+    except Exception:  # As with arrays inside.
+        return False
+
+
+def _replace(cls: type, attribute: str, old: Any, new: Any) -> bool:
+    """Returns whether the attribute is rid of `old`, which it is not if a tuple holds that."""
+    if vars(cls).get(attribute) is old:
+        skeletons.set_attribute(cls, attribute, new)
+    for parent in containers_in(roots := [vars(cls).get(attribute)]):
+        for key, each in list(dict.items(parent) if isinstance(parent, dict) else enumerate(parent)):
+            if each is old:
+                parent[key] = new
+    return all(each is not old for each in containers_in(roots))

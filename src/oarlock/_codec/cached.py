@@ -80,11 +80,11 @@ def objects_in(value: Any, is_mutable: Callable[[Any], bool], ends: Container[in
             found[id(each)] = each
         elif is_mutable(each):
             found[id(each)] = each
-            remaining += held_by(each)
+            remaining += _held_by(each)
     return found
 
 
-def held_by(value: Any) -> list[Any]:
+def _held_by(value: Any) -> list[Any]:
     """Without its cached values, so that reading one moves no anchor."""
     try:
         own, names = object.__getattribute__(value, "__dict__"), names_in(value)

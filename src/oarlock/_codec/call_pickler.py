@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import copyreg
 import enum
-import itertools
 import pickle
 from abc import get_cache_token
 from types import FunctionType, ModuleType
@@ -21,7 +20,7 @@ from oarlock._codec.pickler import Call, Handle, Pickler, reduce_member
 from oarlock._codec.sharing import Shared, find_shared, shared_globals, shared_scope
 from oarlock._codec.snapshots import UidPickler
 from oarlock._compat.pickling import pickled, seeded_memo
-from oarlock._native import is_unchanged, may_reach
+from oarlock._native import is_unchanged
 
 
 class _Seed:
@@ -32,7 +31,6 @@ class _Seed:
 
 
 _MAX_EARLIER = 8
-_PLACES, _ADDRESSES = classes.registry.places, classes.registry.addresses
 _NEW = copyreg.__newobj__  # type: ignore[attr-defined]
 _DEFINITIONS, _CLASS_FOR, _RESOLVE = _Seed(), _Seed(), _Seed()
 _MEMO, PREFIX = seeded_memo(seeds(_DEFINITIONS, _CLASS_FOR, _RESOLVE))
@@ -218,11 +216,6 @@ class CallPickler(Pickler):
                 for sent in self.classes[:]:
                     _name_the_variable(sent, error)
                 raise
-        if _PLACES and may_reach(self.captures, _ADDRESSES, aliases.NO_DATA) and self._find_aliases():
-            self._again(value, methods_alone)
-            # A class that the call names only now has variables of its own.
-            while self._find_aliases() or (self.stand_ins and self.stand_ins.add_inner(self)):
-                self._again(value, methods_alone)
         if not self.classes and not self.used_tokens:
             return None
         if self.functions and class_changes != self._sent.class_changes:
@@ -230,15 +223,17 @@ class CallPickler(Pickler):
         may_share = self.functions and self._may_share()
         shared = find_shared(self.functions, self.classes) if may_share else None
         held: dict[int, Any] = {}
-        has_changed = False
+        has_data = has_changed = False
         for sent in self.classes:
             if not sent.is_used:
                 sent.family[0].record.use()
                 sent.is_used = True
             if sent.constants:
                 held |= sent.constants
-            has_changed = has_changed or bool(sent.changes)
-        if shared or (held and not held.keys().isdisjoint(pickled(self))):
+            has_data, has_changed = has_data or bool(sent.with_data), has_changed or bool(sent.changes)
+        if has_data and aliases.has_container(self.captures):
+            self._find_aliases()
+        if shared or self.stand_ins or (held and not held.keys().isdisjoint(pickled(self))):
             self._again(value, methods_alone, shared, held)
         if not (self.has_variables or self.used_tokens or self.with_attributes or shared or has_changed):
             return None
@@ -310,27 +305,12 @@ class CallPickler(Pickler):
         pins += self.pins
         return Block(self.written()).whole(), self.handles
 
-    def _find_aliases(self) -> bool:
-        """Looks for variables that were pickled as copies of what a class holds. Returns whether any were."""
-        memo, stand_ins = pickled(self).keys(), self.stand_ins
-        if not (met := {uid: both for uid, table in _PLACES.copy().items() if (both := memo & table.keys())}):
-            return False
-        named = {each.record.uid: each.places for sent in self.classes for each in sent.with_data}
-        met = {uid: both for uid, both in met.items() if uid in named or self._sent.is_in_use(uid)}
-        stand_ins = stand_ins or aliases.StandIns({}, {}, [sent.cls for sent in self.classes])
-        if (held := set[int]().union(*met.values())) <= stand_ins.found.keys():
-            return False
-        variables = itertools.chain(
-            *(sent.variables.by_name() for sent in self.classes), *map(aliases.variables_of, self.functions)
-        )
-        found, count = aliases.find(variables, memo, held), len(stand_ins.found)
-        for uid, both in met.items():
-            if both := both & found.keys():
-                table = named[uid] if uid in named else self._sent.places_in(uid, both, stand_ins.classes)
-                for address in filter(table.get, both):
-                    stand_ins.found[address], self.stand_ins = found[address], stand_ins
-                    stand_ins.tables[uid] = table
-        return len(stand_ins.found) > count
+    def _find_aliases(self) -> None:
+        tables = [each.containers for sent in self.classes for each in sent.with_data if each.containers]
+        if tables and not all(map(pickled(self).keys().isdisjoint, map(dict.keys, tables))):
+            variables = (each for sent in self.classes for each in sent.variables.by_name())
+            named = [sent.cls for sent in self.classes]
+            self.stand_ins = aliases.find(tables, self.functions, variables, named)
 
     def _may_share(self) -> bool:
         for each in self.classes:

@@ -18,7 +18,7 @@ from collections.abc import Callable, Iterable, Iterator
 from types import FunctionType
 from typing import Any, NamedTuple
 
-from oarlock._codec import cached, class_data, enums, skeletons
+from oarlock._codec import cached, enums, skeletons
 from oarlock._codec.blocks import load
 from oarlock._codec.identity import WeakIdentityMap, new_uid
 from oarlock._compat.classes import reorder_attributes
@@ -30,6 +30,8 @@ BASES, VIRTUAL_BASES, VIRTUAL_SUBCLASSES, ORDER = (
     "<order>",
 )
 """Parts of a class that are not in its `__dict__`, but are updated as its attributes are."""
+NAMED = "<named>"
+"""Before an attribute's name, for the containers in it that the program has other names for."""
 
 
 class Update(NamedTuple):
@@ -52,10 +54,6 @@ class Registry:
         """Held while a class is built, updated or compared with its record."""
         self.by_uid: weakref.WeakValueDictionary[bytes, ClassRecord] = weakref.WeakValueDictionary()
         self.by_class: WeakIdentityMap[ClassRecord] = WeakIdentityMap()
-        self.places: dict[bytes, dict[int, list[Any]]] = {}
-        """By uid, for the classes with data: where each object was when last sent, by its id."""
-        self.addresses: set[int] = set()
-        """All of those ids, and some outdated ones."""
         os.register_at_fork(after_in_child=lambda: setattr(self, "lock", threading.RLock()))
 
 
@@ -79,9 +77,8 @@ class ClassRecord:
         """Keeps the uids of its methods' globals."""
         self.remembered: dict[str, list[Callable[[], Any]]] = {}
         """By attribute, the objects that came in it and have cached properties, and what those may share."""
-        self.keys: dict[str, dict[bytes, bool]] = {}
-        """On the class's owner, by attribute: each mutable object's key, and whether it has another name."""
-        self._entries: dict[str, list[class_data.Entry]] = {}
+        self.named: dict[str, list[int]] = {}
+        """On the class's owner, by attribute, the positions of the containers that workers remember."""
         self.is_controllers = False
         """Whether a command has brought it."""
         self.is_used = False
@@ -105,14 +102,6 @@ class ClassRecord:
 
     def existing(self) -> type | None:
         return self._class() if self._class else None
-
-    def set_places(self, places: dict[int, list[Any]]) -> None:
-        if self.uid not in registry.places:
-            weakref.finalize(self, registry.places.pop, self.uid, None).atexit = False
-        registry.places[self.uid] = places
-        registry.addresses.update(places)
-        if len(registry.addresses) > 2 * sum(map(len, tables := registry.places.copy().values())):
-            registry.addresses.intersection_update(set[int]().union(*tables))
 
     def add(self, updates: Iterable[Update], is_applied: bool = False) -> None:
         merged = {update.serial: update for update in (*updates, *self.updates)}
@@ -176,20 +165,11 @@ class ClassRecord:
         return self._applied.get(name, 0) < version
 
     def assign(
-        self,
-        name: str,
-        version: int,
-        box: tuple[Any, ...],
-        remembered: list[Any],
-        objects: dict[bytes, Any],
-        named: set[bytes],
+        self, name: str, version: int, box: tuple[Any, ...], remembered: list[Any], named: list[Any]
     ) -> None:
         if not self._is_due(name, version):
             return
         cls: Any = self.existing()
-        (box, remembered), self._entries[name] = class_data.settle(
-            cls, name, (box, tuple(remembered)), objects, named if self.is_controllers else set()
-        )
         if name.startswith(enums.PREFIX):
             enums.assign(cls, name, box)
         elif name.startswith(cached.PREFIX):
@@ -210,6 +190,7 @@ class ClassRecord:
         else:
             skeletons.delete_attribute(cls, name)
         self.remembered[name] = [cached.reference(each, self.is_controllers) for each in remembered]
+        self.remembered[NAMED + name] = [cached.held(each) for each in named if self.is_controllers]
         self._applied[name] = version
 
     def use(self) -> None:
@@ -275,6 +256,6 @@ def class_to_use(uid: bytes) -> type:
     return cls
 
 
-def assign(uid: bytes, name: str, version: int, box: tuple[Any, ...], *parts: Any) -> None:
+def assign(uid: bytes, name: str, version: int, box: tuple[Any, ...], *remembered: list[Any]) -> None:
     """Sets an attribute to the value in `box`, or deletes it if that is empty."""
-    registry.by_uid[uid].assign(name, version, box, *parts)
+    registry.by_uid[uid].assign(name, version, box, *remembered)

@@ -20,26 +20,22 @@ from functools import partial
 from types import FunctionType
 from typing import Any
 
-from oarlock._codec import cached, functions, methods
-from oarlock._codec.aliases import Place, Places
+from oarlock._codec import functions, methods
 from oarlock._codec.assignments import start_noting
 from oarlock._codec.blocks import Block
 from oarlock._codec.classes import ClassRecord, Export, registry
 from oarlock._codec.constants import PICKLE_HOOKS
-from oarlock._codec.contents import is_mutable
 from oarlock._codec.identity import WeakIdentityMap
 from oarlock._codec.marks import CLASS, NO_CALL, Brought, LastCall, Marks, unknown
 from oarlock._codec.names import head_of
 from oarlock._codec.pickler import Call, is_ordinary
-from oarlock._codec.snapshots import Snapshot, UidPickler, family_of, joined, keys_if_unchanged
+from oarlock._codec.snapshots import Snapshot, UidPickler, family_of, joined
 from oarlock._codec.values import Serialized
 from oarlock._compat.classes import function_annotations
 from oarlock._native import is_unchanged, make_guard
 
 MAX_ENTRIES, MAX_BYTES = 1024, 16 << 20
 """Of functions and classes together. Beyond either, the tables start afresh."""
-_SMALL_BYTES = 64 << 10
-"""Up to this size, checking a whole class for changes is about as quick as checking one attribute."""
 ClassUsers = weakref.WeakKeyDictionary[ClassRecord, set[int]]
 """For each class, the ranks of the commands that have named it."""
 
@@ -215,40 +211,6 @@ class Definitions:
         self.bare.clear()  # One of them may now be a method.
         self.class_changes += 1
         return result
-
-    def places_in(self, uid: bytes, addresses: set[int], to_name: list[type]) -> Places:
-        """Where a class that a call does not name holds these objects.
-
-        If they have changed since it was sent, this sends the change, and adds the class to `to_name`.
-        """
-        if not (record := registry.by_uid.get(uid)) or (cls := record.existing()) is None:
-            return {}
-        snapshot, serial = self._snapshot(cls), self._serials.get(cls)
-        if (
-            snapshot
-            and snapshot.serial == serial
-            and snapshot.size_bytes < _SMALL_BYTES
-            and snapshot.is_current()
-        ):
-            return snapshot.places
-        with registry.lock:
-            places = {address: registry.places[uid].get(address, []) for address in addresses}
-            names = {place.attribute for each in places.values() for place in each}
-            keys = {name: keys_if_unchanged(record, name) for name in names}
-        if all(keys[one.attribute].get(at) == one.key for at, each in places.items() for one in each):
-            if serial == record.serial:
-                return {at: [Place(uid, name, key)] for name in names for at, key in keys[name].items()}
-        elif addresses.isdisjoint(cached.objects_in(tuple(map(vars(cls).get, names)), is_mutable)):
-            return {}
-        if (sent := self.send_class(cls)).changes:
-            to_name.append(cls)
-        return sent.family[0].places
-
-    def is_in_use(self, uid: bytes) -> bool:
-        """Whether it is this process's own class, and a command of any stream has named it."""
-        return (
-            (record := registry.by_uid.get(uid)) is not None and record.is_original and record in self._users
-        )
 
     def _note_sent(self, sent: SentClass, due: dict[Snapshot, int]) -> None:
         for each, serial in due.items():

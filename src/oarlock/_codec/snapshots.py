@@ -22,7 +22,7 @@ from oarlock._codec.assignments import assignments_to
 from oarlock._codec.blocks import Block
 from oarlock._codec.classes import ClassRecord, Update, record_of, registry
 from oarlock._codec.contents import is_mutable, mutable_parts
-from oarlock._codec.identity import all_classes, new_uid
+from oarlock._codec.identity import all_classes
 from oarlock._codec.names import is_sent_by_value, name_of
 from oarlock._codec.pickler import Call, Handle, Pickler
 from oarlock._codec.tensors import is_tensor, reduce_tensor
@@ -215,45 +215,6 @@ def _guarded(cls: type) -> tuple[Any, ...]:
     return cls, (assignments_to(cls),), *tables, *members
 
 
-def _inspect(cls: type, name: str, value: Any, mutable: list[Any], assignments: dict[str, int]) -> _Attribute:
-    pickler = _InspectingPickler(record_of(cls), is_entry := type(value) is cached.Entry)
-    if is_entry:
-        pickler.memo = seeded_memo(list(value.anchors.values()))[0]
-    try:
-        digest = pickler.fingerprint((list(value.anchors), value.value) if is_entry else value)
-    except (TypeError, AttributeError, RecursionError, pickle.PicklingError) as error:
-        raise TypeError(
-            f"class {cls.__qualname__} cannot be sent, because of its attribute {name!r}: {error}. "
-            "Set that attribute on the workers, or move the class to a module that they can import."
-        ) from error
-    fingerprint = list(map(id, mutable)), b"%d %b" % (assignments.get(name, 0), digest)
-    return _Attribute(
-        value, fingerprint, pickler.methods, pickler.classes, pickler.handles, pickler.remembered, pickler
-    )
-
-
-def _objects_in(name: str, attribute: _Attribute) -> dict[int, Any]:
-    """A library's own tables, such as `__pydantic_fields__`, are not the program's to share."""
-    is_data = attribute.fingerprint[0] and not name.endswith("__")
-    return aliases.objects_in(attribute.value, pickled(attribute.pickler)) if is_data else {}
-
-
-def keys_if_unchanged(record: ClassRecord, name: str) -> dict[int, bytes]:
-    """Those of the objects in an attribute, by id. Empty if it has changed since the class's last update."""
-    if (cls := record.existing()) is None or name not in (
-        values := vars(cls) if name in vars(cls) else _attributes_of(cls)
-    ):
-        return {}
-    try:
-        now = _inspect(cls, name, values[name], mutable_parts(name, values[name]), assignments_to(cls))
-    except TypeError:
-        return {}
-    (ids, digest), objects = record.fingerprints.get(name, ([], b"")), _objects_in(name, now)
-    is_same = ids == now.fingerprint[0] and digest.startswith(now.fingerprint[1])  # Cached values follow.
-    keys = record.keys.get(name, {})
-    return dict(zip(objects, keys, strict=True)) if is_same and len(objects) == len(keys) else {}
-
-
 class Snapshot:
     """A class as it is now. Making one brings the class's record up to date.
 
@@ -273,23 +234,22 @@ class Snapshot:
             # First, so that a change by another thread meanwhile makes this snapshot stale, and is not lost.
             with contextlib.suppress(Exception):
                 self._data_digest = _FingerprintPickler(self.record).fingerprint(self._data)
-            attributes = {
-                name: _inspect(cls, name, value, mutable[name], self._assignments)
-                for name, value in values.items()
-            }
+            attributes = {name: self._inspect(name, value, mutable[name]) for name, value in values.items()}
             for name in list(attributes):
                 self._add_cached(name, attributes, mutable)
-            objects = {name: _objects_in(name, attributes[name]) for name in values}
+            # A library's own tables, such as `__pydantic_fields__`, are not the program's to share.
+            containers = {
+                name: [] if name.endswith("__") else list(aliases.containers_in([value]))
+                for name, value in values.items()
+            }
             skeleton = _AttributePickler(self.record)
             bodies = skeleton.write(skeletons.describe(cls))
-            if adopt:
-                self.record.keys = {}
-            else:
+            if not adopt:
                 if not self.record.updates:
                     self.record.add([_update(0, {}, skeleton, Block(bodies))], is_applied=True)
                 elif self.record.fingerprints.get(classes.BASES) != attributes[classes.BASES].fingerprint:
                     self.record.updates[0] = _update(0, {}, skeleton, Block(bodies))
-                self._record_changes(attributes, objects)
+                self._record_changes(attributes, containers)
             self.record.fingerprints = {name: each.fingerprint for name, each in attributes.items()}
             self.record.held = [
                 mutable[name]
@@ -298,10 +258,9 @@ class Snapshot:
             ]
             self.serial, self.has_data = self.record.serial, bool(self._data)
             versions = self.record.versions()
-            self._objects = objects  # So that no other object gets their ids.
-            self.places = self._places_of(objects)
-            if self.places or self.record.uid in registry.places:
-                self.record.set_places(self.places)
+            self.containers = self._places_of(containers)
+            """By id, where the class holds each dict, list and set."""
+            self._containers = containers  # So that no other object gets their ids.
             of_record = make_guard(((vars(self.record), "serial", ...),), None)
         methods.note_owner(cls)
         parts: list[Any] = [skeleton, *attributes.values()]
@@ -327,24 +286,14 @@ class Snapshot:
         self.size_bytes = sum(len(update.block) for update in self.record.updates)
         self._idle: list[_FingerprintPickler] = []
 
-    def _places_of(self, objects: dict[str, dict[int, Any]]) -> aliases.Places:
-        places: aliases.Places = {}
-        for name, found in objects.items():
-            keys = dict(zip(found, self.record.keys.get(name, ()), strict=False))
-            for each in found:  # What came in a worker's class has no key.
-                places.setdefault(each, []).append(aliases.Place(self.record.uid, name, keys.get(each, b"")))
+    def _places_of(self, containers: dict[str, list[Any]]) -> dict[int, list[aliases.Place]]:
+        places: dict[int, list[aliases.Place]] = {}
+        for name, found in containers.items():
+            numbers = {at: number for number, at in enumerate(self.record.named.get(name, ()))}
+            for at, each in enumerate(found):
+                place = aliases.Place(self.record.uid, name, numbers.get(at))
+                places.setdefault(id(each), []).append(place)
         return places
-
-    def _give_keys(self, changed: dict[str, dict[int, Any]], code: list[FunctionType]) -> None:
-        """An object keeps the key that it has in any attribute which is still as it was sent."""
-        own, keys = {address for found in changed.values() for address in found}, dict[int, bytes]()
-        for uid, table in registry.places.copy().items() if own else ():
-            for name in {place.attribute for address in table.keys() & own for place in table[address]}:
-                if (record := registry.by_uid.get(uid)) and not (record is self.record and name in changed):
-                    keys |= keys_if_unchanged(record, name)
-        named = aliases.with_other_names(self.cls, code, own) if own else set()
-        for name, found in changed.items():
-            self.record.keys[name] = {keys.setdefault(each, new_uid()): each in named for each in found}
 
     def pickled_methods(self, after_serial: int) -> bytes | None:
         """Builds the late methods on a worker, without putting them in the class."""
@@ -374,6 +323,22 @@ class Snapshot:
         self._idle.append(pickler)
         return True
 
+    def _inspect(self, name: str, value: Any, mutable: list[Any]) -> _Attribute:
+        pickler = _InspectingPickler(self.record, is_entry := type(value) is cached.Entry)
+        if is_entry:
+            pickler.memo = seeded_memo(list(value.anchors.values()))[0]
+        try:
+            digest = pickler.fingerprint((list(value.anchors), value.value) if is_entry else value)
+        except (TypeError, AttributeError, RecursionError, pickle.PicklingError) as error:
+            raise TypeError(
+                f"class {self.cls.__qualname__} cannot be sent, because of its attribute {name!r}: {error}. "
+                "Set that attribute on the workers, or move the class to a module that they can import."
+            ) from error
+        fingerprint = list(map(id, mutable)), b"%d %b" % (self._assignments.get(name, 0), digest)
+        return _Attribute(
+            value, fingerprint, pickler.methods, pickler.classes, pickler.handles, pickler.remembered, pickler
+        )
+
     def _add_cached(
         self, name: str, attributes: dict[str, _Attribute], mutable: dict[str, list[Any]]
     ) -> None:
@@ -384,7 +349,7 @@ class Snapshot:
         attributes[name] = whole._replace(remembered=remembered)
         for entry, value in entries.items():
             mutable[entry] = mutable_parts(entry, value.value)
-            own = _inspect(self.cls, entry, value, mutable[entry], self._assignments)
+            own = self._inspect(entry, value, mutable[entry])
             rest = pickled(own.pickler).keys() - set(map(id, value.anchors.values()))
             shared = tuple(whole_parts[key][1] for key in rest if key in whole_parts)
             if not mutable_parts("", shared):
@@ -398,20 +363,21 @@ class Snapshot:
                 handles=whole.handles + own.handles,
             )
 
-    def _record_changes(self, attributes: dict[str, _Attribute], objects: dict[str, dict[int, Any]]) -> None:
+    def _record_changes(self, attributes: dict[str, _Attribute], containers: dict[str, list[Any]]) -> None:
         record = self.record
         before, serial = record.fingerprints, record.serial
         if not record.is_original:  # The worker that made the class may have numbered changes of its own.
             serial += _MAKERS_SERIALS - serial % _MAKERS_SERIALS
         changed = [name for name in before if name not in attributes]
         changed += [name for name, each in attributes.items() if before.get(name) != each.fingerprint]
-        changed += [
-            name
-            for name, found in objects.items()
-            if name not in changed and len(record.keys.get(name, found)) != len(found)
-        ]
         code = [method for each in attributes.values() for method in each.methods]
-        self._give_keys({name: objects.get(name, {}) for name in changed}, code)
+        others = aliases.with_other_names(self.cls, code) if any(map(containers.get, changed)) else ()
+        for name in changed:
+            record.named[name] = [
+                at
+                for at, each in enumerate(containers.get(name, ()))
+                if id(each) in others or aliases.is_cheap_to_keep(each)
+            ]
         # An update that holds a replaced value is written again without it, for later sessions and streams.
         stale = [update for update in record.updates if not update.versions.keys().isdisjoint(changed)]
         kept = {name: at for update in stale for name, at in update.versions.items() if name not in changed}
@@ -419,15 +385,23 @@ class Snapshot:
         updates = []
         for versions in filter(None, (kept, dict.fromkeys(changed, serial + 2))):
             calls = [
-                Call(classes.assign, record.uid, name, at, (), [], {}, set())
+                Call(classes.assign, record.uid, name, at, (), [], [])
                 for name, at in versions.items()
                 if name not in attributes
             ]
             for name in sorted(versions.keys() & attributes.keys(), key=turns.__getitem__):
-                each, keys = attributes[name], record.keys.get(name, {})
-                by_key = dict(zip(keys, objects[name].values(), strict=True)) if keys else {}
-                parts = (each.value,), each.remembered, by_key, set(filter(keys.get, keys))
-                calls.append(Call(classes.assign, record.uid, name, versions[name], *parts))
+                each, named = attributes[name], [containers[name][at] for at in record.named.get(name, ())]
+                calls.append(
+                    Call(
+                        classes.assign,
+                        record.uid,
+                        name,
+                        versions[name],
+                        (each.value,),
+                        each.remembered,
+                        named,
+                    )
+                )
             pickler = _AttributePickler(record)
             block = Block(pickler.write(calls))
             updates.append(_update(serial + 1 + (versions is not kept), versions, pickler, block))

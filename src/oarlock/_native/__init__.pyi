@@ -20,7 +20,6 @@ from oarlock._native.packing import *
 from oarlock._native.permits import *
 from oarlock._native.plan import *
 from oarlock._native.quiet_write import *
-from oarlock._native.reach import *
 from oarlock._native.ring import *
 from oarlock._native.rounds import *
 from oarlock._native.script_exit import *
