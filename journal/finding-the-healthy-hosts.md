@@ -65,3 +65,10 @@ A review still costs a healthy `put` its chunks in flight: 10.9 and 11.7 s, agai
 The outage's test forbade any `FleetFull`, but a spare's attempt rightly raises one if the two hosts die 0.2 s apart. It now asks for a new session well before the placement's timeout.
 
 No good certificate was refused: RSA, Ed25519, two curves, an intermediate authority, a chain, and 100 renewals. A name that moved was found as soon as one lookup had finished.
+
+## Withdrawn
+
+None of this is in the product. It is in 53f538f, 1c02c70 and 767bd93, and was taken out because two older fault tests then failed in every run:
+
+- `test_a_session_with_nowhere_else_to_go_restarts_on_its_draining_host` never served again. Keeping an ended session's slots on a draining host (3bbf979) did not cure that. The next suspect is the new test of blame in `SlotSearch`, which may wait for ever for a silent host before it uses a draining one.
+- `test_a_transfer_that_crawls_for_30_s_is_no_failure[push]` was over after 24 s, so it no longer showed what it is for. We guessed that the controller's many connections outran the proxy, but four times the bytes took the same 24 s.

@@ -81,8 +81,7 @@ def test_a_failed_link_is_an_error_and_delivers_nothing_wrong(traffic, direction
 @pytest.mark.long
 @pytest.mark.parametrize("traffic", ["push", "reply", "sum"])
 def test_a_transfer_that_crawls_for_30_s_is_no_failure(traffic):
-    # Each connection crawls by itself, and a push that finds its source slow opens many more.
-    array = pattern((128 if traffic == "push" else 32) * MB)
+    array = pattern(32 * MB)
     with proxied_session() as (session, proxy):
         ref, began = session.put(array), time.monotonic()
         proxy.crawl(30)

@@ -22,13 +22,13 @@ import socket
 import struct
 import sys
 import time
-from collections.abc import Callable, Generator, Sequence
+from collections.abc import Callable, Generator
 from typing import TypeAlias, TypeVar
 
 import msgspec
 
 from oarlock._io import tls
-from oarlock._io.addresses import Target, connect
+from oarlock._io.addresses import connect
 from oarlock._io.addresses import join_address as join_address
 from oarlock._io.addresses import listen as listen
 from oarlock._io.addresses import split_address as split_address
@@ -230,13 +230,7 @@ def await_admission(stream: ByteStream, watch: Watch) -> None:
 
 @naming_limits()
 def dial(
-    address: str,
-    secret: bytes,
-    hello: Hello,
-    watch: Watch,
-    *,
-    is_bulk: bool = False,
-    resolved: Sequence[Target] = (),
+    address: str, secret: bytes, hello: Hello, watch: Watch, *, is_bulk: bool = False
 ) -> tuple[ByteStream, Answer]:
     """Connects. Raises `ChannelError` or `Refused`, naming both ends, or `SessionEnded`.
 
@@ -247,7 +241,7 @@ def dial(
     while True:
         began_s = time.monotonic()
         try:
-            return _dial_once(address, secret, hello, watch, is_bulk, resolved)
+            return _dial_once(address, secret, hello, watch, is_bulk)
         except (ChannelError, Refused) as error:
             # The far end gave up on this thread, which was held, as by the GIL. Time limits are the watch's.
             took_s, kind = time.monotonic() - began_s, type(error)
@@ -263,9 +257,9 @@ def dial(
 
 
 def _dial_once(
-    address: str, secret: bytes, hello: Hello, watch: Watch, is_bulk: bool, resolved: Sequence[Target]
+    address: str, secret: bytes, hello: Hello, watch: Watch, is_bulk: bool
 ) -> tuple[ByteStream, Answer]:
-    with connect(address, watch, resolved) as sock:
+    with connect(address, watch) as sock:
         stream = ByteStream.of(sock)
     try:
         if folder := tls.folder():

@@ -99,8 +99,8 @@ class Round:
             return
         if not value.shard.shared or not (ready or swarm):
             return self.sends.extend(Round.direct(target for target in targets if target.missing).sends)
-        if not ready and (chunks := unseen(swarm)):
-            self.sends.append(Send(swarm[:_SEEDED_HOSTS], chunks))
+        if not ready and (unseen := set.intersection(*(target.missing for target in swarm))):
+            self.sends.append(Send(swarm[:_SEEDED_HOSTS], unseen))
         hosts = [target.host for target in swarm]
         for target in needy:
             if target in swarm:
@@ -111,26 +111,6 @@ class Round:
             if sources:
                 self.reads[target] = sources
 
-    @property
-    def has_unsent(self) -> bool:
-        return any(chunks & unseen(targets) for targets, chunks in self.sends)
-
-    def fed_by_holders(self) -> dict[Value, list[Target]]:
-        """The readers of each value of which the controller sends nothing."""
-        readers, sent = dict[Value, list[Target]](), {send.targets[0].value for send in self.sends}
-        for target in self.reads:
-            if target.value not in sent:
-                readers.setdefault(target.value, []).append(target)
-        return readers
-
-    def drop_slow_holders(self, rates: dict[Value, float], own_rate: float) -> None:
-        """Of the values that the controller could send twice as fast, although they would share its link."""
-        readers = self.fed_by_holders()
-        for count, value in enumerate(sorted(rates, key=rates.__getitem__), 1):
-            if 2 * count * rates[value] < own_rate:
-                sources = {host for target in readers[value] for host in self.reads[target]}
-                value.failed_hosts |= sources - {target.host for target in readers[value]}
-
     def streams(self, is_far: bool) -> dict[Target, int]:
         """How many connections each reader opens to each of its sources."""
         most = _STREAMS_A_PAIR if is_far else 1
@@ -140,11 +120,6 @@ class Round:
             for target, sources in self.reads.items()
             for crowd in [max(len(sources), *map(readers.__getitem__, sources))]
         }
-
-
-def unseen(targets: Iterable[Target]) -> set[int]:
-    """The chunks that none of them has."""
-    return set.intersection(*(target.missing for target in targets))
 
 
 def _peers(hosts: Sequence[str], at: int, chunks: int) -> list[str]:
