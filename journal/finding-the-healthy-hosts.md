@@ -68,7 +68,7 @@ No good certificate was refused: RSA, Ed25519, two curves, an intermediate autho
 
 ## Withdrawn
 
-None of this is in the product. It is in 53f538f, 1c02c70 and 767bd93, and was taken out because two older fault tests then failed in every run:
+None of this is in the product. It is in 53f538f, 1c02c70 and 767bd93, and was taken out because two older fault tests then failed:
 
-- `test_a_session_with_nowhere_else_to_go_restarts_on_its_draining_host` never served again. Keeping an ended session's slots on a draining host (3bbf979) did not cure that. The next suspect is the new test of blame in `SlotSearch`, which may wait for ever for a silent host before it uses a draining one.
+- `test_a_session_with_nowhere_else_to_go_restarts_on_its_draining_host` never served again, because an outage gave up the ended session's slots on a draining host. 3bbf979 keeps those, and passed 3 of 3 runs, where 2 of 2 without it did not end in 100 s. We first took that fix for a failure, having allowed less than the 39 s that each passing case takes.
 - `test_a_transfer_that_crawls_for_30_s_is_no_failure[push]` was over after 24 s, so it no longer showed what it is for. We guessed that the controller's many connections outran the proxy, but four times the bytes took the same 24 s.
