@@ -26,4 +26,5 @@ from oarlock._native.script_exit import *
 from oarlock._native.socket_exchange import *
 from oarlock._native.stacks import *
 from oarlock._native.stopwatch import *
+from oarlock._native.timeline import *
 from oarlock._native.waiting import *

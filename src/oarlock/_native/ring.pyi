@@ -44,6 +44,8 @@ class Numbering:
     """The identity of a thread that is treated as if `limit` left no room."""
     generation: object
     """Once its `cause`, a plain attribute, is not None, no limit leaves any room."""
+    timeline: object
+    """A `Timeline`, which gets each command that has a `noted` whose `mask` is not None."""
     def post(
         self,
         write: Callable[[bytes], object],

@@ -5,6 +5,7 @@
    loads the other's counter before it touches the bytes, and stores its own after: waiting.c has the memory
    order. */
 #include "ring.h"
+#include "timeline.h"
 #include <linux/futex.h>
 #include <stdatomic.h>
 #include <structmember.h>
@@ -237,10 +238,12 @@ PyTypeObject RingType = {.tp_name = "oarlock._native.Ring",
 typedef struct {
     PyObject_HEAD
     long long number, spent, limit, least_cost, barred;
-    PyObject *generation;
+    PyObject *generation, *timeline;
 } Numbering;
 
-static PyObject *last_name, *cause_name;
+static PyObject *last_name, *cause_name, *mask_name;
+
+static void drop(PyObject **object) { Py_XDECREF(*object); }
 
 /* Holds the GIL throughout and runs no Python, so no thread, signal handler or finalizer can come between the
    look at the generation's end, a number being taken and its frame being written. A ring's `write` is not
@@ -259,6 +262,10 @@ static PyObject *py_post(Numbering *self, ARGUMENTS) {
     barred |= cause != Py_None;
     Py_DECREF(cause);
     if (barred || self->spent + cost > limit) return release(&payload), PyLong_FromLongLong(-cost);
+    __attribute__((cleanup(drop))) PyObject *mask = NULL;
+    if (self->timeline && args[4] != Py_None &&
+        !((mask = PyObject_GetAttr(args[4], mask_name)) && timeline_reserve(self->timeline)))
+        return release(&payload), NULL;
     if (PyCFunction_Check(write) && PyCFunction_GET_FUNCTION(write) == (PyCFunction)py_write) {
         Ring *ring = (Ring *)PyCFunction_GET_SELF(write);
         Cursor c = cursor(ring);
@@ -272,6 +279,7 @@ static PyObject *py_post(Numbering *self, ARGUMENTS) {
         Py_DECREF(result);
     }
     self->spent += cost;
+    if (mask && PyBytes_CheckExact(mask)) timeline_add(self->timeline, self->number + 1, mask);
     result = PyLong_FromLongLong(++self->number);
     if (result && args[4] != Py_None && PyObject_SetAttr(args[4], last_name, result)) Py_CLEAR(result);
     release(&payload);
@@ -285,14 +293,18 @@ static int visit_generation(Numbering *self, visitproc visit, void *arg) {
 
 static void destroy_numbering(Numbering *self) {
     PyObject_GC_UnTrack(self);
-    Py_XDECREF(self->generation);
+    Py_XDECREF(self->generation), Py_XDECREF(self->timeline);
     PyObject_GC_Del(self);
 }
 
 #define MEMBER(name) {#name, T_LONGLONG, offsetof(Numbering, name)}
-static PyMemberDef members[] = {MEMBER(number), MEMBER(spent),
-                                MEMBER(limit),  MEMBER(least_cost),
-                                MEMBER(barred), {"generation", T_OBJECT, offsetof(Numbering, generation)},
+static PyMemberDef members[] = {MEMBER(number),
+                                MEMBER(spent),
+                                MEMBER(limit),
+                                MEMBER(least_cost),
+                                MEMBER(barred),
+                                {"generation", T_OBJECT, offsetof(Numbering, generation)},
+                                {"timeline", T_OBJECT, offsetof(Numbering, timeline)},
                                 {NULL}};
 static PyMethodDef numbering_methods[] = {EXPORT(post), {NULL}};
 static PyTypeObject NumberingType = {.tp_name = "oarlock._native.Numbering",
@@ -307,6 +319,7 @@ static PyTypeObject NumberingType = {.tp_name = "oarlock._native.Numbering",
 
 ON_IMPORT(module) {
     return !(last_name = PyUnicode_InternFromString("last")) ||
+           !(mask_name = PyUnicode_InternFromString("mask")) ||
            !(cause_name = PyUnicode_InternFromString("cause")) || PyModule_AddType(module, &RingType) ||
            PyModule_AddType(module, &NumberingType);
 }

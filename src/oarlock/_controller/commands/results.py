@@ -30,6 +30,7 @@ from oarlock._controller.exhaustion import named
 from oarlock._health.ledger import mask_of
 from oarlock._health.mismatch import lost_error, missed_change
 from oarlock._io.frames import Frame, Payload, unpack
+from oarlock._native import Timeline
 from oarlock._os.locks import interruptible
 from oarlock._os.pages import HUGE_BYTES, Pages
 from oarlock._protocol import commands
@@ -93,6 +94,7 @@ class Results:
         self.lock = interruptible(threading.RLock())
         self.done = [[0] * spec.size for _ in range(MAX_STREAMS)]
         """The last command that is known to have finished, by stream and then by rank."""
+        self.timelines = [Timeline() for _ in range(MAX_STREAMS)]
         self.requests: dict[int, Request] = {}
         """Those that are not settled, each after its inputs."""
         self.failures, self.changes = Failures(), Changes()
@@ -130,12 +132,15 @@ class Results:
     def end(self, cause: Cause) -> None:
         self._cause = cause
         self._arriving.clear()
+        for timeline in self.timelines:
+            timeline.drop_unfinished()
         for request in list(self.requests.values()):
             request.values = {}  # Not cleared: after an interrupted `settle`, somebody may be reading them.
             self.settle(request, cause)
 
     def acknowledge(self, stream: int, first: int, done: list[int]) -> None:
         self.done[stream][first : first + len(done)] = done
+        self.timelines[stream].acknowledge(self.done[stream])
         if self.is_wary:
             self._review_changes(stream)
         if not (waiting := self._waiting[stream]):

@@ -117,6 +117,7 @@ class Sequencer:
         self.numbering = Numbering()
         self.numbering.least_cost, self.numbering.barred = MIN_COST_BYTES, generation.loop_ident or 0
         self.numbering.generation = generation
+        self.numbering.timeline = self.timeline = generation.results.timelines[stream]
         self.write = self._links.open_stream(stream)
         self._lock = interruptible(threading.RLock())
         self.freed: deque[Freed] = deque()
@@ -417,7 +418,7 @@ class Sequencer:
 
     def _free(self, expiry_s: float, limit: int | None, look: Look | None = None) -> None:
         keys: list[Freed] = []
-        receipt = SimpleNamespace(last=0)
+        receipt = SimpleNamespace(last=0, mask=None)
         try:
             with contextlib.suppress(IndexError):  # Another thread took the last.
                 keys += starmap(self.freed.popleft, repeat((), min(len(self.freed), _FREE_AT_ONCE)))
