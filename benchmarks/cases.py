@@ -2,6 +2,8 @@
 
 from dataclasses import asdict, dataclass, field, replace
 
+from rack import Rack
+
 KIB, MIB, GIB = 1 << 10, 1 << 20, 1 << 30
 MPI = ("intel", "openmpi")
 ALL = (*MPI, "gloo")
@@ -41,9 +43,15 @@ class Case:
     streams: int = 1
     rewrite: bool = False
     timeout_s: float = 30
+    rack: Rack | None = None
+    """Without one, the hosts share loopback and every core."""
 
     def spec(self):
         return {name: value for name, value in asdict(self).items() if name not in ("lines", "peers")}
+
+    def lasting(self, duration_s):
+        timeout_s = self.timeout_s * max(duration_s / self.duration_s, 1)
+        return replace(self, duration_s=duration_s, timeout_s=timeout_s)
 
     def shrunk(self):
         """Enough to show that it runs. Its figures mean nothing."""
@@ -51,14 +59,35 @@ class Case:
         return replace(self, duration_s=self.duration_s / 10, sizes=sizes)
 
 
-def _serve(where, workers, times=None, limit=None, cpu_times=None, **options):
+def _serve(where, workers, times=None, limit=None, cpu_times=None, steps_times=None, **options):
     lines = [
         Line(f"`serve` p99, {where}", "p99_ms", "ms", times, limit),
         Line("… p50", "p50_ms", "ms", detail=True),
-        Line("… steps back to back", "steps_per_s", "/s", detail=True),
+        Line("… steps back to back", "steps_per_s", "/s", steps_times, detail=True),
         Line("… CPU", "cpu_cores", "cores", cpu_times, detail=True),
     ]
     return Case("serve", workers, lines, MPI, duration_s=_P99_S, timeout_s=2 * _P99_S, **options)
+
+
+def _on_rack(case, hosts, cores):
+    # A system that falls behind needs the time to work its backlog off.
+    rack = Rack(hosts, cores, slots=case.workers // hosts)
+    return replace(case, hosts=hosts, rack=rack, peers=("intel",), timeout_s=6 * _P99_S)
+
+
+def _serve_on_rack(workers, hosts, cores, **targets):
+    where = f"{workers} workers on {hosts} hosts of {cores} cores, TLS"
+    return _on_rack(_serve(where, workers, **targets), hosts, cores)
+
+
+def _bulk_on_rack():
+    lines = [
+        Line("Sum of 512 MiB, 16 workers on 2 hosts of 8 cores, TLS", "sum_s", "s"),
+        Line("… push 2 GiB to one worker", "push_one_s", "s"),
+        Line("… push 128 MiB to each", "push_each_s", "s"),
+    ]
+    sizes = {"sum": 512 * MIB, "one": 2 * GIB, "each": 128 * MIB}
+    return _on_rack(Case("bulk", 16, lines, duration_s=5, sizes=sizes), hosts=2, cores=8)
 
 
 def _sums(workers, sizes, times=None, **options):
@@ -98,6 +127,10 @@ def _push(transport):
 _STEP_SIZES, _LARGE_SIZES = ["8 KiB", "32 KiB", "128 KiB", "512 KiB"], ["16 KiB", "16 MiB", "512 MiB"]
 
 CASES = {
+    "rack": _serve_on_rack(16, hosts=2, cores=8, times=0.8, steps_times=1, cpu_times=3),
+    "rack-small": _serve_on_rack(16, hosts=2, cores=2, steps_times=2),
+    "rack-64": _serve_on_rack(64, hosts=8, cores=4, limit=100, steps_times=1.25),
+    "rack-bulk": _bulk_on_rack(),
     "serve": _serve("16 workers on 2 simulated hosts", 16, times=2, cpu_times=3, hosts=2),
     "serve-rewritten": _serve("the same, input rewritten", 16, hosts=2, rewrite=True),
     "serve-streams": _serve("the same, on 4 streams", 16, hosts=2, streams=4),

@@ -116,6 +116,7 @@ class Link:
 if __name__ == "__main__":
     spec, link = read_spec(), Link()
     split = link.workers_per_host()
-    if split and spec.hosts > 1 and len(split) > 1 and split != [spec.workers // spec.hosts] * spec.hosts:
+    expected = [0] * bool(spec.rack) + [spec.workers // spec.hosts] * spec.hosts
+    if split and (spec.rack or (spec.hosts > 1 and len(split) > 1)) and split != expected:
         raise RuntimeError(f"MPI put {split} workers on its hosts")
     peer.main(link, spec)

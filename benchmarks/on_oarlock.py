@@ -98,7 +98,8 @@ def from_agents(layout, spec):
 
 
 def run(spec):
-    layout = Layout(spec.workers, spec.hosts, spec.transport)
+    hosts = os.environ["OARLOCK_HOSTS"].split(",") if spec.rack else spec.hosts
+    layout = Layout(spec.workers, hosts, spec.transport)
     if trial := {"faults": faults, "recovery": recovery, "from_agents": from_agents}.get(spec.trial):
         return trial(layout, spec)
     with layout.system() as system:

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from statistics import median
 
 from cases import CASES, Line
-from systems import BASELINE, OARLOCK
+from systems import BASELINE, BASELINE_PLAIN, OARLOCK, OURS, PLAIN
 
 START, END = "<!-- results:start -->", "<!-- results:end -->"
 _HEADER = ["Work", "Oarlock", "Best peer", "Times better", "Target"]
@@ -27,7 +27,7 @@ def best_peer(runs, line):
     peers = {
         name: found
         for name, found in runs.items()
-        if name not in (OARLOCK, BASELINE) and any(line.metric in run for run in found)
+        if name not in OURS.values() and any(line.metric in run for run in found)
     }
     sign = 1 if line.more_is_better else -1
     return max(peers, key=lambda n: (len(peers[n]), sign * median(values(peers[n], line))), default=None)
@@ -65,7 +65,7 @@ class Outcome:
 
 
 def outcomes(results):
-    for name in (name for name in CASES if name in results):
+    for name in (name for name in CASES if name in results and OARLOCK in results[name]["runs"]):
         runs, lines = results[name]["runs"], CASES[name].lines
         for line in lines:
             peer = best_peer(runs, lines[0] if line.detail else line)
@@ -101,6 +101,36 @@ def _markdown(rows):
     return [f"| {' | '.join(row)} |" for row in [rows[0], ["---"] * len(rows[0]), *rows[1:]]]
 
 
+def _median_and_spread(samples):
+    return _number(median(samples)) + f" {_spread(samples)}" * (len(samples) > 1)
+
+
+def _ratio(over, under, line):
+    pairs = list(zip(values(over, line), values(under, line), strict=True))
+    if not all(0 < value < math.inf for pair in pairs for value in pair):
+        return "none"
+    return _median_and_spread([a / b for a, b in pairs])
+
+
+def side_by_side(name, runs):
+    """Every system's figures in one case, and then one's divided by another's, round by round."""
+    lines = CASES[name].lines
+    rows = [[f"`{name}`", *(line.metric for line in lines)]]
+    for system, found in runs.items():
+        label = system + ", TLS" * (system in (OARLOCK, BASELINE))
+        if failed := sum(run.get("failed_steps", 0) for run in found):
+            label += f" ({failed} of {sum(run.get('steps', 0) for run in found)} steps failed)"
+        rows.append([label, *(_median_and_spread(values(found, line)) for line in lines)])
+    pairs = [(ours, peer) for peer in runs if peer not in OURS.values() for ours in (OARLOCK, PLAIN)]
+    pairs += [(OARLOCK, PLAIN), (OARLOCK, BASELINE), (PLAIN, BASELINE_PLAIN)]
+    short = {OARLOCK: "TLS", PLAIN: "plain"}
+    for over, under in pairs:
+        if over in runs and under in runs:
+            label = f"{short[over]} / {short.get(under, under)}"
+            rows.append([label, *(_ratio(runs[over], runs[under], line) for line in lines)])
+    return _markdown(rows)
+
+
 def headline_table(results):
     chosen = [
         each
@@ -113,7 +143,7 @@ def headline_table(results):
 
 
 def table(results, only_targets=False):
-    """Markdown: the table, then where it was measured, what failed and what was not measured."""
+    """Markdown: the table, then where it was measured, what failed, what was not measured, and each rack."""
     header = _HEADER + ["Baseline"] * any(BASELINE in result["runs"] for result in results.values())
     main_job = CASES["serve"].lines
     shown = [
@@ -129,7 +159,11 @@ def table(results, only_targets=False):
                 notes.append(f"`{name}`: {failures} of {len(runs)} runs failed or timed out on {contender}.")
     if not only_targets and (missing := [f"`{name}`" for name in CASES if name not in results]):
         notes.append(f"Not measured: {', '.join(missing)}.")
-    return "\n".join([*_markdown(rows), "", *(f"- {note}" for note in notes)])
+    text = [*_markdown(rows), "", *(f"- {note}" for note in notes)]
+    for name, case in CASES.items():
+        if case.rack and name in results and not only_targets:
+            text += ["", *side_by_side(name, results[name]["runs"])]
+    return "\n".join(text)
 
 
 def update_page(page, text):

@@ -6,6 +6,7 @@ the rounds that count. All get the same seed in a round.
 
 import argparse
 import json
+import math
 import os
 import platform
 import secrets
@@ -17,8 +18,8 @@ from pathlib import Path
 
 import report
 import systems
-from cases import CASES
-from systems import BASELINE, HERE, OARLOCK, ROOT
+from cases import ALL, CASES
+from systems import BASELINE, BASELINE_PLAIN, HERE, OARLOCK, OURS, PLAIN, ROOT
 
 _PUBLISHED = HERE / "results.json"
 """The manual's tables are drawn from this file, and from no other."""
@@ -62,14 +63,20 @@ def best_peers(name, case):
     trials = {peer.name: [run_once(f"{name} (trial)", short, peer, 0)] for peer in peers}
     # A short run's p99 is one slow step, so serving peers are chosen by their median.
     lines = [line for line in case.lines if line.metric == "p50_ms"] or case.lines
+    if all(report.values(runs, lines[0]) == [math.inf] for runs in trials.values()):  # All fell behind.
+        lines = [line for line in case.lines if line.metric == "steps_per_s"] or lines
     best = {report.best_peer(trials, line) for line in lines}
     return [peer for peer in peers if peer.name in best]
 
 
-def measure(name, case, repeats, baseline, with_peers):
-    field = [systems.oarlock(OARLOCK, ROOT), *(best_peers(name, case) if with_peers else [])]
-    if baseline and case.streams == 1:
-        field.append(systems.oarlock(BASELINE, baseline))
+def measure(name, case, repeats, baseline, chosen, setting):
+    sources = {OARLOCK: ROOT, BASELINE: baseline if case.streams == 1 else None}
+    if case.rack:
+        sources |= {PLAIN: ROOT, BASELINE_PLAIN: baseline}
+    ours = [system for key, system in OURS.items() if key in chosen and sources.get(system)]
+    field = [systems.oarlock(system, sources[system]) for system in ours]
+    case = replace(case, peers=tuple(peer for peer in case.peers if peer in chosen))
+    field += [peer for peer in systems.peers(case) if peer.name == setting] or best_peers(name, case)
     runs = {contender.name: [] for contender in field}
     if case.trial == "first_answer":  # Not timed: it leaves every program compiled and in the page cache.
         for contender in field:
@@ -82,11 +89,26 @@ def measure(name, case, repeats, baseline, with_peers):
     return runs
 
 
+def adjusted(case, options):
+    if options.quick:
+        case = case.shrunk()
+    if options.duration:
+        case = case.lasting(options.duration)
+    if options.gbit:
+        case = replace(case, rack=replace(case.rack, gbit=options.gbit))
+    return case
+
+
 def parse_options():
-    parser = argparse.ArgumentParser(description=__doc__)
+    unsaved = "Nothing is saved with --quick, --systems, --peer, --duration, --gbit or fewer than 3 repeats."
+    parser, everyone = argparse.ArgumentParser(description=__doc__, epilog=unsaved), [*OURS, *ALL]
     parser.add_argument("cases", nargs="*", metavar="CASE", help=f"{', '.join(CASES)}; default: all")
-    parser.add_argument("--repeats", type=int, default=3, help="rounds, at least 3 (default)")
-    parser.add_argument("--quick", action="store_true", help="one short round on small arrays; saves nothing")
+    parser.add_argument("--repeats", type=int, default=3, help="rounds; default: 3")
+    parser.add_argument("--quick", action="store_true", help="one short round on small arrays")
+    parser.add_argument("--systems", help=f"some of {','.join(everyone)}; default: all that a case has")
+    parser.add_argument("--peer", help="use this setting with no trial, such as 'Intel MPI, unpinned'")
+    parser.add_argument("--duration", type=float, help="seconds for each figure; a p99 needs 30")
+    parser.add_argument("--gbit", type=float, help="the Gbit/s that each host of a rack may send")
     parser.add_argument("--baseline", help="an older Oarlock to run as well: a built checkout or a revision")
     parser.add_argument("--no-peers", action="store_true", help="run only Oarlock, and any baseline")
     parser.add_argument("--results", type=Path, default=_PUBLISHED, help="merged, case by case")
@@ -95,22 +117,42 @@ def parse_options():
     options = parser.parse_args()
     if unknown := set(options.cases) - set(CASES):
         parser.error(f"no such case: {', '.join(sorted(unknown))}")
-    if options.repeats < 3:
-        parser.error("a range needs at least 3 repeats; --quick runs one")
+    for name in "repeats", "duration", "gbit":
+        if (value := getattr(options, name)) is not None and not 0 < value < math.inf:
+            parser.error(f"--{name} must be a number above 0")
+    fitting = [name for name, case in CASES.items() if not case.rack or case.rack.fits()]
+    options.cases = options.cases or fitting
+    for name in options.cases:
+        rack = CASES[name].rack
+        if name not in fitting:
+            parser.error(f"{name} needs {rack.hosts * rack.cores} cores: use a larger machine")
+        if options.gbit and not rack:
+            parser.error(f"{name} runs on loopback, which --gbit cannot limit: name only cases on a rack")
+        settings = [peer.name for peer in systems.peers(CASES[name])]
+        if options.peer and options.peer not in settings:
+            parser.error(f"{name} has no peer {options.peer!r}: choose from {settings}")
+    options.chosen = set(options.systems.split(",") if options.systems else everyone)
+    if unknown := options.chosen - set(everyone):
+        parser.error(f"no such system: {', '.join(sorted(unknown))}; choose from {','.join(everyone)}")
+    if "baseline" in (options.systems or "") and not options.baseline:
+        parser.error("--systems names a baseline: say which with --baseline")
+    if options.no_peers:
+        options.chosen -= set(ALL)
+    altered = options.quick or options.systems or options.peer or options.duration or options.gbit
+    options.saving = options.repeats >= 3 and not altered
     return options
 
 
 def main():
     options = parse_options()
     baseline = options.baseline and checkout(options.baseline)
-    saving = not options.quick
+    saving, repeats = options.saving, 1 if options.quick else options.repeats
     results = json.loads(options.results.read_text()) if saving and options.results.exists() else {}
     failed = []
-    for name in [] if options.redraw else options.cases or CASES:
-        case, repeats = (CASES[name], options.repeats) if saving else (CASES[name].shrunk(), 1)
-        runs = measure(name, case, repeats, baseline, not options.no_peers)
+    for name in [] if options.redraw else options.cases:
+        runs = measure(name, adjusted(CASES[name], options), repeats, baseline, options.chosen, options.peer)
         results[name] = {"setup": setup(), "runs": runs}
-        failed += [name] * any(run.get("error") for run in runs[OARLOCK])
+        failed += [name] * any(run.get("error") for ours in (OARLOCK, PLAIN) for run in runs.get(ours, []))
         if saving:
             options.results.write_text(json.dumps(results, indent=1) + "\n")
     if saving:

@@ -1,4 +1,4 @@
-"""How each system is started, in each of the settings that it gets to try. All stay on loopback."""
+"""How each system is started, in each of the settings that it gets to try. None can leave this machine."""
 
 import json
 import os
@@ -7,15 +7,21 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
+
+from rack import CONTROLLER, INTERFACE
 
 from oarlock.bench.meters import process_tree
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent
 OARLOCK, BASELINE = "Oarlock", "baseline"
+PLAIN, BASELINE_PLAIN = "Oarlock, plain", "baseline, plain"
+OURS = {"oarlock": OARLOCK, "plain": PLAIN, "baseline": BASELINE, "baseline-plain": BASELINE_PLAIN}
+"""By their names in `--systems`. On a rack, those that are not plain use TLS."""
 
 _MPI = {"MPI4PY_RC_THREAD_LEVEL": "single", "FI_PROVIDER": "tcp", "FI_TCP_IFACE": "lo"}
 _OPEN_MPI_TUNING = {
@@ -36,10 +42,13 @@ class Contender:
     """Everything before the script's name."""
     environment: dict[str, str] = field(default_factory=dict)
     source: Path | None = None
+    agents: str | None = None
+    """The kind that it needs on a rack."""
 
 
 def oarlock(name, checkout):
-    return Contender(name, "on_oarlock", [sys.executable], source=checkout / "src")
+    agents = "plain" if name in (PLAIN, BASELINE_PLAIN) else "tls"
+    return Contender(name, "on_oarlock", [sys.executable], source=checkout / "src", agents=agents)
 
 
 def _bin(venv, program):
@@ -47,6 +56,8 @@ def _bin(venv, program):
 
 
 def _crowded(case):
+    if case.rack:
+        return case.rack.slots > case.rack.cores
     return case.workers + 1 > len(os.sched_getaffinity(0))
 
 
@@ -69,8 +80,8 @@ def _open_mpi(case, tuned):
     return _mpi("Open MPI" + ", tuned" * tuned, "openmpi", case, options, environment)
 
 
-def _intel_mpi(case, pinned):
-    root = ROOT / ".venv-intel"
+def _intel_mpi(case, pinned, sleeping=False):
+    root, interface = ROOT / ".venv-intel", INTERFACE if case.rack else "lo"
     between = "ofi" if case.transport == "tcp" else "shm:ofi" if case.hosts > 1 else "shm"
     environment = {
         "I_MPI_ROOT": str(root),
@@ -79,18 +90,34 @@ def _intel_mpi(case, pinned):
         "PATH": f"{root}/bin:{os.environ['PATH']}",
         "I_MPI_FABRICS": between,
         "I_MPI_PIN": str(int(pinned)),
+        "FI_TCP_IFACE": interface,
     }
     if _crowded(case):  # It cannot tell that its hosts share their cores.
         environment |= {"I_MPI_THREAD_YIELD": "2", "I_MPI_SPIN_COUNT": "1"}
-    # The controller joins the first host's workers.
-    counts = [case.workers // case.hosts + (host == 0) for host in range(case.hosts)]
-    options = ["-iface", "lo", "-bootstrap", "ssh", "-bootstrap-exec", str(HERE / "simulated-host")]
-    machines = ROOT / "build" / f"machines-{case.workers}-{case.hosts}"
+    if sleeping:
+        environment |= {"I_MPI_WAIT_MODE": "1"}
+    # On loopback, the controller joins the first host's workers.
+    first = CONTROLLER if case.rack else "host0"
+    counts = Counter([first])
+    counts.update({f"host{host}": case.workers // case.hosts for host in range(case.hosts)})
+    options = ["-iface", interface, "-bootstrap", "ssh", "-bootstrap-exec", str(HERE / "simulated-host")]
+    machines = ROOT / "build" / f"machines-{case.workers}-{case.hosts}-{first}"
     machines.parent.mkdir(exist_ok=True)
-    machines.write_text("".join(f"host{host}:{count}\n" for host, count in enumerate(counts)))
+    machines.write_text("".join(f"{host}:{count}\n" for host, count in counts.items()))
     options += ["-machinefile", str(machines)]
-    name = "Intel MPI" + ("" if pinned else ", yielding" if _crowded(case) else ", unpinned")
+    if _crowded(case):
+        name = "Intel MPI" + (", sleeping" if sleeping else ", yielding") + ", pinned" * pinned
+    else:
+        name = "Intel MPI" + ("" if pinned else ", unpinned")
     return _mpi(name, "intel", case, options, environment)
+
+
+def _intel_settings(case):
+    if not _crowded(case):
+        return [_intel_mpi(case, pinned) for pinned in (True, False)]
+    if case.rack:
+        return [_intel_mpi(case, pinned, sleeping) for pinned in (True, False) for sleeping in (False, True)]
+    return [_intel_mpi(case, pinned=False)]
 
 
 def _gloo(case):
@@ -106,7 +133,7 @@ def peers(case):
     tunings = [True, False] if case.transport == "tcp" else [True] if case.hosts == 1 else []
     everyone = {
         "openmpi": [_open_mpi(case, tuned) for tuned in tunings],
-        "intel": [_intel_mpi(case, pinned) for pinned in ([False] if _crowded(case) else [True, False])],
+        "intel": _intel_settings(case),
         "gloo": [_gloo(case)],
     }
     return [contender for peer in case.peers for contender in everyone[peer]]
@@ -147,5 +174,9 @@ def run(contender, case, seed):
         # Every system starts from compiled bytecode, as an installed one would, whatever the shell says.
         environment |= {"PYTHONDONTWRITEBYTECODE": ""}
         spec = case.spec() | {"program": contender.program, "seed": seed, "launched": time.monotonic()}
-        command = [HERE / "loopback-only", *contender.command, HERE / f"{script}.py", json.dumps(spec)]
+        if case.rack:
+            network = replace(case.rack, agents=contender.agents).prefix()
+        else:
+            network = [HERE / "loopback-only"]
+        command = [*network, *contender.command, HERE / f"{script}.py", json.dumps(spec)]
         return execute(command, environment | contender.environment, case.timeout_s)

@@ -34,6 +34,15 @@ def push(system, spec):
     }
 
 
+def bulk(system, spec):
+    sizes, rates = spec.sizes, push(system, spec)
+    return {
+        "sum_s": measures.allreduce_s(system, sizes["sum"], "float32", "sum", spec.duration_s, spec.seed),
+        "push_one_s": sizes["one"] / 1e9 / rates["one"],
+        "push_each_s": sizes["each"] * spec.workers / 1e9 / rates["each"],
+    }
+
+
 TRIALS = {
     "serve": lambda system, spec: Serving(system, load(spec)).run(),
     "commands": lambda system, spec: measures.commands(system, spec.duration_s, spec.seed),
@@ -42,6 +51,7 @@ TRIALS = {
         collectives.measure_us(system, spec.sizes, spec.duration_s, spec.seed)
     ),
     "push": push,
+    "bulk": bulk,
     "store": lambda system, spec: measures.store(system, spec.duration_s, spec.seed),
     "idle": lambda system, spec: measures.idle(system, spec.duration_s),
 }

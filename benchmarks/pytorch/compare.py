@@ -71,7 +71,9 @@ def launcher(system, workers, hosts):
         options = [f"--nproc-per-node={workers}", "--master-addr=127.0.0.1", "--master-port=29741"]
         return [python, "-m", "torch.distributed.run", *options], {}
     count, root = len(hosts) or 1, systems.ROOT / ".venv-intel"
-    case = SimpleNamespace(workers=workers, hosts=count, transport="auto", peers=["intel"], trial="")
+    case = SimpleNamespace(
+        workers=workers, hosts=count, transport="auto", peers=["intel"], trial="", rack=None
+    )
     environment = systems.peers(case)[0].environment | {
         "I_MPI_PIN": str(int(system == "intel-pinned")),
         "PYTHONPATH": str(next(root.glob("lib/python*/site-packages"))),
