@@ -14,7 +14,7 @@ LAYERS = [
     ("_io",),
     ("_codec", "_store"),
     ("_protocol", "store"),
-    ("_health",),
+    ("_health", "_metrics"),
     ("_queues", "_collectives"),
     ("_torch",),
     ("_worker",),

@@ -61,6 +61,7 @@ if TYPE_CHECKING:
     from oarlock._collectives.group import Group
     from oarlock._controller.commands.api import Stream
     from oarlock._controller.commands.refs import Ref
+    from oarlock._controller.meters import metrics
     from oarlock._controller.placement.host_list import hosts_from_env
     from oarlock._controller.placement.local_fleet import local_fleet
     from oarlock._controller.session import Session
@@ -94,6 +95,7 @@ _HOMES = {
     "Session": "oarlock._controller.session",
     "Supervisor": "oarlock._controller.supervision.supervisor",
     "local_fleet": "oarlock._controller.placement.local_fleet",
+    "metrics": "oarlock._controller.meters",
     "Store": "oarlock._store.client",
     "to_tensor": "oarlock._codec.tensors",
 }
@@ -145,6 +147,7 @@ __all__ = [
     "group",
     "hosts_from_env",
     "local_fleet",
+    "metrics",
     "rank",
     "recv",
     "reduce",

@@ -143,7 +143,7 @@ class SessionClosed(SessionEnded):
     """The controller closed or restarted the session."""
 
 
-_ENDINGS = {kind.__name__: kind for kind in SessionEnded.__subclasses__()}
+ENDINGS = {kind.__name__: kind for kind in SessionEnded.__subclasses__()}
 
 
 MAX_TEXT_CHARS = 12_000
@@ -180,7 +180,7 @@ class Cause(msgspec.Struct, frozen=True):
         return cls(type(error).__name__, error.cause, *where, returncode=getattr(error, "returncode", None))
 
     def error(self, generation: str) -> SessionEnded:
-        kind = _ENDINGS.get(self.kind, SessionEnded)
+        kind = ENDINGS.get(self.kind, SessionEnded)
         error = kind(generation, self.text, self.rank, self.host, self.command)
         if isinstance(error, WorkerLost):
             error.returncode = self.returncode

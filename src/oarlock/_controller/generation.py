@@ -25,6 +25,7 @@ from oarlock._controller.commands.results import Results
 from oarlock._controller.exhaustion import ending_for, naming_limits
 from oarlock._controller.forks import close_in_children
 from oarlock._controller.health import ControllerHealth
+from oarlock._controller.meters import PEAKS_S, Meter, showing
 from oarlock._controller.output import Output
 from oarlock._controller.placement.connectors import Connector, LocalConnector
 from oarlock._controller.placement.placement import Placement
@@ -96,6 +97,7 @@ class Generation:
         self.hosts = list(map(str, placement.hosts))
         """Every address that the session was given, used or not. Empty for a local session."""
         self.results = Results(spec)
+        self.meter = Meter(spec)
         self.links = (LocalLink if spec.direct else CommandLinks)(self)
         self.cause: Cause | None = None
         """Written once. `Numbering.post` reads it natively, so it must stay a plain attribute."""
@@ -204,7 +206,10 @@ class Generation:
         connected.wait(LINK_SILENCE_S)
 
     def _run(self) -> None:
+        metered = contextlib.ExitStack()
         try:
+            metered.enter_context(showing(self.meter, lambda: (self.cause, self.ended_at)))
+            self.loop.every(PEAKS_S, self.meter.tick)
             self.loop.run()
         except BaseException as error:
             self.end(ending_for(error, "the controller could not go on", SessionEnded))
@@ -212,6 +217,7 @@ class Generation:
         finally:
             self.loop_ident = None  # Another thread may get it before anybody has joined this one.
             self.health.disconnect()
+            metered.close()
 
     def soon(self, action: Callable[[], object]) -> None:
         """Runs `action` on the loop's thread, unless the generation has been shut down."""

@@ -31,6 +31,7 @@ from oarlock._controller.commands.shared_state import SharedState
 from oarlock._controller.exhaustion import named, naming_limits
 from oarlock._controller.generation import Generation
 from oarlock._controller.log_levels import LevelTracker, up_to_date
+from oarlock._controller.meters import Source
 from oarlock._controller.places import PlaceTracker, SentPlace
 from oarlock._controller.transfer.push import Pusher
 from oarlock._native import MAX_PARTS
@@ -73,6 +74,7 @@ class Streams:
         self._opening = interruptible(threading.RLock())
         generation.health.issued = lambda: [queue.sequencer.number for queue in self.queues]
         generation.health.given = lambda: [queue.sets.given() for queue in self.queues]
+        generation.meter.sources = lambda: [queue.source for queue in self.queues]
         try:
             self.open()
         except BaseException:
@@ -111,6 +113,8 @@ class CommandQueue:
         self.sequencer: Sequencer = Sequencer(streams.generation, index, streams.exclusive, streams.busy)
         self.log_levels, self.place = streams.log_levels.for_stream(), streams.place
         self.sets: RankSets = self.sequencer.sets
+        timeline = self.sequencer.timeline
+        self.source: Source = Source(timeline, lambda: (timeline.unfinished, timeline.oldest_s()), {})
         self.plain_ref = partial(Ref, self)
         """Takes the number and the ranks of a command that used no refs."""
         self.bridge: AsyncBridge = AsyncBridge(streams.generation, streams.exclusive)

@@ -15,6 +15,7 @@ from oarlock._controller.session import Session
 from oarlock._controller.supervision import routing
 from oarlock._controller.supervision.replica import Replica, Update
 from oarlock._controller.supervision.retirement import Retiree
+from oarlock._protocol.readings import Switch
 from oarlock.errors import SessionClosed, SessionEnded
 
 _T = TypeVar("_T")
@@ -45,6 +46,8 @@ class Roster(Generic[_T]):
         """An update runs on it, or waits for its blocks."""
         self.open: tuple[Replica[_T], ...] = ()
         """All that may be handed out."""
+        self._vacated: list[Switch] = []
+        """Why each replica left that has no successor yet."""
 
     def publish(self) -> None:
         shown = (each for each in self.serving if each.update is self.shown)
@@ -81,6 +84,7 @@ class Roster(Generic[_T]):
         # In the middle of an update, those that stayed might all be closed to requests.
         while len(self.serving) > self.replicas_wanted and self._are_all_open:
             self.retire(max(self.serving, key=self._reasons_to_go))
+        del self._vacated[self.vacancies :]
         for standby in self._ready:
             self._promote(standby)
         self._discard([each for each in self._ready if each.is_draining])
@@ -118,6 +122,7 @@ class Roster(Generic[_T]):
         else:
             return
         self._remove(standby)
+        standby.session._generation.meter.switch = self._vacated.pop(0) if self._vacated else None
         self.serving = [*self.serving, standby]
 
     def _serves_better(self, standby: Replica[_T], replica: Replica[_T]) -> bool:
@@ -142,7 +147,20 @@ class Roster(Generic[_T]):
             self.spent.append(replica.session)
         return ending is not None
 
+    def _why_it_leaves(self, replica: Replica[_T]) -> Switch:
+        reasons: dict[Switch, object] = {
+            "ended": replica.session._generation.cause,
+            "replaced": self._is_outdated(replica),
+            "draining": replica.is_draining,
+            "silent": replica.session._is_suspect(),
+            "slow": not replica.is_sound,
+            "failed_update": replica.is_updating or replica.update not in (self.latest, self.shown),
+        }
+        return next(filter(reasons.get, reasons), "crowded")
+
     def _remove(self, replica: Replica[_T]) -> None:
+        if replica in self.serving:
+            self._vacated.append(self._why_it_leaves(replica))
         self.standbys = [each for each in self.standbys if each is not replica]
         self.serving = [each for each in self.serving if each is not replica]
 

@@ -1,0 +1,115 @@
+"""Shows totals in Prometheus's format, whose library escapes the names that users chose.
+
+A counter is shown from zero, since Prometheus sees no increase in one that first appears at one.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from itertools import accumulate
+from types import SimpleNamespace
+from typing import Any, get_args
+
+from prometheus_client import generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily, Metric
+
+from oarlock._metrics.totals import PEAK_MINUTES, Totals, highest
+from oarlock._native import LATENCY_BOUNDS_S
+from oarlock._protocol.readings import BUCKETS, Switch, Withdrawal
+from oarlock.errors import ENDINGS, SessionEnded
+
+_BOUNDS = [*map(str, LATENCY_BOUNDS_S), "+Inf"]
+
+
+def family(name: str, meaning: str, labels: str, rows: Iterable[tuple[Any, ...]]) -> Metric:
+    """A counter if `name` says so, and otherwise a gauge. A row has the values of `labels`, and a number."""
+    kind = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
+    made = kind(f"oarlock_{name}", meaning, labels=labels.split())
+    for *values, number in rows:
+        made.add_metric(list(map(str, values)), number)
+    return made
+
+
+def text_of(families: Iterable[Metric]) -> bytes:
+    collector: Any = SimpleNamespace(collect=lambda: families)
+    return generate_latest(collector)
+
+
+def serving_families(shown: Mapping[str, Totals], now_s: float) -> Iterator[Metric]:
+    yield from _of_streams(shown, now_s)
+    yield family(
+        "endings_total",
+        "Generations that have ended.",
+        "session cause",
+        (
+            (name, cause, each.endings.get(cause, 0))
+            for name, each in shown.items()
+            for cause in (*ENDINGS, SessionEnded.__name__)
+        ),
+    )
+    yield family(
+        "last_ending_timestamp_seconds",
+        "When a generation last ended.",
+        "session cause",
+        ((name, *ending) for name, each in shown.items() for ending in each.ended_at.items()),
+    )
+    yield family(
+        "switches_total",
+        "Times that a supervisor put one session in the place of another.",
+        "session reason",
+        (
+            (name, why, each.switches.get(why, 0))
+            for name, each in shown.items()
+            if each.total_s or each.replicas
+            for why in get_args(Switch)
+        ),
+    )
+    for what, meaning in (("wanted", "should serve"), ("serving", "are set up and alive")):
+        rows = (
+            (name, sum(getattr(replicas, what) for replicas in each.replicas.values()))
+            for name, each in shown.items()
+            if each.replicas
+        )
+        yield family(f"replicas_{what}", f"A supervisor's sessions that {meaning}.", "session", rows)
+
+
+def _of_streams(shown: Mapping[str, Totals], now_s: float) -> Iterator[Metric]:
+    streams = [
+        (name, stream, each)
+        for name, each in shown.items()
+        for stream in sorted({*each.total_s, *(key[0] for key in each.peaks)})
+    ]
+
+    def gauge(what: str, meaning: str, read: Callable[[Totals, int], float]) -> Metric:
+        rows = ((name, stream, read(each, stream)) for name, stream, each in streams)
+        return family(f"backlog_{what}", meaning, "session stream", rows)
+
+    yield gauge("commands", "Commands that have not finished.", lambda each, i: each.backlog.get(i, 0))
+    yield gauge(
+        "oldest_seconds", "The oldest unfinished command's age.", lambda each, i: each.oldest_s.get(i, 0)
+    )
+    yield gauge(
+        "peak_commands",
+        f"The longest backlog of one session in the last {PEAK_MINUTES} minutes.",
+        lambda each, i: highest(each.peaks, i, now_s),
+    )
+    yield family(
+        "withdrawals_total",
+        "Commands that were withdrawn before any worker got them.",
+        "session stream reason",
+        (
+            (name, stream, why, each.withdrawals.get((stream, why), 0))
+            for name, stream, each in streams
+            for why in get_args(Withdrawal)
+        ),
+    )
+    latency = HistogramMetricFamily(
+        "oarlock_command_seconds",
+        "From a command's call until the controller heard that all its workers had finished it.",
+        labels=["session", "stream"],
+    )
+    for name, stream, each in streams:
+        counts = accumulate(each.finished.get((stream, bucket), 0) for bucket in range(BUCKETS))
+        buckets = list(zip(_BOUNDS, counts, strict=True))
+        latency.add_metric([name, str(stream)], buckets, each.total_s.get(stream, 0))
+    yield latency

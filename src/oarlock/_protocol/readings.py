@@ -1,0 +1,43 @@
+"""What a controller has measured of one generation. Totals only grow, so a lost reading loses nothing."""
+
+from __future__ import annotations
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from oarlock._native import LATENCY_BOUNDS_S
+from oarlock._protocol.commands import MAX_STREAMS
+
+BUCKETS = len(LATENCY_BOUNDS_S) + 1
+Switch = Literal["ended", "silent", "slow", "draining", "replaced", "failed_update", "crowded"]
+Withdrawal = Literal["expired", "cancelled"]
+
+
+class StreamReading(Struct, frozen=True, array_like=True):
+    backlog: int
+    oldest_s: float
+    peak: int
+    """The longest backlog of the last few minutes."""
+    finished: Annotated[list[int], Meta(min_length=BUCKETS, max_length=BUCKETS)]
+    total_s: float
+    """These two are a `Timeline`'s histogram."""
+    withdrawals: dict[Withdrawal, int]
+
+
+class Replicas(Struct, frozen=True, array_like=True):
+    supervisor: str
+    """Tells it from others, since each of its sessions brings the same figures."""
+    wanted: int
+    serving: int
+    read_at_s: float
+    """On the controller's clock."""
+
+
+class Reading(Struct, tag=True, frozen=True):
+    name: str
+    generation: str = ""
+    streams: Annotated[list[StreamReading], Meta(max_length=MAX_STREAMS)] = []
+    switch: Switch | None = None
+    """Why it took another session's place, if it did."""
+    replicas: Replicas | None = None
