@@ -237,6 +237,15 @@ def test_a_host_reads_what_is_right_of_its_own_copy(sent, two_hosts, tmp_path, c
     assert sent() == ({1: resent_mib} if resent_mib else {})
 
 
+def test_hosts_still_read_their_own_copies_after_py_modules_were_refused(sent, two_hosts, tmp_path):
+    (tmp_path / "numpy.py").touch()
+    with pytest.raises(oarlock.Refused, match="would hide numpy"):
+        oarlock.Session(1, py_modules=[tmp_path / "numpy.py"])
+    (tmp_path / "theirs/model.safetensors").symlink_to(tmp_path / "own/model.safetensors")
+    assert halves_arrive(two_hosts)
+    assert sent() == {}
+
+
 def test_a_host_without_the_file_takes_a_whole_checkpoint_from_one_that_has_it(sent, two_hosts):
     assert holds(two_hosts, two_hosts.load_checkpoint(PATH), {"w": SHARD})
     assert sent() == {}

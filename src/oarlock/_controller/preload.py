@@ -31,11 +31,12 @@ def load_modules(
     spec = generation.spec
     with session.busy(min(spec.command_timeout_s + END_S, _LONGEST_S)):  # The timer gives up first.
         if names := [name for name, _ in wanted.py_modules]:
-            sent_modules.sent.update(names)
             with _refusing("sending py_modules", spec):
                 leaders = session.on([node.first for node in spec.nodes])
                 _wait(generation, leaders.call(receive_files, archive, spec.generation), timer)
                 _wait(generation, session.call(use_files, names, spec.generation), timer)
+            # Only now. This lasts as long as the process, and a refused name may be a library's.
+            sent_modules.sent.update(names)
         if wanted.preload:
             with _refusing("preloading", spec):
                 _wait(generation, session.call(import_modules, wanted.preload), timer)
