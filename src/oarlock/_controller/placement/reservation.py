@@ -13,7 +13,7 @@ import os
 import select
 import socket
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextvars import ContextVar
 
 from oarlock._controller.forks import close_in_children
@@ -62,6 +62,8 @@ class Reservation:
         self.open, self.went_silent, self.problem = True, False, ""
         self.printed_bytes = held.printed_bytes
         self._channel, self._lock = Channel(stream, 1 << 16), interruptible(threading.RLock())
+        self.reading: Callable[[], bytes] = bytes
+        """Gives a frame for the agent's metrics, which goes with each request."""
         self._asked = self._carried_out = 0
         self._sent_at = now_s()
         self._unanswered_since: float | None = None
@@ -83,7 +85,7 @@ class Reservation:
         self._unanswered_since = self._unanswered_since or self._sent_at
         try:
             if self.open:
-                self._channel.post(pack(message, self._asked))
+                self._channel.post(self.reading() + pack(message, self._asked))
         except ChannelError:
             self.close()
 
