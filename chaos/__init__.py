@@ -7,4 +7,5 @@ It uses only the public API, signals and its own proxy. docs/chaos.md says how t
   has its inputs and the right answers.
 - Injecting faults: `conductor.py`, `faults.py`, `proxy.py`, `cluster.py`, `processes.py` and `site/`.
 - Judging: `record.py`, `checks/` and `sweep.py`.
+- Updates of a supervisor's replicas: `updates.py`, `update_client.py` and `checks/updates.py`.
 """

@@ -7,7 +7,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from chaos import plan, planted_bugs, remote, sweep
+from chaos import plan, planted_bugs, remote, sweep, updates
 from chaos.checks import verdict
 from chaos.record import History
 
@@ -19,7 +19,12 @@ off the controller. A destroyed host leaves no records, and the rest are checked
 
 def run_sweep(options):
     seeds = options.seeds or range(options.seed, options.seed + options.runs)
-    plans = [plan.draw(seed, options.max_workers) for seed in seeds]
+    if not options.seeds and options.seed < updates.FIRST_SEED:
+        seeds = [*seeds, *(updates.FIRST_SEED + seed for seed in seeds[4::5])]
+    plans = [
+        plan.draw(seed, options.max_workers) if seed < updates.FIRST_SEED else updates.draw(seed)
+        for seed in seeds
+    ]
     plans = [each for each in plans if options.only in plan.summary(each)]
     if options.plant:
         plans = [planted_bugs.BUGS[name].plan for name in options.plant]

@@ -88,8 +88,8 @@ class Cluster:
         banner = (await self.agents[host].stdout.readline()).decode()
         self.hosts[host] = next(word for word in banner.split() if word.startswith(self.subnet)).rstrip(",.")
 
-    async def start_controller(self, role):
-        arguments = "-m", "chaos.controller", str(self.folder), role
+    async def start_controller(self, role, program="chaos.controller"):
+        arguments = "-m", program, str(self.folder), role
         self.controller = await self.spawn(CONTROLLER, *arguments, stdout=self._stdout[1])
 
     def read_output(self, reading):

@@ -241,13 +241,16 @@ class Conductor:
             await asyncio.sleep(0.05)
             self.lag_s = max(self.lag_s, time.monotonic() - due)
 
+    async def start_controller(self):
+        await self.cluster.start_controller("first")
+
     async def run(self):
         server = await asyncio.start_unix_server(self.answer, "\0" + self.cluster.control, backlog=4096)
         lag = asyncio.create_task(self.measure_lag())
         try:
             self.cluster.read_output(True)
             await self.cluster.start_agents()
-            await self.cluster.start_controller("first")
+            await self.start_controller()
             await self.meet_faults()
             await self.recover()
             await self.cluster.audit()
@@ -260,12 +263,16 @@ class Conductor:
             server.close()
 
 
-async def conduct(plan, folder):
+async def conduct(conductor, plan, folder):
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
-    await Conductor(plan, folder).run()
+    await conductor(plan, folder).run()
+
+
+def main(conductor, judge):
+    folder = Path(sys.argv[1])
+    asyncio.run(conduct(conductor, json.loads((folder / "plan.json").read_text()), folder))
+    (folder / "verdict.json").write_text(json.dumps(judge(History([folder])), indent=1))
 
 
 if __name__ == "__main__":
-    folder = Path(sys.argv[1])
-    asyncio.run(conduct(json.loads((folder / "plan.json").read_text()), folder))
-    (folder / "verdict.json").write_text(json.dumps(verdict(History([folder])), indent=1))
+    main(Conductor, verdict)

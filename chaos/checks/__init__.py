@@ -62,6 +62,10 @@ def verdict(history):
         checked["other collectives"] += len(log.calls("exchange"))
         checked["pushed values"] += len(log.events("received"))
         checked["store requests"] += len(log.calls("store"))
+    return summary(history, violations, checked)
+
+
+def summary(history, violations, checked):
     return dict(
         violations=violations,
         checked=checked,

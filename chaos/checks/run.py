@@ -4,12 +4,16 @@ SWITCH_S = 3
 """A supervisor turns to its standby after about a second of silence, and well before the verdict at 5 s."""
 
 
-def recovery(history):
-    """The program neither hangs nor crashes, and its last generation does real work."""
+def clean_exit(history):
     if history.conductor.events("hung"):
         yield "the controller hung: see output.txt"
     for event in history.conductor.events("crashed"):
         yield f"the controller exited with {event['status']}: see output.txt"
+
+
+def recovery(history):
+    """The program neither hangs nor crashes, and its last generation does real work."""
+    yield from clean_exit(history)
     last_fault = max((fault["t"] for fault in history.faults if fault["expect"] == "ends"), default=0)
     steps = (call for generation in history.generations for call in generation.controller.calls("reduce"))
     if not any(call["ok"] and call["begin"] > last_fault for call in steps):

@@ -1,0 +1,79 @@
+"""The checks of an `update` run. Each update has a higher version than the last, and `set_up` gives 0."""
+
+import itertools
+
+from chaos.checks import MAX_SHOWN, run, summary
+
+
+def _answers(history):
+    """Requests that got any step's result, even if a later step failed."""
+    return [call for call in history.supervisor.calls("request") if call.get("versions")]
+
+
+def whole_weights(history):
+    """All steps of a `use` block see one version, in every layer on every rank."""
+    for each in _answers(history):
+        if len(seen := set(each["versions"])) > 1:
+            yield f"one request to session {each['epoch']} saw versions {sorted(seen)}"
+
+
+def old_weights(history):
+    """None serve once an update has returned, or once a request has seen an update that succeeds."""
+    answers = _answers(history)
+    for update in (each for each in history.supervisor.calls("update") if each["ok"]):
+        version = update["version"]
+        since = min([update["end"], *(each["end"] for each in answers if version in each["versions"])])
+        for each in answers:
+            if each["begin"] > since and (old := min(each["versions"])) < version:
+                yield f"session {each['epoch']} served version {old} after version {version}"
+
+
+def failed_weights(history):
+    """None serve once their update has raised."""
+    raised_at = {each["version"]: each["end"] for each in history.supervisor.calls("update") if each["error"]}
+    for each in _answers(history):
+        for version in raised_at.keys() & each["versions"]:
+            if each["begin"] > raised_at[version]:
+                yield f"session {each['epoch']} served version {version} after its update had raised"
+
+
+def alarms(history):
+    """Nothing fails before a fatal fault, and a request fails only with its session.
+
+    Or it waits for a session on which the latest update raises as it is run again, and gets that error.
+    """
+    fatal = [each for each in history.faults if each["expect"] == "ends"] + history.supervisor.events(
+        "all-lost"
+    )
+    # Pauses that overlap may add up to a silence.
+    fatal += [later for each, later in itertools.pairwise(history.faults) if later["t"] < each["healed"]]
+    for call in history.supervisor.failures():
+        is_excused = any(each["t"] < call["end"] for each in fatal)
+        if call["call"] == "request" and not call["error"]["ending"]:
+            is_waiting = "epoch" not in call and call["error"]["type"] == "CommandError"
+            raised = (each["t"] for each in history.faults if each["kind"] == "raise")
+            is_excused = is_waiting and any(at < call["end"] for at in raised)
+        if not is_excused:
+            yield f"{call['call']} raised {call['error']}"
+
+
+def recovery(history):
+    """The program neither hangs nor crashes. After the faults, an update succeeds and serves."""
+    yield from run.clean_exit(history)
+    updates = history.supervisor.calls("update")
+    if not updates or not updates[-1]["ok"]:
+        yield f"the last update did not succeed: {updates[-1:]}"
+    elif not any(updates[-1]["version"] in each["versions"] for each in _answers(history)):
+        yield "no request saw the last update"
+
+
+def verdict(history):
+    checks = whole_weights, old_weights, failed_weights, alarms, recovery, run.leftovers, run.secrecy
+    found = {check.__name__: list(itertools.islice(check(history), MAX_SHOWN)) for check in checks}
+    updates = history.supervisor.calls("update")
+    checked = {
+        "requests beside updates": len(_answers(history)),
+        "updates": len(updates),
+        "failed updates": sum(not each["ok"] for each in updates),
+    }
+    return summary(history, {name: texts for name, texts in found.items() if texts}, checked)

@@ -1,0 +1,26 @@
+"""A sample of the fault runs of `Supervisor.update`, and proof that their checks can fail."""
+
+import pytest
+
+from chaos import plan, update_client, updates
+from tests.promises.test_chaos import run_all
+
+pytestmark = [pytest.mark.long, pytest.mark.heavy, pytest.mark.timeout(900)]
+
+
+def test_no_old_weights_serve_after_updates_that_meet_faults(tmp_path):
+    drawn = updates.blank()
+    for count, (kind, target, role) in enumerate(
+        [("kill", "worker", "serving"), ("raise", "worker", "serving"), ("kill", "host", "standby")]
+    ):
+        plan.add_fault(drawn, kind, target, "ends", point="update", count=4 * count + 2, role=role, after_s=0)
+    (verdict,) = run_all([drawn], tmp_path)
+    assert not verdict["violations"]
+    assert len(verdict["struck"]) == 3
+    assert verdict["checked"]["failed updates"]
+
+
+def test_each_planted_bug_of_updates_is_caught_by_its_check(tmp_path):
+    plans = [updates.blank(standby=0, bug=bug.__name__) for bug in update_client.BUGS]
+    for (bug, check), verdict in zip(update_client.BUGS.items(), run_all(plans, tmp_path), strict=True):
+        assert check in verdict["violations"], (bug.__name__, verdict["violations"])
