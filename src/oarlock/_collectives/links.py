@@ -79,12 +79,17 @@ class Links:
             connection.close()
             partners.alerts[peer] = max(partners.alerts.get(peer, 0), int(command[0]))
         else:
+            self._measure(peer, connection)
             with self._arrived:
                 self._accepted[peer, int(stream), purpose] = connection
                 self._arrived.notify_all()
             if purpose == _MESSAGES:
                 partners.senders.add(peer)
         partners.on_change()
+
+    def _measure(self, peer: int, connection: ByteStream) -> None:
+        if peer not in self._health.table.node.ranks:
+            self._health.worker.link_meter.add(self._health.spec.node_of(peer).first, connection)
 
     def listen_to(self, peer: int) -> None:
         """Tells a peer that has never sent to this worker that it is awaited, in case it has failed."""
@@ -104,6 +109,7 @@ class Links:
         """The lower rank dials, and the other calls `watch` while it waits. Call it once for a peer."""
         if self._health.rank < peer:
             self._dialled.append(connection := self._dial(peer, _COLLECTIVES, socket_pair))
+            self._measure(peer, connection)
         else:
             connection = self._await(peer, _COLLECTIVES, watch)
         narrow(connection, buffers=False)
@@ -113,6 +119,7 @@ class Links:
     def outbound(self, peer: int) -> SocketTransport | RingTransport:
         """For messages to `peer`. Call it once."""
         connection = self._dial(peer, _MESSAGES, ring_pair)
+        self._measure(peer, connection)
         self._health.moved()
         return connection if isinstance(connection, RingTransport) else SocketTransport(connection)
 

@@ -16,6 +16,7 @@ from typing import Self
 from oarlock import _native
 from oarlock._health.causes import unanswered
 from oarlock._health.lease import LeaseHolder, fence_at
+from oarlock._health.link_meter import LinkMeter
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.channel import Channel
 from oarlock._io.frames import Frame, pack, unpack
@@ -23,6 +24,7 @@ from oarlock._io.loop import Connection, Loop
 from oarlock._os.silence import Clock, Silence, clock_of
 from oarlock._os.threads import start_thread
 from oarlock._protocol.health import FROM_MONITOR, ControllerReport, Ended, Fault, FullQueue, Lease, Push
+from oarlock._protocol.pace import Pace
 from oarlock._protocol.spec import Spec
 from oarlock._protocol.timing import PING_S, now_ns, now_s
 from oarlock._store.unanswered import Unanswered
@@ -139,6 +141,7 @@ class ControllerHealth:
         self.given: Callable[[], list[list[int]]] = list
         self.store_requests = Unanswered(self._clock)
         """Those of `session.store`. Any thread may use it."""
+        self.link_meter, self.pace = LinkMeter(now_s()), Pace()
         self.is_suspect = False
         """Whether the store, a host or a worker is silent, so that the generation may soon end."""
 
@@ -219,22 +222,27 @@ class ControllerHealth:
                 self._heartbeat[0].shutdown(socket.SHUT_RDWR)
 
     def _hear_monitor(self, frames: list[Frame]) -> None:
+        leases = 0
         for frame in frames:
             if isinstance(message := unpack(frame[3], FROM_MONITOR), Ended):
                 self._leases_end_at = now_s() + message.running_s
                 self._on_end(message.cause)
+            elif isinstance(message, Pace):
+                self.pace = message
             else:
+                leases += 1
                 self._holder.renew(message, now_s())
                 self._renewal.renew()
         if not self._holder.lease.is_silent:
             self.is_suspect = False
-        elif len(frames) == 1:  # More are a backlog, from a time when this process could not read.
+        elif leases == 1:  # More are a backlog, from a time when this process could not read.
             self.is_suspect = True
 
     def _tick(self) -> None:
         assert self._monitor
         if self._holder.cause:
             return
+        self.link_meter.sample(now_s())
         self._monitor.post(pack(self._report()))
         # Only now, or a thread that took the GIL here would keep heartbeats from counting.
         self._words[_REPORTS] += 1
@@ -268,8 +276,9 @@ class ControllerHealth:
             max(proven, key=lambda link: link[2] - link[1]),
         )
         pushes = [Push(*key, self._pushed_ns.pop(key)) for key in self._pushed_ns.copy()]
+        unlaunched, flows = list(self.unlaunched), self.link_meter.flows
         return ControllerReport(
-            now, self.issued(), queues, oldest, dials, longest, list(self.unlaunched), pushes, self.given()
+            now, self.issued(), queues, oldest, dials, longest, unlaunched, pushes, self.given(), flows
         )
 
     def disconnect(self) -> None:

@@ -19,6 +19,7 @@ from oarlock._io.frames import Frame, pack, unpack
 from oarlock._io.handshake import Hello, dial
 from oarlock._io.loop import Connection, Loop
 from oarlock._protocol.health import FROM_MONITOR, TO_RELAY, Ended, Failure, Fault, HostReport, Stack
+from oarlock._protocol.pace import HostPace
 from oarlock._protocol.spec import Spec
 from oarlock._protocol.timing import PING_S, STORE_SILENCE_S, now_ns, now_s
 from oarlock.errors import Cause, ChannelError, LinkFailed, Refused, SessionEnded, WorkerLost, clip
@@ -54,6 +55,8 @@ class HostHealth:
         self._agent_beat_ns, self._alert_until = now_ns(), 0.0
         self._started = False
         self.cause: Cause | None = None
+        self.pace = HostPace()
+        """The relay's latest sample."""
         self.verdict_fd = -1
         """For workers to inherit, once `connect` has returned."""
 
@@ -133,7 +136,9 @@ class HostHealth:
             link = self._silent_link(sent_ns)
             fed_ns = self._table.head[FED_NS:].tolist()
             self._tell(
-                HostReport(sent_ns, workers, self._failures, self._agent_beat_ns, renewed_ns, link, fed_ns)
+                HostReport(
+                    sent_ns, workers, self._failures, self._agent_beat_ns, renewed_ns, link, fed_ns, self.pace
+                )
             )
             self._failures = []
 

@@ -21,6 +21,7 @@ from oarlock._os.silence import Silence
 from oarlock._os.thread_sleeps import count_sleeps
 from oarlock._protocol.commands import MAX_STREAMS
 from oarlock._protocol.health import CollectiveCounts, Lease, StreamReport, Wait, WorkerReport, total_times_s
+from oarlock._protocol.pace import Flow
 from oarlock._protocol.spec import Node
 from oarlock._protocol.timing import KILL_AFTER_S, PING_S, SCRIPT_EXIT_S, now_ns
 from oarlock.errors import Cause, CorruptFrame
@@ -58,6 +59,7 @@ _PAIRS = 56
 
 _HEAD_BYTES, _CAUSE_BYTES = 256, 1 << 16
 _CAUSE, _SUSPECT, _WAITS = decoder_for(Cause), decoder_for(Cause | None), decoder_for(list[Wait])
+_FLOWS, _FLOW_BYTES = decoder_for(list[Flow]), 128
 
 
 class ScriptStage(enum.IntEnum):
@@ -214,13 +216,15 @@ class StatusTable:
 
     def __init__(self, fd: int, node: Node, size: int) -> None:
         self._row_bytes = 8192 + -(-98 * size // 128) * 128
-        rows_at = _HEAD_BYTES + 2 * _CAUSE_BYTES
+        flows_at, flows_bytes = _HEAD_BYTES + 2 * _CAUSE_BYTES, _FLOW_BYTES * (size - node.count + 1)
+        rows_at = flows_at + node.count * flows_bytes
         total_bytes = rows_at + MAX_STREAMS * node.count * self._row_bytes
         os.ftruncate(fd, total_bytes)
         memory = map_file(fd, total_bytes)
         self.node, self._size = node, size
         self.head = memory[:_HEAD_BYTES].cast("q")
         self._suspect, self._cause = (memory[_HEAD_BYTES + at :][:_CAUSE_BYTES] for at in (0, _CAUSE_BYTES))
+        self._flows = [memory[at:][:flows_bytes] for at in range(flows_at, rows_at, flows_bytes)]
         self._memory = memory[rows_at:]
         self._rows: dict[tuple[int, int], Row] = {}
         self.rows = [self.row(rank, 0) for rank in node.ranks]
@@ -272,6 +276,14 @@ class StatusTable:
     def times_s(self) -> list[tuple[int, float, float]]:
         """Each started rank, with the time that it has spent computing and waiting."""
         return [(each.rank, *total_times_s(each.streams)) for each in self.reports()]
+
+    def show_flows(self, rank: int, flows: list[Flow]) -> None:
+        _write_note(self._flows[rank - self.node.first], flows)
+
+    def flows(self) -> list[Flow]:
+        """What each worker last showed of its links to other nodes."""
+        shown = (space for space in self._flows if any(space[:8]))
+        return [flow for space in shown for flow in _read_note(space, _FLOWS) or ()]
 
     def renew(self, lease: Lease) -> None:
         if not self.head[ENDED]:

@@ -19,6 +19,7 @@ import msgspec
 from oarlock import _native
 from oarlock._health.causes import relay_lost
 from oarlock._health.lease import LeaseHolder, explain_hangup
+from oarlock._health.link_meter import LinkMeter
 from oarlock._health.status_table import BEAT_NS, EXIT_AT_NS, PUSH_IS_STARVED, PYTHON_BEAT_NS, StatusTable
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.frames import FrameDecoder, unpack
@@ -45,6 +46,7 @@ class WorkerHealth:
         self._words = table.row(rank, 0).words
         self._holder = LeaseHolder(spec, now_s(), hears_store=False)
         self.cause: Cause | None = None
+        self.link_meter = LinkMeter(now_s())
         self.pushes_in_hand: dict[object, float] = {}
         """For each push that does not wait for its link: since when this worker has not answered it."""
         self.on_end: Callable[[], object] = lambda: None
@@ -76,6 +78,9 @@ class WorkerHealth:
             late_s = (now_ns() - self._words[PYTHON_BEAT_NS]) / 1e9 - _PYTHON_BEAT_S
             self._words[PUSH_IS_STARVED] = late_s > _SCARCE_GIL_S and self._owes_a_push_an_answer()
             self._words[PYTHON_BEAT_NS] = now_ns()
+            with contextlib.suppress(MemoryError):
+                if self.link_meter.sample(now_s()):
+                    self.table.show_flows(self.rank, self.link_meter.flows)
             for fd, _ in poller.poll(_PYTHON_BEAT_S * 1000):
                 poller.unregister(fd)
                 self._peek_at_verdict()

@@ -103,7 +103,7 @@ class CommandRelay:
         self._peak_bytes = 2 * (_MAX_UNSENT_BYTES + table.node.count * _READ_BYTES)
         """What queueing one more round of replies may take, as the buffer moves."""
         self._stopped = False
-        self._cpu = cpu_load.CpuLoad()
+        self.cpu = cpu_load.CpuLoad()
 
     def greet(self, store_port: int, status_table_fd: int) -> None:
         """Sends the controller the first message, with the shared memory if it can use that."""
@@ -127,9 +127,9 @@ class CommandRelay:
         self._loop.every(cpu_load.PERIOD_S, self._show_load)
 
     def _show_load(self) -> None:
-        self._cpu.update()
+        self.cpu.update()
         for stream in self._streams.values():
-            stream.load[0] = self._cpu.load
+            stream.load[0] = self.cpu.load
 
     def stop(self) -> None:
         """No more commands are passed on, and no more replies."""
@@ -213,7 +213,7 @@ class CommandRelay:
         except ChannelError as error:
             self.stop()
             return self._on_fault(f"could not read a worker's reply: {error}")
-        ack = Ack(moved, self._received_bytes, self._cpu.load is Load.CROWDED)
+        ack = Ack(moved, self._received_bytes, self.cpu.load is Load.CROWDED)
         self._controller.post([*parts, pack(ack)])
         for stream in self._streams.values() if parts else ():
             stream.replies.release()

@@ -59,6 +59,13 @@ def _children(pid: int) -> list[int]:
     return found
 
 
+def descendants(pid: int) -> list[int]:
+    family = _children(pid)
+    for each in family:
+        family += _children(each)
+    return family
+
+
 @spare_descriptors()
 def kill_strays(relay: int) -> None:
     """Kills the descendants of a living relay that have left its process group, whatever their mark."""

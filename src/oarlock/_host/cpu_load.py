@@ -45,6 +45,8 @@ def _read_ticks() -> _Ticks:
 class CpuLoad:
     def __init__(self) -> None:
         self.load = Load.LIGHT
+        self.used = self.stolen = 0.0
+        """The share of the cores' time that was used, and the share of that which the hypervisor took."""
         self._ticks = _Ticks()
         self._period = self._stolen_until = self._short_of_cores_until = 0
 
@@ -56,6 +58,7 @@ class CpuLoad:
             return
         self._period += 1
         used = total - idle
+        self.used, self.stolen = used / total, max(stolen, 0) / max(used, stolen + 1, 1)
         if stolen >= max(_STOLEN_TICKS, _STOLEN_SHARE * used):
             self._stolen_until = self._period + _MEMORY_PERIODS
         if used > _CROWDED_ABOVE[self.load] * total:

@@ -8,10 +8,10 @@ from __future__ import annotations
 import os
 import signal
 from collections.abc import Callable, Collection
-from pathlib import Path
 
 from oarlock._host.processes import is_stopped
 from oarlock._io.loop import Loop
+from oarlock._os.thread_sleeps import core_times_s
 from oarlock._protocol.timing import KILL_AFTER_S, PING_S, SILENCE_S, now_s
 
 _MOST_STRETCH = 20
@@ -32,11 +32,11 @@ def time_exit(
     """
     if grace_s <= KILL_AFTER_S and not work_s:
         return loop.after(grace_s, on_overdue)
-    due, before = now_s() + grace_s, {pid: _times_s(pid) for pid in pids}
+    due, before = now_s() + grace_s, {pid: core_times_s(pid, pid) for pid in pids}
     stopped_s: dict[int, float] = {}
 
     def excused_s(pid: int) -> float:
-        ran_s, queued_s = (now - then for now, then in zip(_times_s(pid), before[pid], strict=True))
+        ran_s, queued_s = (now - then for now, then in zip(core_times_s(pid, pid), before[pid], strict=True))
         return min(ran_s, work_s) + min(queued_s, _MOST_STRETCH * grace_s)
 
     def look(delay_s: float) -> None:
@@ -52,12 +52,3 @@ def time_exit(
             on_overdue()
 
     loop.after(PING_S, lambda: look(0))
-
-
-def _times_s(pid: int) -> tuple[float, float]:
-    """For how long its main thread has run, and has waited for a core. Zero if the kernel does not say."""
-    try:
-        ran_ns, queued_ns, *_ = Path(f"/proc/{pid}/schedstat").read_bytes().split()
-    except (OSError, ValueError):
-        return 0, 0
-    return int(ran_ns) / 1e9, int(queued_ns) / 1e9

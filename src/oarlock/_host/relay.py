@@ -16,6 +16,7 @@ from oarlock._health.host_health import HostHealth
 from oarlock._health.status_table import StatusTable
 from oarlock._health.store_process import Service
 from oarlock._host.command_relay import CommandRelay
+from oarlock._host.pace_meter import PaceMeter
 from oarlock._host.processes import describe_exit, fork, on_child_exit
 from oarlock._host.relay_start import START_ERRORS, RelayStart, refuse_launch
 from oarlock._host.worker_pool import WorkerPool
@@ -24,9 +25,10 @@ from oarlock._io.handshake import Hello, join_address, listen, split_address
 from oarlock._io.loop import Loop
 from oarlock._os.memfd import memory_file
 from oarlock._os.reserves import out_of_descriptors, run_through_shortages, shortage, spare_descriptors
-from oarlock._protocol.agent import RankTimes
+from oarlock._protocol.agent import LinkStatus, RankTimes
 from oarlock._protocol.health import Ended
-from oarlock._protocol.timing import KILL_AFTER_S, PING_S, STORE_SILENCE_S
+from oarlock._protocol.pace import CONTROLLER, Flow
+from oarlock._protocol.timing import KILL_AFTER_S, PING_S, STORE_SILENCE_S, now_s
 from oarlock.errors import Cause, ChannelError, HostLost, LinkFailed, OutOfResources, SessionClosed
 
 _WHO = "its relay"
@@ -60,6 +62,8 @@ class Relay:
             loop, spec, self._table, link, lambda text: self._health.fault(LinkFailed, text)
         )
         self._pool = WorkerPool(loop, start, self._table, self._commands.connect_worker)
+        self._meter = PaceMeter(self._table, self._commands.cpu, now_s())
+        self._meter.commands.add(CONTROLLER, link)
         self._store_pid, self._is_finished = 0, False
         if not spec.store:
             self._start_store(interface)
@@ -140,7 +144,9 @@ class Relay:
             self._health.end(msgspec.msgpack.decode(message[0].body, type=Cause))
             self._pool.hurry()
         elif message and message[1]:
-            self._pool.accept(message[0], ByteStream(message[1]))
+            self._pool.accept(message[0], stream := ByteStream(message[1]))
+            if message[0].route == "output":
+                self._meter.pings.add(CONTROLLER, stream)
         elif message and message[0].route != "stack":  # The kernel has closed the connection.
             self._run_out(out_of_descriptors(_WHO))
 
@@ -174,10 +180,18 @@ class Relay:
             self._agent.try_send(Hello("exiting"))
 
     def _report_times(self) -> None:
-        """For the agent's metrics."""
+        """For the agent's metrics, and the monitor."""
+        if not self._spec.direct:
+            self._health.pace = self._meter.sample(now_s())
+        links = list(map(self._link_status, self._health.pace.flows))
         times = [RankTimes(*each) for each in self._table.times_s()]
         with contextlib.suppress(ChannelError):
-            self._agent.try_send(Hello("times", body=msgspec.msgpack.encode(times)))
+            self._agent.try_send(Hello("times", body=msgspec.msgpack.encode((times, links))))
+
+    def _link_status(self, flow: Flow) -> LinkStatus:
+        peer = "controller" if flow.peer == CONTROLLER else self._spec.node_of(flow.peer).host
+        loss = flow.lost_per_s / flow.segments_per_s
+        return LinkStatus(peer, flow.bytes_per_s, flow.delivery_bytes_per_s, flow.round_trip_s, loss)
 
     def _beat_for_agent(self) -> None:
         with contextlib.suppress(ChannelError):

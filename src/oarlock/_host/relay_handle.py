@@ -22,7 +22,7 @@ from oarlock._io.fd_passing import FdSocket
 from oarlock._io.handshake import Hello
 from oarlock._io.loop import Loop
 from oarlock._protocol import module_archive
-from oarlock._protocol.agent import RankTimes
+from oarlock._protocol.agent import LinkStatus, RankTimes
 from oarlock._protocol.timing import DEAD_RELAY_S, KILL_AFTER_S, ORPHAN_S, PING_S, now_s
 from oarlock.errors import Cause, ChannelError, HostLost
 
@@ -46,6 +46,7 @@ class RelayHandle:
         self.spec, self.node, self.forwarder = order.spec, order.node, Forwarder(loop, socket)
         self.pid, self.killed = 0, False
         self.times: list[RankTimes] = []
+        self.links: list[LinkStatus] = []
         self.printed_bytes = 0
         self._heard_at = now_s()
         self._dying: set[int] | None = None
@@ -94,7 +95,9 @@ class RelayHandle:
                 if word == "alive":
                     self.spec.store = self.spec.store or body.decode(errors="replace")
                 elif word == "times":
-                    self.times = msgspec.msgpack.decode(body, type=list[RankTimes])
+                    self.times, self.links = msgspec.msgpack.decode(
+                        body, type=tuple[list[RankTimes], list[LinkStatus]]
+                    )
                 elif word == "printed":
                     self.printed_bytes = int(body)
                 elif word == "started":

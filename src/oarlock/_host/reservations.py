@@ -60,6 +60,7 @@ class Reservation:
             spec.store,
             spec.session_name,
             self.relay.times,
+            self.relay.links,
         )
 
 

@@ -20,6 +20,16 @@ def count_sleeps(process: int, thread: int) -> int:
     return int(found[1]) if found else 0
 
 
+def core_times_s(process: int, thread: int) -> tuple[float, float]:
+    """For how long it has run, and has waited for a core. Zero where /proc does not say."""
+    try:
+        with open(f"/proc/{process}/task/{thread}/schedstat", "rb", buffering=0) as file:
+            ran_ns, queued_ns, *_ = file.read(64).split()
+    except (OSError, ValueError):
+        return 0, 0
+    return int(ran_ns) / 1e9, int(queued_ns) / 1e9
+
+
 def is_parked(thread: int) -> bool:
     """Whether only another thread of this process can end its sleep. False where /proc does not say."""
     try:

@@ -66,6 +66,18 @@ class RankTimes(Struct):
     waiting_s: float
 
 
+class LinkStatus(Struct):
+    """What a generation sent from one host to another, or to "controller", in the last second or so."""
+
+    peer: str
+    bytes_per_s: float
+    delivery_bytes_per_s: float
+    """How fast one connection delivers while it has something to send."""
+    round_trip_s: float
+    loss: float
+    """The share of its packets that had to be sent again."""
+
+
 class ReservationStatus(Struct):
     """The fields after `slots` are empty between generations."""
 
@@ -77,6 +89,7 @@ class ReservationStatus(Struct):
     store: str = ""
     name: str = ""
     times: list[RankTimes] = []
+    links: list[LinkStatus] = []
 
 
 class Ending(Struct):

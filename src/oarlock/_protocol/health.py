@@ -13,6 +13,7 @@ from typing import Literal
 from msgspec import Struct
 
 from oarlock._io.frames import decoder_for
+from oarlock._protocol.pace import Flow, HostPace, Pace
 from oarlock._protocol.spec import Node
 from oarlock._protocol.timing import SILENCE_S
 from oarlock.errors import Cause
@@ -202,6 +203,7 @@ class HostReport(Struct, tag=True):
     """As the controller's, for its workers' requests to the store and their replies to the relay."""
     fed_ns: list[int] = []
     """For each stream, when bytes of its commands last came. All streams share one link."""
+    pace: HostPace = HostPace()
 
     def fits(self, node: Node, size: int, streams: int) -> bool:
         """Whether it speaks only for `node`, and only of ranks and streams that exist."""
@@ -249,6 +251,8 @@ class ControllerReport(Struct, tag=True):
     """Those that have moved since its last report."""
     given: list[list[int]] = []
     """By stream and rank, the last command that gave the rank something to run, or to send back."""
+    flows: list[Flow] = []
+    """Of its commands."""
 
 
 class Fault(Struct, tag=True):
@@ -312,10 +316,12 @@ class MemberStatus(Struct, frozen=True):
     """Likewise: time in collectives, sends and receives, and behind other streams."""
     slowdown: float = 0
     """If it has lately computed for longer than the others, by how much: 0.2 is 20%. Otherwise zero."""
+    slow_host: str = ""
+    """If its host, or that host's link, is slowing the session down: a sentence that says how."""
 
 
 FROM_HOST = decoder_for(HostReport | Fault | Ended | Stack)
 FROM_CONTROLLER = decoder_for(ControllerReport | Fault | Ended)
-FROM_MONITOR = decoder_for(Lease | Stack | Ended)
+FROM_MONITOR = decoder_for(Lease | Stack | Pace | Ended)
 TO_RELAY = decoder_for(Failure | Fault)
 STATUS = decoder_for(list[MemberStatus])

@@ -122,6 +122,7 @@ class CommandLinks:
     def attach(self, node: Node, channel: Channel) -> None:
         host = _Host(node, channel, self._owner.health)
         self._hosts.append(host)
+        self._owner.soon(lambda: self._owner.health.link_meter.add(node.first, channel.stream))
         self._listen(channel.stream.read_fd, lambda: self._read(host))
 
     def _listen(self, fd: int, reader: Callable[[], object]) -> None:

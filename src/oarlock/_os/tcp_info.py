@@ -1,0 +1,33 @@
+"""The kernel's counters for a TCP connection."""
+
+from __future__ import annotations
+
+import ctypes
+import socket
+import struct
+from typing import NamedTuple
+
+_LAYOUT = struct.Struct("=68xI28xI16xQ20xI4xI3Q32xI")
+"""The fields below, in Linux's `struct tcp_info`."""
+_getsockopt = ctypes.PyDLL(None).getsockopt
+"""It keeps the GIL, which costs less than to hand that over, and needs no object that owns the socket."""
+
+
+class TcpInfo(NamedTuple):
+    round_trip_us: int
+    resent_segments: int
+    acknowledged_bytes: int
+    least_round_trip_us: int
+    segments: int
+    delivery_bytes_per_s: int
+    busy_us: int
+    reader_limited_us: int
+    needlessly_resent_segments: int
+
+
+def tcp_info(fd: int) -> TcpInfo | None:
+    """None if it is closed or not TCP, and before Linux 4.19."""
+    buffer, size = ctypes.create_string_buffer(_LAYOUT.size), ctypes.c_uint32(_LAYOUT.size)
+    if _getsockopt(fd, socket.IPPROTO_TCP, socket.TCP_INFO, buffer, ctypes.byref(size)):
+        return None
+    return TcpInfo._make(_LAYOUT.unpack(buffer)) if size.value == _LAYOUT.size else None
