@@ -6,11 +6,9 @@ may have come from a file that the path does not lead to.
 
 from __future__ import annotations
 
-import ctypes
 import functools
 import os
 import re
-import struct
 import sys
 import threading
 from collections.abc import Callable
@@ -19,27 +17,13 @@ import msgspec
 
 from oarlock._codec import module_files, names
 from oarlock._controller.environment import located
+from oarlock._native import directory_identity, is_in_place
 from oarlock._os.locks import interruptible
 from oarlock._protocol.environment import Environment, Place
 
-_AT_FDCWD, _EMPTY_PATH_AND_DONT_SYNC, _INODE_AND_BIRTH = -100, 0x5000, 0x900
-_STATX_IDENTITY = struct.Struct("32xQ40xqI44xII")
-# `os.stat` lets go of the GIL, which a busy thread would then keep for 5 ms.
-_statx, _status = getattr(ctypes.PyDLL(None), "statx", None), ctypes.create_string_buffer(256)
 _INSIDE_A_LIBRARY = re.compile(rb"/(site|dist)-packages/")
 _Seen = tuple[tuple[int, ...], list[str], int]
 _UNSEEN: _Seen = (), [], 0
-
-
-def _directory() -> tuple[int, ...]:
-    """Its identity, since another folder may have taken its name."""
-    if _statx and not _statx(_AT_FDCWD, b"", _EMPTY_PATH_AND_DONT_SYNC, _INODE_AND_BIRTH, _status):
-        return _STATX_IDENTITY.unpack_from(_status)
-    try:
-        status = os.stat(".")
-    except OSError:
-        return ()
-    return status.st_ino, status.st_dev
 
 
 class PlaceTracker:
@@ -48,7 +32,7 @@ class PlaceTracker:
     def __init__(self, settings: Environment) -> None:
         self._settings, self._lock = settings, interruptible(threading.RLock())
         self._seen, self._modules = _UNSEEN, set(sys.modules)
-        self._first_directory, start = _directory(), located(settings)
+        self._first_directory, start = directory_identity(), located(settings)
         self._searched = module_files.Searched()
         self._note(place := Place(0, start.directory, start.path_before, start.path_after))
         files = tuple(sorted(self._searched.first_files().items()))
@@ -72,7 +56,7 @@ class PlaceTracker:
     def latest(self) -> tuple[_Seen, Place]:
         """With the directory, path and count of modules for which it holds."""
         with self._lock:
-            if (seen := (_directory(), list(sys.path), len(sys.modules))) != self._seen:
+            if (seen := (directory_identity(), list(sys.path), len(sys.modules))) != self._seen:
                 modules = set(sys.modules)
                 if (place := self._find_place(seen[0], modules)) != self.place:
                     self.place = place._replace(version=place.version + 1)
@@ -98,17 +82,9 @@ class SentPlace:
 
     def __init__(self, tracker: PlaceTracker) -> None:
         self._tracker, self._version = tracker, 0
-        self._seen, self._sent = _UNSEEN, tracker.place
-
-    def is_current(self) -> bool:
-        directory, path, modules = self._seen
-        return (
-            len(sys.modules) == modules
-            and sys.path == path
-            and _directory() == directory
-            # Another thread may have taken the workers elsewhere, though the controller is back where it was.
-            and self._version == self._tracker.place.version
-        )
+        self._seen, self._sent = list[object]([None]), tracker.place
+        self.is_current = functools.partial(is_in_place, tracker, self._seen)
+        """It asks the tracker too, since another thread may have taken the workers elsewhere meanwhile."""
 
     def catch_up(self, send: Callable[[Place], object], is_in_the_way: Callable[[], bool]) -> None:
         """If `send` raises, the change stays due. So does a library's own, while it `is_in_the_way`."""
@@ -117,7 +93,7 @@ class SentPlace:
             if _programs_part(place) == _programs_part(self._sent) and is_in_the_way():
                 return
             send(place)
-        self._version, self._seen, self._sent = place.version, seen, place
+        self._version, self._seen[0], self._sent = place.version, (*seen, place), place
 
 
 @functools.lru_cache(8)

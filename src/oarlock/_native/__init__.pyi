@@ -12,12 +12,14 @@ from oarlock._native.frame_parser import *
 from oarlock._native.frames import *
 from oarlock._native.functions import *
 from oarlock._native.heartbeat import *
+from oarlock._native.issuing import *
 from oarlock._native.kernels import *
 from oarlock._native.last_reference import *
 from oarlock._native.open_files import *
 from oarlock._native.p2p_ring import *
 from oarlock._native.packing import *
 from oarlock._native.permits import *
+from oarlock._native.places import *
 from oarlock._native.plan import *
 from oarlock._native.quiet_write import *
 from oarlock._native.ring import *

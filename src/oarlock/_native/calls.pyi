@@ -42,6 +42,9 @@ def call_positional(
 ) -> Any:
     """Makes a POSITIONAL call. `look_up` finds a function by its name, unless its entry in `places` does."""
 
+def begin_call(health: Any, leased: Callable[[], bool], worker: Any, /) -> None:
+    """Does what `health.check` does, and then sets `health.called_in`."""
+
 def call_in_turn(*arguments: Any) -> Any:
     """Takes the first five of `call_positional`, then `health`, `finish`, a frame and later frames.
 

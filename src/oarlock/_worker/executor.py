@@ -17,7 +17,7 @@ from oarlock._collectives.context import this_worker
 from oarlock._health.status_table import ENTERED_IN
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.frames import Payload
-from oarlock._native import SPIN_NS, begin_command, expire_permit
+from oarlock._native import SPIN_NS, begin_call, begin_command, expire_permit
 from oarlock._os.limits import exhaustion
 from oarlock._protocol import commands
 from oarlock._protocol.commands import (
@@ -62,10 +62,9 @@ class Executor:
         self, health: StreamHealth, source: ChannelSource, replier: Replier, receiver: Receiver
     ) -> None:
         self._health, self._source, self._replier, self._receiver = health, source, replier, receiver
-        self._decoder, self._first_key = (
-            Decoder(resolve, health.moved, self._before_call),
-            key_of(health.stream, 0),
-        )
+        # The lease is checked again after decoding, which can take any time.
+        before_call = functools.partial(begin_call, health, health.done.leased, health.worker)
+        self._decoder, self._first_key = Decoder(resolve, health.moved, before_call), key_of(health.stream, 0)
         self._eager_until, self._mask_bytes = 0, (health.size + 7) // 8
         self._shares_cores, self._last_collective_in = health.table.node.count > health.table.node.cores, 0
         self.event_loop = EventLoop()
@@ -159,11 +158,6 @@ class Executor:
             self._decoder.on_call = None
             if self._span:
                 self._end_span(*self._span)
-
-    def _before_call(self) -> None:
-        """The lease is checked again after decoding, which can take any time."""
-        self._health.check()
-        self._health.called_in = self._health.command
 
     def _begin_span(self, function: Any) -> None:
         self._span = str(getattr(function, "__qualname__", type(function).__name__)), now_ns()

@@ -1,5 +1,6 @@
 /* Marshals calls and values that are plain. */
 #include "functions.h"
+#include "objects.h"
 #include "permits.h"
 #include <marshal.h>
 
@@ -31,7 +32,8 @@ static PyObject *py_marshal_value(PyObject *module, ARGUMENTS) {
     return plain(value) ? marshal_within(value, limit_bytes) : Py_NewRef(Py_None);
 }
 
-static PyObject *key_name, *holders_name, *inputs_name, *pending_name;
+static PyObject *key_name, *holders_name, *inputs_name, *pending_name, *cause_name, *check_name,
+    *command_name, *called_in_name;
 
 static PyObject *by_address(PyObject *table, void *address) {
     PyObject *key = PyLong_FromVoidPtr(address), *entry = key ? Py_XNewRef(PyDict_GetItem(table, key)) : NULL;
@@ -147,6 +149,18 @@ static PyObject *py_call_positional(PyObject *module, ARGUMENTS) {
     return call_positional(args, args[DECODER_COUNT], args[DECODER_COUNT + 1]);
 }
 
+static PyObject *py_begin_call(PyObject *module, ARGUMENTS) {
+    enum { HEALTH, LEASED, WORKER, COUNT };
+    REQUIRE(arg_count == COUNT);
+    Owned *leased = PyObject_CallNoArgs(args[LEASED]);
+    Owned *cause = leased ? PyObject_GetAttr(args[WORKER], cause_name) : NULL;
+    if (!cause) return NULL;
+    Owned *checked =
+        leased == Py_True && cause == Py_None ? Py_NewRef(Py_None) : CALL_METHOD(check, args[HEALTH]);
+    Owned *command = checked ? PyObject_GetAttr(args[HEALTH], command_name) : NULL;
+    return !command || PyObject_SetAttr(args[HEALTH], called_in_name, command) ? NULL : Py_NewRef(Py_None);
+}
+
 /* Whether `next` is a frame of the same kind and detail as `frame`, with the following number. */
 static bool follows(PyObject *next, PyObject *frame) {
     return PyTuple_CheckExact(next) && PyTuple_GET_SIZE(next) == 4 &&
@@ -178,15 +192,11 @@ static PyObject *py_call_in_turn(PyObject *module, ARGUMENTS) {
     return result;
 }
 
-static PyMethodDef functions[] = {EXPORT(marshal_positional),
-                                  EXPORT(call_positional),
-                                  EXPORT(call_in_turn),
-                                  EXPORT(is_plain),
-                                  EXPORT(find_at),
-                                  EXPORT(marshal_value),
-                                  {NULL}};
-#define INTERN(name) !(name##_name = PyUnicode_InternFromString(#name))
+static PyMethodDef functions[] = {
+    EXPORT(marshal_positional), EXPORT(call_positional), EXPORT(call_in_turn),  EXPORT(begin_call),
+    EXPORT(is_plain),           EXPORT(find_at),         EXPORT(marshal_value), {NULL}};
 ON_IMPORT(module) {
-    return INTERN(key) || INTERN(holders) || INTERN(inputs) || INTERN(pending) ||
+    return INTERN(key) || INTERN(holders) || INTERN(inputs) || INTERN(pending) || INTERN(cause) ||
+           INTERN(check) || INTERN(command) || INTERN(called_in) ||
            PyModule_AddFunctions(module, functions) || ADD_NUMBER(module, MARSHAL_VERSION);
 }

@@ -1,5 +1,6 @@
 /* What every collective does around its steps. A model's layer evicts the interpreter's code and data from
    the caches, so that in Python this cost more than a small sum. What is rare stays in the subclass. */
+#include "objects.h"
 #include "permits.h"
 #include "plan.h"
 #include "stopwatch.h"
@@ -12,8 +13,6 @@ enum { STEPS, SCRATCH_MEMORY, FINGERPRINT, UNLINKED, SCHEDULE_FIELDS };
 enum { MOVED_NS = 8, IDLE = 9, WAITING = 10, THREAD = 26, RUNS_ALONE = 27, IN_COLLECTIVE = 47 };
 enum { DTYPE, SHAPE, COMMAND, PENDING, SPANS, CAUSE, NAMES };
 static PyObject *names[NAMES];
-#define Owned __attribute__((cleanup(disown))) PyObject
-static void disown(PyObject **object) { Py_XDECREF(*object); }
 
 typedef struct {
     PyObject_HEAD

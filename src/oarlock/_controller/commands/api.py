@@ -57,7 +57,7 @@ class Workers:
             and (payload := encode(fn, args))
             and self._is_in_place()
         ):
-            return self._queue.plain_ref(self._sequencer.issue(CALL, 0, payload, ranks), ranks)
+            return self._queue.plain_ref(self._sequencer.issue_call(CALL, 0, payload, ranks), ranks)
         return self._queue.command(CALL, ranks, fn, args, kwargs)  # type: ignore[no-any-return]
 
     def send(self, fn: Callable[..., Any] | Ref, /, *args: Any, **kwargs: Any) -> None:
@@ -69,7 +69,7 @@ class Workers:
             and (payload := encode(fn, args))
             and self._is_in_place()
         ):
-            self._sequencer.issue(SEND, 0, payload, self._ranks)
+            self._sequencer.issue_call(SEND, 0, payload, self._ranks)
         else:
             self._queue.command(SEND, self._ranks, fn, args, kwargs)
 

@@ -153,7 +153,7 @@ class CommandQueue:
             elif brought:
                 number = self._issue_shared(brought, kind, form | bits, payload, ranks)
             else:
-                number = self.sequencer.issue(kind, form | bits, payload, ranks)
+                number = self.sequencer.issue_call(kind, form | bits, payload, ranks)
         except (MemoryError, OSError) as error:
             raise named(error)  # noqa: B904
         if kind == SEND:

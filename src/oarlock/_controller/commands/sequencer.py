@@ -21,6 +21,7 @@ import weakref
 from collections import deque
 from collections.abc import Callable
 from contextvars import ContextVar
+from functools import partial
 from itertools import repeat, starmap
 from types import SimpleNamespace
 from typing import Any
@@ -29,12 +30,12 @@ from oarlock._codec.decoder import POSITIONAL
 from oarlock._codec.names import head_of
 from oarlock._compat.tasks import calling_task
 from oarlock._controller.commands.exclusive_and_busy import Block, Busy, Exclusive
-from oarlock._controller.commands.issuers import NOT_ISSUING, Issuers
+from oarlock._controller.commands.issuers import NOT_ISSUING, Issuer, Issuers
 from oarlock._controller.commands.ranks import Ranks, RankSets
 from oarlock._controller.commands.results import Request
 from oarlock._controller.commands.steps import inside
 from oarlock._controller.generation import Generation
-from oarlock._native import Numbering
+from oarlock._native import Numbering, issue_call
 from oarlock._os.latch import Latch
 from oarlock._os.locks import interruptible
 from oarlock._protocol import commands
@@ -141,6 +142,11 @@ class Sequencer:
         self._uncounted: deque[int] = deque()
         """Fetches, frees and the like that may be unfinished. A worker is not behind by those."""
         self._backlog: contextlib.ExitStack | None = None
+        special = self._postponed, self.told, self._busy_blocks, self._changes, ticket
+        parts = self.numbering, self.numbering.post, self.issuers, self._of_thread, inside, self._links
+        constants = CALL, FREE, commands.SUBSET, NOT_ISSUING
+        self.issue_call = partial(issue_call, self, special, *parts, self.freed, *constants)
+        """`issue` for a SEND or a CALL. It is native while each of `special` is empty, or is not set."""
         _sequencers.add(self)
         generation.soon(lambda: generation.loop.every(PING_S, self._tick))
 
@@ -182,13 +188,7 @@ class Sequencer:
             outer, payload = self._wrap(kind, payload, ranks)
         if self._changes and kind <= CALL and (block := self._exclusive.callers_change()):
             outer, payload = commands.IN_BLOCK, _prefixed(commands.BLOCK_PREFIX.pack(block, outer), payload)
-        own, numbering = ticket.get(), self.numbering
-        task = own.task if own else calling_task()
-        if task or inside.get() or not (issuer := self._of_thread.issuer):
-            if (steps := self.issuers.steps).last and not steps.callers_step():
-                with steps.lock:
-                    steps.revoke_if_broken(self.revoke)
-            issuer = self.issuers.of(task)
+        own, numbering, issuer = ticket.get(), self.numbering, self.callers_issuer()
         if self.issuers.doubted_at_s and kind <= CALL and self.issuers.is_whole_step(issuer):
             detail |= commands.WHOLE_STEP
         try:
@@ -212,6 +212,16 @@ class Sequencer:
         if not self._links.batching:
             self._links.start_batching()
         return number
+
+    def callers_issuer(self) -> Issuer:
+        """For a caller that is about to issue a command."""
+        task = own.task if (own := ticket.get()) else calling_task()
+        if task or inside.get() or not (issuer := self._of_thread.issuer):
+            if (steps := self.issuers.steps).last and not steps.callers_step():
+                with steps.lock:
+                    steps.revoke_if_broken(self.revoke)
+            issuer = self.issuers.of(task)
+        return issuer
 
     def sync(self, expiry_s: float, look: Look | None = None) -> int:
         """Has the workers acknowledge all commands so far. Asking again, as a poll does, adds nothing."""

@@ -29,7 +29,7 @@ from oarlock._controller.commands.results import Request
 from oarlock._controller.commands.sequencer import LOOK_S, Look, Sequencer
 from oarlock._controller.generation import Generation
 from oarlock._os.latch import Latch
-from oarlock._protocol.commands import DEFINE
+from oarlock._protocol.commands import CALL, DEFINE
 from oarlock._protocol.timing import PING_S
 from oarlock.errors import Refused
 
@@ -88,6 +88,8 @@ class SharedState:
                 define(brought.ahead)
             try:
                 post = partial(self._post, sequencer, brought, kind, False)
+                if kind <= CALL:
+                    return sequencer.issue_call(kind, detail, payload, ranks, post)
                 return sequencer.issue(kind, detail, payload, ranks, post=post)
             except _IsChange as change:
                 (name,) = change.args

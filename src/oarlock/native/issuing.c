@@ -1,0 +1,154 @@
+/* Issues a call that nothing special applies to. `Sequencer.issue` has the rules, and gets all the others. */
+#include "objects.h"
+#include <marshal.h>
+
+typedef struct {
+    PyObject *sequencer, *special, *numbering, *post, *issuers, *of_thread, *inside, *links, *freed;
+    PyObject *call_kind, *free_kind, *subset_kind, *not_issuing;
+    PyObject *kind, *detail, *payload, *ranks;
+} Arguments;
+enum { COUNT = sizeof(Arguments) / sizeof(PyObject *), MOST_FREED = 64 };
+
+static PyObject *_asyncio_name, *_get_running_loop_name, *_uncounted_name, *append_name, *batching_name,
+    *callers_issuer_name, *doubted_at_s_name, *extend_name, *issue_name, *issuer_name, *issuing_after_name,
+    *mask_name, *number_name, *numbers_name, *popleft_name, *prefetch_name, *prefetching_name, *shared_name,
+    *start_batching_name, *write_name, *post_keyword, *zero;
+
+/* These two take over a call's result. For the first, a failure counts as true. */
+static bool is_true(PyObject *result) {
+    Owned *value = result;
+    return !value || PyObject_IsTrue(value);
+}
+
+static bool succeeded(PyObject *result) { return Py_XDECREF(result), result; }
+
+static bool is_set(PyObject *item) {
+    if (!PyContextVar_CheckExact(item)) return PyObject_IsTrue(item);
+    PyObject *value = NULL;
+    PyContextVar_Get(item, Py_None, &value);
+    return is_true(value);
+}
+
+/* Only a thread that runs no event loop, and has never opened a step, is known without asking. */
+static PyObject *callers_issuer(const Arguments *a) {
+    Owned *asyncio = Py_XNewRef(PyDict_GetItemWithError(PyImport_GetModuleDict(), _asyncio_name));
+    if (!is_set(a->inside) &&
+        !(asyncio && asyncio != Py_None && is_true(CALL_METHOD(_get_running_loop, asyncio)))) {
+        Owned *issuer = PyObject_GetAttr(a->of_thread, issuer_name);
+        if (issuer != Py_None) return Py_XNewRef(issuer);
+    }
+    return PyErr_Occurred() ? NULL : CALL_METHOD(callers_issuer, a->sequencer);
+}
+
+/* The command's number. NULL with no error if there was no room for it. */
+static PyObject *post_with(PyObject *post, PyObject *const arguments[6]) {
+    PyObject *number = PyObject_Vectorcall(post, arguments, 6, NULL);
+    if (number && PyLong_AsLongLong(number) < 0) Py_CLEAR(number);
+    return number;
+}
+
+/* Each key is either in a command or back in `freed` by the time that a signal's handler can run. */
+static bool free_results(const Arguments *a, PyObject *write) {
+    Owned *keys = PyObject_Length(a->freed) <= MOST_FREED ? PyList_New(0) : NULL;
+    if (!keys || is_true(PyObject_GetAttr(a->sequencer, shared_name))) return false;
+    while (PyObject_Length(a->freed) > 0) {
+        Owned *key = CALL_METHOD(popleft, a->freed);
+        if (!key || PyList_Append(keys, key)) return false;
+    }
+    Owned *payload = PyMarshal_WriteObjectToString(keys, 2);
+    Owned *number =
+        payload ? post_with(a->post, (PyObject *[]){write, a->free_kind, zero, payload, Py_None, Py_None})
+                : NULL;
+    if (!number) {
+        PyObject *kind, *error, *traceback;
+        PyErr_Fetch(&kind, &error, &traceback);
+        succeeded(CALL_METHOD(extend, a->freed, keys));
+        return PyErr_Restore(kind, error, traceback), false;
+    }
+    Owned *uncounted = PyObject_GetAttr(a->sequencer, _uncounted_name);
+    return uncounted && succeeded(CALL_METHOD(append, uncounted, number));
+}
+
+static PyObject *for_subset(const Arguments *a, PyObject *mask) {
+    char kind = PyLong_AsLong(a->kind);
+    Owned *last = PyBytes_FromStringAndSize(&kind, 1);
+    Owned *prefix = last ? PySequence_Concat(mask, last) : NULL;
+    bool many = PyList_CheckExact(a->payload);
+    PyObject *parts = prefix ? PyList_New(1 + (many ? PyList_GET_SIZE(a->payload) : 1)) : NULL;
+    for (Py_ssize_t i = 0; parts && i < PyList_GET_SIZE(parts); i++)
+        PyList_SET_ITEM(parts, i,
+                        Py_NewRef(!i     ? prefix
+                                  : many ? PyList_GET_ITEM(a->payload, i - 1)
+                                         : a->payload));
+    return parts;
+}
+
+/* Numbering and noting the issuer are one step, unless `post` is Python's. */
+static PyObject *post_and_note(const Arguments *a, PyObject *post, PyObject *issuer,
+                               PyObject *const arguments[6]) {
+    Owned *numbers = PyObject_GetAttr(issuer, numbers_name);
+    if (!numbers) return NULL;
+    if (post != a->post) {
+        Owned *latest = PyObject_GetAttr(a->numbering, number_name);
+        if (!latest || PyObject_SetAttr(issuer, issuing_after_name, latest)) return NULL;
+    }
+    PyObject *number = post_with(post, arguments), *kind, *error, *traceback;
+    if (number && !succeeded(CALL_METHOD(append, numbers, number))) Py_CLEAR(number);
+    if (post != a->post) {
+        PyErr_Fetch(&kind, &error, &traceback);
+        PyObject_SetAttr(issuer, issuing_after_name, a->not_issuing);
+        PyErr_Restore(kind, error, traceback);
+    }
+    return number;
+}
+
+/* NULL with no error if the call has not been issued, and needs a closer look. */
+static PyObject *try_to_issue(const Arguments *a, PyObject *post) {
+    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(a->special); i++)
+        if (is_set(PyTuple_GET_ITEM(a->special, i))) return NULL;
+    Owned *write = PyObject_GetAttr(a->sequencer, write_name);
+    if (!write || (PyObject_Length(a->freed) && !free_results(a, write))) return NULL;
+    Owned *issuer = callers_issuer(a);
+    if (!issuer || is_true(PyObject_GetAttr(a->issuers, doubted_at_s_name))) return NULL;
+    Owned *mask = PyObject_GetAttr(a->ranks, mask_name);
+    if (!mask) return NULL;
+    bool is_subset = PyObject_IsTrue(mask);
+    Owned *payload = is_subset ? for_subset(a, mask) : Py_NewRef(a->payload);
+    if (!payload) return NULL;
+    Owned *prefetch =
+        a->kind == a->call_kind ? PyObject_GetAttr(a->sequencer, prefetch_name) : Py_NewRef(zero);
+    Owned *detail = prefetch ? PyNumber_Or(a->detail, prefetch) : NULL;
+    if (!detail) return NULL;
+    PyObject *kind = is_subset ? a->subset_kind : a->kind;
+    Owned *number =
+        post_and_note(a, post, issuer, (PyObject *[]){write, kind, detail, payload, a->ranks, Py_None});
+    if (!number) return NULL;
+    if (prefetch != zero && (PyObject_SetAttr(a->sequencer, prefetch_name, zero) ||
+                             PyObject_SetAttr(a->sequencer, prefetching_name, number)))
+        return NULL;
+    if (!is_true(PyObject_GetAttr(a->links, batching_name))) succeeded(CALL_METHOD(start_batching, a->links));
+    return PyErr_Occurred() ? NULL : Py_NewRef(number);
+}
+
+static PyObject *py_issue_call(PyObject *module, ARGUMENTS) {
+    Arguments a;
+    REQUIRE(arg_count == COUNT || arg_count == COUNT + 1);
+    memcpy(&a, args, sizeof a);
+    REQUIRE(PyTuple_CheckExact(a.special));
+    PyObject *own_post = arg_count > COUNT ? args[COUNT] : NULL,
+             *number = try_to_issue(&a, own_post ?: a.post);
+    if (number || PyErr_Occurred()) return number;
+    PyObject *slowly[] = {a.sequencer, a.kind, a.detail, a.payload, a.ranks, own_post};
+    return PyObject_VectorcallMethod(issue_name, slowly, 5, own_post ? post_keyword : NULL);
+}
+
+static PyMethodDef functions[] = {EXPORT(issue_call), {NULL}};
+ON_IMPORT(module) {
+    return INTERN(_asyncio) || INTERN(_get_running_loop) || INTERN(_uncounted) || INTERN(append) ||
+           INTERN(batching) || INTERN(callers_issuer) || INTERN(doubted_at_s) || INTERN(extend) ||
+           INTERN(issue) || INTERN(issuer) || INTERN(issuing_after) || INTERN(mask) || INTERN(number) ||
+           INTERN(numbers) || INTERN(popleft) || INTERN(prefetch) || INTERN(prefetching) || INTERN(shared) ||
+           INTERN(start_batching) || INTERN(write) || !(zero = PyLong_FromLong(0)) ||
+           !(post_keyword = Py_BuildValue("(N)", PyUnicode_InternFromString("post"))) ||
+           PyModule_AddFunctions(module, functions);
+}
