@@ -33,7 +33,6 @@ one end. So every 2 s the agent shakes hands with itself in memory, and a failur
 - To let the controller send beside the holder: it would wait for each chunk that a slow reader had claimed, and would be loaded by every long transfer.
 
 Instead the readers stop after 3 s, and the controller times two chunks of its own. If it is twice as fast, it takes over. If not, the holders go on, for four times as long. The put now takes 5.2 s.
-A review discards the chunks in flight, and a host that is itself still receiving the shard for another session is not used after it. Neither cost has been measured.
 
 ## The slots of a dead standby
 
@@ -66,9 +65,31 @@ The outage's test forbade any `FleetFull`, but a spare's attempt rightly raises 
 
 No good certificate was refused: RSA, Ed25519, two curves, an intermediate authority, a chain, and 100 renewals. A name that moved was found as soon as one lookup had finished.
 
-## Withdrawn
+## Two older fault tests failed
 
-None of this is in the product. It is in 53f538f, 1c02c70 and 767bd93, and was taken out because two older fault tests then failed:
+All of this was taken out once because of them.
 
-- `test_a_session_with_nowhere_else_to_go_restarts_on_its_draining_host` never served again, because an outage gave up the ended session's slots on a draining host. 3bbf979 keeps those, and passed 3 of 3 runs, where 2 of 2 without it did not end in 100 s. We first took that fix for a failure, having allowed less than the 39 s that each passing case takes.
-- `test_a_transfer_that_crawls_for_30_s_is_no_failure[push]` was over after 24 s, so it no longer showed what it is for. We guessed that the controller's many connections outran the proxy, but four times the bytes took the same 24 s.
+**A session with nowhere else to go never restarted on its draining host.** An outage gave up the ended session's slots, and a draining host does not give them out again.
+Now those are kept. We first took that fix for a failure, having allowed less than the 39 s that the test takes with or without these changes.
+
+**A push that should crawl for 30 s was over after 24 s,** with the right bytes, at 32 MiB and at 128. We guessed that many connections outran the proxy, and then that the
+array was cached from an earlier `put`. Both were wrong. A trace of the rounds, with one host behind a proxy that gives each connection 100 kB/s:
+
+| Time | Round |
+|---|---|
+| 0 to 21 s | The controller sends each chunk to either host. Two go to the slow one, side by side, and 2 MiB take 21 s. It reads the other 15 from its peer, which the proxy does not see. |
+| 21 to 24 s | The quick host reads those two from the slow one. |
+| 24 s | The review has the controller send them, in under 0.1 s. |
+
+So the size never mattered, and the test had lasted 30 s only because the second round had the very fault that reviews mend. The system is right, and the test's premise had gone.
+Its link now gives a push 60 kB/s, so that one chunk from the controller crawls for all 30 s, where before no single transfer crawled for more than 21. The assertions are unchanged.
+A crawl from host to host, which it covered for 9 s, is in `test_a_slow_holder_is_left_only_for_a_quicker_controller`.
+
+## What a second reading, by a model, found
+
+- **A review counted only whole chunks.** Eight streams have 16 MiB in flight, so by arithmetic a holder under 45 Mbit/s has finished none after 3 s, and lost for good to a controller of any speed.
+  Chunks in flight now count for the holder. A close call waits for the next review.
+- **A review dropped a holder that was itself still receiving the shard,** so sessions that load the same weights together fell back to their controllers after 3 s. One that has been supplying chunks is now kept.
+- **Workers looked up the names of holders outside their session,** within the 2 s that a source has. They now get the address that the controller reached.
+- **One outage had ended after 0.7 s instead of 4.8.** That run was not reproduced. The wait for a lost host's workers is in `restart()`, which these changes do not touch, and it ends early if the monitor says that no lease is left.
+  A supervisor's new session, like a standby, has never waited for another session's workers.

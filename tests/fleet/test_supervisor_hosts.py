@@ -78,7 +78,10 @@ def test_a_drain_moves_ranks_to_a_host_that_was_once_silent():
         assert len(set_ups) == 3
 
 
-def test_a_session_with_nowhere_else_to_go_restarts_on_its_draining_host():
+@pytest.mark.parametrize("beside_a_long_search", [False, True])
+def test_a_session_with_nowhere_else_to_go_restarts_on_its_draining_host(beside_a_long_search, monkeypatch):
+    if beside_a_long_search:
+        monkeypatch.setattr("oarlock._controller.supervision.builder.Builder.lacks_slots", True)
     with rig.fleet_of(1) as hosts, silent_hosts(1) as silent:  # noqa: SIM117
         with oarlock.Supervisor(SetUps(), 1, hosts=hosts + silent, on_failure=(failures := []).append) as sup:
             first = sup.current()

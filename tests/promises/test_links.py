@@ -84,7 +84,8 @@ def test_a_transfer_that_crawls_for_30_s_is_no_failure(traffic):
     array = pattern(32 * MB)
     with proxied_session() as (session, proxy):
         ref, began = session.put(array), time.monotonic()
-        proxy.crawl(30)
+        # A push takes all but a chunk for each connection by quicker routes, so one chunk must last 30 s.
+        proxy.crawl(30, 60_000 if traffic == "push" else 100_000)
         if traffic == "push":
             ref = session.put(array)
         elif traffic == "sum":

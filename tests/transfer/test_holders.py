@@ -14,9 +14,9 @@ ASK_S, HOSTS = 0.002, [f"h{index}" for index in range(900)]
 def fleet(monkeypatch):
     fleet = SimpleNamespace(now_s=0.0, holds={})
 
-    def ask(_search, host, _address, _hello, _check):
+    def ask(_search, host, address, _hello, _check):
         fleet.now_s += ASK_S
-        return Holdings([fleet.wanted] * (fleet.wanted in fleet.holds.get(host, ())), [], 1)
+        return address, Holdings([fleet.wanted] * (fleet.wanted in fleet.holds.get(host, ())), [], 1)
 
     def find(name, size_bytes):
         fleet.wanted = name

@@ -18,6 +18,7 @@ from collections.abc import Callable
 from functools import partial
 
 from oarlock import _version
+from oarlock._host.certificate_trial import rejection
 from oarlock._host.core_shares import CoreShares
 from oarlock._host.event_log import EventLog
 from oarlock._host.launcher import Launcher
@@ -47,6 +48,8 @@ from oarlock._protocol.agent import LAPSE_S, HostStatus
 from oarlock._protocol.timing import PING_S
 from oarlock.errors import ChannelError, Refused, ResourceExhausted
 
+_CERTIFICATE_TRIAL_S = 2.0
+
 
 class Agent:
     def __init__(self, listener: socket.socket, slots: int, secret: bytes, owner: FdSocket | None) -> None:
@@ -55,6 +58,7 @@ class Agent:
         self._loop, self._parent = Loop(), os.getppid()
         self._quitting, self._version = False, _installed_version()
         self._history, self._certificate_fault = EventLog(quiet=bool(owner)), ""
+        self._rejection = ""
         self._shard_cache = ShardCache(self._loop)
         host_fds = {"shard cache": self._shard_cache.workers_end.fd}
         interface = listener.getsockname()[0]
@@ -94,6 +98,8 @@ class Agent:
         self._launcher.templates.warm_up(self._secret, on_ready)
         self._loop.every(PING_S, self._tick)
         self._loop.every(PING_S, self._watch_certificates)  # An idle agent must see each renewal too.
+        self._loop.every(_CERTIFICATE_TRIAL_S, self._try_certificate)
+        self._loop.after(0, self._try_certificate)
         # "shared" is for an operator who wants no affinity set. journal/sharing-cores.md has what it costs.
         if os.environ.get("OARLOCK_CORES") != "shared":
             CoreShares(self._loop, lambda: [each.relay.mark for each in self._reservations if each.relay])
@@ -105,6 +111,11 @@ class Agent:
             self._history.log(
                 f"{fault}; the last good files stay in use" if fault else "TLS files are good again"
             )
+
+    def _try_certificate(self) -> None:
+        if (found := rejection()) != self._rejection:
+            self._rejection = found
+            self._history.log(f"this host {found}" if found else "the TLS certificate is accepted again")
 
     def _check_fitness(self) -> None:
         """Neither is a refusal, which would tell a controller that waiting is of no use."""
@@ -119,7 +130,7 @@ class Agent:
             reservations.capacity,
             reservations.reserved,
             reservations.draining,
-            reservations.unfitness or reservations.problem,
+            reservations.unfitness or reservations.problem or self._rejection,
             self._shard_cache.kept_bytes,
             [each.status() for each in reservations if each.slots],
             SOFTWARE,

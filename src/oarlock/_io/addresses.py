@@ -13,6 +13,7 @@ import os
 import re
 import select
 import socket
+import threading
 import time
 from collections.abc import Callable, Iterator
 from typing import Any, TypeAlias
@@ -21,7 +22,7 @@ from oarlock._io.frames import hangup
 from oarlock._native import slice_ns
 from oarlock._os.limits import exhaustion, is_from_system, naming_limits
 from oarlock._os.threads import start_thread
-from oarlock.errors import ChannelError, Refused, ResourceExhausted
+from oarlock.errors import ChannelError, ChannelTimeout, Refused, ResourceExhausted
 
 Target: TypeAlias = tuple[socket.AddressFamily, tuple[Any, ...]]
 
@@ -30,6 +31,11 @@ _NUMBERS = re.compile(r"(?:(?:0x[0-9a-f]*|[0-9]+)(?:\.|$))+", re.IGNORECASE)
 _NOT_HERE = errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT, errno.ENODEV
 _HEAD_START_S = 0.25
 """Of a name's first address over its last."""
+_SLOW_LOOKUP_S = 0.5
+_last_answers: dict[tuple[str, int], list[Target]] = {}
+_slow_lookups: dict[tuple[str, int], tuple[threading.Thread, list[list[Target] | BaseException]]] = {}
+"""Later callers join these, or threads would pile up behind a silent nameserver."""
+os.register_at_fork(after_in_child=_slow_lookups.clear)
 
 
 def normal_host(host: str) -> str:
@@ -97,29 +103,49 @@ def _resolve(host: str, port: int) -> list[Target]:
     return list(dict.fromkeys(targets))
 
 
-def _resolve_watched(host: str, port: int, watch: Callable[[], None]) -> list[Target]:
-    """The C library may take any time over a name and cannot be stopped, so a thread waits for it."""
+def resolve(host: str, port: int, watch: Callable[[], None]) -> list[Target]:
+    """The C library may take any time over a name and cannot be stopped, so a thread waits for it.
+
+    If that is slow, the name's last answer stands in. The handshake still checks who is there.
+    """
     if _NUMBERS.fullmatch(host) or ":" in host:
         return _resolve(host, port)
-    outcome: list[list[Target] | BaseException] = []
+    key, patient_until = (host, port), time.monotonic() + _SLOW_LOOKUP_S
+    thread, outcome = _slow_lookups.get(key, (None, []))
 
     def look_up() -> None:
         try:
-            outcome.append(_resolve(host, port))
+            _last_answers[key] = targets = _resolve(host, port)
+            outcome.append(targets)
         except BaseException as error:
+            if isinstance(error, socket.gaierror) and error.errno != socket.EAI_AGAIN:
+                _last_answers.pop(key, None)
             outcome.append(error)
 
-    try:
-        thread = start_thread("oarlock-lookup", look_up)
-    except (ResourceExhausted, RuntimeError):  # Out of threads, or the interpreter is exiting.
-        return _resolve(host, port)
+    if outcome or not (thread and thread.is_alive()):
+        outcome = []
+        try:
+            thread = start_thread("oarlock-lookup", look_up)
+        except (ResourceExhausted, RuntimeError):  # Out of threads, or the interpreter is exiting.
+            return _resolve(host, port)
     while not outcome:
         thread.join(slice_ns() / 1e9)
-        watch()
+        if not outcome and time.monotonic() >= patient_until:
+            _slow_lookups[key] = thread, outcome
+            if last := _last_answers.get(key):
+                return last
+        try:
+            watch()
+        except ChannelTimeout as error:
+            raise ChannelTimeout(f"{error}: {unresolved(host)}") from None
     thread.join()  # A relay forks afterwards.
-    if isinstance(found := outcome.pop(), BaseException):
-        raise found
-    return found
+    if isinstance(outcome[0], BaseException):
+        raise outcome[0]
+    return outcome[0]
+
+
+def unresolved(host: str) -> str:
+    return f"DNS has not answered for {host}: check the nameservers, or give an IP address"
 
 
 @naming_limits()
@@ -172,7 +198,7 @@ def connect(address: str, watch: Callable[[], None]) -> socket.socket:
 
     untried: list[Target] = []
     with noting_failure():
-        untried = _permitted(_resolve_watched(*split_address(address), watch), "connecting to", _leads_here)
+        untried = _permitted(resolve(*split_address(address), watch), "connecting to", _leads_here)
     watch()
     gap_s = _HEAD_START_S / max(1, len(untried) - 1)
     with contextlib.ExitStack() as losers:

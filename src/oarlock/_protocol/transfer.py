@@ -7,6 +7,7 @@ chooses another source for the rest.
 
 from __future__ import annotations
 
+import math
 from collections.abc import Sequence
 from typing import Any
 
@@ -49,6 +50,8 @@ class FromHosts(Struct, tag=True):
     """Agents of hosts that have the shard or are receiving it. Each chunk comes from whichever is first."""
 
     addresses: list[str]
+    limit_s: float = math.inf
+    """The worker then stops, and reports what it has."""
 
 
 class FromController(Struct, tag=True):

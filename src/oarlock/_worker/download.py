@@ -9,13 +9,14 @@ still stuck in a file system.
 from __future__ import annotations
 
 import contextlib
+import math
 import threading
 import time
 from collections.abc import Callable, Sequence
 
 from oarlock._io.byte_stream import SLICE_S, Watch
 from oarlock._os.threads import start_thread
-from oarlock._protocol.transfer import ShardRequest, digest_of
+from oarlock._protocol.transfer import FromHosts, ShardRequest, digest_of
 from oarlock._worker.shard_sources import Reader, Source, SourceBusy
 from oarlock._worker.staging import Staged
 from oarlock.errors import ChannelError, ChannelTimeout, OarlockError, ResourceExhausted
@@ -50,14 +51,15 @@ class Download:
         self._claimed: dict[threading.Lock, int] = {}
         """By the lock that a thread holds while it touches the shard."""
         self._stopped = self._moved = False
+        self._limit_s = fetch.source.limit_s if isinstance(fetch.source, FromHosts) else math.inf
         self.failed: set[str] = set()
         self.busy: set[str] = set()
 
     def run(self, sources: Sequence[Source], watch: Watch) -> None:
-        """Returns when the shard is complete, or its sources have given what they will."""
+        """Returns when the shard is complete, time is up, or its sources have given what they will."""
         jobs = [(source, threading.Lock()) for _ in range(self._threads_a_source) for source in sources]
         threads = []
-        silence, missing = _Silence(), len(self._staged.missing)
+        silence, whole, missing = _Silence(), _Silence(), len(self._staged.missing)
         try:
             with contextlib.suppress(ResourceExhausted):  # With none at all, the controller sends the shard.
                 for job in jobs:
@@ -65,7 +67,7 @@ class Download:
             while not self._staged.complete.wait(SLICE_S) and any(thread.is_alive() for thread in threads):
                 watch()
                 moved, self._moved = self._moved or missing > (missing := len(self._staged.missing)), False
-                if silence.lasted_s(moved) > STALL_TIMEOUT_S:
+                if silence.lasted_s(moved) > STALL_TIMEOUT_S or whole.lasted_s(False) > self._limit_s:
                     break
         finally:
             self._stopped = True

@@ -17,7 +17,7 @@ import msgspec
 
 from oarlock._controller.forks import close_in_children
 from oarlock._io import tls
-from oarlock._io.addresses import join_address, listen_on_loopback, split_address
+from oarlock._io.addresses import join_address, listen_on_loopback, resolve, split_address
 from oarlock._io.byte_stream import ByteStream, Watch, deadline, pipe_pair, socket_pair
 from oarlock._io.channel import Channel
 from oarlock._io.fd_passing import FdSocket
@@ -25,12 +25,14 @@ from oarlock._io.frames import unpack
 from oarlock._io.handshake import Hello, await_admission, dial
 from oarlock._io.secret import NoSecret, load_secret
 from oarlock._os.cpu_limits import usable_cores
-from oarlock._os.limits import naming_limits, tasks
+from oarlock._os.limits import exhaustion, is_from_system, naming_limits, tasks
 from oarlock._protocol.environment import hash_seed, thread_counts
 from oarlock.errors import ChannelError, ResourceExhausted
 
 _T = TypeVar("_T")
 _EXIT_S = 2.0
+_LOOKUP_S = 12.0
+"""The C library tries up to three nameservers, and gives each 5 s."""
 last_agents: dict[str, str] = {}
 """Which agent last answered to each name."""
 
@@ -42,6 +44,19 @@ class Connector:
         self.address, self.secret, self.host = str(address), secret, str(host or address)
         self._target, self.agent = self.address, ""
         """Once it has answered, the agent's identity, which is the same under all of its names."""
+
+    def look_up(self, watch: Watch) -> None:
+        """Call it before timing the agent's answer, since a slow nameserver says nothing about the host.
+
+        `open` then waits only briefly for another lookup.
+        """
+        try:
+            resolve(*split_address(self._target), watch)
+        except OSError as error:
+            if not is_from_system(error):
+                raise
+            problem = f"{socket.gethostname()} could not connect to {self.address}: {error.strerror}"
+            raise exhaustion(error) or ChannelError(problem) from None
 
     def pin(self, ip: str) -> None:
         """Dials only this address from now on. The name's others may be silent, or lead to other agents."""
@@ -61,6 +76,7 @@ class Connector:
 
     def query(self, hello: Hello, decoder: msgspec.msgpack.Decoder[_T], timeout_s: float) -> _T:
         """Opens a connection whose far end sends one message, and returns that."""
+        self.look_up(deadline(_LOOKUP_S, "finding its address"))
         watch = deadline(timeout_s, "its answer")
         with contextlib.closing(Channel(self.open(hello, watch))) as channel:
             return unpack(channel.next(watch)[3], decoder)

@@ -21,6 +21,7 @@ from oarlock._controller.placement.connectors import Connector, last_agents
 from oarlock._controller.placement.host_list import CappedHost
 from oarlock._controller.placement.reservation import ANSWER_S, Reservation, ask_all
 from oarlock._controller.placement.suspects import blame_of
+from oarlock._io.addresses import unresolved
 from oarlock._io.byte_stream import deadline
 from oarlock._io.handshake import PeerExhausted
 from oarlock._os.limits import exhaustion
@@ -50,6 +51,7 @@ class HostProbe:
         self._answers: queue.SimpleQueue[tuple[str, Reservation | Exception]] = queue.SimpleQueue()
         self._lock, self._closed = interruptible(threading.Lock()), False
         self.pending: set[str] = set()
+        self._unresolved: set[str] = set()
         self.offers: dict[str, Reservation] = {}
         self.capacities: dict[str, int] = {}
         self.agents: dict[str, str] = {}
@@ -81,11 +83,22 @@ class HostProbe:
         if self._closed:
             raise ChannelError("it is no longer needed")
 
+    def _look_up(self, host: str) -> Connector:
+        self._unresolved.add(host)
+        try:
+            (connector := Connector(host, self._secret)).look_up(self._check)
+            return connector
+        finally:
+            self._unresolved.discard(host)
+
+    def silence_of(self, host: str) -> str:
+        return unresolved(host) if host in self._unresolved else f"{host} did not answer"
+
     def _query(self, host: str) -> None:
-        watch = deadline(self._timeout_s, "its answer", self._check)
         answer: Reservation | Exception
         try:
-            answer = Reservation(Connector(host, self._secret), watch, self._name)
+            connector = self._look_up(host)
+            answer = Reservation(connector, deadline(self._timeout_s, "its answer", self._check), self._name)
             answer.connector.pin(answer.ends[1])
         except PeerExhausted as error:
             answer = ChannelError(f"{host}: {error}")
@@ -124,7 +137,7 @@ class HostProbe:
     def give_up_on_pending(self) -> None:
         """They still count if they answer."""
         for host in self.pending:
-            self.problems.setdefault(host, ChannelError(f"{host} did not answer"))
+            self.problems.setdefault(host, ChannelError(self.silence_of(host)))
 
     def close(self) -> None:
         with self._lock:
@@ -156,8 +169,8 @@ def fewest_hosts(rooms: dict[str, int], slots: int) -> dict[str, int]:
 class SlotSearch:
     """One search for `slots`. With `replacing` they must be on one host, and that host is the best.
 
-    Hosts in `suspected` are not waited for, and are used only when the others will not do. Slots that
-    are held on a draining host come last of all.
+    Hosts in `suspected` are used only when the others will not do, and waited for only before one that is
+    more to blame is used. Slots that are held on a draining host come last of all.
     `beside` are the session's other reservations, which count against a host's cap.
     The agents in `left_out` are not used under any other name either.
     Of hosts that are otherwise alike, those with the fewest related sessions come first: sessions of this
@@ -281,8 +294,10 @@ class SlotSearch:
         if seen >= len(self._hosts):
             unheard = self._probe.pending - {*self._probe.problems, *self._probe.capacities}
             for worst in () if shares or unheard.difference(self._suspected) else sorted({*doubts.values()}):
+                if any((False, blame_of(host, self._suspected)) < worst[:2] for host in unheard):
+                    break
                 allowed = {host: room for host, room in rooms.items() if doubts[host] <= worst}
-                if not (unheard and worst[0]) and (shares := fewest_hosts(allowed, self._slots)):
+                if shares := fewest_hosts(allowed, self._slots):
                     break
             return shares
         ideal = math.ceil(self._slots / max([1, *self._capacities().values()]))
@@ -317,9 +332,7 @@ class SlotSearch:
         if not hopeless and time.monotonic() < overdue + (0 if all_tried else 2 * ANSWER_S):
             return
         problems = [str(error) for error in dict.fromkeys([*refusals, *probe.problems.values()])]
-        problems += [
-            f"{host} did not answer" for host in probe.pending - {*probe.problems, *probe.capacities}
-        ]
+        problems += [probe.silence_of(host) for host in probe.pending - {*probe.problems, *probe.capacities}]
         usable = self._capacities()
         named = {probe.agents[host]: host for host in usable}
         for host in filter(probe.capacities.__contains__, self._hosts):

@@ -155,6 +155,7 @@ class SupervisedHosts:
     """Shared by all its placements, so that each attempt learns from the last."""
     placed: Sequence[str] = ()
     """The host of each node in the latest placement."""
+    searching_since: float = math.inf
 
 
 class FleetPlacement(Placement):
@@ -196,7 +197,11 @@ class FleetPlacement(Placement):
         if not any(each.open for each in self.reservations):  # An agent that runs on keeps its secret.
             self.secret = load_secret()
         if supervised := self._supervised:
-            self._fill_supervised(supervised, overdue if supervised.is_outage else time.monotonic())
+            supervised.searching_since = now = time.monotonic()
+            try:
+                self._fill_supervised(supervised, overdue if supervised.is_outage else now)
+            finally:
+                supervised.searching_since = math.inf
             supervised.placed = [node.host for node in self.nodes]
             return
         if self.nodes:

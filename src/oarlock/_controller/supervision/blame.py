@@ -72,5 +72,6 @@ class Blame:
             for host in set(hosts):
                 self._suspected.add(host, BLAME + (host == named))
         elif named and (isinstance(ending, OutOfResources) or streak > tolerated):
-            self._suspected.add(named)
+            # Each set-up clears it, so its weight must grow to pass that of hosts which failed long ago.
+            self._suspected.add(named, BLAME + max(0, streak - tolerated - 1))
         self._has_lost_link = isinstance(ending, LinkFailed)

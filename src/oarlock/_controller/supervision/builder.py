@@ -30,6 +30,7 @@ from oarlock.errors import ChannelError, FleetFull, OarlockError, Refused, Resou
 _T = TypeVar("_T")
 RETRIED = SessionEnded, FleetFull, ChannelError, ResourceExhausted
 _MAX_REFUSALS = 3
+_LONG_SEARCH_S = 1.0
 _log = logging.getLogger("oarlock")
 
 
@@ -117,6 +118,16 @@ class Builder(Generic[_T]):
         self.longest_import_s: float | None = None
         self.imports_given_up = 0
         """Since the last start that succeeded."""
+
+    @property
+    def lacks_slots(self) -> bool:
+        """For any thread. Whether an attempt has been looking for some for a while."""
+        return bool(self._hosts and time.monotonic() - self._hosts.searching_since > _LONG_SEARCH_S)
+
+    def note_outage(self) -> None:
+        """For any thread. An attempt that began beside a serving session may be yet to place its own."""
+        if hosts := self._hosts:
+            hosts.avoid, hosts.is_outage = {}, True
 
     def report(self, job: Job, endings: Sequence[SessionEnded]) -> None:
         for ending in endings:

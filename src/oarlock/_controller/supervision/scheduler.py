@@ -188,6 +188,8 @@ class Scheduler(Generic[_T]):
         self._attend_all()
         with contextlib.suppress(ResourceExhausted):  # The next turn tries again.
             self._end_sessions()
+        if not (roster.serving or roster.standbys):
+            self._builder.note_outage()
         for attempt in self._attempts:
             attempt.import_limit_s = self._import_limit_s(attempt)
         if self._is_free():
@@ -231,10 +233,14 @@ class Scheduler(Generic[_T]):
         roster = self._roster
         for retiree in roster.retiring:
             self._end(retiree.session, partial(self._retire, retiree))
+        # While nothing serves, the session that is being started may need the slots of any that has ended.
+        must_yield = not roster.serving and self._builder.lacks_slots
         spare = len(roster.spent) - roster.missing
         may_stay = not (roster.serving or self.is_suspended)  # Its slots may be the only ones to be had.
         for index, session in enumerate(list(roster.spent)):
-            if index < spare or (session._placement.is_draining and not may_stay and not session._replaced):
+            # Slots that are given up on a draining host are of use to nobody.
+            must_go = not (may_stay or session._replaced) if session._placement.is_draining else must_yield
+            if index < spare or must_go:
                 self._end(session, partial(self._discard, session))
                 roster.spent.remove(session)
         for attempt in filter(self._seems_hung, self._attempts):

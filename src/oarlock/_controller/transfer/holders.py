@@ -19,6 +19,7 @@ from oarlock._controller.generation import Generation
 from oarlock._controller.placement.connectors import Connector
 from oarlock._controller.transfer.routes import Holder, is_far
 from oarlock._controller.transfer.shard_names import Run
+from oarlock._io.addresses import join_address, split_address
 from oarlock._io.byte_stream import Watch, deadline
 from oarlock._io.channel import Channel
 from oarlock._io.frames import unpack
@@ -64,7 +65,8 @@ class HolderSearch:
                 if self._lookups_left < 1:
                     return
                 self._lookups_left -= 1
-            if answer := self._ask(host, address, hello, check):
+            if heard := self._ask(host, address, hello, check):
+                address, answer = heard
                 for whole, held in ((True, answer.whole), (False, answer.receiving)):
                     for name in held:
                         found[name].append(Holder(address, whole, not answer.free_readers))
@@ -83,7 +85,8 @@ class HolderSearch:
             each for each in (*own.items(), *others) if self._silent_at_s.get(each[0], recent_s) <= recent_s
         ]
 
-    def _ask(self, host: str, address: str, hello: Hello, check: Watch) -> Holdings | None:
+    def _ask(self, host: str, address: str, hello: Hello, check: Watch) -> tuple[str, Holdings] | None:
+        """Also returns an address that workers need not look up, since a source has only 2 s to answer."""
         generation = self._generation
         connector = Connector(host, generation.secret)
         watch = deadline(ANSWER_TIMEOUT_S, "its answer", check)
@@ -91,14 +94,13 @@ class HolderSearch:
             with contextlib.closing(Channel(connector.open(hello, watch))) as channel:
                 if self._own_names.get(connector.agent, host) != host:
                     return None
-                # To workers on other machines, that address would mean some other host.
-                is_local = (
-                    address == host and ipaddress.ip_address(connector.ends(channel.stream)[1]).is_loopback
-                )
-                if is_local and is_far(generation.spec):
-                    return None
-                holdings: Holdings = unpack(channel.next(watch)[3], HOLDINGS)
-                return holdings
+                if address == host:
+                    ip = ipaddress.ip_address(connector.ends(channel.stream)[1])
+                    if ip.is_loopback and is_far(generation.spec):
+                        return None  # To workers on other machines, that would mean some other host.
+                    if not ip.is_link_local:  # That would lose its zone.
+                        address = join_address(str(ip), split_address(host)[1])
+                return address, unpack(channel.next(watch)[3], HOLDINGS)
         except (ChannelError, Refused, ResourceExhausted, OSError) as error:
             if isinstance(error, ChannelTimeout):
                 self._silent_at_s[host] = time.monotonic()

@@ -79,6 +79,8 @@ _SEARCH_BYTES = 1 << 20
 """Sending less than this is quicker than looking for it."""
 _BUSY_PAUSE_S, _BUSY_PATIENCE_S, _SLOW_LINK_BYTES_S = 0.2, 2.0, 100e6
 """Busy holders are waited for this long, plus the time that sending would take on a slow link."""
+_FIRST_REVIEW_S, _REVIEW_GROWTH, _TRIAL_CHUNKS = 3.0, 4, 2
+"""When holders' pace is compared with the controller's. Each review interrupts them, so they grow rarer."""
 _this_thread = threading.local()
 
 
@@ -139,6 +141,7 @@ class _Push:
         self._moved = partial(pusher.generation.health.note_push, audience.stream, audience.members)
         self._jobs = Jobs(pusher.generation, pusher.threads, pusher.connections, progress and self._report)
         self._targets: list[Target] = []
+        self._review_s, self._own_rate = _FIRST_REVIEW_S, 0.0
         self._choosing = interruptible(threading.Lock())
         self._issued, self._is_long, self._total_bytes = pusher.serving.issued(), False, 0
 
@@ -242,8 +245,8 @@ class _Push:
                 plan.add(firsts[value], found.get(value.shard.name, ()), patient)
             for target in plan.reads:
                 target.found_busy = False
-            self._carry_out(plan)
-            unfinished = [target for target in plan.reads if target.missing]
+            interrupted = self._carry_out_and_review(plan)
+            unfinished = [each for each in plan.reads if each.missing and each.value not in interrupted]
             if patient and (plan == Round() or any(target.found_busy for target in unfinished)):
                 time.sleep(random.SystemRandom().uniform(0.5, 1.5) * _BUSY_PAUSE_S)
             else:
@@ -256,18 +259,51 @@ class _Push:
         wanted, run = [value.shard.name for value in values], partial(self._jobs.run_all, _SEARCHERS)
         return self._pusher.holders.find(wanted, size_bytes, self._jobs.check, run)
 
+    def _carry_out_and_review(self, plan: Round) -> list[Value]:
+        """Returns the values whose holders ran out of time. Those that were slow are not asked again."""
+        readers, began = plan.fed_by_holders(), time.monotonic()
+        wanted = {value: len(routes.unseen(each)) for value, each in readers.items()}
+        self._carry_out(plan)
+        for value in readers:
+            value.interrupted_hosts.clear()
+        if not readers or (took_s := time.monotonic() - began) < self._review_s:
+            return []
+        self._review_s *= _REVIEW_GROWTH
+        rates, streams = {}, plan.streams(self._pusher.is_far)
+        for value, targets in readers.items():
+            if left := routes.unseen(targets):
+                holders, arrived = plan.holders_of(value), wanted[value] - len(left)
+                value.interrupted_hosts = holders if arrived else set()
+                # Each stream may have had nearly a whole chunk more, and a dropped holder is not tried again.
+                cut_short = sum(streams[each] * len(holders & {*plan.reads[each]}) for each in targets)
+                rates[value] = (arrived + min(cut_short, len(left))) / took_s
+                self._own_rate = self._own_rate or self._time_sending(targets, left)
+        plan.drop_slow_holders(rates, self._own_rate)
+        return list(readers)
+
+    def _time_sending(self, targets: list[Target], chunks: set[int]) -> float:
+        """Sends a few of the chunks, and returns how many that makes in a second."""
+        few, began = set(sorted(chunks)[:_TRIAL_CHUNKS]), time.monotonic()
+        self._carry_out(Round([Send(targets, few)]))
+        return len(few) / (time.monotonic() - began)
+
     def _carry_out(self, plan: Round) -> None:
-        streams = plan.streams(self._pusher.is_far)
-        reads = [
-            partial(
-                self._start, target, target.request(FromHosts(hosts), sorted(target.missing), streams[target])
-            )
-            for target, hosts in plan.reads.items()
-        ]
+        streams, reviewed = plan.streams(self._pusher.is_far), plan.fed_by_holders()
+
+        def read(target: Target) -> None:
+            limit_s = self._review_s if target.value in reviewed else math.inf
+            while True:
+                source, overdue = FromHosts(plan.reads[target], limit_s), time.monotonic() + limit_s
+                self._start(target, target.request(source, sorted(target.missing), streams[target])).finish()
+                # The review waits for the controller's sends of other values, and holders must not.
+                if not (target.missing and plan.has_unsent and time.monotonic() >= overdue):
+                    return
+                limit_s *= _REVIEW_GROWTH
+
+        reads = [partial(read, target) for target in plan.reads]
         self._jobs.run(self._batch_of(plan.sends), Batch(reads, _MOST_REQUESTS))
-        for targets, chunks in plan.sends:
-            if chunks.intersection(*(target.missing for target in targets)):
-                raise ValueError("a value changed while it was being sent to workers")
+        if plan.has_unsent:
+            raise ValueError("a value changed while it was being sent to workers")
 
     def _batch_of(self, sends: list[Send]) -> Batch:
         if not (chunks := sum(len(send.chunks) for send in sends)):

@@ -34,6 +34,8 @@ class Value:
     digests: list[bytes] = field(default_factory=list)
     failed_hosts: set[str] = field(default_factory=set)
     """Those that are not to be asked for it again."""
+    interrupted_hosts: set[str] = field(default_factory=set)
+    """Those that were supplying it when a review stopped the last round."""
 
 
 class Target:
@@ -92,15 +94,15 @@ class Round:
         # Once the push is under way, a host that seems to be receiving the shard may be one of these.
         fresh = not any(target.arrived_bytes for target in needy)
         holders = [Holder(target.host) for target in targets if not target.missing]
-        holders += [holder for holder in found if holder.whole or fresh]
+        holders += [each for each in found if each.whole or fresh or each.address in value.interrupted_hosts]
         holders = [holder for holder in holders if holder.address not in value.failed_hosts]
         ready = [holder.address for holder in holders if not holder.busy]
         if holders and not ready and wait_for_busy:
             return
         if not value.shard.shared or not (ready or swarm):
             return self.sends.extend(Round.direct(target for target in targets if target.missing).sends)
-        if not ready and (unseen := set.intersection(*(target.missing for target in swarm))):
-            self.sends.append(Send(swarm[:_SEEDED_HOSTS], unseen))
+        if not ready and (chunks := unseen(swarm)):
+            self.sends.append(Send(swarm[:_SEEDED_HOSTS], chunks))
         hosts = [target.host for target in swarm]
         for target in needy:
             if target in swarm:
@@ -111,6 +113,29 @@ class Round:
             if sources:
                 self.reads[target] = sources
 
+    @property
+    def has_unsent(self) -> bool:
+        return any(chunks & unseen(targets) for targets, chunks in self.sends)
+
+    def fed_by_holders(self) -> dict[Value, list[Target]]:
+        """The readers of each value of which the controller sends nothing."""
+        readers, sent = dict[Value, list[Target]](), {send.targets[0].value for send in self.sends}
+        for target in self.reads:
+            if target.value not in sent:
+                readers.setdefault(target.value, []).append(target)
+        return readers
+
+    def drop_slow_holders(self, rates: dict[Value, float], own_rate: float) -> None:
+        """Of the values that the controller could send twice as fast, although they would share its link."""
+        for count, value in enumerate(sorted(rates, key=rates.__getitem__), 1):
+            if 2 * count * rates[value] < own_rate:
+                value.failed_hosts |= self.holders_of(value)
+
+    def holders_of(self, value: Value) -> set[str]:
+        """Its sources that are not reading it themselves."""
+        readers = [target for target in self.reads if target.value is value]
+        return {host for each in readers for host in self.reads[each]} - {each.host for each in readers}
+
     def streams(self, is_far: bool) -> dict[Target, int]:
         """How many connections each reader opens to each of its sources."""
         most = _STREAMS_A_PAIR if is_far else 1
@@ -120,6 +145,11 @@ class Round:
             for target, sources in self.reads.items()
             for crowd in [max(len(sources), *map(readers.__getitem__, sources))]
         }
+
+
+def unseen(targets: Iterable[Target]) -> set[int]:
+    """The chunks that none of them has."""
+    return set.intersection(*(target.missing for target in targets))
 
 
 def _peers(hosts: Sequence[str], at: int, chunks: int) -> list[str]:
