@@ -85,6 +85,19 @@ def test_requests_avoid_a_silent_replica_before_the_verdict():
         assert not silent.session.ending and ask(supervisor) == 0
 
 
+def test_a_long_request_can_tell_when_to_leave_its_replica():
+    with replicated(2) as supervisor:
+        until(lambda: len(models(supervisor)) == 2)
+        with supervisor.use() as model:
+            with paused(model.session.members[0].pid):
+                until(lambda: not supervisor.is_serving(model))
+            until(lambda: supervisor.is_serving(model))
+            supervisor.replace()
+            assert not supervisor.is_serving(model) and model.answer() == 0
+        last = serving(supervisor)
+    assert not supervisor.is_serving(last)
+
+
 def test_a_replica_that_goes_lives_as_long_as_its_block_whoever_else_refers_to_it():
     with rig.fleet_of(2) as hosts, replicated(2, hosts=hosts) as supervisor:
         with supervisor.use() as first, supervisor.use() as second:

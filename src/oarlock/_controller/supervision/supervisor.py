@@ -26,6 +26,7 @@ from oarlock._controller.supervision.builder import Builder
 from oarlock._controller.supervision.replica import Loan, Replica, Update
 from oarlock._controller.supervision.retirement import Retiree
 from oarlock._controller.supervision.roster import Roster
+from oarlock._controller.supervision.routing import fittest
 from oarlock._controller.supervision.scheduler import POLL_S, Scheduler
 from oarlock._controller.supervision.waiter import Overdue, Waiter
 from oarlock._os.threads import start_thread
@@ -90,6 +91,15 @@ class Supervisor(Generic[_T]):
             return 0
         self._scheduler.resume()  # A program may send no request until enough of them serve.
         return sum(not each.session.ending for each in self._roster.serving)
+
+    def is_serving(self, state: _T) -> bool:
+        """Whether a long request should stay on the replica for which `use` gave it `state`. Never blocks.
+
+        It should not once that has ended or been switched from, or while it is silent and another is not.
+        """
+        if self._builder.is_closed or self._is_forked():
+            return False
+        return any(each.value is state for each in fittest(self._roster.serving))
 
     def resize(self, n: int) -> None:
         """Sets how many replicas should serve, and returns at once. Those that go finish their blocks."""
