@@ -8,7 +8,7 @@ KIB, MIB, GIB = 1 << 10, 1 << 20, 1 << 30
 MPI = ("intel", "openmpi")
 ALL = (*MPI, "gloo")
 _RATES = ("/s", "GB/s")
-_STEP_PERIOD_MS = 40
+STEP_PERIOD_MS = 40
 _P99_S = 30
 """750 steps, so that seven are slower than the p99."""
 
@@ -72,7 +72,7 @@ def _serve(where, workers, times=None, limit=None, cpu_times=None, steps_times=N
 def _on_rack(case, hosts, cores):
     # A system that falls behind needs the time to work its backlog off.
     rack = Rack(hosts, cores, slots=case.workers // hosts)
-    return replace(case, hosts=hosts, rack=rack, peers=("intel",), timeout_s=6 * _P99_S)
+    return replace(case, hosts=hosts, rack=rack, peers=("intel",), timeout_s=10 * _P99_S)
 
 
 def _serve_on_rack(workers, hosts, cores, **targets):
@@ -135,8 +135,8 @@ CASES = {
     "serve-rewritten": _serve("the same, input rewritten", 16, hosts=2, rewrite=True),
     "serve-streams": _serve("the same, on 4 streams", 16, hosts=2, streams=4),
     # Holding the load means that a step is done before the next is due.
-    "serve-tcp": _serve("16 on 2 hosts, TCP only", 16, 1, _STEP_PERIOD_MS, hosts=2, transport="tcp"),
-    "serve-64": _serve("64 workers on 8 simulated hosts", 64, 1, _STEP_PERIOD_MS, hosts=8),
+    "serve-tcp": _serve("16 on 2 hosts, TCP only", 16, 1, STEP_PERIOD_MS, hosts=2, transport="tcp"),
+    "serve-64": _serve("64 workers on 8 simulated hosts", 64, 1, STEP_PERIOD_MS, hosts=8),
     "serve-local": _serve("8 workers on one host", 8),
     "sums-8": _sums(8, _STEP_SIZES, 1.25, rewrite=True),
     "sums-16": _sums(16, _STEP_SIZES, 1.25, rewrite=True),

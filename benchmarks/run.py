@@ -18,7 +18,7 @@ from pathlib import Path
 
 import report
 import systems
-from cases import ALL, CASES
+from cases import ALL, CASES, STEP_PERIOD_MS
 from systems import BASELINE, BASELINE_PLAIN, HERE, OARLOCK, OURS, PLAIN, ROOT
 
 _PUBLISHED = HERE / "results.json"
@@ -63,7 +63,7 @@ def best_peers(name, case):
     trials = {peer.name: [run_once(f"{name} (trial)", short, peer, 0)] for peer in peers}
     # A short run's p99 is one slow step, so serving peers are chosen by their median.
     lines = [line for line in case.lines if line.metric == "p50_ms"] or case.lines
-    if all(report.values(runs, lines[0]) == [math.inf] for runs in trials.values()):  # All fell behind.
+    if all(run.get("p50_ms", math.inf) > STEP_PERIOD_MS for (run,) in trials.values()):  # All fell behind.
         lines = [line for line in case.lines if line.metric == "steps_per_s"] or lines
     best = {report.best_peer(trials, line) for line in lines}
     return [peer for peer in peers if peer.name in best]

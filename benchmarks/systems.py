@@ -80,7 +80,7 @@ def _open_mpi(case, tuned):
     return _mpi("Open MPI" + ", tuned" * tuned, "openmpi", case, options, environment)
 
 
-def _intel_mpi(case, pinned, sleeping=False):
+def _intel_mpi(case, pinned, tuned=False):
     root, interface = ROOT / ".venv-intel", INTERFACE if case.rack else "lo"
     between = "ofi" if case.transport == "tcp" else "shm:ofi" if case.hosts > 1 else "shm"
     environment = {
@@ -94,8 +94,10 @@ def _intel_mpi(case, pinned, sleeping=False):
     }
     if _crowded(case):  # It cannot tell that its hosts share their cores.
         environment |= {"I_MPI_THREAD_YIELD": "2", "I_MPI_SPIN_COUNT": "1"}
-    if sleeping:
+    if sleeping := _crowded(case) and case.rack:
         environment |= {"I_MPI_WAIT_MODE": "1"}
+    if tuned:  # Its topology-aware reduce and broadcast: journal/benchmarks-on-a-rack.md.
+        environment |= {"I_MPI_ADJUST_ALLREDUCE": "4"}
     # On loopback, the controller joins the first host's workers.
     first = CONTROLLER if case.rack else "host0"
     counts = Counter([first])
@@ -109,14 +111,14 @@ def _intel_mpi(case, pinned, sleeping=False):
         name = "Intel MPI" + (", sleeping" if sleeping else ", yielding") + ", pinned" * pinned
     else:
         name = "Intel MPI" + ("" if pinned else ", unpinned")
-    return _mpi(name, "intel", case, options, environment)
+    return _mpi(name + ", tuned" * tuned, "intel", case, options, environment)
 
 
 def _intel_settings(case):
     if not _crowded(case):
         return [_intel_mpi(case, pinned) for pinned in (True, False)]
     if case.rack:
-        return [_intel_mpi(case, pinned, sleeping) for pinned in (True, False) for sleeping in (False, True)]
+        return [_intel_mpi(case, pinned, tuned) for pinned in (True, False) for tuned in (False, True)]
     return [_intel_mpi(case, pinned=False)]
 
 
