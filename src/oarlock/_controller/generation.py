@@ -14,6 +14,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
+from functools import partial
 from typing import Any, NoReturn
 
 import msgspec
@@ -98,6 +99,8 @@ class Generation:
         """Every address that the session was given, used or not. Empty for a local session."""
         self.results = Results(spec)
         self.meter = Meter(spec)
+        for index, reservation in enumerate(self._reservations if self.hosts else ()):
+            reservation.reading = partial(self.meter.frame, with_counts=not index)
         self.links = (LocalLink if spec.direct else CommandLinks)(self)
         self.cause: Cause | None = None
         """Written once. `Numbering.post` reads it natively, so it must stay a plain attribute."""

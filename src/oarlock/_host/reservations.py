@@ -7,6 +7,7 @@ its processes have really gone. The agent's own pause counts against nobody.
 from __future__ import annotations
 
 import secrets
+import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
@@ -17,8 +18,10 @@ from oarlock._io.byte_stream import ByteStream
 from oarlock._io.channel import Channel
 from oarlock._io.frames import Frame, pack, unpack
 from oarlock._io.loop import Connection, Loop
+from oarlock._metrics.totals import Past, Totals
 from oarlock._os.cpu_limits import cores_identity, usable_cores
 from oarlock._protocol.agent import LAPSE_S, TO_AGENT, Held, ReservationStatus, Stop, Take
+from oarlock._protocol.readings import Reading
 from oarlock._protocol.timing import END_S, RunningClock, now_s
 from oarlock.errors import ChannelError, OutOfResources
 
@@ -41,6 +44,7 @@ class Reservation:
     carried_out: int = 0
     keeps_slots: bool = True
     printed_bytes: dict[str, int] = field(default_factory=dict)
+    reading: Reading | None = None
 
     def note_printed(self) -> None:
         """The total must outlast the relay, since a `Stop` is answered only once that has gone."""
@@ -82,6 +86,7 @@ class Reservations:
         self.unfitness = ""
         """Likewise, where no trial could end that."""
         self.lapsed = 0
+        self._past = Past()
 
     def __iter__(self) -> Iterator[Reservation]:
         return iter(list(self._by_name.values()))
@@ -116,7 +121,9 @@ class Reservations:
         for _, _, number, payload in frames:
             request, relay = unpack(payload, TO_AGENT), reservation.relay
             reservation.asked = max(reservation.asked, number)  # A renewal may have no number.
-            if isinstance(request, Take):
+            if isinstance(request, Reading):
+                self._note_reading(reservation, request)
+            elif isinstance(request, Take):
                 self._count_namesakes(reservation)
                 in_use = relay.node.count if relay else 0
                 reservation.slots = max(in_use, min(request.slots, reservation.slots + self._free))
@@ -128,6 +135,23 @@ class Reservations:
                     relay.explain(request.cause)
                     relay.kill()
         self._answer(reservation)
+
+    def _readings(self) -> list[Reading]:
+        """A generation that runs here is shown before its controller has said anything of it."""
+        running = [Reading(each.relay.spec.session_name) for each in self if each.relay]
+        return running + [each.reading for each in self if each.reading]
+
+    def serving(self) -> dict[str, Totals]:
+        now = now_s()
+        return self._past.beside([(each.name, Totals.of(each, now)) for each in self._readings()], now)
+
+    def _remember(self, name: str, totals: Totals) -> None:
+        self._past = self._past.plus(name, totals, {each.name for each in self._readings()}, now_s())
+
+    def _note_reading(self, reservation: Reservation, reading: Reading | None) -> None:
+        last, reservation.reading = reservation.reading, reading
+        if last and not (reading and reading.generation == last.generation):
+            self._remember(last.name, Totals.of(last, now_s()))
 
     def _count_namesakes(self, reservation: Reservation) -> None:
         """Later ones do not count, so of two that take slots at once, only the second looks elsewhere."""
@@ -174,11 +198,13 @@ class Reservations:
                 reservation.relay = None
                 self.release_template(reservation)
                 self._on_ended(reservation, relay)
+                self._remember(relay.spec.session_name, Totals().ended(relay.cause, time.time()))
                 if reservation.asked != reservation.carried_out:
                     self._answer(reservation)
             if not reservation.relay and not reservation.connection.open:
                 self.release_template(reservation)
                 self._by_name.pop(reservation.name, None)
+                self._note_reading(reservation, None)
 
     def tick(self) -> None:
         """Due every `PING_S`."""

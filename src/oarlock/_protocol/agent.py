@@ -9,6 +9,7 @@ from __future__ import annotations
 from msgspec import Struct
 
 from oarlock._io.frames import decoder_for
+from oarlock._protocol.readings import Reading
 from oarlock._protocol.timing import LINK_SILENCE_S
 from oarlock.errors import Cause
 
@@ -125,5 +126,5 @@ class HostStatus(Struct):
         return 0 if self.draining or self.problem else self.slots - self.leased
 
 
-TO_AGENT, FROM_AGENT = decoder_for(Take | Stop | Renew), decoder_for(Held)
+TO_AGENT, FROM_AGENT = decoder_for(Take | Stop | Renew | Reading), decoder_for(Held)
 HOST_STATUS = decoder_for(HostStatus)
