@@ -16,6 +16,10 @@ their own checkpoints. Results stayed right.
 Timing had no part in it. The chance lay in whether pytest-xdist gave both tests to one process. Run in that order in
 one process, all 13 cases that expect a host to read its own copy failed.
 
+The same order also gives an earlier chance failure, of `test_a_stalled_disk_delays_no_error_restart_or_close` while
+sending. A worker's first read of its file armed the stall, and no worker read. We had put that down to the test's
+own race, since a 4 s delay of that read fails alike. The controller now arms the stall, as hashing ends.
+
 **Fix.** The names are noted once the workers have accepted them. Until then only bytes and strings are sent. Workers
 have NumPy loaded and so always refuse it, and a checkpoint's pickle holds objects of no other library.
 

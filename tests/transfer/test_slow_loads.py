@@ -14,7 +14,7 @@ from safetensors.numpy import save_file
 
 import oarlock
 from oarlock._codec.tensor_slices import SliceReader
-from oarlock._controller.transfer import checkpoints
+from oarlock._controller.transfer import checkpoints, shard_names
 from oarlock._protocol.timing import LINK_SILENCE_S
 from oarlock._worker.receiver import Receiver
 from oarlock._worker.staging import Staged
@@ -48,10 +48,10 @@ def test_a_worker_that_takes_long_to_list_a_checkpoints_tensors_is_not_silent(ch
 def test_a_stalled_disk_delays_no_error_restart_or_close(checkpoint, monkeypatch, phase, ending):
     stalled, recovered, threads = threading.Event(), threading.Event(), []
     owner, name = (checkpoints, "find_tensors") if phase == "headers" else (SliceReader, "read")
-    read, is_hashed = getattr(owner, name), checkpoint / "hashed"
+    read, digests_of, hashed = getattr(owner, name), shard_names.digests_of, threading.Event()
 
     def stall(*arguments):
-        if phase != "sending" or is_hashed.exists():
+        if phase != "sending" or hashed.is_set():
             threads.append(threading.current_thread())
             stalled.set()
             recovered.wait(30)
@@ -60,12 +60,12 @@ def test_a_stalled_disk_delays_no_error_restart_or_close(checkpoint, monkeypatch
 
     def lack_the_files():
         def absent(*_):
-            is_hashed.touch()
             raise FileNotFoundError
 
         SliceReader.read = absent
 
     monkeypatch.setattr(owner, name, stall)
+    monkeypatch.setattr(shard_names, "digests_of", lambda *given: (digests_of(*given), hashed.set())[0])
     rule = {"w0": None, "*": oarlock.SKIP} if phase == "inline" else None
     with ThreadPoolExecutor(1) as pool, oarlock.Session(2) as session:
         try:
