@@ -23,7 +23,7 @@ from chaos.proxy import CONTROLLER
 
 ROOT = Path(__file__).resolve().parent.parent
 LINGER_S = 12
-AGENTS_HELPERS = "oarlock-templ", "oarlock-tunnel"
+AGENTS_HELPERS = ("oarlock-templ",)
 
 
 def make_certificates(folder):

@@ -16,10 +16,16 @@ _HEAVY_BYTES = 16 << 30
 _CORES = len(os.sched_getaffinity(0))
 
 
-def pytest_configure():
+def pytest_addoption(parser):
+    parser.addoption("--tls", metavar="FOLDER", help="Set OARLOCK_TLS. Tests that read the wire then fail.")
+
+
+def pytest_configure(config):
     # The suite neither reads nor makes the user's own secret.
     os.environ["OARLOCK_TOKEN"] = secrets.token_hex(16)
     os.environ.pop("OARLOCK_TLS", None)
+    if folder := config.getoption("--tls", None):
+        os.environ["OARLOCK_TLS"] = folder
     os.environ.pop("OARLOCK_PLAINTEXT", None)
     # Each new interpreter would otherwise spin a thread on every core while NumPy loads.
     os.environ["OPENBLAS_NUM_THREADS"] = "1"

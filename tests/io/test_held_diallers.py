@@ -63,7 +63,7 @@ def test_a_name_server_that_never_answers_does_not_outlast_a_deadline(monkeypatc
 
 
 def sum_after_a_held_handshake(has_waited):
-    finish, held = handshake._finish, []
+    finish, held = handshake.finish, []
 
     def wait_a_while(watch):
         """As if the far end were slow, so that the monitor sees the wait."""
@@ -78,7 +78,7 @@ def sum_after_a_held_handshake(has_waited):
             wait_a_while(arguments[-1])
         return finish(*arguments)
 
-    handshake._finish = finish_late
+    handshake.finish = finish_late
     return int(oarlock.allreduce(1)), len(held)
 
 

@@ -1,7 +1,6 @@
 """TLS on running processes. The certificates come from the recipe in docs/security.md."""
 
 import ctypes
-import os
 import re
 import shutil
 import socket
@@ -14,12 +13,10 @@ import numpy as np
 import pytest
 
 import oarlock
-from oarlock._io import tls
-from oarlock._io.byte_stream import deadline, tcp_pair
 from oarlock._io.handshake import split_address
 from tests.support import sessions as rig
 from tests.support.fleet import agent, cli, status_of
-from tests.support.processes import Process, descendants, part_of, survivors, until
+from tests.support.processes import part_of
 from tests.support.proxy import Proxy, proxied_session
 
 MARKER = b"plain-text-marker"
@@ -45,11 +42,6 @@ def folders(tmp_path_factory):
 @pytest.fixture
 def encrypted(folders, monkeypatch):
     monkeypatch.setenv("OARLOCK_TLS", folders["good"])
-
-
-def tunnels_of(process):
-    found = [each for each in descendants(process.pid) if each.name == "oarlock-tunnel" and each.alive]
-    return [each for each in found if each.parent.pid == process.pid]
 
 
 def recorded(proxy):
@@ -129,27 +121,6 @@ def test_a_missing_or_malformed_file_is_named_and_a_mended_one_is_used(name, fol
         assert status_of(process.host).leased == 0
 
 
-def test_a_tunnel_holds_a_writer_back_and_delivers_everything_before_a_hangup(folders):
-    near, far = (tls.secure(end, folders["good"], listening=bool(i)) for i, end in enumerate(tcp_pair()))
-    watch, block, sent, full_since = deadline(60, "the test"), bytes(range(256)) * 4096, 0, 0.0
-    for end in (far, near):
-        end.wait_readable(watch)
-        assert end.read()[:1] == b"+"
-        far.write([b"!"])
-    while not sent or time.monotonic() - full_since < 0.5:
-        if count := far.write([memoryview(block)[sent % 256 :]]):
-            sent, full_since = sent + count, time.monotonic()
-        assert sent < 128 * rig.MB
-        time.sleep(0.001)
-    far.close()
-    received = bytearray()
-    while (piece := near.read()) != b"":
-        received += piece or b""
-        near.wait_readable(watch)
-    near.close()
-    assert received[received.index(0) :] == (bytes(range(256)) * (sent // 256 + 1))[:sent]
-
-
 def test_changed_traffic_ends_the_generation(encrypted):
     with proxied_session() as (session, proxy):
         proxy.strike("flip", "in", 10)
@@ -159,24 +130,17 @@ def test_changed_traffic_ends_the_generation(encrypted):
 
 @pytest.mark.long
 @pytest.mark.parametrize("fault", ["kill", "pause"])
-@pytest.mark.parametrize("victim", ["worker", "controller's", "agent's", "relay's", "store's", "worker's"])
-def test_a_lost_worker_or_tunnel_is_an_error_in_time_and_a_restart_mends_it(victim, fault, encrypted):
+@pytest.mark.parametrize("victim", ["worker", "relay", "store"])
+def test_a_lost_process_is_an_error_in_time_and_a_restart_mends_it(victim, fault, encrypted):
     with rig.open_session(2, (1, 1)) as session:
         rig.works(session)
-        kind = victim.removesuffix("'s")
-        # Rank 0 dials rank 1, whose agent accepts.
-        owner = Process(os.getpid()) if kind == "controller" else part_of(session, kind, kind != "worker")
-        targets = [owner] if victim == "worker" else tunnels_of(owner)
-        assert targets
-        for target in targets:
-            getattr(target, fault)()
+        getattr(target := part_of(session, victim, victim != "worker"), fault)()
         try:
             with rig.raises_within(rig.PROMISE_S, oarlock.SessionEnded):
                 while True:
                     rig.works(session)
         finally:
-            for target in targets:
-                target.resume()
+            target.resume()
         with session.restart() as restarted:
             rig.works(restarted)
 
@@ -188,46 +152,12 @@ def test_a_controller_that_holds_the_gil_for_ten_seconds_lives(encrypted):
         rig.works(session)
 
 
-def test_no_tunnel_outlives_a_killed_controller(encrypted):
-    source = """
-        import oarlock, time
-        with oarlock.local_fleet(2, 1) as fleet, oarlock.Session(2, hosts=fleet.hosts):
-            print("ready")
-            time.sleep(60)
-    """
-    with rig.python(source) as program:
-        program.line()
-        family = descendants(program.pid)
-        assert tunnels_of(program)
-    assert not survivors(lambda: family, rig.PROMISE_S)
-
-
-def test_a_tunnel_leaves_when_idle_and_comes_back(encrypted):
-    with agent("--slots", "1") as process:
-        until(lambda: not tunnels_of(process), 10)
-        assert status_of(process.host).leased == 0
-
-
-def is_forked(tunnel):
-    return b"tunnel.py" not in Path(f"/proc/{tunnel.pid}/cmdline").read_bytes()
-
-
-def test_hosts_fork_their_tunnels_until_user_code_may_have_run(encrypted):
-    with rig.open_session(2, (1, 1)) as session:
-        time.sleep(2)  # Longer than an idle tunnel waits. Rank 0 has not used its own yet.
-        owners = [part_of(session, kind) for kind in ("worker", "relay", "store", "agent")]
-        assert [set(map(is_forked, tunnels_of(owner))) for owner in owners] == [{True}] * 4
-        tunnels_of(owners[0])[0].kill()
-        until(lambda: not tunnels_of(owners[0]), 10)
-        rig.works(session)
-        assert list(map(is_forked, tunnels_of(owners[0]))) == [False]
-
-
-def test_without_tls_nothing_imports_ssl():
+def test_without_tls_nothing_imports_a_tls_library():
     source = """
         import oarlock, sys
         with oarlock.Session(1, transport="tcp") as session:
-            print("ssl" in sys.modules, session.call(lambda: "ssl" in __import__("sys").modules).gather())
+            has_one = lambda: bool({"ssl", "cryptography"} & set(sys.modules))
+            print(has_one(), session.call(has_one).gather())
     """
     assert rig.run(source) == "False [False]\n"
 

@@ -3,6 +3,7 @@
 import contextlib
 import select
 import socket
+import ssl
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -11,12 +12,18 @@ import pytest
 
 import oarlock
 from oarlock._io.handshake import join_address, split_address
-from oarlock._io.tls_tunnel import load_context
 from tests.support.fleet import agent, status_of
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 
 from chaos.cluster import make_certificates
+
+
+def load_context(folder, listening):
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if listening else ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    context.load_cert_chain(f"{folder}/tls.crt", f"{folder}/tls.key")
+    return context
 
 
 def relay_once(listener, target, folder):
@@ -32,8 +39,12 @@ def relay_once(listener, target, folder):
         seen = b""
         with contextlib.suppress(OSError):
             while ready := select.select([near, far], [], [], 30)[0]:
-                if not (piece := ready[0].recv(1 << 16)):
-                    break
+                ready[0].setblocking(False)
+                try:
+                    if not (piece := ready[0].recv(1 << 16)):
+                        break
+                except ssl.SSLWantReadError:  # It was one of TLS's own messages.
+                    continue
                 (far if ready[0] is near else near).sendall(piece)
                 seen += piece
         return seen

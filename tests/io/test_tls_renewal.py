@@ -150,17 +150,13 @@ def test_sessions_run_and_start_while_reads_of_a_certificate_stall(places, side)
 
 def test_a_stall_beside_an_authority_too_large_to_pass_on_hangs_no_controller(places):
     source = """
-        import contextlib, os, sys, oarlock
+        import os, sys, oarlock
         from tests.io.test_tls_renewal import pushes
         folder, *hosts = sys.argv[1:]
-        with contextlib.suppress(oarlock.SessionEnded), oarlock.Session(2, hosts=hosts) as session:
+        with oarlock.Session(2, hosts=hosts) as session:
             os.mkfifo(f"{folder}/stalled")
             os.rename(f"{folder}/stalled", f"{folder}/tls/tls.key")
-            try:
-                pushes(session)
-            finally:  # Lets a new tunnel, which has to read the folder, go on and exit.
-                writer = os.open(f"{folder}/tls/tls.key", os.O_RDWR)
-                os.remove(f"{folder}/tls/tls.key"), os.close(writer)
+            pushes(session)
     """
     folders, hosts = places
     with (folders["controller"] / "tls/ca.crt").open("a") as authority:

@@ -22,7 +22,6 @@ from pathlib import Path
 import numpy as np
 
 import oarlock
-from oarlock._io import tls
 from tests.support.fleet import leased
 from tests.support.processes import Process, adopt_orphans, descendants, part_of, until
 from tests.support.sessions import MB, PROMISE_S, works
@@ -157,10 +156,9 @@ def keeping_nothing(hosts):
     """The collector is off, since a program that is out of descriptors cannot wait for it."""
 
     def held():
-        # An agent keeps its templates, and the controller a descriptor for each of its TLS tunnels.
+        # An agent keeps its templates.
         processes = {each.pid for each in descendants() if each.alive and "templ" not in each.name}
-        tunnels = {each._control.write_fd for each in tls._tunnels if each._control}
-        return set(threading.enumerate()), descriptors(os.getpid()) - tunnels, processes
+        return set(threading.enumerate()), descriptors(os.getpid()), processes
 
     gc.disable()
     before = held()

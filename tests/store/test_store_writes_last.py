@@ -161,28 +161,27 @@ def test_a_wait_that_may_have_missed_its_key_says_so():
         away_from_the_store(server, churn)
 
 
-@pytest.mark.parametrize("call", ["read", "write_buffers"])
+@pytest.mark.parametrize("call", ["read_bytes", "write_buffers"])
 def test_a_signal_handlers_timeout_reaches_the_caller(server, monkeypatch, call):
     store = server.client()
-    owner = byte_stream.os if call == "read" else byte_stream
-    real = getattr(owner, call)
+    real = getattr(byte_stream, call)
 
     def time_is_up(*_):
         raise TimeoutError("the caller's own limit")
 
     def signalled(*arguments):
-        monkeypatch.setattr(owner, call, real)
+        monkeypatch.setattr(byte_stream, call, real)
         signal.raise_signal(signal.SIGUSR1)
         return real(*arguments)
 
     previous = signal.signal(signal.SIGUSR1, time_is_up)
     try:
-        monkeypatch.setattr(owner, call, signalled)
+        monkeypatch.setattr(byte_stream, call, signalled)
         with pytest.raises(TimeoutError, match="own limit"):
             store.add("n", 1)
     finally:
         signal.signal(signal.SIGUSR1, previous)
-    assert store.add("n", 0) == (1 if call == "read" else 0)
+    assert store.add("n", 0) == (1 if call == "read_bytes" else 0)
 
 
 @pytest.mark.long

@@ -11,7 +11,7 @@ from tests.support.sessions import MB
 @pytest.mark.long
 @pytest.mark.parametrize("layout", ["hosts"])
 def test_a_push_survives_a_gil_that_is_held_during_its_handshake(session, monkeypatch):
-    finish, held = handshake._finish, []
+    finish, held = handshake.finish, []
 
     def finish_late(*args):
         if not held:
@@ -19,6 +19,6 @@ def test_a_push_survives_a_gil_that_is_held_during_its_handshake(session, monkey
             work.hold_the_gil(11)
         return finish(*args)
 
-    monkeypatch.setattr(handshake, "_finish", finish_late)
+    monkeypatch.setattr(handshake, "finish", finish_late)
     assert session.on(3).call(len, session.on(3).put(np.ones(MB))).get() == MB
     assert held

@@ -34,7 +34,7 @@ from oarlock._collectives.plan import Plan, Planner, Schedule
 from oarlock._collectives.topology import Topology, fewest_shared_cores
 from oarlock._health.status_table import ENTERED
 from oarlock._health.stream_health import StreamHealth
-from oarlock._io.byte_stream import SLICE_S
+from oarlock._io.byte_stream import SLICE_S, broken
 from oarlock._io.frames import hangup
 from oarlock._native import COLLECTIVE_SPIN_NS, Runner, Step
 from oarlock._protocol.health import Wait
@@ -241,7 +241,7 @@ class Communicator(Runner):
                 if outcome == _Outcome.LINK_CORRUPT
                 else hangup(detail)
                 if outcome == _Outcome.LINK_CLOSED
-                else os.strerror(detail)
+                else broken(OSError(detail, os.strerror(detail)))
             )
             health.fail(f"lost its link with {health.spec.name(culprit)} in {self.running.what}: {why}")
         health.check()

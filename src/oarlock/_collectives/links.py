@@ -102,7 +102,7 @@ class Links:
         self._tell(peer, f"{_ALERT} {failed_command}")
 
     def _tell(self, peer: int, words: str) -> None:
-        self._dial(peer, words, socket_pair).close()
+        self._dial(peer, words, socket_pair, closes=True).close()
         self._health.stop_waiting()
 
     def for_collectives(self, peer: int, watch: Watch) -> ByteStream:
@@ -137,16 +137,19 @@ class Links:
         with contextlib.closing(connection):
             return RingTransport(connection.read_fd)
 
-    def _dial(self, peer: int, purpose: str, make_pair: _MakePair) -> ByteStream:
+    def _dial(self, peer: int, purpose: str, make_pair: _MakePair, *, closes: bool = False) -> ByteStream:
         """The peer need not be ready for it. `make_pair` is for a peer that shares memory."""
         health, spec = self._health, self._health.spec
-        hello = Hello("link", spec.generation, peer, f"{health.rank} {health.stream} {purpose}".encode())
+        hello = Hello(
+            "link", spec.generation, peer, f"{health.rank} {health.stream} {purpose}".encode(), closes
+        )
         # The monitor times this wait. If it were not shown, peers would blame this worker for it.
-        watch = partial(health.stall, Wait(health.command, "a connection", dialing=peer))
+        wait = partial(Wait, health.command, "a connection", dialing=peer)
+        watch, owners_watch = partial(health.stall, wait()), partial(health.stall, wait(is_admitted=True))
         try:
             if spec.transport != "tcp" and (neighbour := self._neighbours.get(peer)):
                 return neighbour.dial(hello, pipe_pair if spec.transport == "pipe" else make_pair, watch)
-            return dial(spec.node_of(peer).address, self._secret, hello, watch)[0]
+            return dial(spec.node_of(peer).address, self._secret, hello, watch, owners_watch)[0]
         except (ChannelError, Refused, OSError) as error:
             health.worker.end_if_exhausted(error, f"connect to {spec.name(peer)}")
             health.fail(f"could not reach {spec.name(peer)}: {error}")
@@ -166,15 +169,19 @@ class LinkTable:
 
     def __init__(self, health: StreamHealth, links: Links) -> None:
         self._health, self._links = health, links
-        self.rows = np.zeros((health.size, 4), np.int64)
+        self.rows = np.zeros((health.size, 5), np.int64)
         self._fds, self._awaited, self._read_ns = self.rows[:, :2], self.rows[:, 2], self.rows[:, 3]
         self._fds[:] = -1
         self.totals = health.row.link_bytes
+        self._connections: list[ByteStream] = []
+        """Keeps alive the TLS sessions to which `rows` points."""
 
     def connect(self, peer: int, watch: Watch) -> None:
         if self._fds[peer, 0] < 0:
             connection = self._links.for_collectives(peer, watch)
             self._fds[peer] = connection.read_fd, connection.write_fd
+            self.rows[peer, 4] = id(connection.tls) if connection.tls else 0
+            self._connections.append(connection)
             self._health.words[HAS_LINKS] = 1
 
     def awaited(self) -> tuple[list[int], dict[int, int]]:

@@ -183,7 +183,7 @@ class ControllerHealth:
     def start_heartbeat(self, stream: ByteStream) -> None:
         """For the thread that starts the generation."""
         sock = socket.socket(fileno=stream.read_fd)
-        arguments = sock.fileno(), self._words, int(PING_S * 1000)
+        arguments = sock.fileno(), stream.tls, self._words, int(PING_S * 1000)
         try:
             self._heartbeat = sock, start_thread("oarlock-heartbeat", _native.ping, *arguments)
         except ResourceExhausted:

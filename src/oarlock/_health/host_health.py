@@ -57,7 +57,7 @@ class HostHealth:
         self.cause: Cause | None = None
         self.pace = HostPace()
         """The relay's latest sample."""
-        self.verdict_fd = -1
+        self.verdicts = ByteStream([])
         """For workers to inherit, once `connect` has returned."""
 
     def connect(self) -> None:
@@ -75,7 +75,7 @@ class HostHealth:
                 lambda _: self.end(holder.lose_store(now_s())),
             )
             self._report()
-            self.verdict_fd = self._dial("verdict").read_fd
+            self.verdicts = self._dial("verdict")
         except (ChannelError, Refused, SessionEnded) as error:
             return self.end(self._spec.store_lost(f"cannot be reached: {error}"))
         self._loop.on_readable(self._notes.fd, self._hear_workers)

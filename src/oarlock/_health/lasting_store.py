@@ -36,7 +36,7 @@ class LastingStore(WorkerStore):
         with contextlib.ExitStack() as stack:
             self._hold = Channel((nearby or dial(self.address, *how))[0])
             stack.callback(self._hold.close)
-            stack.enter_context(repeating(encode(_ALIVE, 0, 0, b""), [self._hold.stream.write_fd], PING_S))
+            stack.enter_context(repeating(encode(_ALIVE, 0, 0, b""), [self._hold.stream], PING_S))
             self._cleanup = stack.pop_all()
 
     def _check_for_a_fault(self) -> None:

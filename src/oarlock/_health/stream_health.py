@@ -41,7 +41,7 @@ from oarlock._health.status_table import (
 )
 from oarlock._health.thread_waits import is_held_up_by, note_exchange, on_helper_thread, waits_for
 from oarlock._health.worker_health import WorkerHealth
-from oarlock._io.byte_stream import SLICE_S
+from oarlock._io.byte_stream import SLICE_S, ByteStream
 from oarlock._io.fd_passing import FdSocket
 from oarlock._native import permit_all_threads, set_stopwatch
 from oarlock._protocol.health import Fault, Wait
@@ -60,9 +60,11 @@ _HANDOVER_NS = 1_000_000_000
 """For a moment, a thread that has been woken still looks as if it waited."""
 
 
-def start_health(spec: Spec, rank: int, table: StatusTable, relay: FdSocket, verdict_fd: int) -> StreamHealth:
+def start_health(
+    spec: Spec, rank: int, table: StatusTable, relay: FdSocket, verdicts: ByteStream
+) -> StreamHealth:
     """Starts a new worker's heartbeats, and returns stream 0, whose commands the calling thread will run."""
-    worker = WorkerHealth(spec, rank, table, relay, verdict_fd)
+    worker = WorkerHealth(spec, rank, table, relay, verdicts)
     health = StreamHealth(worker, 0, {})
     health.adopt_thread()
     worker.start_heartbeats()

@@ -294,7 +294,10 @@ class WaitGraph:
             for wait, since in vertex.waits:
                 if wait.dialing is not None and not vertex.is_held:
                     since = max(since, vertex.seen_held_at)
-                    self.dials.append((wait.dialing, since))
+                    if wait.is_admitted:
+                        since = max(since, self.streams[0][wait.dialing].lacked_gil_at)
+                    else:
+                        self.dials.append((wait.dialing, since))
                     explain = partial(causes.unanswered_dial, spec, vertex, wait, LINK_SILENCE_S)
                     yield Obligation(since, LINK_SILENCE_S, explain)
                 for rank in wait.read_ns:

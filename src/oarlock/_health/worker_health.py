@@ -10,7 +10,6 @@ import contextlib
 import math
 import os
 import select
-import socket
 import time
 from collections.abc import Callable
 
@@ -21,6 +20,7 @@ from oarlock._health.causes import relay_lost
 from oarlock._health.lease import LeaseHolder, explain_hangup
 from oarlock._health.link_meter import LinkMeter
 from oarlock._health.status_table import BEAT_NS, EXIT_AT_NS, PUSH_IS_STARVED, PYTHON_BEAT_NS, StatusTable
+from oarlock._io.byte_stream import ByteStream
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.frames import FrameDecoder, unpack
 from oarlock._io.handshake import Hello
@@ -38,11 +38,13 @@ _VERDICT_BYTES = 1 << 16
 
 
 class WorkerHealth:
-    """`verdict_fd` is a connection on which the monitor sends its verdict, in case the relay is stopped."""
+    """`verdicts` is a connection on which the monitor sends its verdict, in case the relay is stopped."""
 
-    def __init__(self, spec: Spec, rank: int, table: StatusTable, relay: FdSocket, verdict_fd: int) -> None:
+    def __init__(
+        self, spec: Spec, rank: int, table: StatusTable, relay: FdSocket, verdicts: ByteStream
+    ) -> None:
         self.spec, self.rank, self.table, self.pid = spec, rank, table, os.getpid()
-        self._relay, self._verdict_fd = relay, verdict_fd
+        self._relay, self._verdicts = relay, verdicts
         self._words = table.row(rank, 0).words
         self._holder = LeaseHolder(spec, now_s(), hears_store=False)
         self.cause: Cause | None = None
@@ -72,7 +74,7 @@ class WorkerHealth:
 
     def _beat_in_python(self) -> None:
         poller = select.poll()
-        poller.register(self._verdict_fd, select.POLLIN)
+        poller.register(self._verdicts.read_fd, select.POLLIN)
         poller.register(self._relay.fd, select.POLLHUP)
         while not (self.cause or self.table.cause()):
             late_s = (now_ns() - self._words[PYTHON_BEAT_NS]) / 1e9 - _PYTHON_BEAT_S
@@ -97,10 +99,8 @@ class WorkerHealth:
 
     def _peek_at_verdict(self) -> None:
         """A host's workers share the connection, so each only peeks. The bytes outlast the store."""
-        with contextlib.suppress(OSError, ChannelError, MemoryError), contextlib.ExitStack() as stack:
-            stack.callback((sock := socket.socket(fileno=self._verdict_fd)).detach)
-            sock.setblocking(False)  # Or Python would wait for any default timeout that user code has set.
-            for frame in FrameDecoder().feed(sock.recv(_VERDICT_BYTES, socket.MSG_PEEK)):
+        with contextlib.suppress(ChannelError, MemoryError):
+            for frame in FrameDecoder().feed(self._verdicts.peek(_VERDICT_BYTES)):
                 self._end(unpack(frame[3], FROM_MONITOR).cause)
 
     def _end(self, cause: Cause) -> None:

@@ -22,7 +22,7 @@ from oarlock._host.certificate_trial import rejection
 from oarlock._host.core_shares import CoreShares
 from oarlock._host.event_log import EventLog
 from oarlock._host.launcher import Launcher
-from oarlock._host.processes import fork, on_child_exit
+from oarlock._host.processes import on_child_exit
 from oarlock._host.relay_start import START_ERRORS
 from oarlock._host.reservations import MAX_MESSAGE_BYTES
 from oarlock._host.shard_cache import ShardCache
@@ -72,7 +72,7 @@ class Agent:
             **dict.fromkeys(("status", "drain", "undrain"), self._admit_operator),
         }
         self._acceptor = Acceptor(
-            self._loop, listener, secret, self._admit, is_bulk=True, admit_at_limit=self._admit_at_limit
+            self._loop, listener, secret, self._admit, admit_at_limit=self._admit_at_limit
         )
 
     def serve_http(self, listener: socket.socket) -> None:
@@ -172,7 +172,7 @@ class Agent:
             return Answer(refusal=f"it is an agent, and does not serve {hello.route[:64]!r}"), None
         for relay in (each.relay for each in self._reservations if each.relay and not each.relay.killed):
             if relay.spec.generation == hello.generation and hello.rank in relay.node.ranks:
-                return Answer(hello.generation), partial(relay.forwarder.forward, hello)
+                return Answer(hello.generation, passed_on=True), partial(relay.forwarder.forward, hello)
         return Answer(refusal=f"generation {hello.generation!r} has no rank {hello.rank} running here"), None
 
     def _admit_at_limit(self, hello: Hello) -> Admission:
@@ -269,10 +269,9 @@ def _serve(listener_fd: int, slots: int, owner: FdSocket | None, http_fd: int) -
     agent = Agent(listener, slots, load_secret(), owner)
     if metrics:
         agent.serve_http(metrics)
-    tls.fork_tunnels(fork)
     if owner and tls.folder() and (first := owner.receive()):
         tls.adopt_pair(first[0].body)
-    with contextlib.suppress(Refused, ResourceExhausted):  # Each dialler is told of files that are at fault.
+    with contextlib.suppress(Refused, ResourceExhausted):  # The log tells of files that are at fault.
         tls.check_files()
 
     def say_ready() -> None:

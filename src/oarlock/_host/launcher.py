@@ -98,7 +98,7 @@ class Launcher:
             return Answer(refusal="those workers are not in their generation"), None
         if not (reservation.claim and reservation.claim.is_ready and reservation.claim.template):
             return Answer(refusal="it has no template for those workers"), None
-        return Answer(hello.generation), partial(self._launch, reservation, launch.spec, node)
+        return Answer(hello.generation, passed_on=True), partial(self._launch, reservation, launch.spec, node)
 
     def _launch(self, reservation: Reservation, spec: Spec, node: Node, link: ByteStream) -> None:
         assert reservation.claim
@@ -111,13 +111,12 @@ class Launcher:
                 ours, theirs = FdSocket.pair()
                 undo.callback(ours.close)
                 with contextlib.closing(theirs):
-                    self.templates.launch(claim, order, [theirs.fd, *shared.values(), *link.fds])
+                    self.templates.launch(claim, order, [theirs.fd, *shared.values(), *link.fds], link.key)
                 undo.pop_all()
         except (ChannelError, *START_ERRORS) as error:
-            self.fail(refuse_launch(link, error, "the agent"))
+            self.fail(refuse_launch(link, error, "the agent", self._loop))
             return self.reservations.end(reservation)
-        finally:
-            link.close()
+        link.close()
         self.counts["launches"] += 1
         self._history.started(spec, node, reservation.controller)
         reservation.relay = RelayHandle(

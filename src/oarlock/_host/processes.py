@@ -11,12 +11,14 @@ import traceback
 from collections import deque
 from collections.abc import Callable, Iterable
 
+import msgspec
+
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.handshake import Hello
 from oarlock._io.loop import Loop
 from oarlock._os.process_control import flush_c_streams, set_name, signal_on_parent_exit
-from oarlock.errors import ChannelError
+from oarlock.errors import ChannelError, Refused
 
 
 def _outlive(parent: int) -> None:
@@ -128,8 +130,8 @@ class Forwarder:
     def _drain(self) -> None:
         while self._queue:
             hello, stream = self._queue[0]
-            with contextlib.suppress(ChannelError):  # The child has gone, and the dialler sees a hangup.
-                if not self._socket.try_send(hello, stream.fds):
+            with contextlib.suppress(ChannelError, Refused):  # The dialler sees a hangup.
+                if not self._socket.try_send(msgspec.structs.replace(hello, key=stream.key), stream.fds):
                     return self._loop.after(0.005, self._drain)
             self._queue.popleft()
             stream.close()

@@ -20,7 +20,8 @@ from oarlock._host.pace_meter import PaceMeter
 from oarlock._host.processes import describe_exit, fork, on_child_exit
 from oarlock._host.relay_start import START_ERRORS, RelayStart, refuse_launch
 from oarlock._host.worker_pool import WorkerPool
-from oarlock._io.byte_stream import ByteStream
+from oarlock._io import takeover
+from oarlock._io.byte_stream import deadline, finish
 from oarlock._io.handshake import Hello, join_address, listen, split_address
 from oarlock._io.loop import Loop
 from oarlock._os.memfd import memory_file
@@ -38,8 +39,10 @@ _HELPER_POLL_S = 0.002
 
 def run_relay(start: RelayStart) -> None:
     try:
+        watch = deadline(STORE_SILENCE_S, "the controller's handshake")
+        finish(takeover.take_over(start.link), start.link, watch)
         relay = Relay(start)
-    except START_ERRORS as error:
+    except (ChannelError, *START_ERRORS) as error:
         reason = refuse_launch(start.link, error, _WHO)
         kind = OutOfResources if shortage(error, _WHO) else HostLost
         start.report_ending(of_host(start.node, kind, f"could not start its workers: {reason}"))
@@ -95,7 +98,7 @@ class Relay:
             self._health.connect()
         except START_ERRORS as error:
             self._health.end(self._failure_to_start(error))
-        self._pool.verdict_fd = self._health.verdict_fd
+        self._pool.verdicts = self._health.verdicts
         self._beat_for_agent()
         self._loop.every(PING_S, self._tick)
         self._loop.every(_TIMES_S, self._report_times)
@@ -144,7 +147,7 @@ class Relay:
             self._health.end(msgspec.msgpack.decode(message[0].body, type=Cause))
             self._pool.hurry()
         elif message and message[1]:
-            self._pool.accept(message[0], stream := ByteStream(message[1]))
+            self._pool.accept(message[0], stream := takeover.inherit(message[1], message[0].key))
             if message[0].route == "output":
                 self._meter.pings.add(CONTROLLER, stream)
         elif message and message[0].route != "stack":  # The kernel has closed the connection.

@@ -10,10 +10,12 @@ from pathlib import Path
 
 import msgspec
 
-from oarlock._io.byte_stream import ByteStream
+from oarlock._io import takeover
+from oarlock._io.byte_stream import ByteStream, deadline, finish
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.frames import pack
 from oarlock._io.handshake import Hello
+from oarlock._io.loop import Loop
 from oarlock._os.memfd import memory_file
 from oarlock._os.reserves import shortage
 from oarlock._protocol.commands import Launched
@@ -24,6 +26,7 @@ from oarlock.errors import Cause, ChannelError, ResourceExhausted
 
 START_ERRORS = OSError, MemoryError, ResourceExhausted
 """What the system raises when it will not give a process what it needs."""
+_REFUSAL_S = 1.0
 
 
 @dataclass
@@ -70,11 +73,24 @@ class RelayOrder(msgspec.Struct):
         return folder_for(self.spec.generation, self.node.first, self.environment.variables)
 
 
-def refuse_launch(link: ByteStream, error: BaseException, who: str) -> str:
-    """Tells the controller why it gets no relay, and returns that."""
+def refuse_launch(link: ByteStream, error: BaseException, who: str, loop: Loop | None = None) -> str:
+    """Tells the controller why it gets no relay, and returns that.
+
+    With a `loop` it never blocks, and closes the link when done.
+    """
+
+    def tell(link: ByteStream) -> None:
+        with contextlib.suppress(ChannelError):
+            finish(takeover.take_over(link), link, deadline(_REFUSAL_S, "the controller's handshake"))
+            link.write([pack(Launched(exhausted=exhausted) if exhausted else Launched(refusal=str(error)))])
+        if loop:
+            link.close()
+
     exhausted = shortage(error, who)
-    with contextlib.suppress(ChannelError):
-        link.write([pack(Launched(exhausted=exhausted) if exhausted else Launched(refusal=str(error)))])
+    if loop:
+        takeover.take_over_on(loop, link, tell)
+    else:
+        tell(link)
     return exhausted or str(error)
 
 

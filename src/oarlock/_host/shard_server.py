@@ -1,7 +1,7 @@
 """Sends a host's shards to workers on other hosts, from the agent's loop.
 
-Nothing here blocks: each turn of the loop gives a reader one short `sendfile`, which copies nothing. The
-number of readers is bounded, and one that stops reading loses its place.
+Nothing here blocks: each turn of the loop gives a reader one short write. The number
+of readers is bounded, and one that stops reading loses its place.
 """
 
 from __future__ import annotations
@@ -149,13 +149,9 @@ class _Reader:
             if self._unsent:
                 del self._unsent[: self._stream.write([self._unsent])]
             if not self._unsent and (size_bytes := min(self._stop - self._at, _TURN_BYTES)):
-                if not (sent := os.sendfile(self._stream.write_fd, self._entry.fd, self._at, size_bytes)):
-                    return self.close()
-                self._at += sent
+                self._at += self._stream.write_file(self._entry.fd, self._at, size_bytes)
             self.moved_at_s = time.monotonic()
-        except BlockingIOError:
-            pass
-        except (OSError, ChannelError):
+        except ChannelError:
             self.close()
 
     def close(self) -> None:

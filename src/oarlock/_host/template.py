@@ -34,7 +34,7 @@ from oarlock._host.relay import run_relay
 from oarlock._host.relay_start import START_ERRORS, RelayOrder, RelayStart, read_memory_file, refuse_launch
 from oarlock._host.template_boot import SETTINGS_FD, has_site, refuse, search_path
 from oarlock._host.template_libraries import import_libraries
-from oarlock._io import tls
+from oarlock._io import takeover, tls
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.frames import pack
@@ -109,8 +109,8 @@ class Template:
         elif request == "check":
             self._check(fds)
         elif fds:
-            with _reporting_failure(fds[1], fds[-1]):
-                self._launch(msgspec.msgpack.decode(read_memory_file(fds[0]), type=RelayOrder), fds[1:])
+            with _reporting_failure(fds[1], fds[-1], key := message[0].key):
+                self._launch(msgspec.msgpack.decode(read_memory_file(fds[0]), type=RelayOrder), fds[1:], key)
         for fd in fds:
             os.close(fd)
 
@@ -137,10 +137,10 @@ class Template:
     def _path_for(self, environment: Environment) -> list[str]:
         return search_path(environment.path_before, environment.path_after, self._own_path)
 
-    def _launch(self, order: RelayOrder, fds: list[int]) -> None:
+    def _launch(self, order: RelayOrder, fds: list[int], key: bytes) -> None:
         def fork_relay() -> None:
-            with _reporting_failure(fds[0], fds[-1]):
-                processes.fork("oarlock-relay", kept, lambda: self._become_relay(order, fds, held))
+            with _reporting_failure(fds[0], fds[-1], key):
+                processes.fork("oarlock-relay", kept, lambda: self._become_relay(order, fds, key, held))
 
         # Only the relay keeps the writing end, so the reading end hangs up when the relay has gone.
         watched, held = os.pipe()
@@ -153,7 +153,7 @@ class Template:
             os.close(held)
         os.waitpid(helper, 0)
 
-    def _become_relay(self, order: RelayOrder, fds: list[int], held: int) -> None:
+    def _become_relay(self, order: RelayOrder, fds: list[int], key: bytes, held: int) -> None:
         agent, shared = FdSocket(socket.socket(fileno=fds[0])), len(order.host_fd_names)
         # In this order, either the agent's search finds the mark, or the agent has hung up and this exits.
         containment.take_mark(order.mark)
@@ -169,7 +169,7 @@ class Template:
         sys.path[:] = self._path_for(environment) + self._imports.added_path
         importlib.invalidate_caches()
         host_fds = dict(zip(order.host_fd_names, fds[1:], strict=False))
-        link = ByteStream(fds[1 + shared :])
+        link = takeover.inherit(fds[1 + shared :], key)
         run_relay(
             RelayStart(
                 order.spec, order.node, environment, order.secret, order.interface, link, agent, host_fds
@@ -204,11 +204,11 @@ class Template:
 
 
 @contextlib.contextmanager
-def _reporting_failure(agent_fd: int, link_fd: int) -> Iterator[None]:
+def _reporting_failure(agent_fd: int, link_fd: int, key: bytes) -> Iterator[None]:
     try:
         yield
     except START_ERRORS as error:
-        reason = refuse_launch(ByteStream([link_fd]), error, "a template")
+        reason = refuse_launch(takeover.inherit([link_fd], key), error, "a template")
         with contextlib.suppress(ChannelError):
             ByteStream([agent_fd]).write([pack(Hello("failed", body=reason.encode()))])
 
@@ -238,7 +238,7 @@ def load(
     process_control.keep_freed_memory()
     for module in _ALWAYS_NEEDED:
         importlib.import_module(module)
-    tls.fork_tunnels(processes.fork)
+    tls.load_library()
     directory, own_searches = None, set(searches)
     if libraries := settings["libraries"]:
         _enter(directory := _resolved(settings["directory"]))

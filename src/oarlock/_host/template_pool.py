@@ -139,11 +139,11 @@ class TemplatePool:
         for template in idle[:-MAX_IDLE_TEMPLATES]:
             self._retire(template)
 
-    def launch(self, claim: Claim, order: RelayOrder, fds: Sequence[int]) -> None:
+    def launch(self, claim: Claim, order: RelayOrder, fds: Sequence[int], link_key: bytes) -> None:
         """Asks for a relay. Raises `OSError`, or `ChannelError` if the template has gone."""
         if not claim.template:
             raise ChannelError("its template has died")
-        self._send(claim.template, "launch", order, fds)
+        self._send(claim.template, "launch", order, fds, link_key)
 
     def distrust(self, claim: Claim) -> None:
         """Its template serves no new session, since it keeps the limits that it was started with."""
@@ -228,9 +228,11 @@ class TemplatePool:
         return template
 
     @staticmethod
-    def _send(template: _Template, request: str, body: object, fds: Sequence[int] = ()) -> None:
+    def _send(
+        template: _Template, request: str, body: object, fds: Sequence[int] = (), key: bytes = b""
+    ) -> None:
         with in_memory_file(msgspec.msgpack.encode(body)) as fd:
-            if not template.socket.try_send(Hello(request), [fd, *fds]):
+            if not template.socket.try_send(Hello(request, key=key), [fd, *fds]):
                 raise ChannelError("its template does not answer")
 
     def _check(self, template: _Template, claim: Claim) -> None:

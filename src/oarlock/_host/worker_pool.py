@@ -24,6 +24,7 @@ from oarlock._host.processes import Forwarder, describe_exit, fork
 from oarlock._host.relay_start import RelayStart
 from oarlock._host.script_signals import ScriptSignals
 from oarlock._host.stacks import StackReader
+from oarlock._io import takeover
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.frames import pack
@@ -54,7 +55,7 @@ class WorkerPool:
         self._ranks: dict[int, int] = {}
         """Of the living workers, by pid."""
         self._helpers: dict[int, list[Row]] = {}
-        self.verdict_fd = -1
+        self.verdicts = ByteStream([])
         """The monitor's connection to the workers. Set before any starts."""
         self.started = 0
         self._output = OutputSender(loop, start.report_printed)
@@ -106,7 +107,7 @@ class WorkerPool:
             queue_fds=self._connect_worker(),
             node_memory=self._node_memory,
             stacks=self.stacks.write_fd,
-            verdict_fd=self.verdict_fd,
+            verdicts=self.verdicts,
             inbox=self._inboxes.pop(row.rank),
             relay=self._notes_in,
             host_fds=self._start.host_fds,
@@ -141,9 +142,9 @@ class WorkerPool:
                 stream.write([pack(text)])
 
         if hello.route == "output":
-            self._output.attach(stream)
+            takeover.take_over_on(self._loop, stream, self._output.attach)
         elif hello.route == "stack":
-            self.stacks.read_all(hello.rank, send_stacks)
+            takeover.take_over_on(self._loop, stream, lambda _: self.stacks.read_all(hello.rank, send_stacks))
         elif hello.route == "signal":
             self._scripts.pass_on(hello.body)
             stream.close()

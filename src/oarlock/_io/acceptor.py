@@ -24,15 +24,15 @@ from oarlock._io.handshake import (
 )
 from oarlock._io.loop import Loop
 from oarlock._os.reserves import HeldDescriptors, is_spare, out_of_descriptors, spare_descriptors
-from oarlock.errors import ChannelError, Refused
+from oarlock.errors import ChannelError, Refused, ResourceExhausted
 
 MAX_UNAUTHENTICATED = 512
 """Connections that may be waiting to authenticate. Past this the oldest is dropped."""
 _CROWDED_TIMEOUT_S = 2.0
 """How long a handshake may take while others wait for its descriptor."""
 _PAUSE_S = 0.02
-_TLS_DESCRIPTORS = 7
-"""The most that are open at once while a connection is given to a tunnel."""
+_TURN_S = 0.005
+"""Past this much work, handshakes wait for the loop's next turn, so that a crowd delays no heartbeat."""
 
 
 def _refuse(hello: Hello) -> Admission:
@@ -52,14 +52,13 @@ class Acceptor:
         secret: bytes,
         admit: Callable[[Hello], Admission],
         *,
-        is_bulk: bool = False,
         admit_at_limit: Callable[[Hello], Admission] = _refuse,
     ) -> None:
         self._loop, self._listener, self._secret, self._admit = loop, listener, secret, admit
         self._unauthenticated: dict[ByteStream, float] = {}
         self._tls_folder = "" if listener.family == socket.AF_UNIX else tls.folder()
-        self._is_bulk, self._admit_at_limit, self.dropped = is_bulk, admit_at_limit, 0
-        self._held = HeldDescriptors(_TLS_DESCRIPTORS if self._tls_folder else 1)
+        self._admit_at_limit, self.dropped, self._worked_s = admit_at_limit, 0, 0.0
+        self._held = HeldDescriptors(2 if self._tls_folder else 1)  # The second is to read certificates.
         listener.setblocking(False)
         self._resume()
         loop.every(1, lambda: self._drop_older_than(HANDSHAKE_TIMEOUT_S))
@@ -87,7 +86,7 @@ class Acceptor:
         self._unauthenticated[stream] = time.monotonic()
         steps = examine(stream, self._secret, admit)
         self._loop.on_readable(stream.read_fd, lambda: self._step(stream, steps))
-        self._step(stream, steps)
+        self._advance(stream, steps)
 
     def _open(self, sock: socket.socket) -> ByteStream | None:
         if sock.family == socket.AF_UNIX and is_another_user(sock):
@@ -95,13 +94,24 @@ class Acceptor:
             return None
         stream = ByteStream.of(sock)
         try:
-            return start_tls(stream, self._tls_folder, is_bulk=self._is_bulk) if self._tls_folder else stream
-        except ChannelError:
+            if self._tls_folder:
+                start_tls(stream, self._tls_folder)
+            return stream
+        except (ChannelError, Refused, ResourceExhausted):
             self.dropped += 1
             stream.close()
             return None
 
     def _step(self, stream: ByteStream, steps: Examination) -> None:
+        if self._worked_s > _TURN_S:
+            return
+        if not self._worked_s:
+            self._loop.after(0, lambda: setattr(self, "_worked_s", 0.0))
+        began = time.monotonic()
+        self._advance(stream, steps)
+        self._worked_s += time.monotonic() - began
+
+    def _advance(self, stream: ByteStream, steps: Examination) -> None:
         try:
             next(steps)
             return

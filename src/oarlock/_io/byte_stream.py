@@ -7,6 +7,7 @@ A write to a broken stream raises an error and never SIGPIPE, whatever the progr
 
 from __future__ import annotations
 
+import errno
 import fcntl
 import functools
 import itertools
@@ -14,22 +15,23 @@ import os
 import select
 import socket
 import time
-from collections.abc import Callable, Sequence
-from typing import NoReturn, Self, TypeAlias
+from collections.abc import Callable, Generator, Sequence
+from typing import NoReturn, Self, TypeAlias, TypeVar
 
-from oarlock._io.addresses import listen_on_loopback
+from oarlock._io.addresses import listen_on_loopback, normal_host
 from oarlock._io.frames import encode_header, hangup
-from oarlock._native import SLICE_NS, FrameReader, slice_ns, write_buffers
+from oarlock._native import SLICE_NS, FrameReader, Tls, read_buffers, read_bytes, slice_ns, write_buffers
 from oarlock._os.clocks import RunningClock
-from oarlock._os.limits import is_from_system
+from oarlock._os.limits import is_from_system, naming_limits
 from oarlock._os.linux import F_GETPIPE_SZ
-from oarlock.errors import ChannelError, ChannelTimeout
+from oarlock.errors import ChannelError, ChannelTimeout, CorruptFrame, TruncatedFrame
 
 SLICE_S = SLICE_NS / 1e9
 _SMALL_READ_BYTES, _LARGE_READ_BYTES = 1 << 15, 1 << 19
-_PIPE_BYTES = 1 << 16
+_PIPE_BYTES, _FILE_PIECE_BYTES = 1 << 16, 1 << 17
 _KEEPALIVE = {socket.TCP_KEEPIDLE: 5, socket.TCP_KEEPINTVL: 5, socket.TCP_KEEPCNT: 24}
 """A firewall forgets a connection that is idle. Probes give up long after failure detection would."""
+_T = TypeVar("_T")
 
 Watch: TypeAlias = Callable[[], None]
 """Called after each slice of a wait in which nothing moved. It raises to give up."""
@@ -62,10 +64,15 @@ def wait_ready(fd: int, events: int, watch: Watch, least_slice_s: float = 0) -> 
 
 
 class ByteStream:
-    """Owns one socket, or a pipe each way."""
+    """Owns one socket, or a pipe each way.
 
-    def __init__(self, fds: Sequence[int]) -> None:
-        self.fds = list(fds)
+    Under TLS too, `poll` on its descriptors tells when it is ready. But never read or write them directly.
+    """
+
+    def __init__(self, fds: Sequence[int], tls: Tls | None = None) -> None:
+        self.fds, self.tls = list(fds), tls
+        self.key = b""
+        """Set while it is between owners under TLS, and so carries nothing: see `_io/takeover.py`."""
         self.read_fd, self.write_fd = (fds[0], fds[-1]) if fds else (-1, -1)
         self._read_bytes = _SMALL_READ_BYTES
         for fd in fds:
@@ -82,11 +89,11 @@ class ByteStream:
 
     def read(self) -> bytes | None:
         try:
-            data = os.read(self.read_fd, self._read_bytes)
-        except BlockingIOError:
-            return None
+            data = read_bytes(self.read_fd, self.tls, self._read_bytes, False)
         except OSError as error:
             raise broken(error) from None
+        if data is None:
+            return None
         # Asking for a lot costs an mmap, so only a stream that is delivering a lot does it.
         self._read_bytes = _SMALL_READ_BYTES if len(data) < _SMALL_READ_BYTES else _LARGE_READ_BYTES
         return data
@@ -94,20 +101,40 @@ class ByteStream:
     def read_into(self, buffers: Sequence[memoryview]) -> int | None:
         """`buffers` must have room for at least one byte, or zero would not mean a hangup."""
         try:
-            return os.readv(self.read_fd, buffers)
-        except BlockingIOError:
-            return None
+            return read_buffers(self.read_fd, self.tls, tuple(buffers))
+        except OSError as error:
+            raise broken(error) from None
+
+    def peek(self, most_bytes: int) -> bytes:
+        """All that has come, on a socket that nobody reads or writes. Forked children may share one."""
+        try:
+            return read_bytes(self.read_fd, self.tls, most_bytes, True) or b""
         except OSError as error:
             raise broken(error) from None
 
     def write(self, buffers: Sequence[bytes | bytearray | memoryview]) -> int:
-        """Returns how many bytes were taken, which may be none."""
+        """Returns how many bytes were taken, perhaps none. The rest must come first in the next write."""
         try:
             # Ctrl-C can land just after a call, which would lose the count, but not after unpacking.
-            (count,) = map(write_buffers, [self.write_fd], [tuple(buffers)])
+            (count,) = map(write_buffers, [self.write_fd], [self.tls], [tuple(buffers)])
             return count
         except OSError as error:
             raise broken(error) from None
+
+    def write_file(self, fd: int, start: int, size_bytes: int) -> int:
+        """Like `write`, for a part of a file."""
+        try:
+            if not self.tls:
+                count = os.sendfile(self.write_fd, fd, start, size_bytes)
+            elif count := len(piece := os.pread(fd, min(size_bytes, _FILE_PIECE_BYTES), start)):
+                return self.write([piece])
+        except BlockingIOError:
+            return 0
+        except OSError as error:
+            raise broken(error) from None
+        if not count:
+            raise ChannelError("the file that was being sent is too short")
+        return count
 
     def wait_readable(self, watch: Watch, eager: bool = False) -> None:
         """`eager` says that more is likely within microseconds, which a ring can make use of."""
@@ -121,6 +148,12 @@ class ByteStream:
 
     def wait_writable(self, watch: Watch) -> None:
         wait_ready(self.write_fd, select.POLLOUT, watch)
+
+    @naming_limits()
+    def ends(self) -> tuple[str, str]:
+        """This end's IP address and the far end's."""
+        with socket.socket(fileno=os.dup(self.read_fd)) as sock:
+            return normal_host(sock.getsockname()[0]), normal_host(sock.getpeername()[0])
 
     def close(self) -> None:
         self.read_fd = self.write_fd = -1
@@ -139,6 +172,10 @@ class ByteStream:
 
 def broken(error: OSError) -> Exception:
     """What to raise for an error from a read or a write."""
+    if error.errno == errno.EBADMSG:
+        return CorruptFrame("a TLS record was damaged on its way")
+    if error.errno == errno.ENODATA:
+        return TruncatedFrame("the peer closed in the middle of a TLS record")
     return ChannelError(f"the connection broke: {error.strerror}") if is_from_system(error) else error
 
 
@@ -224,12 +261,23 @@ class Inbound:
     def advance(self) -> bool:
         """Reads what has come. Returns whether the frame is whole and verified."""
         try:
-            is_whole = self._reader.read(self.stream.read_fd)
+            is_whole = self._reader.read(self.stream.read_fd, self.stream.tls)
         except OSError as error:
             raise broken(error) from None
         if is_whole is None:
             raise hangup(self._reader.moved)
         return is_whole
+
+
+def finish(steps: Generator[None, None, _T], stream: ByteStream, watch: Watch) -> _T:
+    """Blocks until `steps` is over. It yields whenever it needs more input from `stream`."""
+    try:
+        while True:
+            next(steps)
+            stream.wait_readable(watch)
+    except StopIteration as finished:
+        result: _T = finished.value
+        return result
 
 
 def write_frame(

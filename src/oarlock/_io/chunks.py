@@ -21,12 +21,12 @@ _MAX_BUFFERS = 512
 _LOOPBACK_BYTES = 256 << 10
 
 
-def _move(fd: int, sending: bool, buffers: Sequence[Any], on_progress: OnProgress) -> int:
-    checksum = 0
+def _move(stream: ByteStream, sending: bool, buffers: Sequence[Any], on_progress: OnProgress) -> int:
+    checksum, fd = 0, stream.write_fd if sending else stream.read_fd
     try:
         for first in range(0, len(buffers), _MAX_BUFFERS):
             checksum = move_buffers(
-                fd, sending, tuple(buffers[first : first + _MAX_BUFFERS]), checksum, on_progress
+                fd, stream.tls, sending, tuple(buffers[first : first + _MAX_BUFFERS]), checksum, on_progress
             )
     except ChannelError:
         raise
@@ -39,12 +39,12 @@ def _move(fd: int, sending: bool, buffers: Sequence[Any], on_progress: OnProgres
 
 def send_chunks(stream: ByteStream, buffers: Sequence[Any], on_progress: OnProgress) -> int:
     """Writes contiguous buffers without joining them. Returns their checksum."""
-    return _move(stream.write_fd, True, buffers, on_progress)
+    return _move(stream, True, buffers, on_progress)
 
 
 def receive_chunks(stream: ByteStream, buffers: Sequence[memoryview], on_progress: OnProgress) -> int:
     """Fills the buffers, and returns their checksum."""
-    return _move(stream.read_fd, False, buffers, on_progress)
+    return _move(stream, False, buffers, on_progress)
 
 
 def narrow(stream: ByteStream, buffers: bool = True) -> None:

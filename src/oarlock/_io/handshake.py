@@ -5,8 +5,8 @@
     listener: `Answer` frame
 
 Each proof is an HMAC of its sender's role and both greetings. With TLS, the listener first sends another
-magic in the clear, so that ends that disagree can say so. The rest goes through their tunnels, and the
-proofs also cover the TLS session, so that they cannot be relayed into another. In place of its proof, a
+magic in the clear, so that ends that disagree can say so. The rest follows TLS's handshake, and the
+proofs also cover its session, so that they cannot be relayed into another. In place of its proof, a
 listener that refuses sends a digest of what the ends have said, which tells a wrong secret from damage.
 
 Ends with different versions of Oarlock or Python refuse each other, except on `ANY_VERSION_ROUTES`. So the
@@ -23,16 +23,16 @@ import struct
 import sys
 import time
 from collections.abc import Callable, Generator
-from typing import TypeAlias, TypeVar
+from typing import TypeAlias
 
 import msgspec
 
-from oarlock._io import tls
+from oarlock._io import takeover, tls
 from oarlock._io.addresses import connect
 from oarlock._io.addresses import join_address as join_address
 from oarlock._io.addresses import listen as listen
 from oarlock._io.addresses import split_address as split_address
-from oarlock._io.byte_stream import SLICE_S, ByteStream, Inbound, Watch
+from oarlock._io.byte_stream import SLICE_S, ByteStream, Inbound, Watch, finish
 from oarlock._io.channel import Channel
 from oarlock._io.frames import decoder_for, hangup, pack, unpack
 from oarlock._os.limits import exhaustion, is_from_system, naming_limits
@@ -54,13 +54,11 @@ ANY_VERSION_ROUTES = frozenset({"status", "drain", "undrain", "stack"})
 """What an operator needs while a fleet is upgraded a host at a time. They carry no code and no pickles."""
 
 _MAGIC, _TLS_MAGIC = b"OARLOCK\n", b"OARLOCK+"
-_NO_TUNNEL_MAGIC = b"OARLOCK!"
 _OLD_S = 0.25
 _REDIAL_PAUSES_S = 0.05, 0.1, 0.2, 0.4, 0.8, 0.8, 0.8, 0.8
 """A listener drops connections past its bounds, which one session's crowd can reach."""
 _GREETING_BYTES, _PROOF_BYTES = 96, 32
 _INSTANCE = os.urandom(8).hex()
-_T = TypeVar("_T")
 SOFTWARE = f"Oarlock {VERSION} on Python {sys.version_info.major}.{sys.version_info.minor}"
 
 
@@ -71,6 +69,10 @@ class Hello(msgspec.Struct):
     generation: str = ""
     rank: int = -1
     body: bytes = b""
+    closes: bool = False
+    """Nothing follows, so the dialler does not wait for a process to which the connection is passed."""
+    key: bytes = b""
+    """Only within a host: the `key` of the stream that is passed with it."""
 
 
 class Answer(msgspec.Struct):
@@ -82,6 +84,8 @@ class Answer(msgspec.Struct):
     listener: str = ""
     """Identifies the process that answers, by whichever name it was dialled."""
     exhausted: str = ""
+    passed_on: bool = False
+    """Another process will own the connection."""
 
 
 class PeerExhausted(ResourceExhausted):
@@ -154,22 +158,33 @@ def _read_exactly(stream: ByteStream, size_bytes: int, magic: bytes = b"") -> Ge
 def _wrong_magic(seen: bytes) -> Exception:
     if seen == _TLS_MAGIC:
         return Refused("it requires TLS, but OARLOCK_TLS is not set at this end")
-    if seen == _NO_TUNNEL_MAGIC:
-        return PeerExhausted(
-            "the far end has no room for a TLS tunnel: see its RLIMIT_NPROC, RLIMIT_AS and RLIMIT_NOFILE"
-        )
     if seen == _MAGIC:
         return Refused("it does not use TLS, but OARLOCK_TLS is set at this end")
     return CorruptFrame("the far end does not speak Oarlock's protocol")
 
 
-def _bound_secret(stream: ByteStream, secret: bytes) -> Generator[None, None, bytes]:
-    """The key for this connection's proofs. With TLS, it waits for the tunnel's verdict."""
-    if not isinstance(stream, tls.Tunnelled):
+def _bound_secret(stream: ByteStream, secret: bytes, *, listening: bool) -> Generator[None, None, bytes]:
+    """The key for this connection's proofs. With TLS, it shakes hands first."""
+    if not stream.tls:
         return secret
-    if (verdict := (yield from _read_exactly(stream, 1))) != b"+":
-        raise (Refused if verdict == b"-" else CorruptFrame)((stream.read() or b"").decode(errors="replace"))
-    return hmac.digest(secret, (yield from _read_exactly(stream, _PROOF_BYTES)), "sha256")
+    from oarlock._io import openssl
+
+    yield from takeover.shake_hands(stream)
+    return hmac.digest(secret, openssl.identity(stream.tls, listening=listening), "sha256")
+
+
+def _explain(stream: ByteStream, error: BaseException) -> BaseException:
+    """What a dialler raises. It hears that its certificate is refused only after its own part of TLS."""
+    if isinstance(error, ChannelError) and stream.tls and stream.tls.reason:
+        from oarlock._io import openssl
+
+        if refusal := openssl.refusal(stream.tls):
+            return Refused(refusal)
+        return CorruptFrame(
+            f"TLS failed, as when a handshake is damaged on its way: {openssl.failure(stream.tls)}"
+        )
+    # A hangup with input unread is a reset.
+    return PeerClosed(str(error)) if type(error) is ChannelError else error
 
 
 def _read_message(stream: ByteStream) -> Generator[None, None, memoryview]:
@@ -187,7 +202,7 @@ def _write_small(stream: ByteStream, data: bytes) -> None:
 def _introduce(
     stream: ByteStream, secret: bytes, hello: Hello, watch: Watch
 ) -> Generator[None, None, Answer]:
-    secret = yield from _bound_secret(stream, secret)
+    secret = yield from _bound_secret(stream, secret, listening=False)
     theirs, ours = (yield from _read_exactly(stream, _GREETING_BYTES, _MAGIC)), _greeting()
     _write_small(stream, ours + (our_proof := _proof(secret, b"dialler", theirs, ours)))
     proof = yield from _read_exactly(stream, _PROOF_BYTES)
@@ -213,35 +228,26 @@ def _read_answer(stream: ByteStream) -> Generator[None, None, Answer]:
     return answer
 
 
-def _finish(steps: Generator[None, None, _T], stream: ByteStream, watch: Watch) -> _T:
-    try:
-        while True:
-            next(steps)
-            stream.wait_readable(watch)
-    except StopIteration as finished:
-        result: _T = finished.value
-        return result
-
-
 def await_admission(stream: ByteStream, watch: Watch) -> None:
     """The last step of a handshake, for a stream that was passed to the agent. Raises what `dial` does."""
-    _finish(_read_answer(stream), stream, watch)
+    finish(_read_answer(stream), stream, watch)
 
 
 @naming_limits()
 def dial(
-    address: str, secret: bytes, hello: Hello, watch: Watch, *, is_bulk: bool = False
+    address: str, secret: bytes, hello: Hello, watch: Watch, owners_watch: Watch | None = None
 ) -> tuple[ByteStream, Answer]:
     """Connects. Raises `ChannelError` or `Refused`, naming both ends, or `SessionEnded`.
 
     If this process is at a limit, raises `ResourceExhausted`.
-    For `is_bulk`, here and in `Acceptor`, see `tls.secure`.
+    Under TLS it also waits, with `owners_watch` if given, for a process to which the connection is passed.
     """
     pauses_s = [*_REDIAL_PAUSES_S] if hello.generation else []
     while True:
         began_s = time.monotonic()
         try:
-            return _dial_once(address, secret, hello, watch, is_bulk)
+            stream, answer = _dial_once(address, secret, hello, watch)
+            break
         except (ChannelError, Refused) as error:
             # The far end gave up on this thread, which was held, as by the GIL. Time limits are the watch's.
             took_s, kind = time.monotonic() - began_s, type(error)
@@ -249,27 +255,39 @@ def dial(
                 continue
             if not (pauses_s and (kind is PeerClosed or (kind is _HungUpOnHello and took_s > _OLD_S))):
                 kind = PeerClosed if kind is _HungUpOnHello else kind
-                raise kind(f"{socket.gethostname()} could not connect to {address}: {error}") from None
+                raise kind(_failure(address, error)) from None
         until_s = time.monotonic() + pauses_s.pop(0) * (0.5 + os.urandom(1)[0] / 510)
         while time.monotonic() < until_s:
             time.sleep(SLICE_S)
             watch()
+    try:
+        if answer.passed_on and not hello.closes:
+            takeover.hand_over(stream, listening=False)
+            finish(takeover.meet_owner(stream), stream, owners_watch or watch)
+    except BaseException as error:
+        stream.close()
+        if isinstance(error, ChannelError):
+            raise type(error)(_failure(address, error)) from None
+        raise
+    return stream, answer
 
 
-def _dial_once(
-    address: str, secret: bytes, hello: Hello, watch: Watch, is_bulk: bool
-) -> tuple[ByteStream, Answer]:
+def _failure(address: str, error: Exception) -> str:
+    return f"{socket.gethostname()} could not connect to {address}: {error}"
+
+
+def _dial_once(address: str, secret: bytes, hello: Hello, watch: Watch) -> tuple[ByteStream, Answer]:
     with connect(address, watch) as sock:
         stream = ByteStream.of(sock)
     try:
         if folder := tls.folder():
-            _finish(_read_exactly(stream, len(_TLS_MAGIC), _TLS_MAGIC), stream, watch)
-            stream = tls.secure(stream, folder, listening=False, is_bulk=is_bulk)
-        return stream, _finish(_introduce(stream, secret, hello, watch), stream, watch)
+            finish(_read_exactly(stream, len(_TLS_MAGIC), _TLS_MAGIC), stream, watch)
+            stream.tls = tls.context(folder).session(listening=False)
+        return stream, finish(_introduce(stream, secret, hello, watch), stream, watch)
     except BaseException as error:
         stream.close()
-        if type(error) is ChannelError:  # A hangup with input unread is a reset.
-            raise PeerClosed(str(error)) from None
+        if (explained := _explain(stream, error)) is not error:
+            raise explained from None
         raise
 
 
@@ -289,28 +307,22 @@ def dial_nearby(name: str, secret: bytes, hello: Hello, watch: Watch) -> tuple[B
             raise
         return None
     try:
-        return stream, _finish(_introduce(stream, secret, hello, watch), stream, watch)
+        return stream, finish(_introduce(stream, secret, hello, watch), stream, watch)
     except BaseException:
         stream.close()
         raise
 
 
-def start_tls(stream: ByteStream, folder: str, *, is_bulk: bool) -> ByteStream:
-    """For a listener. Raises `ChannelError`."""
-    try:
-        tunnelled = tls.secure(ByteStream([os.dup(stream.read_fd)]), folder, listening=True, is_bulk=is_bulk)
-    except ResourceExhausted as error:
-        _write_small(stream, _NO_TUNNEL_MAGIC)
-        raise ChannelError(str(error)) from None
-    # The tunnel is silent until the dialler has answered this. A dialler that has gone is a hangup to it.
-    with contextlib.closing(stream), contextlib.suppress(ChannelError):
-        _write_small(stream, _TLS_MAGIC)
-    return tunnelled
+def start_tls(stream: ByteStream, folder: str) -> None:
+    """For a listener, before `examine`. Raises `ChannelError`, `Refused` or `ResourceExhausted`."""
+    _write_small(stream, _TLS_MAGIC)
+    with naming_limits():
+        stream.tls = tls.context(folder).session(listening=True)
 
 
 def examine(stream: ByteStream, secret: bytes, admit: Callable[[Hello], Admission]) -> Examination:
     """The listener's side. Yields whenever it needs more input, and returns who takes the stream."""
-    secret, ours = (yield from _bound_secret(stream, secret)), _greeting()
+    secret, ours = (yield from _bound_secret(stream, secret, listening=True)), _greeting()
     _write_small(stream, ours)
     theirs = yield from _read_exactly(stream, _GREETING_BYTES, _MAGIC)
     proof = yield from _read_exactly(stream, _PROOF_BYTES)
@@ -325,4 +337,6 @@ def examine(stream: ByteStream, secret: bytes, admit: Callable[[Hello], Admissio
     else:
         answer, taker = Answer(refusal=f"it runs {SOFTWARE}, but this end runs {software}"), None
     _write_small(stream, pack(msgspec.structs.replace(answer, listener=f"{_INSTANCE}-{os.getpid()}")))
+    if answer.passed_on:
+        takeover.hand_over(stream, listening=True)
     return taker

@@ -1,50 +1,36 @@
-"""Puts TCP connections under TLS, when `OARLOCK_TLS` names a folder of certificates.
-
-TLS ends in a tunnel process (see `tls_tunnel.py`), and what comes back is a plain socket. So it can be
-handed to another process or to native code, and needs no thread here and no GIL. A tunnel is started when
-one is needed. If it dies, its streams hang up, and the next connection starts another. So does one that finds
-it frozen.
-
-A tunnel is a new interpreter, unless its owner has said that it is safe to fork, which costs far less.
-"""
+"""The certificates in the folder that `OARLOCK_TLS` names, through renewals and stalled reads."""
 
 from __future__ import annotations
 
-import array
+import _thread
 import contextlib
-import fcntl
 import functools
 import importlib
-import itertools
+import mmap
 import os
-import signal
-import socket
-import sys
-import termios
-import threading
+import resource
 import time
-from collections.abc import Callable, Iterable
-from typing import ClassVar, TypeAlias
+from collections.abc import Iterator
+from typing import TYPE_CHECKING
 
-from oarlock._io.addresses import normal_host
-from oarlock._io.byte_stream import ByteStream, socket_pair
-from oarlock._os.limits import exhaustion, is_from_system, naming_limits, tasks
-from oarlock._os.locks import interruptible
-from oarlock.errors import ChannelError, Refused, ResourceExhausted
+from oarlock._os.limits import exhaustion, naming_limits
+from oarlock._os.memfd import memory_file
+from oarlock.errors import Refused, ResourceExhausted
 
-_PROGRAM = os.path.join(os.path.dirname(os.path.abspath(__file__)), "tls_tunnel.py")
-_OWNERS_SIGNALS = signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT
-"""A terminal or a service manager sends these to every process. The tunnel waits for its owner instead."""
-_FROZEN_S = 2.5
-"""A tunnel that has taken no waiting connection for this long gets no more. It keeps those that it has."""
-Fork: TypeAlias = Callable[[str, Iterable[int], Callable[[], object]], int]
-"""Takes a child's name, the descriptors that it keeps and what it runs. Returns its pid."""
+if TYPE_CHECKING:
+    from oarlock._io.openssl import Context
 
-
-class Tunnelled(ByteStream):
-    """The plain side of a connection. `ends` are the IP addresses of the TCP side."""
-
-    ends: tuple[str, str]
+_FILES = "ca.crt", "tls.crt", "tls.key"
+_PASSED_BYTES = 1 << 15
+_STALLED_S, _READ_AGAIN_S = 0.5, 30.0
+_THREAD_ROOM_BYTES = 512 << 20
+_good_files: dict[str, bytes] = {}
+"""By folder, the last certificate and key that matched, a zero byte, and the last authority that loaded.
+A renewal writes them one after another."""
+_faults: dict[str, str] = {}
+"""By folder, why its files could not be used when they were last read."""
+_readings: dict[tuple[int, str], _Reading] = {}
+"""By process and folder, one whose result nobody has had."""
 
 
 def folder() -> str:
@@ -58,195 +44,180 @@ def _absolute(path: str) -> str:
     return path and os.path.abspath(path)
 
 
+def load_library() -> None:
+    """For a process whose children need it. It reads no certificate, since their disk may have stalled."""
+    if folder():
+        importlib.import_module("oarlock._io.openssl")
+
+
 @naming_limits()
+def context(path: str) -> Context:
+    """Reads the files again if they have changed. Raises `Refused`, naming the one at fault.
+
+    The last good pair stands in for one that cannot be used, and so does the last good authority. Both do
+    while reads stall.
+    """
+    good = _good_files.get(path)
+    if (files := _read_in_time(path) if good else _read_all(path)) is None:
+        if found := _fall_back(path, b""):
+            return found
+        files = _read_all(path)
+    try:
+        found, is_current = _from_files(path, files)
+    except ValueError as error:
+        _faults[path] = str(error)
+        if good and (found := _fall_back(path, files[0])):
+            return found
+        raise exhaustion(error.__context__ or error) or Refused(str(error)) from None
+    _faults.pop(path, None)
+    if is_current:
+        _remember(path, files[0], b"\n".join(files[1:]))
+    return found
+
+
 def check_files() -> None:
     """Raises `Refused` if TLS is on and its files cannot be used."""
     if path := folder():
-        from oarlock._io.tls_tunnel import load_context  # Without TLS, nothing imports `ssl`.
-
-        try:
-            for listening in (False, True):
-                load_context(path, listening)
-        except ValueError as error:
-            raise exhaustion(error.__context__ or error) or Refused(str(error)) from None
+        context(path)
 
 
-def good_pair(path: str = "") -> bytes:
-    """The last good pair and its authority, which a process that starts in mid-renewal cannot know."""
-    if not (path := path or folder()):
-        return b""
-    from oarlock._io.tls_tunnel import refresh, to_pass_on
-
-    refresh(path)
-    return to_pass_on(path)
+def _refresh() -> str:
+    """Without this, a renewal could fall back on files that an earlier one has replaced."""
+    with contextlib.suppress(Refused, ResourceExhausted, OSError, ImportError):
+        check_files()
+    return folder()
 
 
-def fault_in_files() -> str:
-    """Reads the folder again, and says why the last good files have to stand in. Or else ""."""
-    if not (path := folder()):
-        return ""
-    from oarlock._io.tls_tunnel import faults, refresh
+def good_pair() -> bytes:
+    """The last good pair and its authority, which a process that starts in mid-renewal cannot know.
 
-    refresh(path)
-    return faults.get(path, "")
+    It is as much as fits in a message: all, only the pair, or nothing.
+    """
+    files = _good_files.get(_refresh(), b"")
+    return next(each for each in (files, files.partition(b"\0")[0], b"") if len(each) <= _PASSED_BYTES)
 
 
 def adopt_pair(pair: bytes) -> None:
     """Takes another process's `good_pair`."""
     if pair:
-        from oarlock._io.tls_tunnel import good_files
-
-        good_files[folder()] = pair
+        _good_files[folder()] = pair
 
 
-def fork_tunnels(fork: Fork) -> None:
-    """For a process with one thread and no user code. Its children, and their tunnels, inherit the setting.
-
-    It reads no certificate, since a process that has no good pair yet would block if their disk stalled.
-    """
-    _Tunnel.fork = fork
-    if folder():
-        importlib.import_module("oarlock._io.tls_tunnel")
+def fault_in_files() -> str:
+    """Reads the folder again, and says why the last good files have to stand in. Or else ""."""
+    return _faults.get(_refresh(), "")
 
 
-def stop_forking(*, will_dial: bool) -> None:
-    """Call it before starting threads or user code. With `will_dial`, first forks a tunnel that stays."""
-    if will_dial and folder():
-        with contextlib.suppress(OSError, ResourceExhausted):  # The first dial tries again, and reports it.
-            _tunnels[0].start(stay=True)
-    _Tunnel.fork = None
+def _remember(folder: str, authority: bytes, pair: bytes) -> None:
+    _good_files[folder] = pair + b"\0" + authority
 
 
-@naming_limits()
-def ends(stream: ByteStream) -> tuple[str, str]:
-    """This end's IP address and the far end's, with or without TLS."""
-    if isinstance(stream, Tunnelled):
-        return stream.ends
-    with socket.socket(fileno=os.dup(stream.read_fd)) as sock:
-        return normal_host(sock.getsockname()[0]), normal_host(sock.getpeername()[0])
+def _fall_back(folder: str, present_authority: bytes) -> Context | None:
+    pair, _, last_authority = _good_files[folder].partition(b"\0")
+    for authority in filter(None, (present_authority, last_authority)):
+        with contextlib.suppress(OSError, ValueError):
+            found = _from_memory(authority, pair)
+            _remember(folder, authority, pair)
+            return found
+    return None
 
 
-def secure(network: ByteStream, folder: str, *, listening: bool, is_bulk: bool = False) -> Tunnelled:
-    """Gives `network` to the tunnel and closes it here. Does not block. Raises `ChannelError`.
-
-    A tunnel uses one core, so those that carry bulk data (`is_bulk`) take several tunnels in turn.
-    """
-    tunnel = next(_turns) if is_bulk else _tunnels[0]
-    try:
-        with contextlib.closing(network):
-            addresses = ends(network)
-            near, far = socket_pair()
-            with contextlib.closing(near), contextlib.closing(far):
-                tunnel.hand_over(_request(folder, listening), [network.read_fd, far.read_fd])
-                stream = Tunnelled([near.fds.pop()])
-    except OSError as error:
-        if not is_from_system(error):
-            raise
-        problem = ChannelError(f"the TLS tunnel could not take the connection: {error.strerror}")
-        raise exhaustion(error) or problem from None
-    stream.ends = addresses
-    return stream
+def _read_all(folder: str) -> tuple[bytes, ...]:
+    """A file that cannot be read counts as empty."""
+    files = [b""] * len(_FILES)
+    for index, name in enumerate(_FILES):
+        with contextlib.suppress(OSError):
+            status = os.stat(path := os.path.join(folder, name))
+            files[index] = _read(path, status.st_ctime_ns, status.st_size)
+    return tuple(files)
 
 
-def _request(folder: str, listening: bool) -> bytes:
-    """A new tunnel cannot know the last good certificate and key, so its owner passes them on."""
-    return bytes([listening]) + os.fsencode(folder) + b"\0" + good_pair(folder)
+@functools.lru_cache(12)
+def _read(path: str, *version: int) -> bytes:
+    with open(path, "rb", buffering=0) as file:
+        return file.readall()
 
 
-class _Tunnel:
-    fork: ClassVar[Fork | None] = None
+class _Reading:
+    """Reads a folder on a thread that touches nothing else, and is left behind if it stalls."""
 
-    def __init__(self) -> None:
-        self._lock = interruptible(threading.Lock())
-        self._control: ByteStream | None = None
-        self._children: list[int] = []
-        self._unread_bytes, self._moved_at = 0, 0.0
-        """As of the last hand-over, and when the tunnel was last found to have taken a connection."""
-        os.register_at_fork(after_in_child=self._disown)
+    def __init__(self, folder: str) -> None:
+        self.files: tuple[bytes, ...] | None = None
+        self.began_at, self.unfinished = time.monotonic(), _thread.allocate_lock()
+        self.unfinished.acquire()
+        _thread.start_new_thread(self._run, (folder,))
 
-    def hand_over(self, request: bytes, fds: list[int]) -> None:
-        with self._lock:
-            if self._control and not self._is_frozen(self._control):
-                with contextlib.suppress(ConnectionError):  # It has retired or died.
-                    return self._send(self._control, request, fds)
-            self._send(self.start(), request, fds)
-
-    def _is_frozen(self, control: ByteStream) -> bool:
-        if _unread_bytes(control) < max(self._unread_bytes, 1):
-            self._moved_at = time.monotonic()
-        return time.monotonic() - self._moved_at > _FROZEN_S
-
-    def _send(self, control: ByteStream, request: bytes, fds: list[int]) -> None:
-        with socket.socket(fileno=os.dup(control.write_fd)) as sock:
-            sock.sendmsg(
-                [request],
-                [(socket.SOL_SOCKET, socket.SCM_RIGHTS, array.array("i", fds))],
-                socket.MSG_NOSIGNAL,
-            )
-        self._unread_bytes = _unread_bytes(control)
-
-    def start(self, stay: bool = False) -> ByteStream:
-        self._close()
-        self._children = [pid for pid in self._children if not _reaped(pid)]
-        ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-        with ours, theirs:
-            fork, fd = _Tunnel.fork, theirs.fileno()
-            try:
-                self._children.append(_fork(fork, fd, stay) if fork else _spawn(fd))
-            except BlockingIOError:
-                raise ResourceExhausted(f"cannot start a TLS tunnel: out of {tasks()}") from None
-            self._control, self._moved_at = ByteStream.of(ours), time.monotonic()
-        return self._control
-
-    def _close(self) -> None:
-        control, self._control = self._control, None
-        if control:
-            control.close()
-
-    def _disown(self) -> None:
-        """A forked child gets a tunnel of its own, and must not keep its parent's alive."""
-        self._close()
-        self._lock, self._children = interruptible(threading.Lock()), []
+    def _run(self, folder: str) -> None:
+        with contextlib.suppress(MemoryError):
+            self.files = _read_all(folder)
+        self.unfinished.release()
 
 
-def _unread_bytes(control: ByteStream) -> int:
-    return int.from_bytes(fcntl.ioctl(control.write_fd, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
+def _read_in_time(folder: str) -> tuple[bytes, ...] | None:
+    """None while reads stall, since callers carry heartbeats. With no room for a thread, it blocks."""
+    reading = _readings.get(key := (os.getpid(), folder))
+    if not reading or time.monotonic() - reading.began_at > _READ_AGAIN_S:
+        if not _has_room_for_a_thread():
+            return _read_all(folder)
+        try:
+            reading = _readings[key] = _Reading(folder)
+        except (RuntimeError, MemoryError):
+            return _read_all(folder)
+    if reading.unfinished.acquire(timeout=max(reading.began_at + _STALLED_S - time.monotonic(), 0)):
+        reading.unfinished.release()
+    if reading.files:
+        _readings.pop(key, None)
+    return reading.files
 
 
-def _spawn(control_fd: int) -> int:
-    return os.posix_spawn(
-        sys.executable,
-        [sys.executable, "-P", "-S", _PROGRAM, str(os.getpid())],
-        os.environ,
-        file_actions=[
-            (os.POSIX_SPAWN_DUP2, control_fd, 0),
-            (os.POSIX_SPAWN_OPEN, 1, os.devnull, os.O_WRONLY, 0),
-        ],
-        setsigmask=_OWNERS_SIGNALS,
-    )
-
-
-def _fork(fork: Fork, control_fd: int, stay: bool) -> int:
-    from oarlock._io import tls_tunnel as tunnel
-
-    def main() -> None:
-        os.dup2(control_fd, 0)
-        os.dup2(os.open(os.devnull, os.O_WRONLY), 1)
-        tunnel.main(owner, stay)
-
-    owner, mask = os.getpid(), signal.pthread_sigmask(signal.SIG_BLOCK, _OWNERS_SIGNALS)
-    try:
-        return fork("oarlock-tunnel", [control_fd], main)
-    finally:
-        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
-
-
-def _reaped(pid: int) -> bool:
-    try:
-        return os.waitpid(pid, os.WNOHANG)[0] == pid
-    except ChildProcessError:
+def _has_room_for_a_thread() -> bool:
+    """Its stack and its own heap take address space, and near the limit it can die before it has run."""
+    if (limit_bytes := resource.getrlimit(resource.RLIMIT_AS)[0]) == resource.RLIM_INFINITY:
         return True
+    try:
+        with open("/proc/self/statm", "rb", buffering=0) as sizes:
+            used_bytes = int(sizes.read(64).split()[0]) * mmap.PAGESIZE
+    except (OSError, MemoryError):
+        return False
+    return used_bytes + _THREAD_ROOM_BYTES < limit_bytes
 
 
-_tunnels = [_Tunnel() for _ in range(min(4, 1 + len(os.sched_getaffinity(0)) // 4))]
-_turns = itertools.cycle(_tunnels)
+@functools.lru_cache(4)
+def _from_files(folder: str, files: tuple[bytes, ...]) -> tuple[Context, bool]:
+    """Also says whether `files` is what it loaded."""
+    paths = [os.path.join(folder, name) for name in _FILES]
+    try:
+        for path in paths:
+            os.stat(path)
+    except OSError as error:
+        raise ValueError(
+            f"OARLOCK_TLS must name a folder with {', '.join(_FILES)}: {error.filename}: {error.strerror}"
+        ) from None
+    return _load(*paths), all(files) and _read_all(folder) == files
+
+
+@functools.lru_cache(4)
+def _from_memory(authority: bytes, pair: bytes) -> Context:
+    with _in_memory(authority) as first, _in_memory(pair) as second:
+        return _load(first, second, second)
+
+
+@contextlib.contextmanager
+def _in_memory(data: bytes) -> Iterator[str]:
+    with open(memory_file("oarlock-tls"), "wb") as file:
+        file.write(data)
+        file.flush()
+        yield f"/proc/self/fd/{file.fileno()}"
+
+
+def _load(authority: str, certificate: str, key: str) -> Context:
+    from oarlock._io.openssl import Context
+
+    loaded, reading = Context(), f"{authority} as a PEM certificate"
+    try:
+        loaded.trust(authority)
+        reading = f"{certificate} and {key} as a PEM certificate and its key, with no passphrase"
+        loaded.present(certificate, key)
+    except OSError as error:
+        raise ValueError(f"OARLOCK_TLS: cannot read {reading}: {error.strerror}") from None
+    return loaded

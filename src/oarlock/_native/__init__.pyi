@@ -2,6 +2,7 @@
 
 # ruff: noqa: F403
 from oarlock._native.assignments import *
+from oarlock._native.byte_stream import *
 from oarlock._native.calls import *
 from oarlock._native.chunks import *
 from oarlock._native.counters import *
@@ -21,7 +22,6 @@ from oarlock._native.packing import *
 from oarlock._native.permits import *
 from oarlock._native.places import *
 from oarlock._native.plan import *
-from oarlock._native.quiet_write import *
 from oarlock._native.ring import *
 from oarlock._native.rounds import *
 from oarlock._native.script_exit import *
@@ -29,4 +29,5 @@ from oarlock._native.socket_exchange import *
 from oarlock._native.stacks import *
 from oarlock._native.stopwatch import *
 from oarlock._native.timeline import *
+from oarlock._native.tls import *
 from oarlock._native.waiting import *

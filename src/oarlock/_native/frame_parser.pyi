@@ -1,4 +1,5 @@
 from oarlock._native.aliases import Bytes, Frames
+from oarlock._native.tls import Tls
 
 def split(data: Bytes, limit_bytes: int, enough_bytes: int, /) -> tuple[Frames, int]:
     """Returns the whole frames that start within `enough_bytes`, verified, and how many bytes they took.
@@ -13,5 +14,5 @@ class FrameReader:
     detail: int
     moved: int
     def __new__(cls, limit_bytes: int, into: memoryview = ..., number: int = ..., /) -> FrameReader: ...
-    def read(self, fd: int, /) -> bool | None:
+    def read(self, fd: int, tls: Tls | None, /) -> bool | None:
         """One read. Returns whether the frame is complete and verified, or None after a hangup."""

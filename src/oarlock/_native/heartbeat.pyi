@@ -1,5 +1,7 @@
 from typing import NoReturn
 
+from oarlock._native.tls import Tls
+
 def now_ns() -> int:
     """`CLOCK_BOOTTIME`, in a third of the time that the `time` module takes."""
 
@@ -9,14 +11,14 @@ def beat(words: memoryview, exit_at: memoryview, period_ms: int, /) -> NoReturn:
     Ends the process at the time in `exit_at`.
     """
 
-def ping(fd: int, words: memoryview, period_ms: int, /) -> None:
+def ping(fd: int, tls: Tls | None, words: memoryview, period_ms: int, /) -> None:
     """Without the GIL, sends empty frames until the socket fails or is shut down, each after a 1-byte echo.
 
     A frame's detail is `words[0]`. Its number is the time, which is also stored in `words[1]`.
     """
 
-def repeat(fds: memoryview, frame: bytes, stop_fd: int, period_ms: int, /) -> None:
-    """Without the GIL, writes a short frame to each of `fds` that has room, until `stop_fd` is readable.
+def repeat(links: tuple[int | Tls | None, ...], frame: bytes, stop_fd: int, period_ms: int, /) -> None:
+    """Without the GIL, writes a short frame to each link that has room, until `stop_fd` is readable.
 
-    `fds` holds C ints. The frame goes whole, so other threads may write short ones too.
+    `links` has descriptors and sessions in turn. The frame goes whole, so others may write short ones too.
     """

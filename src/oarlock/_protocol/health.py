@@ -85,6 +85,8 @@ class Wait(Struct, frozen=True, array_like=True):
     """It waits for the controller to read its reply."""
     is_dispensable: bool = False
     """In a collective: only a script's daemon thread needs it, so the script may end without it."""
+    is_admitted: bool = False
+    """In a dial: the agent has answered, and the worker's own handshake is awaited, which needs its GIL."""
 
 
 class StreamReport(Struct, array_like=True):

@@ -12,11 +12,14 @@ import os
 import select
 import socket
 import time
+from collections.abc import Iterator
 
 from oarlock._collectives.links import Links
 from oarlock._health.stream_health import StreamHealth
+from oarlock._io import takeover
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.fd_passing import FdSocket
+from oarlock._io.handshake import Hello
 from oarlock._worker.receiver import Receiver
 from oarlock._worker.streams import Streams
 from oarlock.errors import ChannelError, SessionEnded
@@ -35,16 +38,24 @@ class Inbox:
         self._inbox, self._health = inbox, health
         self._links, self._receiver, self._streams = links, receiver, streams
         self._reserve: list[int] = []
+        self._poller = select.poll()
+        self._opening: dict[int, Iterator[None]] = {}
+        """By descriptor, what is left to do for each connection whose handshake awaits its dialler."""
         self._refill()
 
     def run(self) -> None:
-        poller, in_hand = select.poll(), self._health.worker.pushes_in_hand
-        poller.register(self._inbox.fd, select.POLLIN)
+        in_hand = self._health.worker.pushes_in_hand
+        self._poller.register(self._inbox.fd, select.POLLIN)
         with contextlib.suppress(SessionEnded):
             try:
-                while poller.poll():
+                while ready := self._poller.poll():
                     in_hand[self] = time.monotonic()  # It may be a push's.
-                    self._accept()
+                    for fd, _ in ready:
+                        if fd == self._inbox.fd:
+                            self._accept()
+                        else:
+                            self._poller.unregister(fd)
+                            self._advance(fd, self._opening.pop(fd))
                     del in_hand[self]
                     self._refill()
             except SessionEnded:
@@ -61,9 +72,21 @@ class Inbox:
                 os.close(self._reserve.pop())
             if not self._next_fits():
                 raise _no_descriptors()
-        if not (message := self._inbox.receive()):
-            return
-        hello, stream = message[0], ByteStream(message[1])
+        if message := self._inbox.receive():
+            stream = takeover.inherit(message[1], message[0].key)
+            self._advance(stream.read_fd, self._open(message[0], stream, is_short))
+
+    def _advance(self, fd: int, steps: Iterator[None]) -> None:
+        for _ in steps:
+            self._opening[fd] = steps
+            return self._poller.register(fd, select.POLLIN)
+
+    def _open(self, hello: Hello, stream: ByteStream, is_short: bool) -> Iterator[None]:
+        try:
+            if stream.fds and not hello.closes:
+                yield from takeover.take_over(stream)
+        except ChannelError:  # Its dialler reports that.
+            return stream.close()
         try:
             if hello.route == "stream":
                 self._streams.open(hello, stream)

@@ -19,7 +19,7 @@ from oarlock._health.rendezvous import join
 from oarlock._health.status_table import JOINED, StatusTable
 from oarlock._health.stream_health import start_health
 from oarlock._health.worker_store import WorkerStore
-from oarlock._io import tls
+from oarlock._io.byte_stream import ByteStream
 from oarlock._io.fd_passing import FdSocket
 from oarlock._native import guard_stack_dumps, mark_inherited_handlers, skip_inherited_handlers
 from oarlock._os.threads import start_thread
@@ -49,7 +49,7 @@ class WorkerStart:
     node_memory: int
     stacks: int
     """Where to write the Python stack of the thread that gets `STACK_SIGNAL`."""
-    verdict_fd: int
+    verdicts: ByteStream
     """A connection on which the monitor sends its verdict, and nothing else."""
     inbox: FdSocket
     relay: FdSocket
@@ -59,15 +59,14 @@ class WorkerStart:
 
     def fds(self) -> list[int]:
         sockets = (self.inbox, self.relay, *self.neighbours.values())
-        shared = (self.node_memory, self.stacks, self.verdict_fd, *self.host_fds.values())
+        shared = (self.node_memory, self.stacks, self.verdicts.read_fd, *self.host_fds.values())
         return [*self.queue_fds, *shared, *(each.fd for each in sockets)]
 
 
 def run_worker(start: WorkerStart) -> NoReturn:
     spec = start.spec
-    tls.stop_forking(will_dial=len(spec.nodes) > 1 or spec.transport != "auto")
     try:
-        health = start_health(spec, start.rank, start.table, start.relay, start.verdict_fd)
+        health = start_health(spec, start.rank, start.table, start.relay, start.verdicts)
     except SessionEnded:
         shutdown.exit_normally(0)
     late_work.watch_pools_log(health)

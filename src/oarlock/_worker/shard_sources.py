@@ -84,7 +84,7 @@ class HostSource:
             on_slice(False)
 
         hello = Hello(ROUTE, body=msgspec.msgpack.encode(Read(self._shard.name, self._shard.size_bytes)))
-        with contextlib.closing(dial(self.name, self._secret, hello, watch, is_bulk=True)[0]) as stream:
+        with contextlib.closing(dial(self.name, self._secret, hello, watch)[0]) as stream:
             narrow(stream, buffers=False)
             yield _HostReader(stream, chunk_count(self._shard.size_bytes), on_slice)
 

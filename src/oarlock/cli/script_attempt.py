@@ -100,7 +100,9 @@ class Attempt:
 
     def _pass_signal_on(self, node: Node) -> None:
         """If that fails, the host's scripts get SIGTERM when the generation ends."""
-        hello = Hello("signal", self._generation.spec.generation, node.first, bytes([self._stop.number]))
+        hello = Hello(
+            "signal", self._generation.spec.generation, node.first, bytes([self._stop.number]), closes=True
+        )
         try:
             self._generation.connector_of(node.first).open(
                 hello, deadline(LINK_SILENCE_S, "a signal")

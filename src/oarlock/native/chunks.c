@@ -1,6 +1,6 @@
 /* Moves bulk bytes without the GIL, and checksums each piece while it is in cache. See _io/chunks.py. */
 #include "crc.h"
-#include "quiet_write.h"
+#include "byte_stream.h"
 #include "waiting.h"
 #include <poll.h>
 
@@ -8,7 +8,7 @@ enum { PIECE_BYTES = 1 << 20, SENT_BYTES = 256 << 10, MAX_BUFFERS = 512 };
 
 /* Moves and sums up to one piece, and advances `*rest` past it. Returns what readv or writev does.
    A sender sums first, so that the kernel copies from cache. `*ahead` bytes are summed but not yet sent. */
-static ssize_t step(int fd, bool sending, struct iovec **rest, struct iovec *end, uint32_t *sum,
+static ssize_t step(int fd, Tls *tls, bool sending, struct iovec **rest, struct iovec *end, uint32_t *sum,
                     size_t *ahead) {
     struct iovec piece[MAX_BUFFERS];
     int count = 0;
@@ -18,7 +18,7 @@ static ssize_t step(int fd, bool sending, struct iovec **rest, struct iovec *end
     if (sending && !*ahead)
         for (int i = 0; i < count; *ahead += piece[i++].iov_len)
             *sum = crc(*sum, piece[i].iov_base, piece[i].iov_len, NULL);
-    ssize_t moved = (sending ? write_quietly : readv)(fd, piece, count);
+    ssize_t moved = (sending ? write_link : read_link)(fd, tls, piece, count);
     for (ssize_t left = moved, size; left > 0; left -= size, *rest += !(*rest)->iov_len) {
         size = MIN((size_t)left, (*rest)->iov_len);
         if (sending) *ahead -= size;
@@ -29,9 +29,11 @@ static ssize_t step(int fd, bool sending, struct iovec **rest, struct iovec *end
 }
 
 static PyObject *py_move_buffers(PyObject *module, ARGUMENTS) {
-    uint64_t fd, sending, seed;
+    int fd;
+    Tls *tls;
+    uint64_t sending, seed;
     PyObject *buffers, *on_slice, *answer;
-    PARSE("nnono", &fd, &sending, &buffers, &seed, &on_slice);
+    PARSE("dtnono", &fd, &tls, &sending, &buffers, &seed, &on_slice);
     REQUIRE(PyTuple_Check(buffers) && PyTuple_GET_SIZE(buffers) <= MAX_BUFFERS);
     Py_buffer views[MAX_BUFFERS];
     struct iovec all[MAX_BUFFERS], *rest = all, *end = all;
@@ -45,7 +47,7 @@ static PyObject *py_move_buffers(PyObject *module, ARGUMENTS) {
         int error = 0, moved = 0;
         Py_BEGIN_ALLOW_THREADS
         for (int64_t until_ns = now_ns() + SLICE_NS; !error && rest < end && now_ns() < until_ns;) {
-            ssize_t count = step(fd, sending, &rest, end, &sum, &ahead);
+            ssize_t count = step(fd, tls, sending, &rest, end, &sum, &ahead);
             if (count > 0) moved = 1;
             else if (!count || (errno != EAGAIN && errno != EINTR)) error = count ? errno : ENODATA;
             else poll(&(struct pollfd){fd, sending ? POLLOUT : POLLIN}, 1, SLICE_NS / 1000000);

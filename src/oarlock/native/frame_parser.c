@@ -2,10 +2,10 @@
 
    A length is believed only after the header's checksum passes, and a payload is COMPLETE only after its own
    does. */
+#include "byte_stream.h"
 #include "crc.h"
 #include "frames.h"
 #include <structmember.h>
-#include <sys/uio.h>
 
 enum { WRITABLE_BYTES = 4096 };
 
@@ -39,13 +39,13 @@ Parsed take_payload(Cursor *cursor, const Header *header, char *to, Copy copy) {
     return sum == header->payload_crc ? COMPLETE : BAD_PAYLOAD;
 }
 
-Parsed receive_frame(int fd, Progress *progress, Expected expected, char *to) {
+Parsed receive_frame(int fd, Tls *tls, Progress *progress, Expected expected, char *to) {
     Header *header = &progress->header;
     size_t in_header = MIN(progress->moved, sizeof *header), in_payload = progress->moved - in_header;
     size_t length = in_header == sizeof *header ? header->length : expected.least;
     struct iovec parts[] = {{(char *)header + in_header, sizeof *header - in_header},
                             {length ? to + in_payload : NULL, length - in_payload}};
-    ssize_t count = readv(fd, parts, 2);
+    ssize_t count = read_link(fd, tls, parts, 2);
     if (count < 0) return errno == EAGAIN || errno == EINTR ? INCOMPLETE : IO_FAILED;
     if (count == 0) return HUNG_UP;
     if ((progress->moved += count) < sizeof *header) return INCOMPLETE;
@@ -118,10 +118,9 @@ typedef struct {
 } FrameReader;
 
 static PyObject *py_read(FrameReader *self, ARGUMENTS) {
-    PyObject *descriptor;
-    PARSE("o", &descriptor);
-    long fd = PyLong_AsLong(descriptor);
-    if (PyErr_Occurred()) return NULL;
+    int fd;
+    Tls *tls;
+    PARSE("dt", &fd, &tls);
     REQUIRE(!self->closed);
     Progress *progress = &self->progress;
     if (!self->payload.obj && progress->moved == sizeof(Header)) {
@@ -132,7 +131,7 @@ static PyObject *py_read(FrameReader *self, ARGUMENTS) {
     }
     self->closed = true;
     PyThreadState *thread = PyEval_SaveThread();
-    Parsed parsed = receive_frame(fd, progress, self->expected, self->payload.buf);
+    Parsed parsed = receive_frame(fd, tls, progress, self->expected, self->payload.buf);
     PyEval_RestoreThread(thread);
     self->closed = parsed != INCOMPLETE;
     if (parsed == COMPLETE || parsed == INCOMPLETE) return PyBool_FromLong(parsed == COMPLETE);

@@ -72,7 +72,7 @@ typedef struct {
     size_t moved;
     uint32_t sum;
 } Progress;
-Parsed receive_frame(int fd, Progress *progress, Expected expected, char *to);
+Parsed receive_frame(int fd, Tls *tls, Progress *progress, Expected expected, char *to);
 
 /* Raises `CorruptFrame` for BAD_HEADER, BAD_PAYLOAD, TOO_LONG or UNEXPECTED, and returns NULL. */
 PyObject *raise_corrupt(Parsed parsed, const Header *header, Expected expected);

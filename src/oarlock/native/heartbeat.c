@@ -1,10 +1,9 @@
 /* Heartbeats that need no GIL. */
 #include "frames.h"
-#include "quiet_write.h"
+#include "byte_stream.h"
 #include "waiting.h"
 #include <errno.h>
 #include <poll.h>
-#include <sys/socket.h>
 
 static PyObject *py_now_ns(PyObject *module, ARGUMENTS) { return PyLong_FromLongLong(now_ns()); }
 
@@ -22,17 +21,19 @@ static PyObject *py_beat(PyObject *module, ARGUMENTS) {
     _exit(1);
 }
 
-static bool is_echoed(struct pollfd *link) {
-    char echo;
+static bool is_echoed(struct pollfd *link, Tls *tls) {
+    struct iovec echo = {&(char){0}, 1};
     ssize_t size;
-    while ((size = recv(link->fd, &echo, 1, MSG_DONTWAIT)) < 0 && errno == EAGAIN) poll(link, 1, -1);
+    while ((size = read_link(link->fd, tls, &echo, 1)) < 0 && errno == EAGAIN) poll(link, 1, -1);
     return size == 1;
 }
 
 static PyObject *py_ping(PyObject *module, ARGUMENTS) {
     Buffer words = {0};
-    uint64_t fd, period_ms;
-    PARSE("nwn", &fd, &words, &period_ms);
+    int fd;
+    Tls *tls;
+    uint64_t period_ms;
+    PARSE("dtwn", &fd, &tls, &words, &period_ms);
     REQUIRE(words.len >= 16);
     _Atomic int64_t *reports = words.buf, *sent_ns = reports + 1;
     struct pollfd link = {.fd = fd, .events = POLLIN};
@@ -40,24 +41,30 @@ static PyObject *py_ping(PyObject *module, ARGUMENTS) {
     for (bool is_open = true; is_open;) {
         int64_t now = *sent_ns = now_ns();
         Header beat = make_header(0, *reports, now, 0, 0);
-        is_open = send(fd, &beat, sizeof beat, MSG_NOSIGNAL) == sizeof beat && is_echoed(&link) &&
-                  poll(&link, 1, period_ms) <= 0;
+        is_open = write_link(fd, tls, &(struct iovec){&beat, sizeof beat}, 1) == sizeof beat &&
+                  is_echoed(&link, tls) && poll(&link, 1, period_ms) <= 0;
     }
     PyEval_RestoreThread(thread);
     Py_RETURN_NONE;
 }
 
 static PyObject *py_repeat(PyObject *module, ARGUMENTS) {
-    Buffer fds = {0}, frame = {0};
+    Buffer frame = {0};
+    PyObject *pairs;
     uint64_t stop_fd, period_ms;
-    PARSE("rrnn", &fds, &frame, &stop_fd, &period_ms);
+    PARSE("ornn", &pairs, &frame, &stop_fd, &period_ms);
+    REQUIRE(PyTuple_Check(pairs) && PyTuple_GET_SIZE(pairs) <= 2 * MAX_MEMBERS);
+    int fds[MAX_MEMBERS], count = PyTuple_GET_SIZE(pairs) / 2;
+    Tls *sessions[MAX_MEMBERS];
+    for (int i = 0; i < count; i++)
+        if (!parse(&PyTuple_GET_ITEM(pairs, 2 * i), 2, "dt", fds + i, sessions + i)) return NULL;
     struct pollfd stop = {.fd = stop_fd, .events = POLLIN};
     PyThreadState *thread = PyEval_SaveThread();
     while (poll(&stop, 1, period_ms) <= 0)
-        for (size_t i = 0; i < fds.len / sizeof(int); i++) {
-            struct pollfd link = {.fd = ((int *)fds.buf)[i], .events = POLLOUT};
+        for (int i = 0; i < count; i++) {
+            struct pollfd link = {.fd = fds[i], .events = POLLOUT};
             if (poll(&link, 1, 0) > 0 && link.revents == POLLOUT)
-                write_quietly(link.fd, &(struct iovec){frame.buf, frame.len}, 1);
+                write_link(link.fd, sessions[i], &(struct iovec){frame.buf, frame.len}, 1);
         }
     PyEval_RestoreThread(thread);
     Py_RETURN_NONE;

@@ -1,5 +1,5 @@
 /* Gathers the names of every file into the module oarlock._native. */
-#include "native.h"
+#include "tls.h"
 #include <pthread.h>
 
 PyObject *CorruptFrame;
@@ -12,6 +12,10 @@ void run_on_import(int (*add_names)(PyObject *)) { files[file_count++] = add_nam
 
 static bool parse_one(PyObject *argument, char letter, void *to) {
     if (letter == 'o') return (*(PyObject **)to = argument);
+    if (letter == 'd') return (*(int *)to = PyLong_AsLong(argument)) != -1 || !PyErr_Occurred();
+    if (letter == 't')
+        return (*(Tls **)to = Py_IS_TYPE(argument, &TlsType) ? (Tls *)argument : NULL) ||
+               argument == Py_None || PyErr_Format(PyExc_TypeError, "expected a Tls or None");
     if (letter != 'n')
         return !PyObject_GetBuffer(argument, to, letter == 'w' ? PyBUF_WRITABLE : PyBUF_SIMPLE);
     return (*(uint64_t *)to = PyLong_AsUnsignedLongLong(argument)) != UINT64_MAX || !PyErr_Occurred();

@@ -11,8 +11,11 @@
 #define MAX(a, b) ((a) > (b) ? (a) : (b))
 #define MAX_MEMBERS 512
 
+typedef struct Tls Tls;
+
 /* A function takes positional ARGUMENTS, and PARSE stores them or returns NULL. The letters are r and w for a
-   Buffer to read or write, n for a uint64_t, and o for a borrowed object. A Buffer is released on return. */
+   Buffer to read or write, n for a uint64_t, d for a descriptor, t for a Tls that may be None, and o for a
+   borrowed object. A Buffer is released on return. */
 #define ARGUMENTS PyObject *const *args, Py_ssize_t arg_count
 #define Buffer __attribute__((cleanup(PyBuffer_Release))) Py_buffer
 #define PARSE(...) \

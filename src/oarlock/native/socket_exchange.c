@@ -6,16 +6,18 @@
 #include "crc.h"
 #include "frames.h"
 #include "plan.h"
-#include "quiet_write.h"
+#include "byte_stream.h"
 #include "waiting.h"
 #include <poll.h>
 
 enum { CHUNK = 33 };
 enum { READING, WRITING };
 
-/* A row of the table in _collectives/links.py. The step fills in the last two, for Python to report. */
+/* A row of the table in _collectives/links.py. The step fills in `awaited` and `read_ns`, for Python to
+ * report. */
 typedef struct {
     int64_t fds[2], awaited, read_ns;
+    Tls *tls;
 } Link;
 
 typedef struct Transfer {
@@ -34,11 +36,11 @@ typedef struct {
     Transfer transfers[];
 } Exchange;
 
-static Parsed send_frame(int fd, Progress *frame, char *data) {
+static Parsed send_frame(int fd, Tls *tls, Progress *frame, char *data) {
     size_t in_header = MIN(frame->moved, sizeof(Header)), in_data = frame->moved - in_header;
     struct iovec parts[] = {{(char *)&frame->header + in_header, sizeof(Header) - in_header},
                             {data + in_data, frame->header.length - in_data}};
-    ssize_t count = write_quietly(fd, parts, 2);
+    ssize_t count = write_link(fd, tls, parts, 2);
     if (count < 0) return errno == EAGAIN || errno == EINTR ? INCOMPLETE : IO_FAILED;
     return (frame->moved += count) == sizeof(Header) + frame->header.length ? COMPLETE : INCOMPLETE;
 }
@@ -54,9 +56,10 @@ static Outcome move(Transfer *transfer, Call *call) {
     size_t size = transfer->region.size, before = frame->moved;
     bool reading = transfer->direction == READING;
     int fd = transfer->link->fds[transfer->direction];
+    Tls *tls = transfer->link->tls;
     Expected due = {
         .most = size, .least = transfer->packed ? 0 : size, .number = call->tag, .numbered = true};
-    Parsed parsed = reading ? receive_frame(fd, frame, due, data) : send_frame(fd, frame, data);
+    Parsed parsed = reading ? receive_frame(fd, tls, frame, due, data) : send_frame(fd, tls, frame, data);
     call->culprit = transfer->peer, call->detail = parsed == IO_FAILED ? errno : (int64_t)before;
     if (frame->moved > before) {
         *transfer->total += frame->moved - before, call->moved = true;

@@ -65,14 +65,13 @@ class Connector:
 
     def open(self, hello: Hello, watch: Watch) -> ByteStream:
         """Blocks until the agent has admitted the stream. Raises `ChannelError` or `Refused`."""
-        is_bulk = hello.route == "transfer"  # Importing its `ROUTE` would load NumPy before the agent starts.
-        stream, answer = dial(self._target, self.secret, hello, watch, is_bulk=is_bulk)
+        stream, answer = dial(self._target, self.secret, hello, watch)
         self.agent = last_agents[self.host] = answer.listener
         return close_in_children(stream)
 
     def ends(self, stream: ByteStream) -> tuple[str, str]:
         """This end's IP address and the agent's, on a stream that `open` gave."""
-        return tls.ends(stream)
+        return stream.ends()
 
     def query(self, hello: Hello, decoder: msgspec.msgpack.Decoder[_T], timeout_s: float) -> _T:
         """Opens a connection whose far end sends one message, and returns that."""

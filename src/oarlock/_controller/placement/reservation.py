@@ -120,7 +120,8 @@ class Reservation:
     def copy_link(self) -> ByteStream:
         """To write on. It has no descriptor if the reservation is closed. Raises `OSError`."""
         with self._lock:
-            return close_in_children(ByteStream([os.dup(self._channel.stream.write_fd)] if self.open else []))
+            stream = self._channel.stream
+            return close_in_children(ByteStream([os.dup(stream.write_fd)] if self.open else [], stream.tls))
 
     def close(self) -> None:
         """The agent then kills what runs under the reservation, and frees its slots."""
@@ -148,7 +149,7 @@ def renewing_without_the_gil(reservations: Iterable[Reservation]) -> Iterator[No
     with contextlib.ExitStack() as stack:
         with contextlib.suppress(OSError, MemoryError, ResourceExhausted, RuntimeError):
             links = [stack.enter_context(contextlib.closing(each.copy_link())) for each in reservations]
-            stack.enter_context(repeating(pack(Renew()), [link.write_fd for link in links], RENEW_S))
+            stack.enter_context(repeating(pack(Renew()), links, RENEW_S))
         yield
 
 
