@@ -32,8 +32,8 @@ class _Seed:
 
 _MAX_EARLIER = 8
 _NEW = copyreg.__newobj__  # type: ignore[attr-defined]
-_DEFINITIONS, _CLASS_FOR, _RESOLVE = _Seed(), _Seed(), _Seed()
-_MEMO, PREFIX = seeded_memo(seeds(_DEFINITIONS, _CLASS_FOR, _RESOLVE))
+_DEFINITIONS, _CLASS_FOR, RESOLVE = _Seed(), _Seed(), _Seed()
+_MEMO, PREFIX = seeded_memo(seeds(_DEFINITIONS, _CLASS_FOR, RESOLVE))
 
 
 class CallPickler(Pickler):
@@ -121,7 +121,7 @@ class CallPickler(Pickler):
                 return reduce_member(value)
         elif isinstance(value, Handle):
             self.handles.append(value)
-            return _RESOLVE, (value.key,)
+            return RESOLVE, (value.key,)
         elif kind is ModuleType and (name := name_of(value)):
             return look_up, (name,)
         return super().reducer_override(value)

@@ -23,14 +23,18 @@ _uids: WeakIdentityMap[bytes] = WeakIdentityMap()
 _by_uid: weakref.WeakValueDictionary[bytes, Any] = weakref.WeakValueDictionary()
 
 
+def is_only_a_dict(kind: Any) -> bool:
+    """Whether pickle's own rules write an instance as its class and its `__dict__`."""
+    if kind is object or kind in copyreg.dispatch_table or kind.__new__ is not object.__new__:
+        return False
+    return all(PICKLE_HOOKS.isdisjoint(vars(each)) for each in kind.__mro__[:-1])
+
+
 def is_constant(value: Any) -> bool:
     """Whether it is an ordinary object, with only numbers, text and the like in it."""
-    kind: Any = type(value)
-    if kind is object or kind in copyreg.dispatch_table or hasattr(kind, "__setstate__"):
+    if not is_only_a_dict(kind := type(value)) or hasattr(kind, "__setstate__"):
         return False
-    is_ordinary = all(PICKLE_HOOKS.isdisjoint(vars(each)) for each in kind.__mro__[:-1])
-    is_only_a_dict = is_ordinary and kind.__new__ is object.__new__ and hasattr(value, "__weakref__")
-    return is_only_a_dict and all(map(is_simple, vars(value).values()))
+    return hasattr(value, "__weakref__") and all(map(is_simple, vars(value).values()))
 
 
 def is_simple(value: Any) -> bool:

@@ -133,9 +133,11 @@ class Definitions:
         self.functions: dict[tuple[int, int, str], SentFunction] = {}
         self.bare: dict[int, tuple[_Pin, list[Any]]] = {}
         """By the id of the code: the pin and guard of a function that captures nothing."""
+        self.repeats: dict[int, Any] = {}
+        """By the id of the code, its `Repeats`. They hold entries of `kept`, so they go with any."""
         self.classes: dict[int, weakref.ref[SentClass]] = {}
-        """By the id of the class. An entry that is not in `_kept` lasts until the collector finds it."""
-        self._kept: dict[int, SentClass] = {}
+        """By the id of the class. An entry that is not in `kept` lasts until the collector finds it."""
+        self.kept: dict[int, SentClass] = {}
         self._snapshots: dict[int, weakref.ref[Snapshot]] = {}
         self.class_changes = 0
         self._serials: WeakIdentityMap[int] = WeakIdentityMap()
@@ -219,10 +221,12 @@ class Definitions:
                 self._drop_with(each.cls, partial(self._drop_class, each.record.uid))
         self._snapshots.update({id(each.cls): weakref.ref(each) for each in sent.family})
         self.bare.clear()
-        self.classes[key := id(sent.cls)] = weakref.ref(sent)
-        self._kept[key] = sent
+        if (key := id(sent.cls)) in self.kept:
+            self.repeats.clear()
+        self.classes[key] = weakref.ref(sent)
+        self.kept[key] = sent
         if sent.cycle:
-            self._kept.pop(key, None)
+            self.kept.pop(key, None)
 
     def note_users(self, named: list[SentClass], ranks: frozenset[int]) -> None:
         for sent in named:
@@ -303,7 +307,7 @@ class Definitions:
         self._size_bytes += size_bytes
         entries = len(self.functions) + len(self._snapshots)
         if entries >= MAX_ENTRIES or self._size_bytes > MAX_BYTES:
-            for table in (self.functions, self.bare, self.classes, self._kept, self._snapshots):
+            for table in (self.functions, self.bare, self.repeats, self.classes, self.kept, self._snapshots):
                 table.clear()
             self._size_bytes = 0
 

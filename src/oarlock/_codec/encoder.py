@@ -24,6 +24,7 @@ from oarlock._codec.flat import flatten, with_tail
 from oarlock._codec.marks import Brought, Known
 from oarlock._codec.names import BY_VALUE_MODULES, head_of, known_names, name_of
 from oarlock._codec.pickler import Handle
+from oarlock._codec.repeats import note_whole_call
 from oarlock._codec.snapshots import UidPickler
 from oarlock._codec.values import Canonical, Serialized
 from oarlock._native import MARSHAL_VERSION, is_plain, marshal_positional
@@ -96,6 +97,17 @@ class Encoder:
                     return encoded
         elif not callable(fn) and not isinstance(fn, Handle):
             raise TypeError(f"a command needs a function or a class, not {type(fn).__name__}")
+        may_repeat = is_function and len(ranks) == self._size and not is_value
+        if may_repeat and (repeats := self._sent.repeats.get(id(fn.__code__))):
+            for start in repeats.starts:
+                refs: list[Any] = []
+                if (
+                    (whole := start.complete(fn, args, kwargs, refs))
+                    and start.is_current()
+                    and len(whole) <= limit_bytes
+                    and (not start.brought or self._known.has(start.brought))
+                ):
+                    return PICKLE, whole, refs, start, start.brought
         try:
             pickler = self._idle.pop()
         except IndexError:
@@ -114,6 +126,8 @@ class Encoder:
                 if is_due and (ahead := self._variables(pickler, brought, is_final)):
                     brought = (brought or Brought({}))._replace(ahead=ahead)
                 self._sent.note_users(named, ranks)
+            if may_repeat and form == PICKLE:
+                note_whole_call(self._sent, pickler, fn, (args, kwargs))
             return form, payload, handles, pins, brought
         finally:
             pickler.reset()

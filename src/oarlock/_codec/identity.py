@@ -32,19 +32,19 @@ class WeakIdentityMap(Generic[_V]):
     """Like `WeakKeyDictionary`, but never asks a key for its hash or equality, which users can redefine."""
 
     def __init__(self) -> None:
-        self._entries: dict[int, tuple[weakref.ref[Any], _V]] = {}
+        self.entries: dict[int, tuple[weakref.ref[Any], _V]] = {}
 
     def get(self, key: object) -> _V | None:
-        entry = self._entries.get(id(key))
+        entry = self.entries.get(id(key))
         return entry[1] if entry and entry[0]() is key else None
 
     def set(self, key: object, value: _V) -> _V:
-        entries, address = self._entries, id(key)
+        entries, address = self.entries, id(key)
         entries[address] = weakref.ref(key, lambda _: entries.pop(address, None)), value
         return value
 
     def keys(self) -> list[Any]:
-        return [key for reference, _ in list(self._entries.values()) if (key := reference()) is not None]
+        return [key for reference, _ in list(self.entries.values()) if (key := reference()) is not None]
 
 
 class _Sentinels:

@@ -41,6 +41,7 @@ _method_copies: weakref.WeakValueDictionary[bytes, FunctionType] = weakref.WeakV
 copy_of = _method_copies.get
 _uids: WeakIdentityMap[bytes] = WeakIdentityMap()
 _owners: WeakIdentityMap[tuple[weakref.ref[type], str] | tuple[()]] = WeakIdentityMap()
+owner_entries = _owners.entries
 
 
 class _Wrapped:
@@ -139,7 +140,7 @@ class Variables:
         self.slots: list[tuple[bytes, FunctionType, int | str]] = []
         self.records: dict[bytes, Namespace] = {}
         self._infos: list[functions.CodeInfo] = []
-        self._plan: tuple[list[Any], list[tuple[bytes, dict[str, Any], list[str]]]] = [], []
+        self.plan: tuple[list[Any], list[tuple[bytes, dict[str, Any], list[str]]]] = [], []
         """A guard, and for as long as it holds, each namespace's `_Others` and the globals to capture."""
         for record, method in methods:
             if not is_fixed(method):
@@ -176,15 +177,15 @@ class Variables:
             captured, imports = functions.split_globals(namespace, names, self._infos)
             if captured or imports or undefined:
                 plan.append((marshal.dumps((uid, imports, undefined)), namespace, captured))
-        self._plan = seen, plan
+        self.plan = seen, plan
 
     def capture(self) -> Values | None:
         """None if there is nothing to send."""
-        if not is_unchanged(self._plan[0], None):
+        if not is_unchanged(self.plan[0], None):
             self._make_plan()
         by_namespace, by_slot = [], []
         submodules: Any = None
-        for others, namespace, names in self._plan[1]:
+        for others, namespace, names in self.plan[1]:
             values = {}
             for name in names:
                 values[name] = namespace[name]

@@ -40,7 +40,8 @@ _kept: weakref.WeakValueDictionary[bytes, Any] = weakref.WeakValueDictionary()
 
 def load_or_undo(load: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
     """If `load` fails, variables get their old values back, since the new ones may be half filled."""
-    _loading.undo = undo = list[tuple[Any, ...]]()
+    undo: list[tuple[Any, ...]] = []
+    _loading.undo = undo
     try:
         return load(*args, **kwargs)
     except BaseException:

@@ -59,6 +59,11 @@ def is_ordinary(cls: type) -> bool:
     return not (issubclass(cls, special) or is_callable or packages_of(cls))
 
 
+def is_left_to_pickle(cls: type) -> bool:
+    """The same for a class that workers import."""
+    return is_ordinary(cls) and id(cls) not in _REDUCERS_BY_ID and cls.__name__ not in _SINGLETON_CLASSES
+
+
 class Pickler(pickle.Pickler):
     __slots__ = ("bodies", "buffers", "handles", "scope", "text")
     may_be_resized: ClassVar[bool] = False

@@ -22,6 +22,7 @@ from oarlock._native.packing import *
 from oarlock._native.permits import *
 from oarlock._native.places import *
 from oarlock._native.plan import *
+from oarlock._native.repeats import *
 from oarlock._native.ring import *
 from oarlock._native.rounds import *
 from oarlock._native.script_exit import *

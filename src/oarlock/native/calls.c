@@ -35,11 +35,6 @@ static PyObject *py_marshal_value(PyObject *module, ARGUMENTS) {
 static PyObject *key_name, *holders_name, *inputs_name, *pending_name, *cause_name, *check_name,
     *command_name, *called_in_name;
 
-static PyObject *by_address(PyObject *table, void *address) {
-    PyObject *key = PyLong_FromVoidPtr(address), *entry = key ? Py_XNewRef(PyDict_GetItem(table, key)) : NULL;
-    return Py_XDECREF(key), entry;
-}
-
 /* NULL, with no error, if there is nothing. */
 static PyObject *find_at(PyObject *place) {
     PyObject *path = PyTuple_GetItem(place, 1);

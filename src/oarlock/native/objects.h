@@ -11,3 +11,9 @@ static inline void disown(PyObject **object) { Py_XDECREF(*object); }
 #define CALL_METHOD(name, ...)                                          \
     PyObject_VectorcallMethod(name##_name, (PyObject *[]){__VA_ARGS__}, \
                               sizeof((PyObject *[]){__VA_ARGS__}) / sizeof(PyObject *), NULL)
+
+/* The entry of a dict whose keys are ids. NULL, with no error, if there is none. */
+static inline PyObject *by_address(PyObject *table, void *address) {
+    Owned *key = PyLong_FromVoidPtr(address);
+    return key ? Py_XNewRef(PyDict_GetItemWithError(table, key)) : NULL;
+}
