@@ -32,12 +32,12 @@ def host():
 
 
 def becomes(host, **values):
-    """Waits until these metrics have these values, and all others those of a new agent."""
+    """Waits until these metrics have these values, and all others without labels those of a new agent."""
     wanted = dict.fromkeys(DOCUMENTED, 0) | dict(slots=4, slots_free=4, healthy=1) | values
 
     def shown():
-        found = metrics(host.http).items()
-        return {name[8:]: value for name, value in found if re.match("oarlock_(?!rank_)", name)}
+        found = re.findall(r"^oarlock_(\w+) (.*)", get(host.http, "/metrics")[1], re.M)
+        return {name: float(value) for name, value in found}
 
     try:
         until(lambda: shown() == wanted, 15)
@@ -77,7 +77,7 @@ def test_metrics_and_status_show_a_slow_rank_under_the_name_of_its_session(host,
             (sample.name.split("_")[2], sample.labels["rank"]): sample.value
             for family in text_string_to_metric_families(get(host.http, "/metrics")[1])
             for sample in family.samples
-            if sample.labels.get("session") == name
+            if sample.labels.get("session") == name and "rank" in sample.labels
         }
         for _ in range(500):  # However long the command line takes to start, it sees these.
             session.send(step)

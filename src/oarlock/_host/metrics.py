@@ -13,12 +13,15 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from http import HTTPStatus
 
-from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client import ProcessCollector
+from prometheus_client.core import Metric
 
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.loop import Loop
-from oarlock._protocol.agent import HostStatus
+from oarlock._metrics.families import family, serving_families, text_of
+from oarlock._metrics.totals import Totals
+from oarlock._protocol.agent import HostStatus, LinkStatus, ReservationStatus
+from oarlock._protocol.timing import now_s
 from oarlock.errors import ChannelError
 
 MAX_CLIENTS, MAX_REQUEST_BYTES, CLIENT_TIMEOUT_S = 32, 8192, 5
@@ -29,6 +32,23 @@ _COUNTERS = {
     "lapsed_leases": "Reservations that ended because their controller went silent.",
     "dropped_connections": "Connections that were refused or did not authenticate.",
 }
+_OF_LINKS: list[tuple[str, str, Callable[[list[float]], float], str]] = [
+    ("sent_bytes_per_second", "bytes_per_s", sum, "What a session sends from this host to another."),
+    ("delivery_bytes_per_second", "delivery_bytes_per_s", min, "A connection's rate while it has data."),
+    ("round_trip_seconds", "round_trip_s", max, "A link's round trip, as TCP measures it."),
+    ("loss_ratio", "loss", max, "The share of a link's packets that were sent again."),
+]
+
+
+def _link_families(leases: list[ReservationStatus]) -> Iterator[Metric]:
+    """Sessions of one name share a series, so that a restart makes no new one."""
+    links: dict[tuple[str, str], list[LinkStatus]] = {}
+    for each in leases:
+        for link in each.links:
+            links.setdefault((each.name, link.peer), []).append(link)
+    for name, field, combine, meaning in _OF_LINKS:
+        rows = ((*key, combine([getattr(link, field) for link in same])) for key, same in links.items())
+        yield family(f"link_{name}", meaning, "session peer", rows)
 
 
 @dataclass
@@ -45,17 +65,16 @@ class MetricsServer:
         listener: socket.socket,
         status: Callable[[], HostStatus],
         counts: Callable[[], Counter[str]],
+        serving: Callable[[], dict[str, Totals]] = dict,
     ) -> None:
         self._loop, self._listener, self._status, self._counts = loop, listener, status, counts
         self._clients: dict[ByteStream, _Client] = {}
-        self._registry = CollectorRegistry()
-        self._registry.register(self)
-        ProcessCollector(registry=self._registry)
+        self._serving, self._process = serving, ProcessCollector(registry=None)
         listener.setblocking(False)
         self._tick()
         loop.every(1, self._tick)
 
-    def collect(self) -> Iterator[Metric]:
+    def _collect(self) -> Iterator[Metric]:
         status, counts = self._status(), self._counts()
         for name, meaning, value in (
             ("slots", "Workers that this host allows.", status.slots),
@@ -71,18 +90,20 @@ class MetricsServer:
             ("draining", "1 if the host has been drained.", status.draining),
             ("healthy", "1 if the agent can start workers.", not status.problem),
         ):
-            yield GaugeMetricFamily(f"oarlock_{name}", meaning, value)
+            yield family(name, meaning, "", [(value,)])
         for name, meaning in _COUNTERS.items():
-            yield CounterMetricFamily(f"oarlock_{name}", meaning, counts[name])
+            yield family(f"{name}_total", meaning, "", [(counts[name],)])
         for what in ("computing", "waiting"):
-            meaning, labels = f"A worker's time spent {what}.", ["session", "generation", "rank"]
-            family = CounterMetricFamily(f"oarlock_rank_{what}_seconds", meaning, labels=labels)
-            for each in status.leases:
-                for times in each.times:
-                    family.add_metric(
-                        [each.name, each.generation, str(times.rank)], getattr(times, f"{what}_s")
-                    )
-            yield family
+            rows = (
+                (each.name, each.generation, times.rank, getattr(times, f"{what}_s"))
+                for each in status.leases
+                for times in each.times
+            )
+            meaning = f"A worker's time spent {what}."
+            yield family(f"rank_{what}_seconds_total", meaning, "session generation rank", rows)
+        yield from _link_families(status.leases)
+        yield from serving_families(self._serving(), now_s())
+        yield from self._process.collect()
 
     def _tick(self) -> None:
         self._loop.on_readable(self._listener.fileno(), self._accept)
@@ -144,7 +165,7 @@ class MetricsServer:
         if method not in (b"GET", b"HEAD"):
             return HTTPStatus.METHOD_NOT_ALLOWED, b"use GET\n"
         if path == b"/metrics":
-            return HTTPStatus.OK, generate_latest(self._registry)
+            return HTTPStatus.OK, text_of(self._collect())
         if path not in (b"/healthz", b"/readyz"):
             return HTTPStatus.NOT_FOUND, b"try /metrics, /healthz or /readyz\n"
         status = self._status()

@@ -12,6 +12,7 @@ import logging
 import math
 import operator
 import os
+import secrets
 import threading
 import time
 from collections.abc import Callable, Hashable, Iterator
@@ -20,6 +21,7 @@ from functools import partial
 from types import TracebackType
 from typing import Any, Generic, Self, TypeVar
 
+from oarlock._controller.meters import show_replicas
 from oarlock._controller.session import CLOSE_TIMEOUT_S, Session
 from oarlock._controller.supervision.blocks import Gate, Use, callers_gates, note_inside
 from oarlock._controller.supervision.builder import Builder
@@ -30,6 +32,7 @@ from oarlock._controller.supervision.routing import fittest
 from oarlock._controller.supervision.scheduler import POLL_S, Scheduler
 from oarlock._controller.supervision.waiter import Overdue, Waiter
 from oarlock._os.threads import start_thread
+from oarlock._protocol.readings import Replicas
 from oarlock.errors import OarlockError, SessionClosed, SessionEnded
 
 _T = TypeVar("_T")
@@ -48,6 +51,11 @@ def _checked_replicas(replicas: int) -> int:
     if (count := operator.index(replicas)) < 1:
         raise ValueError(f"a supervisor needs at least one replica, not {count}: to stop serving, close it")
     return count
+
+
+def _metered(set_up: Callable[[Session], _T], count: Callable[[], Replicas | None], session: Session) -> _T:
+    session._generation.meter.replicas = count
+    return set_up(session)
 
 
 class Supervisor(Generic[_T]):
@@ -78,6 +86,8 @@ class Supervisor(Generic[_T]):
             raise ValueError(f"standby must be a number of sessions, not {standby!r}")
         self._patience_s, self._longest_wait_s = patience_s, max(patience_s, _LEAST_WAIT_S)
         self._roster = roster = Roster[_T](_checked_replicas(replicas), standby)
+        self._id = secrets.token_hex(8)
+        set_up = partial(_metered, set_up, show_replicas(options.get("name") or "", self._count_replicas))
         self._builder = Builder(
             set_up, on_failure, workers, options, lambda version: version in roster.replacements
         )
@@ -100,6 +110,13 @@ class Supervisor(Generic[_T]):
         if self._builder.is_closed or self._is_forked():
             return False
         return any(each.value is state for each in fittest(self._roster.serving))
+
+    def _count_replicas(self) -> Replicas | None:
+        """For the metrics, on any thread. One that has not been used, or is closed, wants none."""
+        if not hasattr(self, "_scheduler") or not self._scheduler.thread or self._builder.is_closed:
+            return None
+        alive = sum(not each.session._generation.cause for each in self._roster.serving)
+        return Replicas(self._id, self._roster.replicas_wanted, alive, time.monotonic())
 
     def resize(self, n: int) -> None:
         """Sets how many replicas should serve, and returns at once. Those that go finish their blocks."""
