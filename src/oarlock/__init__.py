@@ -13,6 +13,7 @@ from oarlock.errors import (
     CollectiveRefused,
     CommandError,
     ControllerLost,
+    Expired,
     FleetFull,
     HostLost,
     LinkFailed,
@@ -60,6 +61,7 @@ if TYPE_CHECKING:
     )
     from oarlock._collectives.group import Group
     from oarlock._controller.commands.api import Stream
+    from oarlock._controller.commands.backlog import Backlog
     from oarlock._controller.commands.refs import Ref
     from oarlock._controller.meters import metrics
     from oarlock._controller.placement.host_list import hosts_from_env
@@ -85,6 +87,7 @@ else:
 
 
 _HOMES = {
+    "Backlog": "oarlock._controller.commands.backlog",
     "Stream": "oarlock._controller.commands.api",
     "SKIP": "oarlock._controller.transfer.checkpoint_rules",
     "Split": "oarlock._controller.transfer.checkpoint_rules",
@@ -102,11 +105,13 @@ _HOMES = {
 
 __all__ = [
     "SKIP",
+    "Backlog",
     "ChannelError",
     "CollectiveMismatch",
     "CollectiveRefused",
     "CommandError",
     "ControllerLost",
+    "Expired",
     "FleetFull",
     "Group",
     "HostLost",

@@ -27,6 +27,10 @@ class MessageRefused(OarlockError):
     """On a worker: a `send` or `recv` could pair wrongly, since a command has failed. See `recover`."""
 
 
+class Expired(OarlockError, TimeoutError):
+    """A command still waited in the controller at its deadline, so it ran on no worker."""
+
+
 class ResourceExhausted(OarlockError):
     """A process ran out of descriptors, threads, memory or file size. Nothing was half done."""
 

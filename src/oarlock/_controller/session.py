@@ -25,6 +25,7 @@ from oarlock._compat.finalizers import can_catch
 from oarlock._controller import environment, trace, worker_exits
 from oarlock._controller.commands.api import SessionCommands
 from oarlock._controller.commands.api import Workers as Workers
+from oarlock._controller.commands.deadlines import check_depth
 from oarlock._controller.exhaustion import naming_limits
 from oarlock._controller.log_levels import LevelTracker
 from oarlock._controller.owner import Owner, is_runtime_thread
@@ -70,6 +71,7 @@ class _Settings:
     command_timeout_s: float
     environment: Environment
     on_error: ErrorHandler | None
+    depth: int | None
 
 
 def load_session_modules() -> None:
@@ -92,6 +94,7 @@ class Session(SessionCommands):
     variables in `env` added to their agent's. Each worker imports the modules in `preload` as it starts.
     NumPy, PyTorch and transformers, where they lead that list, are imported only once on each host.
     `py_modules` are modules or packages, or their paths, whose files each generation's workers get anew.
+    `depth` is that of the session's own stream, as for `stream`.
     """
 
     def __init__(
@@ -109,6 +112,7 @@ class Session(SessionCommands):
         python: str | os.PathLike[str] | None = None,
         preload: Iterable[str] | None = None,
         py_modules: Collection[PyModule] | None = None,
+        depth: int | None = None,
     ) -> None:
         if not 1 <= (workers := operator.index(workers)) <= MAX_WORKERS:
             raise ValueError(f"workers must be from 1 to {MAX_WORKERS}, not {workers}")
@@ -135,7 +139,13 @@ class Session(SessionCommands):
             env, python, () if preload is None else preload, () if py_modules is None else py_modules
         )
         settings = _Settings(
-            name, transport, float(stall_timeout_s), float(command_timeout_s), wanted, on_error
+            name,
+            transport,
+            float(stall_timeout_s),
+            float(command_timeout_s),
+            wanted,
+            on_error,
+            check_depth(depth),
         )
         placement: Placement
         with naming_limits():
@@ -158,6 +168,8 @@ class Session(SessionCommands):
                 stop_threads_if_interrupted(partial(self._start, placement, settings, count))
                 has_workers = True
                 self._load_modules(archive)
+                if settings.depth:
+                    self._streams.limit_first(settings.depth)
                 owner.is_starting = False
                 self._at_exit.register()
                 return

@@ -19,6 +19,8 @@ from oarlock._protocol.spec import Spec
 # Commands. The frame's number is the command's. SUBSET and BUSY wrap another command.
 # CONFIGURE carries `LevelChanges`, or with a detail of 1 a `Place`. An AFTER with that detail is a barrier.
 SEND, CALL, DEFINE, SCATTER, FETCH, FREE, END_TRACE, SYNC, AFTER, SUBSET, BUSY, CONFIGURE = range(1, 13)
+ALIAS = 2
+"""The detail of a CONFIGURE that carries an alias, and the key that it stands for."""
 IN_BLOCK = 13
 """Wraps a call that is part of an `exclusive` block or an update, outside any other wrapping."""
 BATCH = 15
@@ -61,6 +63,8 @@ STAGED_WINDOW_BYTES = 64 << 20
 REPLY_CHUNK_BYTES = 1 << 19
 
 _NUMBER_BITS = 48
+FIRST_ALIAS = 1 << _NUMBER_BITS - 1
+"""Numbers from here on are no commands'. Their keys name results of commands that had to wait."""
 
 
 def key_of(stream: int, command: int) -> int:
@@ -153,17 +157,30 @@ class InputFailed(Exception):
         self.key, self.raised = key, raised
 
 
+class InputWithdrawn(LookupError):
+    """A command that could not be withdrawn itself used the result of one that was."""
+
+
 held: dict[int, Any] = {}
 """In a worker: the results that the controller has refs to, by key."""
 failed: dict[int, Raised] = {}
 """The same, for commands that raised."""
+aliases: dict[int, int] = {}
+"""Both ways between an alias and its key."""
 
 
 def resolve(key: int) -> Any:
     """What a `Ref` turns into on a worker."""
     if key in failed:
         raise InputFailed(key, failed[key])
-    return held[key]
+    try:
+        return held[key]
+    except KeyError:
+        if not key & FIRST_ALIAS:
+            raise
+    if key not in aliases:
+        raise InputWithdrawn("this command needs the result of one that was withdrawn")
+    return resolve(aliases[key])
 
 
 def identity(value: Any) -> Any:

@@ -29,6 +29,7 @@ from oarlock._protocol.commands import (
     WHOLE_STEP,
     InputFailed,
     Raised,
+    aliases,
     failed,
     held,
     key_of,
@@ -224,6 +225,8 @@ class Executor:
             elif key < 0:
                 self._outcomes.hear(*commands.split_told_key(key))
             held.pop(key, None)
+            if key in aliases and not key & commands.FIRST_ALIAS:
+                del aliases[aliases.pop(key)]
             if key in failed:
                 del failed[key]
                 _unloaded.discard(key)
@@ -324,7 +327,9 @@ class Executor:
 
 def _is_for_want_of_a_load(error: BaseException) -> bool:
     """Of an error that came before any function was called."""
-    return not isinstance(error, InputFailed) or error.key in _unloaded
+    if isinstance(error, InputFailed):
+        return error.key in _unloaded
+    return not isinstance(error, commands.InputWithdrawn)
 
 
 def _is_call(detail: int, payload: Payload, kind_at: int) -> bool:
@@ -333,8 +338,10 @@ def _is_call(detail: int, payload: Payload, kind_at: int) -> bool:
     return payload[kind_at] in (SEND, CALL) and not detail & PUT
 
 
-def _configure(is_place: int, change: Any) -> None:
-    if is_place:
+def _configure(detail: int, change: Any) -> None:
+    if detail == commands.ALIAS:
+        aliases.update([change, change[::-1]])
+    elif detail:
         places.follow(Place(*change))
     else:
         _change_levels(change)

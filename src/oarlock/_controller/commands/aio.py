@@ -17,6 +17,8 @@ from oarlock._controller.commands.exclusive_and_busy import Block
 from oarlock._controller.commands.steps import Step
 
 if TYPE_CHECKING:
+    from oarlock._controller.commands.backlog import Backlog
+    from oarlock._controller.commands.deadlines import Deadline
     from oarlock._controller.commands.queue import CommandQueue
     from oarlock._controller.commands.refs import Ref
 
@@ -74,6 +76,13 @@ class AsyncStream(AsyncWorkers):
     def step(self) -> Step:
         return Step(self._queue)
 
+    def deadline(self, timeout_s: float) -> Deadline:
+        return self._target.deadline(timeout_s)  # type: ignore[no-any-return]
+
+    def backlog(self) -> Backlog:
+        """It never waits, so it is no coroutine."""
+        return self._target.backlog()  # type: ignore[no-any-return]
+
     def recover(self) -> Coroutine[Any, Any, None]:
         from oarlock._controller.commands import recovery
 
@@ -87,6 +96,8 @@ class AsyncStream(AsyncWorkers):
 
         for queue in queues:
             await queue.bridge.run(bool, look=look)  # Behind the calls that wait to be issued.
+        if fetches.admission:
+            await fetches.admission.numbered([queue.index for queue in queues], look)
         start = partial(fetches.start_sync, sequencers, fetches.sync_needs(sequencers))
         while True:
             request, settled = await self._run(start, look=look)

@@ -13,6 +13,8 @@ from functools import partial
 from typing import TYPE_CHECKING, Any, NoReturn
 
 from oarlock._controller.commands.aio import AsyncSession, AsyncStream, AsyncWorkers
+from oarlock._controller.commands.backlog import Backlog, combined
+from oarlock._controller.commands.deadlines import Deadline, check_depth
 from oarlock._controller.commands.exclusive_and_busy import Block
 from oarlock._controller.commands.steps import Step
 from oarlock._controller.exhaustion import naming_limits
@@ -52,7 +54,7 @@ class Workers:
         # The commonest commands skip the encoder's Python. Their form is 0.
         encode, ranks = self._positional, self._ranks
         if (
-            not kwargs
+            not (kwargs or self._queue.gate)
             and self._stream_levels in up_to_date
             and (payload := encode(fn, args))
             and self._is_in_place()
@@ -64,7 +66,7 @@ class Workers:
         """Like `call`, but keeps no result."""
         encode = self._positional
         if (
-            not kwargs
+            not (kwargs or self._queue.gate)
             and self._stream_levels in up_to_date
             and (payload := encode(fn, args))
             and self._is_in_place()
@@ -151,8 +153,21 @@ class Stream(Workers):
         """For `with` or `async with`: the commands that this thread or task issues inside are one step.
 
         A stream's blocks take turns, so entering waits for those that are open. It waits for no worker.
+        With a depth, the commands count as one, and are admitted or withdrawn together.
         """
         return Step(self._queue)
+
+    def deadline(self, timeout_s: float) -> Deadline:
+        """For `with` or `async with`: withdraws commands that this thread or task issues inside, once they
+        have waited in the controller for `timeout_s`. Their results raise `Expired`.
+
+        Only a stream's depth makes commands wait there. A session's block covers all of its streams.
+        """
+        return Deadline(self._queue.scope, timeout_s)
+
+    def backlog(self) -> Backlog:
+        """The commands that have not finished. A session's covers all of its streams. Never blocks."""
+        return self._queue.backlog()
 
     def recover(self, timeout_s: float | None = None) -> None:
         """After an error: discards undelivered values, fails waiting receives, and allows all messages again.
@@ -175,9 +190,18 @@ class Stream(Workers):
 class SessionCommands(Stream):
     """All of a session that concerns commands. The private methods are for its life cycle."""
 
-    def stream(self) -> Stream:
-        """Another queue to the same workers, with a thread of its own in each. Raises `Refused` past 16."""
-        return Stream(self._streams.open())
+    def stream(self, depth: int | None = None) -> Stream:
+        """Another queue to the same workers, with a thread of its own in each. Raises `Refused` past 16.
+
+        It has at most `depth` commands with the workers. The rest wait here, where they can be withdrawn.
+        """
+        return Stream(self._streams.open(check_depth(depth)))
+
+    def deadline(self, timeout_s: float) -> Deadline:
+        return Deadline(self._streams.scope, timeout_s)
+
+    def backlog(self) -> Backlog:
+        return combined([queue.backlog() for queue in self._streams.queues])
 
     def exclusive(self) -> AbstractContextManager[None]:
         """Commands issued inside run after all earlier commands of all streams, and before all later ones.
@@ -257,15 +281,21 @@ class SessionCommands(Stream):
 
     def _commands_issued(self) -> int:
         """A number that changes whenever the user issues or fetches anything, on any stream."""
-        return sum(map(max, self._latest_commands())) + self._streams.fetches.count
+        fetches = self._streams.fetches
+        in_lines = fetches.admission.calls if fetches.admission else 0
+        return sum(map(max, self._latest_commands())) + fetches.count + in_lines
 
     def _is_idle(self) -> bool:
         """Whether everything issued on any stream is known to have finished. Never blocks or raises."""
         streams = self._streams
+        if streams.has_waiting_commands():
+            return False
         return not (streams.open_transfers or self._unfinished_keys() or streams.generation.results.requests)
 
     def _has_unfinished_commands(self) -> bool:
         """One whose error ended the generation does not count, once that error has been seen."""
+        if self._streams.has_waiting_commands():
+            return True
         return not all(map(self._streams.fetches.is_seen_cause_of_ending, self._unfinished_keys()))
 
     def _drain_commands(self) -> None:

@@ -25,6 +25,9 @@ _WANTED_S = 0.05
 """New steps wait this long for a block to try again, since its caller may have given up."""
 _inside: ContextVar[tuple[Block, ...]] = ContextVar("oarlock_exclusive", default=())
 _busy_s: ContextVar[dict[object, float]] = ContextVar("oarlock_busy")
+BY_CALLER, BY_THREAD = 1, 2
+from_line = ContextVar("oarlock_from_line", default=0)
+"""One of those while an entry of a line is numbered. Its epoch orders it with the program's blocks."""
 
 
 class Block:
@@ -32,6 +35,8 @@ class Block:
 
     Whoever next wants to issue a command then takes it away, and sets its barrier.
     """
+
+    made_by, is_from_line = "exclusive", False
 
     def __init__(self, enter: Callable[[Block], object] = bool) -> None:
         self.thread: threading.Thread | None = None
@@ -42,7 +47,7 @@ class Block:
 
     def __enter__(self) -> None:
         if self.thread:
-            raise RuntimeError("each `with` needs its own call of exclusive()")
+            raise RuntimeError(f"each `with` needs its own call of {self.made_by}()")
         try:
             self.thread = threading.current_thread()
             self._enter(self)
@@ -74,6 +79,8 @@ class Exclusive:
         """Those that have not been taken away. Only callers inside the last may issue."""
         self.barrier: dict[int, int] = {}
         """Replaced, and never changed."""
+        self.epoch = 0
+        """Counts the barriers that waiting commands must keep to."""
         self._held_back: set[object] = set()
         self.turn: int | None = None
         """While shared state is changing, the only stream that may issue without the next two calls."""
@@ -98,6 +105,12 @@ class Exclusive:
         self.callers_change()
         self.changes[block] = next(self._change_numbers), covers_all
 
+    def rejoin_change(self, number: int, block: Block) -> None:
+        """For a line's thread, with a command of a block that may have ended."""
+        self.callers_change()
+        self.changes[block] = number, False
+        _inside.set((block,))
+
     def callers_change(self) -> int:
         """The number of the outermost that covers the caller, or 0. It forgets those that have ended."""
         for block, (number, covers_all) in self.changes.copy().items():
@@ -108,13 +121,17 @@ class Exclusive:
         return 0
 
     def keeps_caller_out(self) -> bool:
+        if not self.blocks:
+            return False
         if not all(block.is_open() for block in self.blocks):
             with self.lock:
                 if len(still_open := tuple(each for each in self.blocks if each.is_open())) < len(
                     self.blocks
                 ):
                     self._set_blocks(still_open)
-        return bool(blocks := self.blocks) and blocks[-1] not in _inside.get()
+        if (blocks := self.blocks) and from_line.get():
+            blocks = tuple(each for each in blocks if each.is_from_line)
+        return bool(blocks) and blocks[-1] not in _inside.get()
 
     def wait(self, expiry_s: float, check: Callable[[], None]) -> bool:
         """Waits until the caller may issue, and returns True, or until `expiry_s`. `check` may raise."""
@@ -144,16 +161,18 @@ class Exclusive:
 
     def issue_postponed(self, stream: int) -> None:
         """Issues the fetches that the stream's next command would overtake. It waits as that would."""
-        for fetch, (own, barrier) in self.postponed.copy().items():
+        for fetch, (own, barrier) in () if from_line.get() else self.postponed.copy().items():
             if own == stream or barrier is not self.barrier:
                 fetch()
                 with self.lock:
                     if self.postponed.get(fetch) and barrier is not self.barrier:
                         self.set_barrier()  # The last one was set without this fetch.
+                        self.epoch += 1
                     self.postponed.pop(fetch, None)
 
     def _set_blocks(self, blocks: tuple[Block, ...]) -> None:
         self.set_barrier()
+        self.epoch += not all(each.is_from_line for each in {*blocks} ^ {*self.blocks})
         self.blocks = blocks
 
     def shut(self) -> None:
@@ -175,7 +194,7 @@ class Exclusive:
 
     def _steps_ahead(self, block: Block) -> list[Step]:
         """The half-issued ones. A caller that is inside a block or a step may be holding those up."""
-        if self.blocks or is_in_step():
+        if self.blocks or is_in_step() or from_line.get():
             return []
         return [step for each in self.steps for step in each.half_issued() if not block.may_split(step)]
 
@@ -190,7 +209,7 @@ class Exclusive:
             if self._steps_ahead(block):
                 self.wanted_until_s = time.monotonic() + _WANTED_S
                 return False
-            self.wanted_until_s = 0
+            self.wanted_until_s, block.is_from_line = 0, bool(from_line.get())
             _inside.set((*(each for each in _inside.get() if each.is_open()), block))
             self._set_blocks((*self.blocks, block))
         return True

@@ -12,6 +12,7 @@ from typing import Any, NoReturn, TypeAlias
 
 from oarlock._codec.flat import unflatten
 from oarlock._codec.values import load
+from oarlock._controller.commands.admission import Admission
 from oarlock._controller.commands.failures import GRACE_S, SHOWN_WITHIN_S, Failure
 from oarlock._controller.commands.futures import CallbackThread, Fetch
 from oarlock._controller.commands.ranks import Ranks
@@ -58,6 +59,8 @@ class Fetches:
         """Weakly, what `Session._lend` returned. Whatever lets a program issue commands keeps that alive."""
         self.prefetch = PREFETCH if generation.spec.direct else 0
         """Behind a relay a fetch shares its call's batch, and costs next to nothing."""
+        self.admission: Admission | None = None
+        """None until a stream has a depth."""
         self.callbacks = CallbackThread()
         generation.soon(lambda: generation.loop.every(PING_S / 4, self._deliver_ripe_errors))
         generation.soon(lambda: generation.loop.every(PING_S / 4, self.callbacks.tick))
@@ -71,10 +74,27 @@ class Fetches:
         expiry_s: float,
         look: Look | None = None,
     ) -> int:
-        """Issues the command that brings a request's values. The first of its needs made them."""
+        """Issues the command that brings a request's values. The first of its needs made them.
+
+        Returns its number, or 0 if it waits in the controller.
+        """
         self.count += 1
         with self._results.lock:
             self._results.register(request)
+        if request.in_line:
+            issue = partial(self._issue_fetch, request, sequencer, rank, math.inf, None)
+            return int(request.in_line.ask(request, issue, ranks, expiry_s, look))
+        return self._issue_fetch(request, sequencer, rank, expiry_s, look, ranks)
+
+    @staticmethod
+    def _issue_fetch(
+        request: Request,
+        sequencer: Sequencer,
+        rank: int | None,
+        expiry_s: float,
+        look: Look | None,
+        ranks: Ranks,
+    ) -> int:
         payload = marshal.dumps((request.id, request.needs[0][0], rank))
         request.fetch = number = sequencer.issue(FETCH, 0, payload, ranks, expiry_s, look)
         for each in request.needs[0][1].order if rank is None else (rank,):
@@ -128,6 +148,8 @@ class Fetches:
             self._results.requests.pop(request.id, None)
             request.on_settled = None
             self._abandon(request)
+        if request.in_line:
+            request.in_line.leave()
 
     def _abandon(self, request: Request) -> None:
         """Leaves the error that a fetch has claimed to `on_error`."""
@@ -195,6 +217,8 @@ class Fetches:
         return True
 
     def timeout(self, request: Request, timeout_s: float) -> TimeoutError:
+        if not request.needs:
+            return TimeoutError(f"the command still waited in the controller after {timeout_s:g} s")
         command, holders = request.needs[0]
         if holders.lowest(self._results.done) < command:
             return TimeoutError(f"command {command} did not finish within {timeout_s:g} s")
@@ -260,7 +284,7 @@ class Fetches:
             if len(self._results.requests) < _MANY_REQUESTS:
                 self._links.flush()
             # Only now, while the command is on its way, since making a future takes a while.
-            future = Fetch(self.callbacks)
+            future = Fetch(self.callbacks, request.in_line)
             deliver = partial(self.callbacks.submit, partial(self._deliver, request, future, is_single))
             with self._results.lock:
                 self._results.advance(request)
@@ -274,6 +298,8 @@ class Fetches:
         return future
 
     def _deliver(self, request: Request, future: Fetch, is_single: bool) -> None:
+        if request.error and future.cancelled():
+            return
         if future.done():  # `Results.settle` was interrupted, and has run again.
             return
         if (error := request.error) and (request.count or isinstance(error, Cause)):
@@ -292,14 +318,19 @@ class Fetches:
         An error is raised once it is ripe, even if other ranks are still in its command. If somebody else
         sees it first, the wait goes on.
         """
-        needs, expiry_s = self.sync_needs(sequencers), self._expiry_s(timeout_s)
-        look = partial(self.raise_if_any_failed, needs, stream)
+        expiry_s = self._expiry_s(timeout_s)
+        is_numbered = not self.admission or self.admission.await_numbered(
+            [each.everyone.stream for each in sequencers],
+            expiry_s,
+            lambda: self.raise_if_any_failed(self.sync_needs(sequencers), stream),
+        )
+        look = partial(self.raise_if_any_failed, needs := self.sync_needs(sequencers), stream)
         while True:
             request = Request(needs, ignores_failures=True)
             ask = partial(self._ask_to_sync, request, sequencers, look=look)
             try:
                 self._syncs[request] = None
-                if not self._wait(request, ask, sequencers[-1].everyone, expiry_s):
+                if not (is_numbered and self._wait(request, ask, sequencers[-1].everyone, expiry_s)):
                     look()
                     raise TimeoutError(f"earlier commands did not finish within {timeout_s:g} s")
             finally:
@@ -332,6 +363,10 @@ class Fetches:
 
     def drain(self, sequencers: Sequence[Sequencer]) -> None:
         """Waits for all earlier commands, or for the end. It needs no room, and no lock of a sequencer's."""
+        if self.admission:
+            self.admission.await_numbered(
+                [each.everyone.stream for each in sequencers], math.inf, lambda: None
+            )
         request = Request(self.sync_needs(sequencers), ignores_failures=True)
 
         def ask(_: float) -> int:

@@ -16,7 +16,7 @@ from collections import deque
 from collections.abc import Callable, Generator
 from concurrent.futures import Future
 from functools import partial
-from typing import Any, TypeAlias
+from typing import Any, Protocol, TypeAlias
 
 from oarlock._compat.asyncio_futures import asyncio_copy_made_by, is_awaited_in_vain
 from oarlock._compat.finalizers import native_method
@@ -147,17 +147,32 @@ class _StateLock:
     __enter__, __exit__ = native_method("_enter"), native_method("_exit")
 
 
-class Fetch(Future[Any]):
-    """A value on its way. It can be awaited, but not cancelled, because its command has been issued."""
+class InLine(Protocol):
+    """A fetch that goes through its stream's line, as its future sees it."""
 
-    def __init__(self, callbacks: CallbackThread) -> None:
+    may_cancel: bool
+
+    def cancel(self) -> bool: ...
+    def is_cancelled(self) -> bool: ...
+
+
+class Fetch(Future[Any]):
+    """A value on its way. It can be awaited, and cancelled while its command waits in the controller."""
+
+    _in_line: InLine | None = None
+    _awaiters, _has_told_waiters = 0, False
+
+    def __init__(self, callbacks: CallbackThread, in_line: InLine | None = None) -> None:
         super().__init__()
         self._callbacks, self._settled = callbacks, Latch()
         self._condition = _StateLock(self._settled)  # type: ignore[assignment]
         self._on_seen: Job = bool
         self._on_abandoned: Job = bool
         self._is_abandoned = False
-        self.set_running_or_notify_cancel()
+        if in_line and in_line.may_cancel:
+            self._in_line = in_line
+        else:
+            self.set_running_or_notify_cancel()
 
     # Native, because a Ctrl-C that landed in Python here would be lost.
     __del__ = native_method("_on_abandoned")
@@ -170,10 +185,25 @@ class Fetch(Future[Any]):
         self.set_exception(error)
 
     def cancel(self) -> bool:
-        """Returns False. If the command fails, its error goes to `on_error`."""
+        """Withdraws the command, if it still waits on a stream with a depth and no other fetch wants it.
+
+        Otherwise it returns False, and if the command fails, its error goes to `on_error`.
+        """
         self._is_abandoned = True
         self._on_abandoned()
-        return False
+        return bool(self._in_line and self._in_line.cancel()) and self.cancelled()
+
+    def cancelled(self) -> bool:
+        """Whichever future of its step was cancelled, this one follows here."""
+        if not (self._in_line and self._in_line.is_cancelled()):
+            return False
+        if is_cancelled := super().cancel():
+            with self._condition:
+                if not self._has_told_waiters:
+                    self._has_told_waiters = True
+                    self.set_running_or_notify_cancel()
+            self._settled.set()  # Ctrl-C may have cut an earlier call short.
+        return is_cancelled
 
     def add_done_callback(self, fn: Callable[[Future[Any]], object]) -> None:
         if copy := asyncio_copy_made_by(fn):
@@ -186,7 +216,9 @@ class Fetch(Future[Any]):
 
     def _plain(self) -> Future[Any]:
         plain: Future[Any] = Future()
-        if error := super().exception():
+        if super().cancelled():
+            plain.cancel()
+        elif error := super().exception():
             plain.set_exception(error)
         else:
             plain.set_result(super().result())
@@ -224,9 +256,15 @@ class Fetch(Future[Any]):
                     loop.call_soon_threadsafe(settled.set)
 
             Future.add_done_callback(self, wake)
+            self._awaiters += 1
             try:
                 yield from settled.wait().__await__()
             except asyncio.CancelledError:
-                self.cancel()
+                if self._awaiters == 1:
+                    self.cancel()
                 raise
+            finally:
+                self._awaiters -= 1
+        if self._is_abandoned and self.cancelled():
+            raise asyncio.CancelledError
         return self.result()

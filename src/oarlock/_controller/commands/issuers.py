@@ -12,7 +12,9 @@ from __future__ import annotations
 import threading
 import weakref
 from collections import deque
+from collections.abc import Callable
 from contextvars import ContextVar
+from types import NoneType
 from typing import Any
 
 from oarlock._collectives.revocation import Doubts
@@ -25,12 +27,21 @@ recovered_at_s = ContextVar("oarlock_recovered_at", default=0.0)
 
 
 class Issuer:
-    __slots__ = ("issuing_after", "numbers")
+    __slots__ = ("caller", "issuing_after", "numbers")
 
-    def __init__(self) -> None:
-        self.numbers = deque[int](maxlen=_KEPT_COMMANDS)
+    def __init__(self, caller: Callable[[], Any] = NoneType, numbers: deque[int] | None = None) -> None:
+        self.caller = caller
+        self.numbers: deque[int] = deque(maxlen=_KEPT_COMMANDS) if numbers is None else numbers
+        """Replaced between steps, and never cleared, since waiting commands get their numbers later."""
         self.issuing_after = NOT_ISSUING
         """While it has a command that is not yet in `numbers`, an earlier one."""
+
+    def as_of_now(self) -> Issuer:
+        return Issuer(self.caller, self.numbers)
+
+
+Callers = list[tuple[Issuer, bool]]
+"""Each with whether it is alive."""
 
 
 class _OfThread(threading.local):
@@ -46,7 +57,7 @@ class Issuers:
         self._in_steps = Issuer()
         self.doubted_at_s = 0.0
         """That of the latest `recover` which followed commands of callers that had ended."""
-        self._forgotten = 0
+        self._forgotten = self._forgotten_late = 0
         """The latest command of the ended issuers for which there was no room."""
         self._sweep_at = 2 * _KEPT_ENDED_ISSUERS
 
@@ -58,7 +69,7 @@ class Issuers:
             with self.steps.lock:
                 if len(self._all) >= self._sweep_at:
                     self._sweep()
-                issuer = self._all.setdefault(key, Issuer())
+                issuer = self._all.setdefault(key, Issuer(key))
         if not task:
             self.of_thread.issuer = issuer
         return issuer
@@ -73,18 +84,32 @@ class Issuers:
         """Of the caller. A task speaks for its thread's own code too, which is waiting for the loop."""
         for each in filter(None, [task, threading.current_thread()]):
             if issuer := self._all.get(weakref.ref(each)):
-                issuer.numbers.clear()
+                issuer.numbers = deque(maxlen=_KEPT_COMMANDS)
+
+    def note_late(self, issuer: Issuer, number: int) -> None:
+        """Its command has waited, and it may have been swept meanwhile."""
+        if issuer.numbers is not self._in_steps.numbers and issuer.caller not in self._all:
+            self._forgotten_late = number
 
     def is_whole_step(self, issuer: Issuer) -> bool:
-        return issuer is self._in_steps or recovered_at_s.get() >= self.doubted_at_s
+        return issuer.numbers is self._in_steps.numbers or recovered_at_s.get() >= self.doubted_at_s
 
-    def doubts(self, recovered_in: int, latest: int) -> tuple[Doubts, Doubts]:
-        """Of the live callers, and of the rest. `latest` is the stream's last command, as of before this."""
+    def callers(self) -> Callers:
+        return [(issuer.as_of_now(), _is_live(key())) for key, issuer in self._all.copy().items()]
+
+    def doubts(self, recovered_in: int, latest: int, earlier: Callers) -> tuple[Doubts, Doubts]:
+        """Of the live callers, and of the rest. `latest` is the stream's last command, as of before this.
+
+        A `recover` that has waited must also doubt the `earlier` ones, which it found when it was called.
+        """
         live, ended = list[Issuer](), list[Issuer]()
         with self.steps.lock:
             for key, issuer in list(self._all.items()):
                 (live if _is_live(key()) else ended).append(issuer)
-            of_ended = _doubts(ended, self._forgotten, recovered_in, NOT_ISSUING)
+            for issuer, is_live in earlier:
+                (live if is_live else ended).append(issuer)
+            forgotten = max(self._forgotten, self._forgotten_late)
+            of_ended = _doubts(ended, forgotten, recovered_in, NOT_ISSUING)
         if of_ended[0] > recovered_in or of_ended[1:] != (frozenset(), NOT_ISSUING):
             self.doubted_at_s = max(self.doubted_at_s, recovered_at_s.get())
         return _doubts(live, 0, recovered_in, latest), of_ended

@@ -9,6 +9,7 @@ from __future__ import annotations
 import contextlib
 import marshal
 import threading
+import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextvars import ContextVar
@@ -20,9 +21,12 @@ from oarlock._codec.encoder import Encoded, Encoder
 from oarlock._codec.marks import Brought
 from oarlock._codec.values import Serialized
 from oarlock._collectives.links import is_far
+from oarlock._controller.commands.admission import Admission
 from oarlock._controller.commands.async_bridge import AsyncBridge
-from oarlock._controller.commands.exclusive_and_busy import Busy, Exclusive
+from oarlock._controller.commands.backlog import Backlog
+from oarlock._controller.commands.exclusive_and_busy import Busy, Exclusive, from_line
 from oarlock._controller.commands.fetches import ErrorHandler, Fetches
+from oarlock._controller.commands.gate import Gate, Prepared
 from oarlock._controller.commands.ranks import Ranks, RankSets
 from oarlock._controller.commands.refs import Ref
 from oarlock._controller.commands.results import Need, Request
@@ -70,6 +74,8 @@ class Streams:
         self.queues: list[CommandQueue] = []
         self.open_transfers: set[int] = set()
         self.class_users = ClassUsers()
+        self.scope = object()
+        """Stands for all streams in a `deadline` block, which contexts keep for longer than a session."""
         self.shared: SharedState = SharedState(generation, self.exclusive, self.busy, self.sequencers)
         self._opening = interruptible(threading.RLock())
         generation.health.issued = lambda: [queue.sequencer.number for queue in self.queues]
@@ -82,13 +88,17 @@ class Streams:
             self.fetches.callbacks.join(KILL_AFTER_S)
             raise
 
-    def open(self) -> CommandQueue:
+    def open(self, depth: int | None = None) -> CommandQueue:
         self.generation.refuse_if_forked()
         self.generation.check()
         with self._opening, naming_limits():
             if len(self.queues) == MAX_STREAMS:
                 raise Refused(f"a session has at most {MAX_STREAMS} streams, itself included: reuse them")
+            admission = self._admission() if depth or self.fetches.admission else None
+            if admission:  # First, since it needs a thread.
+                admission.line_of(len(self.queues)).depth = depth
             queue = CommandQueue(self, len(self.queues))
+            queue.gate = Gate(queue, admission) if admission else None
             with self.exclusive.lock:
                 self.shared.add_stream()
                 # With no call between them, Ctrl-C cannot part these two.
@@ -96,8 +106,25 @@ class Streams:
                 self.queues += [queue]
         return queue
 
+    def limit_first(self, depth: int) -> None:
+        with self._opening, naming_limits():
+            self._admission().line_of(0).depth = depth
+
+    def _admission(self) -> Admission:
+        """From now on every stream has a line, since any may need the result of a waiting command."""
+        admission = self.fetches.admission or Admission(self.generation, self.exclusive)
+        self.fetches.admission = admission
+        for queue in self.queues:
+            queue.gate = queue.gate or Gate(queue, admission)
+        return admission
+
+    def has_waiting_commands(self) -> bool:
+        return any(queue.gate.line.commands for queue in self.queues if queue.gate)
+
     def close(self) -> None:
         """After the end. The rings are unmapped now, and not by a collection on one of the user's threads."""
+        if self.fetches.admission:
+            self.fetches.admission.close()
         for sequencer in self.sequencers():
             sequencer.write = len
         self.fetches.close()
@@ -113,6 +140,9 @@ class CommandQueue:
         self.sequencer: Sequencer = Sequencer(streams.generation, index, streams.exclusive, streams.busy)
         self.log_levels, self.place = streams.log_levels.for_stream(), streams.place
         self.sets: RankSets = self.sequencer.sets
+        self.scope = object()
+        self.gate: Gate | None = None
+        """None until one of the session's streams has a depth."""
         timeline = self.sequencer.timeline
         self.source: Source = Source(timeline, lambda: (timeline.unfinished, timeline.oldest_s()), {})
         self.plain_ref = partial(Ref, self)
@@ -122,7 +152,7 @@ class CommandQueue:
         self.encoder = Encoder(
             self._define, drop_class, INLINE_BYTES, spec.size, streams.class_users, streams.shared.known
         )
-        self._issue_shared = partial(streams.shared.issue, self.sequencer, self._define)
+        self.issue_shared = partial(streams.shared.issue, self.sequencer, self._define)
         self.positional = partial(self.encoder.positional, Ref)
         is_near = not any(is_far(spec, node.first) for node in spec.nodes)
         self._inline_bytes = INLINE_BYTES
@@ -147,11 +177,17 @@ class CommandQueue:
                     fn, args, kwargs, ranks.members, self._room(ranks), bits == commands.PUT
                 )
             )
+            if self.gate and not from_line.get():
+                self.check(refs, ranks)
+                admit = partial(self.admit, refs, ranks)
+                return self.gate.submit(
+                    Prepared(kind, form | bits, payload, ranks, refs, admit, _pins, brought)
+                )
             remote = self.admit(refs, ranks) if refs else None
             if isinstance(payload, Serialized):
                 number = self._issue_serialized(kind, form | bits, payload, ranks, brought)
             elif brought:
-                number = self._issue_shared(brought, kind, form | bits, payload, ranks)
+                number = self.issue_shared(brought, kind, form | bits, payload, ranks)
             else:
                 number = self.sequencer.issue_call(kind, form | bits, payload, ranks)
         except (MemoryError, OSError) as error:
@@ -159,6 +195,16 @@ class CommandQueue:
         if kind == SEND:
             return None
         return self.ref(number, ranks, remote) if remote else Ref(self, number, ranks)
+
+    def backlog(self) -> Backlog:
+        """Takes no lock. The line is read first, since commands move from there to the workers."""
+        timeline = self.sequencer.timeline
+        if not self.gate:
+            return Backlog(timeline.unfinished, timeline.oldest_s())
+        line = self.gate.line
+        waiting = 0 if self._generation.cause else len(line.commands)
+        oldest_s = max(time.monotonic() - line.oldest_call_s() if waiting else 0.0, timeline.oldest_s())
+        return Backlog(waiting + timeline.unfinished, oldest_s, waiting, line.cancelled, line.expired)
 
     def capture(
         self, ranks: Ranks, fn: Any, args: tuple[Any, ...], kwargs: dict[str, Any], is_value: bool = False
@@ -194,22 +240,30 @@ class CommandQueue:
 
     def send_place(self) -> None:
         """Has the workers follow any change of the controller's directory or `sys.path`."""
-        if not self.place.is_current():
+        if not self.place.is_current() and not from_line.get():
             self.place.catch_up(self._issue_place, partial(self.streams.shared.others_are_busy, self.index))
 
     def _issue_place(self, place: Place) -> None:
         shared, payload = self.streams.shared, marshal.dumps(tuple(place))
         with shared.alone(self.sequencer, what := "os.getcwd() or sys.path"):
+            if self.gate and not from_line.get():
+                return self.gate.in_turn(partial(self._issue_place, place))
             number = self.sequencer.issue(commands.CONFIGURE, 1, payload, self.sets.everyone)
             with self.streams.exclusive.lock:
                 shared.note_change(self.index, number, what)
 
     def _send_log_levels(self) -> None:
-        self.log_levels.catch_up(
-            lambda changes: self.sequencer.issue(
-                commands.CONFIGURE, 0, marshal.dumps(changes), self.sets.everyone
-            )
+        if not from_line.get():
+            self.log_levels.catch_up(self._issue_log_levels)
+
+    def _issue_log_levels(self, changes: commands.LevelChanges) -> None:
+        issue = partial(
+            self.sequencer.issue, commands.CONFIGURE, 0, marshal.dumps(changes), self.sets.everyone
         )
+        if self.gate:
+            self.gate.in_turn(issue)
+        else:
+            issue()
 
     def _define(self, payload: Payload) -> None:
         """Workers resolve its refs at once, so it waits for them. A rank need not hold them all."""
@@ -217,11 +271,23 @@ class CommandQueue:
             self._check_owner(ref)
         if (postponed := _capturing.get()) is not None:
             return postponed.append(payload)
-        for ref in payload.handles:
+        refs, everyone = payload.handles, self.sets.everyone
+        if self.gate and not from_line.get():
+            admit, pins = partial(self._admit_to_definition, refs), payload.on_issued
+            self.gate.submit(
+                Prepared(commands.DEFINE, 0, payload, everyone, refs, admit, pins, payload.brought)
+            )
+        else:
+            self._admit_to_definition(refs)
+            self._issue_serialized(commands.DEFINE, 0, payload, everyone, payload.brought)
+        payload.on_issued()
+
+    def _admit_to_definition(self, refs: Iterable[Ref]) -> None:
+        for ref in refs:
+            if self.gate:
+                self.gate.name_alias(ref)
             if ref.queue is not self:
                 self._order_after(ref, self.sets.everyone)
-        self._issue_serialized(commands.DEFINE, 0, payload, self.sets.everyone, payload.brought)
-        payload.on_issued()
 
     def _room(self, ranks: Ranks) -> int:
         """The most bytes that travel in a command itself."""
@@ -230,16 +296,21 @@ class CommandQueue:
     def _issue_serialized(
         self, kind: int, form: int, payload: Serialized, ranks: Ranks, brought: Brought | None
     ) -> int:
-        issue: Callable[..., int] = partial(self._issue_shared, brought) if brought else self.sequencer.issue
+        issue: Callable[..., int] = partial(self.issue_shared, brought) if brought else self.sequencer.issue
         if (size_bytes := payload.size_bytes) <= self._room(ranks):
             parts = payload.pieces(0, size_bytes)
             return issue(kind, form, parts if len(parts) < MAX_PARTS else b"".join(parts), ranks)
         with self.transfer() as transfer:
-            self.await_staging_room(ranks.order)
-            self.streams.pusher.push(transfer, ranks, [(payload, ranks.order)])
+            staged_bytes = self.stage(transfer, payload, ranks)
             number = issue(kind, form | commands.STAGED, marshal.dumps(transfer), ranks)
-        self.note_staged(number, dict.fromkeys(ranks.order, payload.size_bytes))
+        self.note_staged(number, staged_bytes)
         return number
+
+    def stage(self, transfer: int, payload: Serialized, ranks: Ranks) -> dict[int, int]:
+        """Returns how many bytes each rank has got."""
+        self.await_staging_room(ranks.order)
+        self.streams.pusher.push(transfer, ranks, [(payload, ranks.order)])
+        return dict.fromkeys(ranks.order, payload.size_bytes)
 
     @contextlib.contextmanager
     def transfer(self) -> Iterator[int]:
@@ -280,14 +351,18 @@ class CommandQueue:
                     break
                 self.sequencer.await_command(min(staged)[0], self.sets.of([rank]))
 
+    def check(self, refs: Iterable[Ref], ranks: Ranks) -> None:
+        for ref in refs:
+            self._check_owner(ref)
+            if ref.holders.mask and (lacking := sorted(ranks.members - ref.holders.members)):
+                raise ValueError(f"ranks {lacking} do not hold {ref.describe()}")
+
     def admit(self, refs: Iterable[Ref], ranks: Ranks) -> list[Ref]:
         """Readies `refs` for a command to `ranks`. Returns those that could fail unnoticed by `ranks`."""
         remote = []
         for ref in refs:
             if ref.holders is not ranks:
-                self._check_owner(ref)
-                if ref.holders.mask and (lacking := sorted(ranks.members - ref.holders.members)):
-                    raise ValueError(f"ranks {lacking} do not hold the result of command {ref.command}")
+                self.check((ref,), ranks)
                 if ref.queue is not self:
                     self._order_after(ref, ranks)
                 if len(ref.holders.order) > len(ranks.order):
@@ -309,7 +384,8 @@ class CommandQueue:
     def _may_have_failed(self, ref: Ref) -> bool:
         """`done` is read before the failures, which are written first."""
         return (
-            ref.holders.lowest(self._results.done) < ref.command or ref.key in self._results.failures.by_key
+            ref.holders.lowest(self._results.done) < ref.command
+            or ref.result_key in self._results.failures.by_key
         )
 
     def _check_owner(self, ref: Ref) -> None:
@@ -318,7 +394,7 @@ class CommandQueue:
 
     def _order_after(self, ref: Ref, ranks: Ranks) -> None:
         """Has `ranks` wait for another stream's command. Keeps the result until this stream is past it."""
-        ref.queue.sequencer.shared.setdefault(ref.key, set()).add(self.sequencer)
+        ref.queue.sequencer.shared.setdefault(ref.result_key, set()).add(self.sequencer)
         stream, waiters = ref.holders.stream, self.sets.of(ref.involved.members & ranks.members)
         if ref.command > self.sequencer.passed[stream]:
             done = self._results.done

@@ -5,26 +5,29 @@ from __future__ import annotations
 import contextlib
 import math
 import time
-from collections.abc import Coroutine, Iterator, Sequence
+from collections.abc import Callable, Coroutine, Iterator, Sequence
 from concurrent.futures import Future
 from functools import partial
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from oarlock._collectives import recovery
-from oarlock._controller.commands.issuers import recovered_at_s
+from oarlock._collectives.revocation import Doubts
+from oarlock._controller.commands.issuers import Callers, recovered_at_s
 from oarlock._controller.commands.steps import Step
 from oarlock._protocol.commands import CALL
 from oarlock.errors import Cause, CollectiveMismatch, Refused
 
 if TYPE_CHECKING:
     from oarlock._controller.commands.queue import CommandQueue
+    from oarlock._controller.commands.refs import Ref
 
 _UNRECOVERED_S = 5.0
 
 
 class _Issued(NamedTuple):
     queue: CommandQueue
-    command: int
+    command: Callable[[], int]
+    """Gives its number, once it has one."""
     verdict: Future[int]
 
 
@@ -74,25 +77,42 @@ def _under_way(queues: Sequence[CommandQueue]) -> Iterator[None]:
             queue.sequencer.issuers.steps.recovering.discard(caller)
 
 
-def _issue(queue: CommandQueue) -> _Issued:
+def _doubts(queue: CommandQueue, earlier: Callers) -> tuple[Doubts, Doubts]:
     recovered_in = queue.streams.generation.results.failures.refusals.recovered_in[queue.index]
-    steps, latest = queue.sequencer.issuers.steps, queue.sequencer.number
-    doubts = queue.sequencer.issuers.doubts(recovered_in, latest)
+    return queue.sequencer.issuers.doubts(recovered_in, queue.sequencer.number, earlier)
+
+
+def _call(queue: CommandQueue, doubts: tuple[Doubts, Doubts]) -> Ref:
+    ref: Ref = queue.command(CALL, queue.sets.everyone, recovery.recover, doubts, {})
+    return ref
+
+
+def _issue(queue: CommandQueue) -> _Issued:
+    if queue.gate:
+        callers = queue.sequencer.issuers.callers()
+        return _follow(queue, queue.gate.recover(lambda: _call(queue, _doubts(queue, callers))))
+    steps, doubts = queue.sequencer.issuers.steps, _doubts(queue, [])
     if steps.last_recovery:  # Every request that one failure has refused may call it.
         command, verdict, doubted = steps.last_recovery
         if not verdict.done() and (command, doubted) == (max(queue.sequencer.sets.latest()), doubts[0][:2]):
-            return _Issued(queue, command, verdict)
-    ref = queue.command(CALL, queue.sets.everyone, recovery.recover, doubts, {})
+            return _Issued(queue, lambda: command, verdict)
+    issued = _follow(queue, _call(queue, doubts))
+    steps.last_recovery = issued.command(), issued.verdict, doubts[0][:2]
+    return issued
+
+
+def _follow(queue: CommandQueue, ref: Ref) -> _Issued:
+    # A ref would keep its session in use for as long as the verdict is remembered.
+    command = partial(int, ref.command) if ref.command else partial(getattr, ref, "command")
     verdict = ref.fetch()
-    steps.last_recovery = ref.command, verdict, doubts[0][:2]
-    verdict.add_done_callback(partial(_note, queue, ref.command))  # Its caller may give up waiting.
-    return _Issued(queue, ref.command, verdict)
+    verdict.add_done_callback(partial(_note, queue, command))  # Its caller may give up waiting.
+    return _Issued(queue, command, verdict)
 
 
-def _note(queue: CommandQueue, command: int, verdict: Future[int]) -> None:
+def _note(queue: CommandQueue, command: Callable[[], int], verdict: Future[int]) -> None:
     if not verdict.exception() and not verdict.result():
         with (results := queue.streams.generation.results).lock:
-            results.failures.refusals.note_recovery(queue.index, command)
+            results.failures.refusals.note_recovery(queue.index, command())
 
 
 def _conclude(issued: list[_Issued]) -> None:

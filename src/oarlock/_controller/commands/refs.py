@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import logging
 import marshal
+import sys
 from typing import Any, NamedTuple, NoReturn, Protocol
 
 from oarlock._codec.values import Handle
@@ -68,7 +69,15 @@ class Ref(Handle):
 
     def __repr__(self) -> str:
         stream = f" on stream {self.holders.stream}" if self.holders.stream else ""
-        return f"<Ref to the result of command {self.command}{stream}>"
+        return f"<Ref to {self.describe()}{stream}>"
+
+    def describe(self) -> str:
+        return f"the result of command {self.command}"
+
+    @property
+    def result_key(self) -> int:
+        """`key` may only be an alias of this."""
+        return self.holders.first_key + self.command
 
     def __reduce__(self) -> NoReturn:
         raise TypeError("a Ref can be passed to its session's commands, but not copied or saved")
@@ -77,7 +86,7 @@ class Ref(Handle):
         if rank is None:
             return self.holders.order[0]
         if rank not in self.holders.members:
-            raise ValueError(f"rank {rank!r} does not hold the result of command {self.command}")
+            raise ValueError(f"rank {rank!r} does not hold {self.describe()}")
         return int(rank)
 
     def forget_confirmed_inputs(self) -> None:
@@ -89,6 +98,8 @@ class Ref(Handle):
         if self.inputs:
             self.forget_confirmed_inputs()
         request = Request(((self.command, self.holders),), (fed,) if (fed := self.inputs) else (), count)
+        if gate := self.queue.gate:
+            gate.route(self, request)
         return request, self.queue.sequencer, earlier[1] if earlier else self.involved
 
     def _get(self, count: int, rank: int | None, timeout_s: float | None) -> list[Any]:
@@ -173,8 +184,11 @@ class AsyncRef:
                     ask_once, look=lambda: fetches.raise_if_failed(ref._request(count)[0])
                 )
             value = await future
-        except BaseException:
-            if issued and not issued[0][1].done() and ref._give_up(issued[0][0], rank, wasted):
+        except BaseException as error:
+            if (gate := ref.queue.gate) and isinstance(error, sys.modules["asyncio"].CancelledError):
+                issued[0][1].cancel() if issued else gate.abandon(ref)
+            is_on_its_way = issued and issued[0][0].fetch and not issued[0][1].done()
+            if is_on_its_way and ref._give_up(issued[0][0], rank, wasted):
                 # An error would undo the cancellation, and the next caller may be another client.
                 logging.getLogger("oarlock").warning(_LATE, ref.command)
             raise
@@ -188,3 +202,4 @@ class RefOwner(Protocol):
     sequencer: Sequencer
     fetches: Fetches
     bridge: AsyncBridge
+    gate: Any

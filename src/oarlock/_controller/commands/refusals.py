@@ -30,7 +30,7 @@ class Refusals:
     def note(self, key: int, failure: Failure, earlier: Failure | None) -> None:
         """`earlier` is another rank's error of that command. A refusal gives way to what caused it."""
         stream, command = split_key(key)
-        self.latest_failure[stream] = max(self.latest_failure[stream], command)
+        self.note_revocation(stream, command)
         times_s, rank, is_own = self.times_s[stream], failure.raised.rank, failure.raised.root == key
         if not _is_refusal(failure):
             times_s.pop(command, None)
@@ -38,6 +38,9 @@ class Refusals:
                 earlier.raised, earlier.host = replace(failure.raised, root=key), failure.host
         elif is_own and not earlier and [each[0] for each in times_s.values()].count(rank) < _TOO_MANY:
             times_s[command] = rank, failure.ripe_at_s
+
+    def note_revocation(self, stream: int, command: int) -> None:
+        self.latest_failure[stream] = max(self.latest_failure[stream], command)
 
     def since_s(self, stream: int) -> float:
         """Since when some rank has had too many. It needs no lock."""

@@ -60,6 +60,7 @@ class Request:
         "fetch",
         "id",
         "ignores_failures",
+        "in_line",
         "inputs",
         "met",
         "needs",
@@ -81,6 +82,8 @@ class Request:
         self.id = self.met = 0
         self.fetch = 0
         """The command that brings its values, once that has been issued."""
+        self.in_line: Any = None
+        """Until then its `Fetching`, if it must go through its stream's line."""
         self.dependents: list[Request] = []
         self.values: dict[int, tuple[int, Any]] = {}
         self.error: Error | None = None

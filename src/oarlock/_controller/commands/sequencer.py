@@ -14,6 +14,7 @@ from __future__ import annotations
 import contextlib
 import marshal
 import math
+import operator
 import os
 import threading
 import time
@@ -56,7 +57,7 @@ _FREE_AT_ONCE = 10_000
 _USERS_KINDS = frozenset({SEND, CALL, SCATTER, FETCH, commands.DEFINE, commands.CONFIGURE})
 """The others are the runtime's own. Neither an `exclusive` block nor a cancellation holds them back."""
 _REVOKE = head_of("oarlock._collectives.recovery:revoke") + marshal.dumps(())
-_INTERRUPTED = "a signal handler or a finalizer cannot wait for a queue that it interrupted"
+INTERRUPTED = "a signal handler or a finalizer cannot wait for a queue that it interrupted"
 
 Freed = int | tuple[int, int] | bytes | str
 """A result's key, a class's uid, or the id of an abandoned transfer as text."""
@@ -76,7 +77,7 @@ class Ticket:
     is_cancelled = is_pushing = False
 
     def __init__(self) -> None:
-        self.task = calling_task()
+        self.task, self.called_s = calling_task(), time.monotonic()
 
     def check(self) -> None:
         if self.is_cancelled:
@@ -136,8 +137,10 @@ class Sequencer:
         """The latest command that had that bit."""
         self.passed = [0] * commands.MAX_STREAMS
         """For each other stream, a command that comes before this one's next, on every worker."""
+        self.in_turn: Callable[[Callable[[], object]], object] = operator.call
+        """Runs a quick action behind any commands that wait in the controller. It never blocks."""
         self._barrier: dict[int, int] = {}
-        self._checkpointed = self._repaid = self._last_sync = 0
+        self._checkpointed = self._repaid = self._last_sync = self._revoked_in = 0
         self._checkpoints: deque[tuple[int, int]] = deque()
         self._uncounted: deque[int] = deque()
         """Fetches, frees and the like that may be unfinished. A worker is not behind by those."""
@@ -240,25 +243,43 @@ class Sequencer:
         finally:
             may_block.reset(token)
 
-    def force_sync(self) -> int:
+    def force_sync(self, ranks: Ranks | None = None) -> int:
         """Like `sync`, but takes no lock, and needs no room. After the end it does nothing."""
-        return max(self.numbering.post(self.write, commands.SYNC, 0, b"", None, _UNLIMITED), 0)
+        kind, payload = (
+            self._wrap(commands.SYNC, b"", ranks) if ranks and ranks.mask else (commands.SYNC, b"")
+        )
+        return max(self.numbering.post(self.write, kind, 0, payload, None, _UNLIMITED), 0)
+
+    def acknowledge_at_once(self, ranks: Ranks) -> None:
+        """Has `ranks` tell of the latest command as soon as they have finished it."""
+        self._uncounted.append(self.force_sync(ranks))
 
     def end_trace(self) -> None:
         """Never waits. The reserve has room for it, since each follows a command that had to find its own."""
         self._generation.refuse_if_forked()
-        number = self.numbering.post(self.write, commands.END_TRACE, 0, b"", None, _UNLIMITED)
-        if number > 0 and not self._links.batching:
-            self._links.start_batching()
+        self.in_turn(lambda: self._force(commands.END_TRACE, 0, b"", None))
 
     def revoke(self) -> None:
         """Has the workers refuse messages, as after a failure. Like `end_trace`, it never waits."""
-        number = self.numbering.post(self.write, SEND, POSITIONAL, _REVOKE, self.everyone, _UNLIMITED)
+        self.in_turn(self.revoke_now)
+
+    def revoke_now(self, is_users: bool = True) -> int:
+        """Only once between two of the user's commands, however many steps have been withdrawn there."""
+        if self._revoked_in < max(1, *self.sets.latest()):
+            self._revoked_in = self._force(SEND, POSITIONAL, _REVOKE, self.everyone if is_users else None)
+        return self._revoked_in
+
+    def _force(self, kind: int, detail: int, payload: bytes, noted: Ranks | None) -> int:
+        number = self.numbering.post(self.write, kind, detail, payload, noted, _UNLIMITED)
         if number > 0 and not self._links.batching:
             self._links.start_batching()
+        return number
 
     def discard(self, transfer: int) -> None:
         """Has the workers drop what it has staged, before the next command at the latest. Never waits."""
+        self.in_turn(lambda: self.discard_now(transfer))
+
+    def discard_now(self, transfer: int) -> None:
         self.freed.append(str(transfer))
         self._generation.soon(self._free_when_idle)
 
@@ -332,14 +353,14 @@ class Sequencer:
             finally:
                 self._lock.release()
         if is_interrupted:
-            raise RuntimeError(_INTERRUPTED)
+            raise RuntimeError(INTERRUPTED)
         raise WouldBlock
 
     def enter_exclusive(self, block: Block, wait_first: Callable[..., bool] = lambda *_: True) -> None:
         """For a block that the runtime opens around a command. It waits and raises as `issue` would."""
         self._generation.refuse_if_forked()
         if self._generation.is_interrupted():
-            raise RuntimeError(_INTERRUPTED)
+            raise RuntimeError(INTERRUPTED)
         # A barrier between two stages can block both. But a step of this thread, or one whose next call is
         # behind this one among the stream's `aio` calls, cannot end while the caller waits.
         own, thread, until_s = self.issuers.steps, threading.get_ident(), time.monotonic() + STEP_PATIENCE_S
@@ -398,7 +419,7 @@ class Sequencer:
         if expiry_s <= time.monotonic():
             return False
         if generation.is_interrupted():
-            raise RuntimeError(_INTERRUPTED)
+            raise RuntimeError(INTERRUPTED)
         request = Request([(number, ranks)], on_settled=reached.set, ignores_failures=True)
         with generation.results.lock:
             generation.results.add(request)

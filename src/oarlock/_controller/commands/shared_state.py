@@ -14,6 +14,7 @@ cannot be withdrawn. So a caller first waits here, unnumbered, and is refused if
 
 from __future__ import annotations
 
+import contextlib
 import logging
 import math
 import time
@@ -23,7 +24,7 @@ from typing import Any
 
 from oarlock._codec.definitions import Payload
 from oarlock._codec.marks import UNKNOWN, Brought, Known
-from oarlock._controller.commands.exclusive_and_busy import Block, Busy, Exclusive
+from oarlock._controller.commands.exclusive_and_busy import BY_THREAD, Block, Busy, Exclusive, from_line
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.results import Request
 from oarlock._controller.commands.sequencer import LOOK_S, Look, Sequencer
@@ -42,6 +43,10 @@ class _IsChange(Exception):
     """The command has not been issued. The argument names what it changes."""
 
 
+def _name_of(holder: Any, variable: str) -> str:
+    return variable or holder.existing().__qualname__
+
+
 class SharedState:
     def __init__(
         self,
@@ -53,7 +58,8 @@ class SharedState:
         self._generation = generation
         self._exclusive, self._busy, self._sequencers = exclusive, busy, sequencers
         self._results, self._done = generation.results, generation.results.done
-        self.known = Known()
+        self.known, self._called = Known(), Known()
+        """The second has the marks of waiting commands too."""
         self._changes: dict[int, tuple[float, str]] = {}
         """By stream, its latest change that may be unfinished, and what that changes."""
         self._misses = 0
@@ -117,7 +123,7 @@ class SharedState:
             ):
                 known.note_first_values(marks)
                 return sequencer.numbering.post(*arguments)
-            name = brought.mutable or changes[0][1] or changes[0][0].existing().__qualname__
+            name = brought.mutable or _name_of(*changes[0])
             if not is_alone and (brought.ahead or known.has_streams):
                 raise _IsChange(name)
             self.note_change(stream := sequencer.everyone.stream, math.inf, name)
@@ -132,6 +138,30 @@ class SharedState:
                 for holder, variable in changes if kind == DEFINE else ():
                     known.set(holder, variable, marks[holder][variable])
             return number
+
+    def keep_order(self, sequencer: Sequencer, brought: Brought, submit: Callable[[bool], Any]) -> Any:
+        """Has a change join its line inside a block, so that it keeps its place among all waiting commands.
+
+        `submit` is told whether the caller is in a block of its own.
+        """
+        called, name = self._called, ""
+        is_in_block = bool(self._exclusive.blocks and self._exclusive.callers_block)
+        with self._exclusive.lock:
+            is_new = not called.has(Brought(brought.marks))
+            for each in (called, self.known) if self.known.has_streams else ():
+                if brought.mutable and each.has_a_copy(brought.marks, brought.mutable):
+                    name = brought.mutable
+                elif is_new and (changes := each.differences(brought.marks)):
+                    name = brought.mutable or _name_of(*changes[0])
+        with self.alone(sequencer, name, bool(brought.mutable)) if name else contextlib.nullcontext():
+            result = submit(is_in_block)
+            if is_new:
+                with self._exclusive.lock:
+                    called.note_first_values(brought.marks)
+                    for holder, variable in called.differences(brought.marks):
+                        called.set(holder, variable, brought.marks[holder][variable])
+                    called.confirm(True)
+        return result
 
     def note_change(self, stream: int, number: float, what: str) -> None:
         """Call it with the lock held, inside `alone` if there are other streams."""
@@ -201,7 +231,7 @@ class SharedState:
         One for only some ranks may be a stage whose partner the caller has yet to issue. So nobody waits for
         those, or if the caller `lingers`, only until two pings could have told of their end.
         """
-        if self._exclusive.callers_block:
+        if self._exclusive.callers_block or from_line.get() == BY_THREAD:  # Nobody could be refused there.
             return True
         linger_until_s = time.monotonic() + 2 * PING_S * lingers
         for each, last in due.items():

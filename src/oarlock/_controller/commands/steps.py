@@ -19,6 +19,7 @@ from typing import Any, TypeAlias
 
 from oarlock._compat.finalizers import native_method
 from oarlock._compat.tasks import calling_task
+from oarlock._controller.commands.lines import Unit
 from oarlock._os.locks import interruptible
 
 CommandQueue: TypeAlias = Any
@@ -51,7 +52,7 @@ class Steps(Turns):
 
     def note_command(self) -> bool:
         """The caller is about to issue one. Returns whether it is in a block."""
-        self._begun.update(blocks := [each for each in inside.get() if each.steps is self and each.is_open()])
+        self._begun.update(blocks := self.callers_steps())
         return bool(blocks)
 
     def half_issued(self) -> list[Step]:
@@ -64,8 +65,12 @@ class Steps(Turns):
                 revoke()
             self._begun.discard(step)
 
+    def callers_steps(self) -> list[Step]:
+        """The innermost is first."""
+        return [each for each in reversed(inside.get()) if each.steps is self and each.is_open()]
+
     def callers_step(self) -> Step | None:
-        return next((each for each in reversed(inside.get()) if each.steps is self and each.is_open()), None)
+        return steps[0] if (steps := self.callers_steps()) else None
 
 
 class Step(Turns):
@@ -78,6 +83,7 @@ class Step(Turns):
         """Only until it is entered, since contexts keep a block for longer than its session."""
         self._ahead: Step | None = None
         self.thread = 0
+        self.unit: Unit | None = None
         self._ending = SimpleQueue[object]()
         """Gets the type of the exception that ends the block, or None. From then on it is never empty."""
         self._ended_by: list[object] = []

@@ -8,6 +8,7 @@ from functools import partial
 from typing import Any
 
 from oarlock._codec.values import Serialized, bundled
+from oarlock._controller.commands.gate import Prepared, Staged
 from oarlock._controller.commands.queue import CommandQueue
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.refs import Ref
@@ -85,16 +86,24 @@ def place(
     inline: dict[int, bytes] = {}
     large: list[tuple[Serialized, list[int]]] = []
     used: list[Ref] = []
+    uses: list[tuple[list[Ref], Ranks]] = []
     pins = []  # The workers keep the shares' classes only while these live.
     staged_bytes: dict[int, int] = {}
     keep = bool(keep)
     room_bytes = 0 if progress else INLINE_BYTES
+
+    def admit() -> list[Ref]:
+        for each in uses:
+            queue.admit(*each)
+        return used
+
     with queue.transfer() as transfer:
         for take, owners in shares:
             serialized = _serialize(queue, take(), owners, keep)
             pins.append(serialized.pins)
             if serialized.handles:
-                queue.admit(serialized.handles, queue.sets.of(owners))
+                queue.check(serialized.handles, queue.sets.of(owners))
+                uses.append((serialized.handles, queue.sets.of(owners)))
                 used += serialized.handles
             cost_bytes = serialized.size_bytes * len(owners)
             if cost_bytes <= room_bytes and not (keep and serialized.size_bytes >= MIN_KEPT_BYTES):
@@ -112,10 +121,11 @@ def place(
                     queue.streams.pusher.push(transfer, ranks, [(serialized, owners)], keep)
             del serialized
         queue.streams.pusher.push(transfer, ranks, large, keep, progress)
-        number = queue.sequencer.issue(commands.SCATTER, 0, marshal.dumps((transfer, inline)), ranks)
-    if staged_bytes:
-        queue.note_staged(number, staged_bytes)
-    ref = queue.ref(number, ranks, used)
+        payload, staged = marshal.dumps((transfer, inline)), Staged(transfer, staged_bytes)
+        prepared = Prepared(
+            commands.SCATTER, 0, payload, ranks, used, admit, pins, None, staged if staged_bytes else None
+        )
+        ref: Ref = queue.gate.submit(prepared) if queue.gate else prepared.issue(queue)
     ref.is_unchecked_load = True
     return ref
 

@@ -1,0 +1,339 @@
+"""Moves the lines of a session that has a stream with a depth. lines.py has their rules.
+
+Every call of such a session joins its stream's line. If it may go at once, its caller numbers it. Otherwise
+the line's own thread does, later. One more thread keeps the deadlines, since numbering can block.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import contextvars
+import math
+import threading
+import time
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
+from queue import Empty, SimpleQueue
+from typing import Any
+
+from oarlock._controller.commands.exclusive_and_busy import BY_CALLER, BY_THREAD, Exclusive, from_line
+from oarlock._controller.commands.lines import Entry, Line, Lines, Reason, Running, Unit
+from oarlock._controller.commands.results import Request
+from oarlock._controller.commands.sequencer import INTERRUPTED, LOOK_S, Look, WouldBlock, may_block, ticket
+from oarlock._controller.exhaustion import ending_for
+from oarlock._controller.generation import Generation, ignoring_the_end
+from oarlock._os.latch import Latch
+from oarlock._os.threads import start_thread
+from oarlock._protocol.timing import PING_S
+from oarlock.errors import Cause, Expired, SessionEnded, WorkerStuck
+
+_FULL_LOOK_S = 0.002
+WAITS = object()
+"""What `submit` returns for an entry that its caller has not numbered."""
+
+
+def _expired(unit: Unit) -> Reason:
+    return Reason(Expired, f"a command still waited after {unit.timeout_s:g} s, so it ran on no worker")
+
+
+class _Sleeper:
+    """A thread that calls `step` until the end. That returns when to call it again, unless it is woken."""
+
+    def __init__(self, generation: Generation, step: Callable[[], float]) -> None:
+        self._generation, self._step = generation, step
+        self._wakes = SimpleQueue[None]()
+        self.wake = partial(self._wakes.put, None)
+        self.thread: threading.Thread = start_thread("oarlock-line", self._run)
+
+    def _run(self) -> None:
+        from_line.set(BY_THREAD)
+        until_s = math.inf
+        try:
+            with ignoring_the_end():
+                while not self._generation.cause:
+                    with contextlib.suppress(Empty):  # Not for long, since Ctrl-C can lose a wake-up.
+                        self._wakes.get(timeout=min(max(until_s - time.monotonic(), 0), PING_S))
+                    while not self._wakes.empty():
+                        self._wakes.get()
+                    until_s = self._step()
+        except BaseException as error:
+            what = "the controller could not issue a command that had waited"
+            self._generation.fault(ending_for(error, what, SessionEnded))
+
+
+class Admission:
+    def __init__(self, generation: Generation, exclusive: Exclusive) -> None:
+        self._generation, self._exclusive, self.lock = generation, exclusive, exclusive.lock
+        self._lines = Lines(_expired)
+        self._epoch, self._moved_s = exclusive.epoch, 0.0
+        """Those of the entry that went last."""
+        self._movers: dict[Line, _Sleeper] = {}
+        self._awaited: set[Running] = set()
+        self._clock = _Sleeper(generation, self._keep_deadlines)
+
+    def line_of(self, stream: int) -> Line:
+        """Makes those that are missing, which have no depth yet."""
+        while len(self._lines.all) <= stream:
+            line = Line(None, self._generation.results.done)
+            mover = _Sleeper(self._generation, partial(self._move, line))
+            with self.lock:
+                self._movers[line] = mover
+                self._lines.all += [line]
+        return self._lines.all[stream]
+
+    @property
+    def calls(self) -> int:
+        return self._lines.serial
+
+    def close(self) -> None:
+        """After the end."""
+        for sleeper in [self._clock, *self._movers.values()]:
+            sleeper.wake()
+            sleeper.thread.join()
+        with self.lock:
+            for line in self._lines.all:
+                for entry in list(line.entries):
+                    line.remove(entry)
+                line.run_chores()
+
+    def submit(
+        self,
+        entry: Entry,
+        join_unit: Callable[[], Unit] | None = None,
+        expiry_s: float = math.inf,
+        look: Look | None = None,
+        is_patient: bool = True,
+    ) -> Any:
+        """Returns what `entry.issue` does, or `WAITS`. Blocks and raises as `Sequencer.issue` does.
+
+        A caller that is not patient leaves the numbering to the line's thread if that would block.
+        """
+        line = entry.line
+        try:
+            if not self._join(entry, join_unit, expiry_s, look):
+                return WAITS
+            try:
+                result = contextvars.copy_context().run(_issue_as_caller, entry, is_patient)
+            except WouldBlock:
+                entry.is_begun = False
+                return WAITS
+            with self.lock:
+                self._finish(entry, result)
+            return result
+        finally:
+            entry.is_attended = False
+            may_move = entry.is_begun or line.first() is entry or line.owed_until >= entry.serial
+            if may_move and (line.entries or line.chores):
+                self._movers[line].wake()
+
+    def _join(
+        self, entry: Entry, join_unit: Callable[[], Unit] | None, expiry_s: float, look: Look | None
+    ) -> bool:
+        """Returns whether the caller is to number it."""
+        generation, exclusive, own = self._generation, self._exclusive, ticket.get()
+        generation.refuse_if_forked()
+        if generation.is_interrupted() or exclusive.is_held():
+            raise RuntimeError(INTERRUPTED)
+        expiry_s, has_waited = expiry_s if may_block.get() else 0, bool(own)
+
+        def check() -> None:
+            generation.check()
+            if own:
+                own.check()
+
+        def check_and_look() -> None:
+            check()
+            if look:
+                look()
+
+        while exclusive.wait(expiry_s, check_and_look):
+            with self.lock:
+                check()
+                if exclusive.keeps_caller_out():
+                    continue
+                entry.unit = unit = join_unit() if join_unit else None
+                is_full = entry.line.is_full_for(unit)
+                if unit and (has_waited or is_full) and unit.expiry_s <= time.monotonic():
+                    self._lines.withdraw(unit, _expired(unit))
+                if not is_full or entry.reason:
+                    return self._add(entry)
+            if expiry_s <= time.monotonic():
+                break
+            check_and_look()
+            time.sleep(_FULL_LOOK_S)
+            has_waited = True
+        raise WouldBlock
+
+    def _add(self, entry: Entry) -> bool:
+        entry.epoch = self._exclusive.epoch
+        self._lines.add(entry)
+        self._clear_withdrawn()
+        if entry.line.first() is entry and not entry.reason and self._begin(entry):
+            return True
+        if self._lines.watch(entry):
+            self._clock.wake()
+        return False
+
+    def _begin(self, entry: Entry) -> bool:
+        if not self._lines.may_go(entry):
+            return False
+        if entry.line.chores:
+            entry.line.run_chores()
+        if entry.epoch != self._epoch:  # The block's own barrier came before earlier commands were numbered.
+            self._exclusive.set_barrier()
+            self._epoch = entry.epoch
+        self._lines.admit(entry)
+        self._moved_s = time.monotonic()
+        entry.is_begun = entry.is_attended = True
+        return True
+
+    def _finish(self, entry: Entry, result: Any) -> None:
+        entry.on_numbered(result)
+        entry.line.remove(entry)
+        for line in self._lines.all:
+            if (
+                line is not entry.line
+                and (first := line.first())
+                and (first.inputs or first.epoch != entry.epoch)
+            ):
+                self._movers[line].wake()
+
+    def _clear_withdrawn(self) -> None:
+        if self._lines.clear_withdrawn():
+            self._wake_all()
+
+    def _wake_all(self) -> None:
+        for line, mover in self._movers.items():
+            if line.entries or line.chores:
+                mover.wake()
+
+    def withdraw(self, unit: Unit, reason: Reason) -> None:
+        """Hold `lock`."""
+        if not self._generation.cause:
+            self._lines.withdraw(unit, reason)
+            self._clear_withdrawn()
+
+    def leave(self, entry: Entry) -> None:
+        """For a fetch that nobody wants any more."""
+        with self.lock:
+            if not entry.is_begun:
+                entry.line.remove(entry)
+                self._wake_all()
+
+    def after_waiting(self, line: Line, action: Callable[[], object], key: object = None) -> None:
+        """Has a quick `action` run once all that is now in `line` has gone. Takes no lock."""
+        line.chores[key or object()] = self._lines.serial, action
+        self._movers[line].wake()
+
+    @contextlib.contextmanager
+    def _markers(self, streams: Sequence[int], on_passed: Callable[[], object]) -> Iterator[set[Line]]:
+        """Yields the lines that still have something of what is in them now."""
+        lines, key = [self._lines.all[each] for each in streams if each < len(self._lines.all)], object()
+        ahead = {line for line in lines if line.entries or line.chores}
+
+        def note_passed(line: Line) -> None:
+            ahead.discard(line)
+            if not ahead:
+                on_passed()
+
+        try:
+            for line in list(ahead):
+                self.after_waiting(line, partial(note_passed, line), key)
+            yield ahead
+        finally:
+            for line in lines:
+                line.chores.pop(key, None)
+
+    def await_numbered(self, streams: Sequence[int], expiry_s: float, look: Look) -> bool:
+        """Whether all that waits on `streams` has been numbered or withdrawn by then, or the end has come."""
+        with self._markers(streams, (passed := Latch()).set) as ahead:
+            while ahead and not self._generation.cause:
+                look()
+                if (left_s := expiry_s - time.monotonic()) <= 0:
+                    return False
+                passed.wait(min(left_s, LOOK_S))
+        return True
+
+    async def numbered(self, streams: Sequence[int], look: Look) -> None:
+        import asyncio  # Slow to import, and already loaded wherever something is awaited.
+
+        loop, passed = asyncio.get_running_loop(), asyncio.Event()
+
+        def wake() -> None:
+            with contextlib.suppress(RuntimeError):  # The loop has closed.
+                loop.call_soon_threadsafe(passed.set)
+
+        with self._markers(streams, wake) as ahead:
+            while ahead and not self._generation.cause:
+                look()
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(LOOK_S):
+                        await passed.wait()
+
+    def _keep_deadlines(self) -> float:
+        with self.lock:
+            self._generation.check()
+            next_s = self._lines.expire(time.monotonic())
+            self._clear_withdrawn()
+        return next_s
+
+    def _move(self, line: Line) -> float:
+        """Numbers entries for as long as they may go."""
+        has_written = False
+        while (line.entries or line.chores) and (entry := self._next(line)):
+            result, has_written = entry.issue(), True
+            with self.lock:
+                self._finish(entry, result)
+            del result
+        if has_written:
+            self._generation.links.flush()
+        return math.inf
+
+    def _next(self, line: Line) -> Entry | None:
+        with self.lock:
+            self._keep_deadlines()
+            if (entry := line.first()) and not entry.is_attended and entry.is_begun:
+                self._finish(entry, None)  # Its caller has raised.
+            line.run_chores()
+            if not (entry := line.first()) or entry.is_attended or entry.is_begun:
+                return None
+            in_the_way = line.in_the_way()  # First, since they may finish at any moment.
+            if self._begin(entry):
+                return entry
+            if self._lines.is_behind_a_block(entry):
+                self._end_if_stuck(entry)
+            for running in in_the_way:
+                self._wake_when_finished(line, running)
+        return None
+
+    def _wake_when_finished(self, line: Line, running: Running) -> None:
+        def wake() -> None:
+            self._awaited.discard(running)
+            self._movers[line].wake()
+
+        if running not in self._awaited:
+            self._awaited.add(running)
+            with (results := self._generation.results).lock:
+                results.add(Request([running], on_settled=wake, ignores_failures=True))
+            self._generation.links.flush()
+
+    def _end_if_stuck(self, entry: Entry) -> None:
+        """As workers do at a barrier, which may hold back the very command that would stop a loop."""
+        limit_s = self._generation.spec.command_timeout_s
+        if time.monotonic() - max(self._moved_s, entry.called_s) > limit_s:
+            firsts = enumerate(line.first() for line in self._lines.all)
+            ahead = next(stream for stream, first in firsts if first and first.epoch < entry.epoch)
+            running = min(self._generation.results.done[ahead]) + 1
+            text = (
+                f"an exclusive() block, or a change to what streams share, has waited for command_timeout_s="
+                f"{limit_s:g}, because command {running} of stream {ahead} did not end, and others wait "
+                "behind it. End a lasting command first"
+            )
+            self._generation.fault(Cause.of(WorkerStuck, text))
+
+
+def _issue_as_caller(entry: Entry, is_patient: bool) -> Any:
+    from_line.set(BY_CALLER)
+    if not is_patient:
+        may_block.set(False)
+    return entry.issue()

@@ -1,0 +1,406 @@
+"""Turns one stream's calls into entries of its line, once its session has a stream with a depth.
+
+An entry captures all that its call depends on: the arguments, and the caller's blocks. Large arguments are
+pushed first, and wait on the workers.
+
+A waiting command has no number, so its result has no key. Its ref has an *alias* instead, for good. A stream
+tells its workers what an alias stands for just before it first uses one.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import itertools
+import marshal
+import math
+import time
+from collections.abc import Callable, Sequence
+from concurrent.futures import CancelledError
+from functools import partial
+from typing import Any, NamedTuple, TypeAlias
+
+from oarlock._codec.marks import Brought
+from oarlock._codec.values import Serialized
+from oarlock._controller.commands.admission import WAITS, Admission
+from oarlock._controller.commands.deadlines import callers_timeout_s
+from oarlock._controller.commands.exclusive_and_busy import BY_THREAD, Block, from_line
+from oarlock._controller.commands.issuers import Issuer, recovered_at_s
+from oarlock._controller.commands.lines import Entry, Reason, Running, Unit
+from oarlock._controller.commands.ranks import Ranks
+from oarlock._controller.commands.refs import Ref
+from oarlock._controller.commands.results import Request
+from oarlock._controller.commands.sequencer import Look, Sequencer, ticket
+from oarlock._protocol import commands
+from oarlock._protocol.commands import DEFINE, INLINE_BYTES, SEND
+
+CommandQueue: TypeAlias = Any
+"""That of queue.py, which imports this module."""
+_CANCELLED = Reason(CancelledError, "a command was cancelled while it waited, so it ran on no worker")
+_MANY_ISSUERS = 1024
+
+
+class Staged(NamedTuple):
+    transfer: int
+    bytes_by_rank: dict[int, int]
+
+
+class Prepared(NamedTuple):
+    """A command or a definition that lacks only its number."""
+
+    kind: int
+    detail: int
+    payload: bytes | list[Any] | Serialized
+    ranks: Ranks
+    refs: Sequence[Ref]
+    admit: Callable[[], Sequence[Ref] | None]
+    """Readies `refs`, and returns those that `CommandQueue.ref` needs."""
+    pins: object
+    brought: Brought | None = None
+    staged: Staged | None = None
+
+    def issue(self, queue: CommandQueue) -> Any:
+        """Returns the ref, if it has a result."""
+        remote = self.admit()
+        issue = partial(queue.issue_shared, self.brought) if self.brought else queue.sequencer.issue
+        number = issue(self.kind, self.detail, self.payload, self.ranks)
+        if self.staged:
+            queue.note_staged(number, self.staged.bytes_by_rank)
+        return None if self.kind in (SEND, DEFINE) else queue.ref(number, self.ranks, remote or ())
+
+
+class AliasedRef(Ref):
+    """The ref of a command that has had to wait. Its `command` is 0 until that is numbered."""
+
+    __slots__ = ("entry", "known_on", "numbered")
+
+    def __init__(self, queue: CommandQueue, entry: _Command, alias: int) -> None:
+        super().__init__(queue, alias, entry.ranks)
+        self.command, self.entry = 0, entry
+        self.numbered: Ref | None = None
+        """Keeps the result."""
+        self.known_on: set[int] = set()
+        """The streams whose workers know the alias."""
+
+    def describe(self) -> str:
+        state = "was withdrawn" if self.entry.reason else "waits"
+        return super().describe() if self.command else f"the result of a command that {state}"
+
+
+class _Command(Entry):
+    """With the caller's surroundings, which the line's thread takes on to number it."""
+
+    ref: AliasedRef | None = None
+    staged: Staged | None = None
+    remainder: Callable[[], object] | None = None
+    """Issues the change to a class that it brings."""
+
+    def __init__(self, gate: Gate, ranks: Ranks, issue: Callable[[], Ref | None]) -> None:
+        super().__init__(gate.line, partial(self._issue, issue))
+        self.gate, self.ranks = gate, ranks
+        streams, sequencer, own = gate.queue.streams, gate.sequencer, ticket.get()
+        self.called_s = own.called_s if own else time.monotonic()
+        self.issuer = sequencer.callers_issuer().as_of_now()
+        self.change = streams.exclusive.callers_change() if streams.exclusive.changes else 0
+        self._busy_s = streams.busy.timeout_s() if streams.busy.open_blocks else 0
+        self._recovered_at_s = recovered_at_s.get()
+        self.recoveries = gate.recoveries
+
+    def _issue(self, issue: Callable[[], Ref | None]) -> Ref | None:
+        if from_line.get() != BY_THREAD:
+            return issue()
+        streams, sequencer = self.gate.queue.streams, self.gate.sequencer
+        sequencer.issuers.of_thread.issuer = self.issuer
+        recovered_at_s.set(self._recovered_at_s)
+        with contextlib.ExitStack() as blocks:
+            if self._busy_s:
+                blocks.enter_context(streams.busy.block(self._busy_s))
+            if self.change:
+                blocks.enter_context(Block(partial(streams.exclusive.rejoin_change, self.change)))
+            result = issue()
+        sequencer.issuers.note_late(self.issuer, self.ranks.last)
+        sequencer.timeline.backdate(self.ranks.last, self.called_s)
+        return result
+
+    def on_added(self) -> None:
+        self.recoveries, self.gate.last_command = self.gate.recoveries, self
+
+    def on_numbered(self, result: Ref | None) -> None:
+        if self.reason:
+            return
+        if (ref := self.ref) and result:
+            ref.numbered, ref.inputs, ref.involved = result, result.inputs, result.involved
+            ref.command = result.command
+            for dependent in self.dependents:
+                if isinstance(dependent, Fetching):
+                    dependent.on_added()
+        self.gate.note_numbered(self.unit, self.ranks)
+
+    def on_withdrawn(self) -> bool:
+        if self.staged:
+            self.gate.sequencer.discard_now(self.staged.transfer)
+        if self.unit and not self.unit.is_step:
+            self.gate.revoke_for(self)
+        self.issue = self.remainder or bool
+        return bool(self.remainder)
+
+    def forget(self) -> None:
+        super().forget()
+        self.ref = self.remainder = None
+
+
+class _Recovery(_Command):
+    def on_added(self) -> None:
+        super().on_added()
+        self.gate.recoveries += 1
+
+
+class Fetching(Entry):
+    """A fetch, and the line as its request and its future see it."""
+
+    def __init__(self, gate: Gate, ref: Ref, request: Request) -> None:
+        super().__init__(gate.line, bool)
+        self._gate, self._has_left = gate, False
+        self._held: tuple[Ref, Request] | None = ref, request
+        """The ref too, or the value could be freed ahead of this."""
+        self._source = ref.entry if isinstance(ref, AliasedRef) else None
+        if self._source and not request.needs:
+            self.inputs = [self._source]
+        self.may_cancel, self.called_s = bool(self.inputs and gate.line.depth), time.monotonic()
+
+    def on_added(self) -> None:
+        """Or its command has been numbered. From then on, that one's error is the request's."""
+        if self._held and self._held[0].command and not self._held[1].needs:
+            (ref, request), results = self._held, self._gate.results
+            with results.lock:
+                request.needs, request.inputs = (
+                    ((ref.command, ref.holders),),
+                    [ref.inputs] if ref.inputs else (),
+                )
+                results.advance(request)
+
+    def on_input_withdrawn(self, reason: Reason) -> None:
+        if self._held:
+            with self._gate.results.lock:
+                self._gate.results.settle(self._held[1], reason.kind(reason.text))
+        self.issue = bool
+        self.line.remove(self)
+
+    def leave(self) -> None:
+        self._gate.admission.leave(self)
+
+    def cancel(self) -> bool:
+        """Withdraws the command if it waits, and nobody else wants it. Returns `is_cancelled()`."""
+        self._has_left = True
+        if self._source:
+            self._gate.cancel(self._source)
+        return self.is_cancelled()
+
+    def is_wanted(self) -> bool:
+        return not self._has_left
+
+    def is_cancelled(self) -> bool:
+        """Whether its command or step was, and not just one whose result that needs."""
+        unit = self._source.unit if self._source else None
+        return bool(unit and unit.reason is _CANCELLED and not unit.lost_input)
+
+    def forget(self) -> None:
+        super().forget()
+        self._held = None
+
+
+class _Unasked(NamedTuple):
+    """Becomes a `Fetching`, which refers back to its request. That cycle would keep an unused one's ref."""
+
+    gate: Gate
+    ref: Ref
+
+    def ask(
+        self,
+        request: Request,
+        issue: Callable[[Ranks], int],
+        ranks: Ranks,
+        expiry_s: float,
+        look: Look | None,
+    ) -> int:
+        """Returns the fetch's number, or 0 if it waits."""
+        request.in_line = entry = Fetching(*self, request)
+        entry.issue = partial(issue, ranks) if request.needs else lambda: issue(self.ref.involved)
+        number = self.gate.admission.submit(entry, None, expiry_s, look, is_patient=False)
+        return 0 if number is WAITS else int(number)
+
+    def leave(self) -> None:
+        """It is in no line."""
+
+
+class _Revocation:
+    """Stands for withdrawn commands between two calls of `recover`, as one failure in place of the first."""
+
+    def __init__(self, gate: Gate) -> None:
+        self._gate, self._sweep_at, self._has_forgotten = gate, _MANY_ISSUERS, False
+        self._issuers: dict[int, Issuer] = {}
+
+    def add(self, issuer: Issuer) -> None:
+        self._issuers[id(issuer.numbers)] = issuer
+        if len(self._issuers) > self._sweep_at:
+            kept = {key: each for key, each in self._issuers.items() if each.caller()}
+            self._has_forgotten |= len(kept) < len(self._issuers)
+            self._issuers, self._sweep_at = kept, _MANY_ISSUERS + 2 * len(kept)
+
+    def __call__(self) -> None:
+        number, issuers = self._gate.revoke(), self._gate.sequencer.issuers
+        for issuer in [*self._issuers.values(), *[Issuer()] * self._has_forgotten]:
+            issuer.numbers.append(number)
+            issuers.note_late(issuer, number)
+
+
+class Gate:
+    def __init__(self, queue: CommandQueue, admission: Admission) -> None:
+        self.queue, self.admission, self.line = queue, admission, admission.line_of(queue.index)
+        self.sequencer: Sequencer = queue.sequencer
+        self.results = queue.streams.generation.results
+        self.recoveries = 0
+        self.last_command: _Command | None = None
+        self._aliases = itertools.count(commands.FIRST_ALIAS)
+        self._change = 0, Unit()
+        """The latest `exclusive` block that has had a command on this stream."""
+        self.sequencer.in_turn = partial(admission.after_waiting, self.line)
+
+    def in_turn(self, issue: Callable[[], object]) -> None:
+        """For what is never withdrawn, and needs no room."""
+        self._submit(Entry(self.line, issue))
+
+    def submit(self, prepared: Prepared) -> Any:
+        """Returns the ref, if it has a result."""
+        queue, payload = self.queue, prepared.payload
+        if isinstance(payload, Serialized):
+            if payload.size_bytes > INLINE_BYTES:
+                with queue.transfer() as transfer:
+                    staged = Staged(transfer, queue.stage(transfer, payload, prepared.ranks))
+                    detail, name = prepared.detail | commands.STAGED, marshal.dumps(transfer)
+                    return self.submit(prepared._replace(detail=detail, payload=name, staged=staged))
+            prepared = prepared._replace(payload=payload.whole())
+        elif isinstance(payload, list):
+            prepared = prepared._replace(payload=b"".join(payload))
+        if not prepared.brought:
+            return self._enter(prepared)
+        return queue.streams.shared.keep_order(
+            self.sequencer, prepared.brought, partial(self._enter, prepared)
+        )
+
+    def _enter(self, prepared: Prepared, is_in_block: bool | None = None) -> Any:
+        kind, _, payload, ranks, refs, _, pins, brought, staged = prepared
+        issue = partial(self._issue, prepared)
+        entry = Entry(self.line, issue) if kind == DEFINE else _Command(self, ranks, issue)
+        assert isinstance(payload, bytes)
+        entry.size_bytes = len(payload) + (max(staged.bytes_by_rank.values(), default=0) if staged else 0)
+        if ahead := brought and brought.ahead:
+            refs, entry.size_bytes = [*refs, *ahead.handles], entry.size_bytes + ahead.size_bytes
+        if refs:
+            entry.inputs = [ref.entry for ref in refs if isinstance(ref, AliasedRef) and not ref.command]
+        if not isinstance(entry, _Command):
+            return self._submit(entry)
+        entry.staged = staged
+        if brought and ahead and not brought.mutable:
+            entry.remainder = lambda: (self.queue.issue_definitions([ahead]), pins)
+        if is_in_block is None:
+            exclusive = self.queue.streams.exclusive
+            is_in_block = bool(exclusive.blocks and exclusive.callers_block)
+        return self._submit(entry, partial(self._join_unit, entry, kind != SEND, is_in_block), kind != SEND)
+
+    def _submit(
+        self, entry: Entry, join_unit: Callable[[], Unit] | None = None, has_ref: bool = False
+    ) -> Any:
+        if (exclusive := self.queue.streams.exclusive).postponed:
+            exclusive.issue_postponed(self.queue.index)
+        entry.called_s, ref = entry.called_s or time.monotonic(), None
+        if has_ref and isinstance(entry, _Command):
+            entry.ref = ref = AliasedRef(self.queue, entry, next(self._aliases))
+        result = self.admission.submit(entry, join_unit)
+        return ref if result is WAITS else result
+
+    def _join_unit(self, entry: _Command, has_result: bool, is_in_block: bool) -> Unit:
+        steps, is_kept = self.sequencer.issuers.steps.callers_steps(), is_in_block or bool(entry.change)
+        unit: Unit | None = next((step.unit for step in steps if step.unit), None)
+        if not unit or (is_kept and unit.reason):
+            if entry.change and self._change[0] != entry.change:
+                self._change = entry.change, Unit()
+            unit = self._change[1] if entry.change else Unit(is_step=bool(steps))
+        for step in steps:
+            step.unit = step.unit or unit
+        unit.is_kept |= is_kept
+        unit.has_result |= has_result
+        timeout_s = callers_timeout_s(self.queue.scope, self.queue.streams.scope)
+        if timeout_s != math.inf and entry.called_s + timeout_s < unit.expiry_s:
+            unit.expiry_s, unit.timeout_s = entry.called_s + timeout_s, timeout_s
+        return unit
+
+    def _issue(self, prepared: Prepared) -> Any:
+        for ref in prepared.refs:
+            self.name_alias(ref)
+        return prepared.issue(self.queue)
+
+    def name_alias(self, ref: Ref) -> None:
+        """Before a command that uses `ref`. One whose command was withdrawn stays unknown, and so fails."""
+        if isinstance(ref, AliasedRef) and ref.numbered and self.queue.index not in ref.known_on:
+            pair = marshal.dumps((ref.key, ref.numbered.key))
+            self.sequencer.issue(commands.CONFIGURE, commands.ALIAS, pair, self.sequencer.everyone)
+            ref.known_on.add(self.queue.index)
+
+    def note_numbered(self, unit: Unit | None, ranks: Ranks) -> None:
+        """Has the workers say when they have finished a command that takes up room."""
+        if unit and self.line.depth:
+            if (earlier := self.line.running.get(unit)) and earlier.ranks is not ranks:
+                ranks = self.sequencer.sets.of(earlier.ranks.members | ranks.members)
+            self.line.running[unit] = Running(self.sequencer.number, ranks)
+            self.line.running.move_to_end(unit)
+            self.sequencer.acknowledge_at_once(ranks)
+
+    def route(self, ref: Ref, request: Request) -> None:
+        """Has a fetch go through the line, if it is ever asked for."""
+        if not request.needs[0][0]:
+            request.needs = ()
+        request.in_line = _Unasked(self, ref)
+
+    def abandon(self, ref: Ref) -> None:
+        """For an await that was cancelled before its fetch had joined the line."""
+        if isinstance(ref, AliasedRef):
+            self.cancel(ref.entry)
+
+    def cancel(self, entry: Entry) -> None:
+        """Unless a fetch still wants it."""
+        if entry.unit and self.line.depth and entry.unit.may_be_withdrawn:
+            self.queue.streams.generation.refuse_if_forked()
+            with self.admission.lock:
+                if not any(isinstance(each, Fetching) and each.is_wanted() for each in entry.dependents):
+                    self.admission.withdraw(entry.unit, _CANCELLED)
+
+    def revoke_for(self, entry: _Command) -> None:
+        """A withdrawn command may have been one stage of several, so it counts as one that failed."""
+        key = _Revocation, entry.recoveries
+        serial, revocation = self.line.chores.get(key) or (entry.serial, _Revocation(self))
+        assert isinstance(revocation, _Revocation)
+        revocation.add(entry.issuer)
+        self.line.chores[key] = min(serial, entry.serial), revocation
+
+    def revoke(self) -> int:
+        number = self.sequencer.revoke_now(is_users=False)
+        with self.results.lock:
+            self.results.failures.refusals.note_revocation(self.queue.index, number)
+        return number
+
+    def will_revoke(self) -> bool:
+        return (_Revocation, self.recoveries) in self.line.chores
+
+    def recover(self, issue: Callable[[], Ref]) -> Ref:
+        """It needs no room, since it may have to fail the receives that take it up.
+
+        Every request that one failure has refused may call it, so calls in a row share one command.
+        """
+        entry = _Recovery(self, self.sequencer.everyone, issue)
+        with self.admission.lock:
+            last = self.last_command
+            if isinstance(last, _Recovery) and last.ref and not (last.is_begun or self.line.chores):
+                last.issue = entry.issue
+                return last.ref
+        ref: Ref = self._submit(entry, has_ref=True)
+        return ref
