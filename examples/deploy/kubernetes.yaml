@@ -5,6 +5,8 @@
 #   OARLOCK_HOSTS=oarlock-0.oarlock,oarlock-1.oarlock,oarlock-2.oarlock,oarlock-3.oarlock
 # Port 9420 has no secret: let only the kubelet and your monitoring reach it, as with a NetworkPolicy.
 # Kept shards and templates count towards the container's memory limit.
+# A pod drains before it stops, so leave a pod's worth of slots free. If its sessions cannot move, it waits for
+# 570 s. To remove the whole fleet, close the controllers first.
 apiVersion: v1
 kind: Service
 metadata: {name: oarlock}
@@ -14,6 +16,14 @@ spec:
   publishNotReadyAddresses: true
   selector: {app: oarlock}
   ports: [{name: agent, port: 7420}]
+---
+# Evictions go one pod at a time, so that its sessions have somewhere to go.
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: oarlock}
+spec:
+  maxUnavailable: 1
+  selector: {matchLabels: {app: oarlock}}
 ---
 apiVersion: apps/v1
 kind: StatefulSet
@@ -27,16 +37,37 @@ spec:
     metadata: {labels: {app: oarlock}}
     spec:
       enableServiceLinks: false
-      volumes: [{name: tls, secret: {secretName: oarlock-tls, defaultMode: 0400}}]
+      terminationGracePeriodSeconds: 600
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 10001
+        runAsGroup: 10001
+        # A secret's files belong to root, so the agent reads them through this group.
+        fsGroup: 10001
+        seccompProfile: {type: RuntimeDefault}
+      volumes:
+        - {name: tls, secret: {secretName: oarlock-tls, defaultMode: 0440}}
+        - {name: home, emptyDir: {}}
       containers:
         - name: agent
           image: your-image
           command: [oarlock, agent, --slots, "8", --keep-mib, "8192", --http, "0.0.0.0:9420"]
+          lifecycle:
+            preStop:
+              # Allow for a set-up and the supervisors' retire_timeout_s, and stay under the grace period.
+              exec: {command: [oarlock, drain, 127.0.0.1, --wait, --timeout, "570"]}
+          securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
+          workingDir: /home/oarlock
           env:
             - name: OARLOCK_TOKEN
               valueFrom: {secretKeyRef: {name: oarlock, key: token}}
             - {name: OARLOCK_TLS, value: /etc/oarlock/tls}
-          volumeMounts: [{name: tls, mountPath: /etc/oarlock/tls, readOnly: true}]
+            # The image need not know this user, but libraries such as PyTorch want its name and home.
+            - {name: USER, value: oarlock}
+            - {name: HOME, value: /home/oarlock}
+          volumeMounts:
+            - {name: tls, mountPath: /etc/oarlock/tls, readOnly: true}
+            - {name: home, mountPath: /home/oarlock}
           ports: [{name: agent, containerPort: 7420}, {name: metrics, containerPort: 9420}]
           resources:
             requests: {cpu: "8", memory: 32Gi}
