@@ -21,6 +21,7 @@ from oarlock import _version
 from oarlock._host.certificate_trial import rejection
 from oarlock._host.core_shares import CoreShares
 from oarlock._host.event_log import EventLog
+from oarlock._host.hint_board import HintBoard
 from oarlock._host.launcher import Launcher
 from oarlock._host.processes import on_child_exit
 from oarlock._host.relay_start import START_ERRORS
@@ -31,7 +32,7 @@ from oarlock._io.acceptor import Acceptor
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.channel import Channel
 from oarlock._io.fd_passing import FdSocket
-from oarlock._io.frames import pack
+from oarlock._io.frames import pack, unpack
 from oarlock._io.handshake import SOFTWARE, Admission, Answer, Hello, announce
 from oarlock._io.loop import Connection, Loop
 from oarlock._io.secret import load_secret
@@ -44,7 +45,7 @@ from oarlock._os.reserves import (
     shortage,
     spare_descriptors,
 )
-from oarlock._protocol.agent import LAPSE_S, HostStatus
+from oarlock._protocol.agent import HINTS, LAPSE_S, HostStatus
 from oarlock._protocol.timing import PING_S
 from oarlock.errors import ChannelError, Refused, ResourceExhausted
 
@@ -64,8 +65,10 @@ class Agent:
         interface = listener.getsockname()[0]
         self._launcher = Launcher(self._loop, slots, secret, interface, host_fds, self._history)
         self._reservations = self._launcher.reservations
+        self._hints = HintBoard()
         self._routes: dict[str, Callable[[Hello], Admission]] = {
             "reserve": self._admit_reservation,
+            "hints": self._admit_hints,
             "prepare": self._launcher.admit_prepare,
             "launch": self._launcher.admit_launch,
             "shards": self._shard_cache.admit,
@@ -82,7 +85,7 @@ class Agent:
             own = Counter(dropped_connections=self._acceptor.dropped, lapsed_leases=self._reservations.lapsed)
             return self._launcher.counts + own
 
-        MetricsServer(self._loop, listener, self._status, counts)
+        MetricsServer(self._loop, listener, self._status, counts, self._reservations.serving)
 
     def run(self, on_ready: Callable[[], object]) -> None:
         """Calls `on_ready` once a session with default settings can start at once."""
@@ -190,16 +193,23 @@ class Agent:
         self._check_fitness()
         return Answer(), partial(self._reservations.open, hello.body[:300].decode(errors="replace"))
 
+    def _admit_hints(self, hello: Hello) -> Admission:
+        try:
+            hints = self._hints.exchange(unpack(hello.body, HINTS))
+        except ChannelError as error:
+            return Answer(refusal=str(error)), None
+        return Answer(), partial(self._tell, lambda: hints)
+
     def _admit_operator(self, hello: Hello) -> Admission:
         if hello.route != "status":
             self._reservations.draining = draining = hello.route == "drain"
             self._history.note("draining" if draining else "no longer draining")
-        return Answer(), self._tell_status
+        return Answer(), partial(self._tell, self._status)
 
-    def _tell_status(self, stream: ByteStream) -> None:
+    def _tell(self, message: Callable[[], object], stream: ByteStream) -> None:
         channel = Channel(stream, MAX_MESSAGE_BYTES)
         connection = Connection(self._loop, channel, lambda _: None, lambda _: None)
-        connection.post(pack(self._status()))
+        connection.post(pack(message()))
         self._loop.after(LAPSE_S, connection.close)
 
     def _reaped(self, pid: int, code: int) -> None:

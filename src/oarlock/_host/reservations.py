@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import secrets
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 
 from oarlock._health.causes import controller_lost
@@ -38,6 +38,11 @@ class Reservation:
     """Stands for its session's name, if that has one."""
     namesakes: int = 0
     slots: int = 0
+    order: tuple[float, ...] = ()
+    wanted: int = 0
+    """These two are from its last `Take`."""
+    offered: int = 0
+    """What it was last told is free."""
     claim: Claim | None = None
     relay: RelayHandle | None = None
     asked: int = 0
@@ -66,6 +71,11 @@ class Reservation:
             self.relay.times,
             self.relay.links,
         )
+
+
+def left_for(asker: Reservation, free: int, line: Iterable[Reservation]) -> int:
+    """How many of the free slots nobody ahead of it in line waits for."""
+    return max(0, free - sum(max(0, each.wanted) for each in line if each.order < asker.order))
 
 
 class Reservations:
@@ -126,7 +136,9 @@ class Reservations:
             elif isinstance(request, Take):
                 self._count_namesakes(reservation)
                 in_use = relay.node.count if relay else 0
-                reservation.slots = max(in_use, min(request.slots, reservation.slots + self._free))
+                reservation.order, reservation.wanted = request.order, request.wanted
+                room = reservation.slots + left_for(reservation, self._free, self)
+                reservation.slots = max(in_use, min(request.slots, room))
             elif isinstance(request, Stop):
                 reservation.keeps_slots = request.keep_slots
                 if relay and request.cause and request.lets_exit:
@@ -164,16 +176,18 @@ class Reservations:
             reservation.carried_out = reservation.asked
             reservation.slots *= reservation.keeps_slots
         reservation.note_printed()
+        reservation.offered = left_for(reservation, self._free, self)
         held = Held(
             reservation.name,
             reservation.slots,
-            self._free,
+            reservation.offered,
             self.capacity,
             *self._cores,
             self.draining,
             self.unfitness or self.problem,
             reservation.printed_bytes,
             namesakes=reservation.namesakes,
+            set_aside=self._free - reservation.offered,
         )
         reservation.connection.post(pack(held, reservation.carried_out))
 
@@ -204,6 +218,9 @@ class Reservations:
             if not reservation.relay and not reservation.connection.open:
                 self.release_template(reservation)
                 self._by_name.pop(reservation.name, None)
+        for waiting in (each for each in self if each.wanted):
+            if waiting.offered != left_for(waiting, self._free, self):
+                self._answer(waiting)
                 self._note_reading(reservation, None)
 
     def tick(self) -> None:

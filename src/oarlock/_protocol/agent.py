@@ -6,7 +6,10 @@ of the last one that has been carried out.
 
 from __future__ import annotations
 
-from msgspec import Struct
+import math
+from typing import Annotated
+
+from msgspec import Meta, Struct
 
 from oarlock._io.frames import decoder_for
 from oarlock._protocol.readings import Reading
@@ -17,12 +20,18 @@ DEFAULT_PORT = 7420
 RENEW_S = 0.5
 LAPSE_S = LINK_SILENCE_S
 """A reservation ends when nothing runs under it and its controller has been silent for this long."""
+MOST_HINTS = 128
+"""In one message."""
 
 
 class Take(Struct, tag=True):
     """Makes the reservation hold `slots`, or as many as there are. It never shrinks under running workers."""
 
     slots: int
+    order: tuple[float, ...] = (math.inf,)
+    """Its place in line. The lowest goes first."""
+    wanted: int = 0
+    """Until the next `Take`, so many free slots are kept from those further back."""
 
 
 class Stop(Struct, tag=True):
@@ -57,6 +66,8 @@ class Held(Struct, tag=True):
     """Under the name of the reservation's latest generation, how much its workers here have printed."""
     namesakes: int = 0
     """Other reservations with slots for a session of the same name, when this one last held none."""
+    set_aside: int = 0
+    """Unreserved slots that others, ahead in line, wait for. Before its first `Take`, these count as free."""
 
 
 class RankTimes(Struct):
@@ -127,4 +138,6 @@ class HostStatus(Struct):
 
 
 TO_AGENT, FROM_AGENT = decoder_for(Take | Stop | Renew | Reading), decoder_for(Held)
+HINTS = decoder_for(dict[Annotated[str, Meta(max_length=300)], Annotated[int, Meta(ge=0)]])
+"""How many slots some hosts are said to have free."""
 HOST_STATUS = decoder_for(HostStatus)

@@ -64,7 +64,7 @@ class Reservation:
         self._channel, self._lock = Channel(stream, 1 << 16), interruptible(threading.RLock())
         self.reading: Callable[[], bytes] = bytes
         """Gives a frame for the agent's metrics, which goes with each request."""
-        self._asked = self._carried_out = 0
+        self._asked = self._carried_out = self.set_aside = 0
         self._sent_at = now_s()
         self._unanswered_since: float | None = None
 
@@ -96,7 +96,7 @@ class Reservation:
                 for _, _, number, payload in self._channel.receive() if self.open else ():
                     held = unpack(payload, FROM_AGENT)
                     self.slots, self.free, self.draining = held.slots, held.free, held.draining
-                    self.namesakes = held.namesakes
+                    self.namesakes, self.set_aside = held.namesakes, held.set_aside
                     self._carried_out, self._unanswered_since, self.problem = number, None, held.problem
                     self.printed_bytes = held.printed_bytes
             except ChannelError:
