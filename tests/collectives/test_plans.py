@@ -67,7 +67,9 @@ def test_every_member_gets_the_bits_of_a_plain_sum_whoever_leads(seed):
     topologies = {rank: Topology(spec, ranks, rank) for rank in ranks}
     groups, hosts = dict(node_groups(topologies[ranks[0]].nodes)), topologies[ranks[0]].hosts
     links = {
-        rank: SimpleNamespace(rows=np.full((spec.size, 4), -1, "i8"), totals=np.zeros(2 * spec.size, "i8"))
+        rank: SimpleNamespace(
+            rows=np.tile([-1, -1, 0, 0, 0], (spec.size, 1)), totals=np.zeros(2 * spec.size, "i8")
+        )
         for rank in ranks
     }
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(len(ranks)) as pool:

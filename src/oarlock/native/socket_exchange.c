@@ -158,7 +158,8 @@ static PyObject *py_exchange_steps(PyObject *module, ARGUMENTS) {
     Py_buffer *table = PyMemoryView_GET_BUFFER(PyTuple_GET_ITEM(views, 0)),
               *counts = PyMemoryView_GET_BUFFER(PyTuple_GET_ITEM(views, 1));
     bool usable = !table->readonly && !counts->readonly && PyBuffer_IsContiguous(table, 'C') &&
-                  PyBuffer_IsContiguous(counts, 'C');
+                  PyBuffer_IsContiguous(counts, 'C') && table->ndim == 2 &&
+                  table->shape[1] * table->itemsize == sizeof(Link);
     size_t peers =
         usable * MIN(MAX_MEMBERS, MIN(table->len / sizeof(Link), counts->len / sizeof(int64_t[2])));
     Exchange *exchange = (Exchange *)start->arguments;
