@@ -77,6 +77,8 @@ def measure(name, case, repeats, baseline, chosen, setting):
     field = [systems.oarlock(system, sources[system]) for system in ours]
     case = replace(case, peers=tuple(peer for peer in case.peers if peer in chosen))
     field += [peer for peer in systems.peers(case) if peer.name == setting] or best_peers(name, case)
+    if not field:
+        sys.exit(f"{name} runs on none of those systems: name other cases, or add oarlock to --systems")
     runs = {contender.name: [] for contender in field}
     if case.trial == "first_answer":  # Not timed: it leaves every program compiled and in the page cache.
         for contender in field:
