@@ -125,7 +125,7 @@ def test_one_ctrl_c_ends_a_wait_for_a_full_queue_and_its_clean_up_follows(tmp_pa
     source = """
         import contextlib, gc, os, signal, sys, numpy, oarlock
         from oarlock._collectives.context import current
-        from oarlock._controller.commands.sequencer import WouldBlock, may_block
+        from oarlock._controller.commands.tickets import WouldBlock, may_block
         from oarlock._worker.receiver import Receiver
         from tests.support.work import Gate
 

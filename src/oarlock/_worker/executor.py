@@ -8,6 +8,7 @@ import marshal
 import threading
 from collections import Counter
 from collections.abc import Callable
+from time import monotonic
 from types import CoroutineType
 from typing import Any
 
@@ -40,6 +41,7 @@ from oarlock._protocol.health import Failure
 from oarlock._protocol.timing import now_ns
 from oarlock._worker import barriers, places
 from oarlock._worker.command_source import ChannelSource
+from oarlock._worker.early_frees import EarlyFrees
 from oarlock._worker.event_loop import EventLoop
 from oarlock._worker.exceptions import describe
 from oarlock._worker.outcomes import Outcomes
@@ -70,6 +72,7 @@ class Executor:
         self._shares_cores, self._last_collective_in = health.table.node.count > health.table.node.cores, 0
         self.event_loop = EventLoop()
         self._outcomes = Outcomes(health, replier)
+        self._early_frees = EarlyFrees(source.receive, self._free, self._first_key, health.size)
         self._frames: list[Any] = []
         """Those that have been received and not begun."""
         self._span: tuple[str, int] | None = None
@@ -81,7 +84,7 @@ class Executor:
             commands.DEFINE: self._define,
             commands.SCATTER: self._scatter,
             commands.FETCH: self._fetch,
-            commands.FREE: self._free,
+            commands.FREE: lambda _detail, _number, payload: self._free(marshal.loads(payload)),
             commands.END_TRACE: lambda _detail, _number, _payload: health.record_spans(False),
             commands.SYNC: lambda _detail, number, _payload: self._acknowledge(number),
             commands.AFTER: self._after,
@@ -95,6 +98,7 @@ class Executor:
         health, handlers, finish = self._health, self._handlers, self._health.done.finish
         wait, receive, call_in_turn = self._source.wait, self._source.receive, self._decoder.call_in_turn
         health.adopt_thread()
+        look_at_s = 0.0
         while True:
             # A controller that has just had an answer is likely to issue a command or two and ask again.
             if (is_eager := health.command < self._eager_until) and (frames := receive()):
@@ -133,6 +137,8 @@ class Executor:
                 # Each check of the lease covers one command's result and the next one's start.
                 if not finish(health.command):
                     health.finish(health.command)
+                if monotonic() > look_at_s:
+                    look_at_s = self._early_frees.look(health.command, frames)
 
     def _complete(self) -> None:
         permits.end_command(self._health)
@@ -210,18 +216,20 @@ class Executor:
                 self._replier.release(self._first_key + number)
         self._outcomes.note_stale_classes((each, self._describe(number, each.error)) for each in stale)
 
-    def _free(self, detail: int, number: int, payload: Payload) -> None:
-        for key in marshal.loads(payload):
+    def _free(self, items: list[Any]) -> None:
+        for key in items:
             if type(key) is bytes:
                 self._decoder.drop_class(key)
                 continue
             if type(key) is str:
                 self._receiver.discard(int(key))
                 continue
+            if type(key) is dict:
+                continue
             if type(key) is tuple:
-                key, streams = key
-                if not _is_last_to_free(key, streams):
+                if self._early_frees.has_counted(key) or not _is_last_to_free(*key):
                     continue
+                key = key[0]
             elif key < 0:
                 self._outcomes.hear(*commands.split_told_key(key))
             held.pop(key, None)

@@ -164,16 +164,25 @@ static bool follows(PyObject *next, PyObject *frame) {
            PyLong_AsLongLong(PyTuple_GET_ITEM(next, 2)) - 1 == PyLong_AsLongLong(PyTuple_GET_ITEM(frame, 2));
 }
 
+/* It changes every few milliseconds, and costs next to nothing to read. */
+static int64_t clock_tick(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC_COARSE, &now);
+    return now.tv_sec * 1000000000LL + now.tv_nsec;
+}
+
+/* Returns at the clock's next tick at the latest, since the caller has work of its own between commands. */
 static PyObject *py_call_in_turn(PyObject *module, ARGUMENTS) {
     PyObject *health, *finish, *frame, *later, *result;
     if (!parse(args + DECODER_COUNT, arg_count - DECODER_COUNT, "oooo", &health, &finish, &frame, &later))
         return NULL;
     REQUIRE(PyList_CheckExact(later) && PyTuple_Size(frame) == 4);
+    int64_t tick = clock_tick();
     for (Py_INCREF(frame); (result = call_positional(args, PyTuple_GET_ITEM(frame, 3), Py_None));) {
         Py_ssize_t last = PyList_GET_SIZE(later) - 1;
         if (PyCoro_CheckExact(result) || last < 0 || !follows(PyList_GET_ITEM(later, last), frame)) break;
         Py_SETREF(result, Py_NewRef(Py_None));
-        if (expire_permit()) break;
+        if (expire_permit() || clock_tick() != tick) break;
         Py_SETREF(result, PyObject_GetAttr(health, pending_name));
         if (result != Py_None) break;
         Py_SETREF(result, PyObject_CallOneArg(finish, PyTuple_GET_ITEM(frame, 2)));

@@ -11,8 +11,8 @@ enum { COUNT = sizeof(Arguments) / sizeof(PyObject *), MOST_FREED = 64 };
 
 static PyObject *_asyncio_name, *_get_running_loop_name, *_uncounted_name, *append_name, *batching_name,
     *callers_issuer_name, *doubted_at_s_name, *extend_name, *issue_name, *issuer_name, *issuing_after_name,
-    *mask_name, *number_name, *numbers_name, *popleft_name, *prefetch_name, *prefetching_name, *shared_name,
-    *start_batching_name, *write_name, *post_keyword, *zero;
+    *last_uses_name, *mask_name, *number_name, *numbers_name, *popleft_name, *prefetch_name,
+    *prefetching_name, *shared_name, *start_batching_name, *write_name, *post_keyword, *zero;
 
 /* These two take over a call's result. For the first, a failure counts as true. */
 static bool is_true(PyObject *result) {
@@ -51,11 +51,15 @@ static PyObject *post_with(PyObject *post, PyObject *const arguments[6]) {
 static bool free_results(const Arguments *a, PyObject *write) {
     Owned *keys = PyObject_Length(a->freed) <= MOST_FREED ? PyList_New(0) : NULL;
     if (!keys || is_true(PyObject_GetAttr(a->sequencer, shared_name))) return false;
+    Owned *uses = PyObject_GetAttr(a->sequencer, last_uses_name);
+    if (!uses) return false;
+    bool has_uses = false;
     while (PyObject_Length(a->freed) > 0) {
         Owned *key = CALL_METHOD(popleft, a->freed);
         if (!key || PyList_Append(keys, key)) return false;
+        has_uses |= PyTuple_Check(key) || PyDict_GetItem(uses, key);
     }
-    Owned *payload = PyMarshal_WriteObjectToString(keys, 2);
+    Owned *payload = has_uses ? NULL : PyMarshal_WriteObjectToString(keys, 2);
     Owned *number =
         payload ? post_with(a->post, (PyObject *[]){write, a->free_kind, zero, payload, Py_None, Py_None})
                 : NULL;
@@ -146,9 +150,9 @@ static PyMethodDef functions[] = {EXPORT(issue_call), {NULL}};
 ON_IMPORT(module) {
     return INTERN(_asyncio) || INTERN(_get_running_loop) || INTERN(_uncounted) || INTERN(append) ||
            INTERN(batching) || INTERN(callers_issuer) || INTERN(doubted_at_s) || INTERN(extend) ||
-           INTERN(issue) || INTERN(issuer) || INTERN(issuing_after) || INTERN(mask) || INTERN(number) ||
-           INTERN(numbers) || INTERN(popleft) || INTERN(prefetch) || INTERN(prefetching) || INTERN(shared) ||
-           INTERN(start_batching) || INTERN(write) || !(zero = PyLong_FromLong(0)) ||
+           INTERN(issue) || INTERN(issuer) || INTERN(issuing_after) || INTERN(last_uses) || INTERN(mask) ||
+           INTERN(number) || INTERN(numbers) || INTERN(popleft) || INTERN(prefetch) || INTERN(prefetching) ||
+           INTERN(shared) || INTERN(start_batching) || INTERN(write) || !(zero = PyLong_FromLong(0)) ||
            !(post_keyword = Py_BuildValue("(N)", PyUnicode_InternFromString("post"))) ||
            PyModule_AddFunctions(module, functions);
 }

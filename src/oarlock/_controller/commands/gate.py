@@ -29,7 +29,8 @@ from oarlock._controller.commands.lines import Entry, Reason, Running, Unit
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.refs import Ref
 from oarlock._controller.commands.results import Request
-from oarlock._controller.commands.sequencer import Look, Sequencer, ticket
+from oarlock._controller.commands.sequencer import Look, Sequencer
+from oarlock._controller.commands.tickets import ticket
 from oarlock._protocol import commands
 from oarlock._protocol.commands import DEFINE, INLINE_BYTES, SEND
 
@@ -62,7 +63,7 @@ class Prepared(NamedTuple):
         """Returns the ref, if it has a result."""
         remote = self.admit()
         issue = partial(queue.issue_shared, self.brought) if self.brought else queue.sequencer.issue
-        number = issue(self.kind, self.detail, self.payload, self.ranks)
+        number = queue.using(self.refs, issue, self.kind, self.detail, self.payload, self.ranks)
         if self.staged:
             queue.note_staged(number, self.staged.bytes_by_rank)
         return None if self.kind in (SEND, DEFINE) else queue.ref(number, self.ranks, remote or ())

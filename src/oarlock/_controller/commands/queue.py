@@ -16,6 +16,7 @@ from contextvars import ContextVar
 from functools import partial
 from typing import Any, NamedTuple
 
+from oarlock._codec.decoder import POSITIONAL
 from oarlock._codec.definitions import ClassUsers, Payload
 from oarlock._codec.encoder import Encoded, Encoder
 from oarlock._codec.marks import Brought
@@ -30,8 +31,9 @@ from oarlock._controller.commands.gate import Gate, Prepared
 from oarlock._controller.commands.ranks import Ranks, RankSets
 from oarlock._controller.commands.refs import Ref
 from oarlock._controller.commands.results import Need, Request
-from oarlock._controller.commands.sequencer import Sequencer, WouldBlock, may_block
+from oarlock._controller.commands.sequencer import Sequencer
 from oarlock._controller.commands.shared_state import SharedState
+from oarlock._controller.commands.tickets import WouldBlock, may_block
 from oarlock._controller.exhaustion import named, naming_limits
 from oarlock._controller.generation import Generation
 from oarlock._controller.log_levels import LevelTracker, up_to_date
@@ -184,17 +186,39 @@ class CommandQueue:
                     Prepared(kind, form | bits, payload, ranks, refs, admit, _pins, brought)
                 )
             remote = self.admit(refs, ranks) if refs else None
-            if isinstance(payload, Serialized):
-                number = self._issue_serialized(kind, form | bits, payload, ranks, brought)
-            elif brought:
-                number = self.issue_shared(brought, kind, form | bits, payload, ranks)
-            else:
-                number = self.sequencer.issue_call(kind, form | bits, payload, ranks)
+            try:
+                if isinstance(payload, Serialized):
+                    number = self._issue_serialized(kind, form | bits, payload, ranks, brought)
+                elif brought:
+                    number = self.issue_shared(brought, kind, form | bits, payload, ranks)
+                else:
+                    number = self.sequencer.issue_call(kind, form | bits, payload, ranks)
+                if refs and form != POSITIONAL:
+                    self.note_uses(refs)
+            except BaseException:  # After Ctrl-C it may have been issued.
+                self.note_uses(refs)
+                raise
         except (MemoryError, OSError) as error:
             raise named(error)  # noqa: B904
         if kind == SEND:
             return None
         return self.ref(number, ranks, remote) if remote else Ref(self, number, ranks)
+
+    def using(self, refs: Sequence[Ref], issue: Callable[..., int], *arguments: Any) -> int:
+        try:
+            number = issue(*arguments)
+            self.note_uses(refs)
+        except BaseException:
+            self.note_uses(refs)
+            raise
+        return number
+
+    def note_uses(self, refs: Iterable[Ref]) -> None:
+        """After a command, so that workers do not free these ahead of it."""
+        uses, numbering = self.sequencer.last_uses, self.sequencer.numbering
+        for ref in refs:
+            key = ref.result_key  # First, or another thread could note a later number meanwhile.
+            uses[key] = numbering.number
 
     def backlog(self) -> Backlog:
         """Takes no lock. The line is read first, since commands move from there to the workers."""
@@ -279,7 +303,7 @@ class CommandQueue:
             )
         else:
             self._admit_to_definition(refs)
-            self._issue_serialized(commands.DEFINE, 0, payload, everyone, payload.brought)
+            self.using(refs, self._issue_serialized, commands.DEFINE, 0, payload, everyone, payload.brought)
         payload.on_issued()
 
     def _admit_to_definition(self, refs: Iterable[Ref]) -> None:

@@ -21,7 +21,6 @@ import time
 import weakref
 from collections import deque
 from collections.abc import Callable
-from contextvars import ContextVar
 from functools import partial
 from itertools import repeat, starmap
 from types import SimpleNamespace
@@ -35,6 +34,7 @@ from oarlock._controller.commands.issuers import NOT_ISSUING, Issuer, Issuers
 from oarlock._controller.commands.ranks import Ranks, RankSets
 from oarlock._controller.commands.results import Request
 from oarlock._controller.commands.steps import inside
+from oarlock._controller.commands.tickets import WouldBlock, may_block, ticket
 from oarlock._controller.generation import Generation
 from oarlock._native import Numbering, issue_call
 from oarlock._os.latch import Latch
@@ -64,27 +64,6 @@ Freed = int | tuple[int, int] | bytes | str
 Look = Callable[[], None]
 """Is called every `LOOK_S` while a command waits to be issued, and raises if there is no more point in it."""
 LOOK_S = 0.05
-may_block: ContextVar[bool] = ContextVar("oarlock_may_block", default=True)
-
-
-class WouldBlock(Exception):
-    """A command was not issued, because its caller could not wait any longer."""
-
-
-class Ticket:
-    """That of a call which a thread makes for a coroutine. It is cancelled under `Exclusive.lock`."""
-
-    is_cancelled = is_pushing = False
-
-    def __init__(self) -> None:
-        self.task, self.called_s = calling_task(), time.monotonic()
-
-    def check(self) -> None:
-        if self.is_cancelled:
-            raise WouldBlock
-
-
-ticket: ContextVar[Ticket | None] = ContextVar("oarlock_ticket", default=None)
 STEP_PATIENCE_S = 2.0
 """How long a change to shared state waits for a half-issued step, which may itself wait for the caller."""
 _sequencers: weakref.WeakSet[Sequencer] = weakref.WeakSet()
@@ -131,6 +110,8 @@ class Sequencer:
         """Each `told_key` stays until it has been issued, so that no thread's command can overtake it."""
         self.shared: dict[int, set[Sequencer]] = {}
         """By key, the other streams that have used a result of this one."""
+        self.last_uses: dict[int, int] = {}
+        """By key, a command after which none uses that result. But workers look for positional calls."""
         self.prefetch = 0
         """PREFETCH if the next CALL is likely to be awaited at once, and otherwise 0. Only a guess."""
         self.prefetching = 0
@@ -455,15 +436,22 @@ class Sequencer:
                 keys += starmap(self.freed.popleft, repeat((), min(len(self.freed), _FREE_AT_ONCE)))
             for index in range(len(keys)) if self.shared else ():
                 self._share_out(keys, index)
-            payload = marshal.dumps([*keys, *(told := list(self.told))])
+            uses = [self._last_uses_of(keys)] if self.last_uses else []
+            payload = marshal.dumps([*keys, *(told := list(self.told)), *uses])
             if self.numbering.post(self.write, FREE, 0, payload, receipt, limit) < 0 and limit is None:
                 self._post_slowly(FREE, 0, payload, receipt, False, expiry_s, look)
             self.told.difference_update(told)
             self._uncounted.append(receipt.last)
+            for key in uses[0] if uses else ():
+                self.last_uses.pop(key, None)
         except BaseException:  # Such as Ctrl-C. Streams count the frees, so each must be issued just once.
             if not receipt.last:
                 self.freed += keys
             raise
+
+    def _last_uses_of(self, freed: list[Freed]) -> dict[int, int]:
+        keys = [each[0] if isinstance(each, tuple) else each for each in freed]
+        return {key: last for key in keys if isinstance(key, int) and (last := self.last_uses.get(key))}
 
     def _share_out(self, keys: list[Freed], index: int) -> None:
         if isinstance(key := keys[index], int) and (others := self.shared.get(key)):

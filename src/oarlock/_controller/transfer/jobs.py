@@ -10,7 +10,7 @@ from collections import deque
 from collections.abc import Callable, Iterable
 from typing import NamedTuple, TypeAlias
 
-from oarlock._controller.commands.sequencer import ticket
+from oarlock._controller.commands.tickets import ticket
 from oarlock._controller.generation import Generation
 from oarlock._controller.transfer.connection_budget import ConnectionPool
 from oarlock._controller.transfer.sender import Exchange

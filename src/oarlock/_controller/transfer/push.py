@@ -20,7 +20,7 @@ from typing import Any, TypeVar
 
 from oarlock._codec.values import Serialized
 from oarlock._controller.commands.ranks import Ranks
-from oarlock._controller.commands.sequencer import Ticket, ticket
+from oarlock._controller.commands.tickets import Ticket, ticket
 from oarlock._controller.generation import PUSH_THREAD, Generation
 from oarlock._controller.transfer import routes, shard_names
 from oarlock._controller.transfer.connection_budget import ConnectionPool

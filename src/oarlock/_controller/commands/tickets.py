@@ -1,0 +1,30 @@
+"""What a call that is made for a coroutine carries: whether it may block, and whether it was cancelled."""
+
+from __future__ import annotations
+
+import time
+from contextvars import ContextVar
+
+from oarlock._compat.tasks import calling_task
+
+may_block: ContextVar[bool] = ContextVar("oarlock_may_block", default=True)
+
+
+class WouldBlock(Exception):
+    """A command was not issued, because its caller could not wait any longer."""
+
+
+class Ticket:
+    """That of a call which a thread makes for a coroutine. It is cancelled under `Exclusive.lock`."""
+
+    is_cancelled = is_pushing = False
+
+    def __init__(self) -> None:
+        self.task, self.called_s = calling_task(), time.monotonic()
+
+    def check(self) -> None:
+        if self.is_cancelled:
+            raise WouldBlock
+
+
+ticket: ContextVar[Ticket | None] = ContextVar("oarlock_ticket", default=None)
