@@ -28,14 +28,13 @@ class _Link:
         if not new or new.segments == old.segments:
             return None
         self.info = new
-        resent = (new.resent_segments - old.resent_segments) % _WRAP
-        needless = (new.needlessly_resent_segments - old.needlessly_resent_segments) % _WRAP
+        lost = (new.lost_segments - old.lost_segments + _WRAP // 2) % _WRAP - _WRAP // 2
         busy_us = new.busy_us - new.reader_limited_us - old.busy_us + old.reader_limited_us
         return Flow(
             self.peer,
             (new.acknowledged_bytes - old.acknowledged_bytes) / elapsed_s,
             (new.segments - old.segments) % _WRAP / elapsed_s,
-            max(resent - needless, 0) / elapsed_s,
+            max(lost, 0) / elapsed_s,
             min(busy_us / 1e6 / elapsed_s, 1),
             new.round_trip_us / 1e6,
             max(new.round_trip_us - new.least_round_trip_us, 0) / 1e6,

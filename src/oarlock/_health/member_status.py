@@ -12,6 +12,7 @@ from typing import NamedTuple, TypeAlias
 from oarlock._health.stream_history import StreamHistory
 from oarlock._health.wait_graph import WaitGraph
 from oarlock._protocol.health import HostReport, MemberStatus, total_times_s
+from oarlock._protocol.pace import Pace
 from oarlock._protocol.spec import Spec
 
 _SAMPLE_NS = 900_000_000
@@ -79,6 +80,7 @@ def slowdowns(ranks: Sequence[Sequence[Second]]) -> list[float]:
 class StatusKeeper:
     def __init__(self, spec: Spec, graph: WaitGraph) -> None:
         self._spec, self._graph = spec, graph
+        self.pace = Pace()
         self._totals: dict[int, list[int]] = {}
         self._seconds = [deque[Second](maxlen=_SAMPLES) for _ in range(spec.size)]
 
@@ -103,9 +105,11 @@ class StatusKeeper:
     def _member(self, streams: Sequence[StreamHistory], slowdown: float, now: float) -> MemberStatus:
         vertex = min((s for s in streams if not s.report.idle), key=lambda s: s.worked_at, default=streams[0])
         report, wait = vertex.report, next(iter(vertex.report.waits), None)
+        host = self._spec.node_of(vertex.rank).host
+        slow_host = next((each.text for each in self.pace.slow if host in each.hosts), "")
         return MemberStatus(
             vertex.rank,
-            self._spec.node_of(vertex.rank).host,
+            host,
             "waiting" if wait else "idle" if report.idle else "busy" if report.busy else "running",
             report.command,
             round(now - vertex.worked_at, 2),
@@ -113,5 +117,8 @@ class StatusKeeper:
             wait.peers if wait else [],
             vertex.stream,
             *total_times_s([each.report for each in streams]),
-            slowdown,
+            0
+            if self.pace.slow and not slow_host
+            else slowdown,  # Waits for the slow host may look like work.
+            slow_host,
         )

@@ -9,6 +9,8 @@ from oarlock._health import lasting_store
 from oarlock._health.causes import controller_lost, of_host, relay_lost
 from oarlock._health.member_status import StatusKeeper
 from oarlock._health.monitor import Monitor
+from oarlock._health.pace_history import PaceHistory
+from oarlock._health.slow_hosts import Judge
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.channel import Channel
 from oarlock._io.frames import Frame, pack, unpack
@@ -31,6 +33,7 @@ class Service:
             self._spec, self._loop = spec, Loop()
         self._monitor = Monitor(spec, now_s())
         self._status = StatusKeeper(spec, self._monitor.graph)
+        self._history, self._judge = PaceHistory(len(spec.nodes)), Judge(spec.nodes)
         self._admitted: set[tuple[str, int]] = set()
         self._holders: dict[Node | None, Connection] = {}
         """Those who get leases: each relay, and under None the controller."""
@@ -48,6 +51,8 @@ class Service:
 
     def run(self) -> None:
         self._loop.every(PING_S / _TICKS_A_RENEWAL, self._tick)
+        if not self._spec.direct:
+            self._loop.every(1, self._judge_pace)
         run_through_shortages(self._loop.run, "its store", self._run_out)
 
     def _run_out(self, reason: str) -> None:
@@ -94,6 +99,7 @@ class Service:
                 self._hear_cause(None, message)
             else:
                 self._monitor.hear_controller(message, now_s())
+                self._history.controller = message
         self._echo()
         self._announce()
 
@@ -107,6 +113,7 @@ class Service:
             elif message.fits(node, self._spec.size, MAX_STREAMS):
                 monitor.hear_host(node, message, now_s())
                 self._status.observe(message)
+                self._history.reports[node.first] = message
             else:
                 raise CorruptFrame("a report names ranks that are not the host's")
         if not had_lease:
@@ -136,6 +143,13 @@ class Service:
         if stack and (relay := self._holders.get(self._spec.node_of(stack.rank))):
             relay.post(pack(stack))
         self._announce()
+
+    def _judge_pace(self) -> None:
+        second, controller = self._history.take_second(), self._holders.get(None)
+        if second and controller and not self._announced:
+            old, self._status.pace = self._status.pace, self._judge.judge(second)
+            if self._status.pace != old:
+                controller.post(pack(self._status.pace))
 
     def _renew(self, holder: Node | None) -> None:
         connection = self._holders[holder]

@@ -19,7 +19,6 @@ class Flow(Struct, frozen=True, array_like=True):
     bytes_per_s: float
     segments_per_s: float
     lost_per_s: float
-    """Segments that were sent again, less those that turned out to have arrived."""
     busy: float
     """The share of the time in which the busiest connection waited for the network, not for its reader."""
     round_trip_s: float

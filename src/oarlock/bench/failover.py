@@ -10,7 +10,9 @@ import signal
 import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from enum import StrEnum
+from functools import partial
 
 import typer
 from numpy.typing import DTypeLike
@@ -23,17 +25,25 @@ from oarlock._io.secret import load_secret
 from oarlock._protocol.agent import HOST_STATUS
 
 from . import oarlock_tasks
+from .impairments import Victim
 from .layout import Layout
 from .meters import Figures, percentile, process_tree
 from .open_loop import Done, Load, OpenLoop
 from .system import SessionSystem
 from .workload import Array, shard
 
+_SETTLE_S, _SLICE_S = 15, 5
+_UNDER_WAY_S = 0.25
+"""Steps that were due this shortly before the fault may have met it."""
+
 
 class Fault(StrEnum):
     kill = "kill"
     silence = "silence"
     drain = "drain"
+    cpu = "cpu"
+    link = "link"
+    loss = "loss"
     none = "none"
 
 
@@ -45,7 +55,10 @@ class _SupervisedServer:
 
     def __init__(self, current: Callable[[], tuple[SessionSystem, oarlock.Ref]], workers: int) -> None:
         self._current, self.workers = current, workers
-        self.finished_at: list[float] = []
+        self._numbers = itertools.count()
+        self.finished_at: dict[int, float] = {}
+        self.first_used_at: dict[str, float] = {}
+        """By generation."""
 
     def note(self, number: int, key: int) -> None:
         with contextlib.suppress(oarlock.SessionEnded):
@@ -54,11 +67,14 @@ class _SupervisedServer:
     def step(self, stream: int, x: Array, done: Done) -> None:
         def finish(result: Array | None) -> None:
             if result is not None:
-                self.finished_at.append(time.perf_counter())
+                self.finished_at[number] = time.perf_counter()
             done(result)
 
+        number = next(self._numbers)
         try:
-            self._current()[0].step(stream, x, finish)
+            system = self._current()[0]
+            self.first_used_at.setdefault(system.session.generation, time.perf_counter())
+            system.step(stream, x, finish)
         except oarlock.SessionEnded:
             done(None)
 
@@ -72,23 +88,49 @@ def _signal_all(pids: list[int], number: int) -> None:
             os.kill(pid, number)
 
 
-def _strike(
+def _prepare(
     fault: Fault, session: oarlock.Session, agents: dict[str, int], undo: contextlib.ExitStack
-) -> None:
-    """Hits the last rank or its host. `agents` has the process ids of simulated hosts."""
+) -> Callable[[], object]:
+    """Returns what hits the last rank or its host. `agents` has the process ids of hosts on loopback."""
     victim = session.members[-1]
-    if fault is Fault.kill and agents:
-        os.kill(victim.pid, signal.SIGKILL)
-    elif fault is Fault.kill:
-        session.on(victim.rank).send(signal.raise_signal, signal.SIGKILL)
-    elif fault is Fault.silence:
-        pids = list(process_tree(agents[victim.host]))
-        undo.callback(_signal_all, pids, signal.SIGCONT)
-        _signal_all(pids, signal.SIGSTOP)
-    elif fault is Fault.drain:
-        query = Connector(victim.host, load_secret()).query
-        undo.callback(query, Hello("undrain"), HOST_STATUS, ANSWER_S)
-        query(Hello("drain"), HOST_STATUS, ANSWER_S)
+    match fault:
+        case Fault.kill if agents:
+            return partial(os.kill, victim.pid, signal.SIGKILL)
+        case Fault.kill:
+            return partial(session.on(victim.rank).send, signal.raise_signal, signal.SIGKILL)
+        case Fault.silence if agents:
+            pids = list(process_tree(agents[victim.host]))
+            undo.callback(_signal_all, pids, signal.SIGCONT)
+            return partial(_signal_all, pids, signal.SIGSTOP)
+        case Fault.silence | Fault.loss:
+            return Victim(session, undo).drop(2 if fault is Fault.loss else 100)
+        case Fault.cpu:
+            return Victim(session, undo).starve()
+        case Fault.link:
+            return Victim(session, undo).throttle()
+        case Fault.drain:
+            query = Connector(victim.host, load_secret()).query
+            undo.callback(query, Hello("undrain"), HOST_STATUS, ANSWER_S)
+            return partial(query, Hello("drain"), HOST_STATUS, ANSWER_S)
+    return bool
+
+
+def _over_time(finished_s: list[float], period_s: float, fault_at_s: float) -> Figures:
+    """`finished_s` has when each step was answered, from the start. Steps count where they were due."""
+    steps = [(number * period_s, at_s) for number, at_s in enumerate(finished_s)]
+
+    def p99_ms(start_s: float, stop_s: float) -> float | None:
+        waits_s = [at_s - due_s for due_s, at_s in steps if start_s <= due_s < stop_s]
+        return round(percentile(waits_s, 99) * 1000, 1) if waits_s else None
+
+    next_at_s = min((at_s for due_s, at_s in steps if due_s >= fault_at_s), default=math.inf)
+    starts_s = range(0, int(steps[-1][0]) + 1, _SLICE_S)
+    return {
+        "next_step_after_s": next_at_s - fault_at_s,
+        "quiet_p99_ms": p99_ms(0, fault_at_s - _UNDER_WAY_S),
+        f"p99_after_{_SETTLE_S}_s_ms": p99_ms(fault_at_s + _SETTLE_S, math.inf),
+        f"p99_of_each_{_SLICE_S}_s_ms": [p99_ms(start_s, start_s + _SLICE_S) for start_s in starts_s],
+    }
 
 
 @contextlib.contextmanager
@@ -101,10 +143,12 @@ def _fleet(layout: Layout, standby: int) -> Iterator[tuple[list[str], dict[str, 
         yield fleet.hosts, dict(zip(fleet.hosts, fleet.pids, strict=True))
 
 
-def failover(layout: Layout, load: Load, fault: Fault, standby: int, shard_bytes: int) -> Figures:
-    """Strikes a quarter of the way through. Raises `WrongAnswer` if any step that returns is inexact."""
-    if fault is Fault.silence and isinstance(layout.hosts, list):
-        raise ValueError("only a simulated host can be silenced: use --fault none, and cut one off yourself")
+def failover(
+    layout: Layout, load: Load, fault: Fault, fault_at_s: float, standby: int, shard_bytes: int
+) -> Figures:
+    """Raises `WrongAnswer` if any step that returns is inexact."""
+    if not fault_at_s < load.duration_s:
+        raise ValueError(f"--fault-at must be less than --duration, which is {load.duration_s:g}")
     ready = threading.Semaphore(0)
 
     def set_up(session: oarlock.Session) -> tuple[SessionSystem, oarlock.Ref]:
@@ -126,17 +170,27 @@ def failover(layout: Layout, load: Load, fault: Fault, standby: int, shard_bytes
             raise TimeoutError("the standby could not be set up")
         typer.echo(f"serving on {', '.join(dict.fromkeys(m.host for m in first.members))}", err=True)
         server = _SupervisedServer(supervisor.current, layout.workers)
-        timer = threading.Timer(load.duration_s / 4, _strike, [fault, first, agents, stack])
-        timer.start()
-        stack.callback(timer.cancel)
-        start = time.perf_counter()
-        waits_s = OpenLoop(server, load).on_schedule()
-        moments = sorted([start, *server.finished_at])
-        moments.append(max(moments[-1], start + load.duration_s))
-        return labels | {
+        loop, hit = OpenLoop(server, load), _prepare(fault, first, agents, stack)
+        striker, is_over = stack.enter_context(ThreadPoolExecutor(1)), threading.Event()
+        stack.callback(is_over.set)
+
+        def strike() -> float:
+            if not is_over.wait(fault_at_s):
+                hit()
+            return time.perf_counter()
+
+        striking, start = striker.submit(strike), time.perf_counter()
+        waits_s, struck_at = loop.on_schedule(), striking.result()
+        finished_s = [server.finished_at.get(number, math.inf) - start for number in range(len(waits_s))]
+        moments = sorted([0, *filter(math.isfinite, finished_s)])
+        moments.append(max(moments[-1], load.duration_s))
+        switched_at = list(server.first_used_at.values())[1:]
+        figures = {
             "steps": len(waits_s),
             "lost_steps": waits_s.count(math.inf),
             "longest_gap_s": max(after - before for before, after in itertools.pairwise(moments)),
             "p50_ms": percentile(waits_s, 50) * 1000,
             "switched": supervisor.current()[0].session is not first,
+            "switched_after_s": [round(at - struck_at, 2) for at in switched_at],
         }
+        return labels | figures | _over_time(finished_s, load.step_ms / 1000, struck_at - start)

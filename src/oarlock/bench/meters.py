@@ -42,8 +42,13 @@ def boot_id() -> str:
     return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
 
 
+def process_space() -> str:
+    """The same wherever a process id means the same process."""
+    return boot_id() + os.readlink("/proc/self/ns/pid")
+
+
 def cpu_seconds(root: int) -> CpuSeconds:
-    machine = boot_id() + os.readlink("/proc/self/ns/pid")
+    machine = process_space()
     return {
         f"{machine}/{pid}": (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
         for pid, fields in process_tree(root).items()

@@ -213,7 +213,16 @@ def failover(
     duration: Duration = 16,
     seed: Seed = None,
     as_json: Json = False,
-    fault: Annotated[Fault, typer.Option(help="What happens to the last rank or its host.")] = Fault.kill,
+    fault: Annotated[
+        Fault,
+        typer.Option(
+            help="What happens to the last rank or its host. cpu leaves a third of its cores' time, link a "
+            "tenth of its link's rate, and loss drops 2% of packets: those need a host of benchmarks/rack.py."
+        ),
+    ] = Fault.kill,
+    fault_at: Annotated[
+        float | None, typer.Option(min=0, help="Seconds until then. By default, a quarter of the run.")
+    ] = None,
     standby: Annotated[int, typer.Option(min=0, help="Further sessions to keep set up.")] = 1,
     size: Annotated[str, typer.Option(help="Of one shard, in bytes, KiB, MiB or GiB.")] = "64MiB",
     rate: Rate = Load.rate,
@@ -224,7 +233,8 @@ def failover(
     layout, size_bytes = parse_layout(workers, hosts, transport), parse_size(size, "--size")
     load = Load(duration, choose_seed(seed), rate, step_ms, streams=streams)
     with report(as_json, benchmark="failover", fault=fault.value, standby=standby, **vars(load)) as figures:
-        figures |= run_failover(layout, load, fault, standby, size_bytes)
+        fault_at_s = duration / 4 if fault_at is None else fault_at
+        figures |= run_failover(layout, load, fault, fault_at_s, standby, size_bytes)
 
 
 @app.command()

@@ -170,6 +170,8 @@ def _print_members(members: list[MemberStatus]) -> None:
             for m in members
         ),
     )
+    for text in dict.fromkeys(m.slow_host for m in members if m.slow_host):
+        print(_printable(f"\n{text}"))
     for m in members:
         if m.slowdown:
             print(_printable(f"\nrank {m.rank} on {m.host} is {m.slowdown:.0%} slower than the others"))

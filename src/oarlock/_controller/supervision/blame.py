@@ -7,9 +7,9 @@ broken link, so when such failures repeat, every host that they have in common i
 from __future__ import annotations
 
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
-from oarlock._controller.placement.suspects import BLAME, Suspects
+from oarlock._controller.placement.suspects import BLAME, Suspects, blame_of
 from oarlock.errors import (
     CommandError,
     HostLost,
@@ -35,6 +35,17 @@ class Blame:
         """By host, how many endings in a row of generations that ran there have named it."""
         self._raised_on: set[str] = set()
         """Where commands of `set_up` have raised since one last succeeded."""
+        self._slow: set[str] = set()
+        """Those that are suspected for that alone."""
+
+    def note_slow(self, hosts: Iterable[str]) -> None:
+        """Before each placement. Those that were slow before are trusted again."""
+        self._suspected.difference_update(
+            [each for each in self._slow if blame_of(each, self._suspected) == BLAME]
+        )
+        self._slow = set(hosts) - self._suspected
+        for host in self._slow:
+            self._suspected.add(host)
 
     def start_failed(self, error: SessionEnded, hosts: Sequence[str]) -> None:
         """The session has suspected `error.host`, which may only have been unable to reach the store."""

@@ -11,6 +11,8 @@ from typing import Any, Generic, TypeVar
 
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.blocks import Blocks, Gate
+from oarlock._protocol.pace import Pace, Slow
+from oarlock._protocol.spec import Node
 
 _T = TypeVar("_T")
 
@@ -55,6 +57,22 @@ class Update:
     """That it has taken on one session."""
 
 
+@dataclass
+class Move:
+    """The decision that a replica should leave slow hosts."""
+
+    slow: tuple[Slow, ...]
+    confirmed_at: float
+
+    @property
+    def hosts(self) -> set[str]:
+        return {host for each in self.slow for host in each.hosts}
+
+    @property
+    def reason(self) -> str:
+        return ", and ".join(each.text for each in self.slow)
+
+
 @dataclass(eq=False)
 class Replica(Generic[_T]):
     """A session that has been set up, and what `set_up` returned for it."""
@@ -72,6 +90,7 @@ class Replica(Generic[_T]):
     loans: Loans = field(default_factory=Loans)
     is_lent: bool = False
     """It has been handed out with no block, so nothing says when those requests end."""
+    move: Move | None = None
 
     def hold(self, gate: Gate | None) -> None:
         """Any thread may, in one step. It must then check that the replica is still open."""
@@ -83,6 +102,14 @@ class Replica(Generic[_T]):
     @property
     def is_draining(self) -> bool:
         return self.session._placement.is_draining
+
+    @property
+    def pace(self) -> Pace:
+        return self.session._generation.health.pace
+
+    @property
+    def nodes(self) -> list[Node]:
+        return self.session._generation.spec.nodes
 
     @cached_property
     def hosts(self) -> frozenset[str]:

@@ -35,6 +35,7 @@ class Retiree:
         self.blocks, self._loans, self.ready_at = replica.blocks, replica.loans, replica.ready_at
         self.replica: Replica[Any] | None = replica
         """At least until its blocks have ended."""
+        self._reason = f", because {replica.move.reason}" if replica.move else ""
         self.is_hurried = False
         """Somebody waits for its slots."""
         self._longest_pause_s = math.inf
@@ -93,7 +94,8 @@ class Retiree:
         grace_s = max(left_s * self._is_in_long_exit, session._usual_grace_s())
         at_exit.register()
         try:
-            session._end("the supervisor moved on to another session", keep_slots=True, grace_s=grace_s)
+            text = f"the supervisor moved on to another session{self._reason}"
+            session._end(text, keep_slots=True, grace_s=grace_s)
             self.loss = worker_exits.unclean(session._generation, False) if self._was_idle else session.ending
         finally:
             self._ended.set()

@@ -13,6 +13,7 @@ from typing import Generic, TypeVar
 
 from oarlock._controller.session import Session
 from oarlock._controller.supervision import routing
+from oarlock._controller.supervision.moves import Moves
 from oarlock._controller.supervision.replica import Replica, Update
 from oarlock._controller.supervision.retirement import Retiree
 from oarlock._protocol.readings import Switch
@@ -46,6 +47,7 @@ class Roster(Generic[_T]):
         """An update runs on it, or waits for its blocks."""
         self.open: tuple[Replica[_T], ...] = ()
         """All that may be handed out."""
+        self.moves = Moves()
         self._vacated: list[Switch] = []
         """Why each replica left that has no successor yet."""
 
@@ -89,7 +91,7 @@ class Roster(Generic[_T]):
             self._promote(standby)
         self._discard([each for each in self._ready if each.is_draining])
         self.standbys = sorted(self.standbys, key=self.shares_a_host)
-        surplus = self.standbys[self._standbys_wanted + self._successors_wanted :]
+        surplus = self.standbys[self._standbys_wanted + self._successors_wanted + bool(self._slow) :]
         self._discard([each for each in surplus if not each.is_updating])
 
     @property
@@ -105,12 +107,18 @@ class Roster(Generic[_T]):
         """The standbys that could take over, the best first."""
 
         def drawbacks(each: Replica[_T]) -> tuple[bool, ...]:
-            return not each.is_sound, each.update is not self.shown, self.shares_a_host(each)
+            return (
+                not each.is_sound,
+                each.update is not self.shown,
+                self.moves.avoids(each),
+                self.shares_a_host(each),
+            )
 
         return sorted((each for each in self.standbys if not each.is_updating), key=drawbacks)
 
     def _reasons_to_go(self, replica: Replica[_T]) -> tuple[int, ...]:
-        return not replica.is_sound, self._is_outdated(replica), self.shares_a_host(replica), replica.seat
+        reasons = not replica.is_sound, self._is_outdated(replica), bool(replica.move)
+        return *reasons, self.shares_a_host(replica), replica.seat
 
     def _promote(self, standby: Replica[_T]) -> None:
         if self.vacancies:
@@ -127,7 +135,8 @@ class Roster(Generic[_T]):
 
     def _serves_better(self, standby: Replica[_T], replica: Replica[_T]) -> bool:
         spreads_out = self.shares_a_host(replica) and not self.shares_a_host(standby)
-        return self._is_outdated(replica) or (standby.is_sound and (spreads_out or not replica.is_sound))
+        gains = (spreads_out and not self.moves.avoids(standby)) or self.moves.should_switch(replica, standby)
+        return self._is_outdated(replica) or (standby.is_sound and (gains or not replica.is_sound))
 
     def retire(self, replica: Replica[_T]) -> Retiree:
         self._remove(replica)
@@ -153,7 +162,7 @@ class Roster(Generic[_T]):
             "replaced": self._is_outdated(replica),
             "draining": replica.is_draining,
             "silent": replica.session._is_suspect(),
-            "slow": not replica.is_sound,
+            "slow": replica.move,
             "failed_update": replica.is_updating or replica.update not in (self.latest, self.shown),
         }
         return next(filter(reasons.get, reasons), "crowded")
@@ -200,8 +209,25 @@ class Roster(Generic[_T]):
     def is_crowded(self) -> bool:
         return any(map(self.shares_a_host, (*self.serving, *self.standbys)))
 
+    @property
+    def _slow(self) -> Replica[_T] | None:
+        return next((each for each in self.serving if each.move), None)
+
+    @property
+    def _has_extra_standby(self) -> bool:
+        return len(self.standbys) > self._standbys_wanted + self._successors_wanted
+
+    @property
+    def seeks_better_hosts(self) -> bool:
+        """Another session is worth having only if it gets them."""
+        return not self._has_extra_standby if self._slow else self.is_crowded
+
+    def review_pace(self, now: float) -> None:
+        self.moves.review(self.serving, self.standbys, self._has_extra_standby, now)
+
     def hosts_to_avoid(self) -> Counter[str]:
         """For the next session: how many of those that it will run beside are on each host."""
         leaving = self._next_to_leave if self.needs_successor and not self.vacancies else None
+        leaving = leaving if self.missing else self._slow
         staying = (each for each in (*self.serving, *self.standbys) if each is not leaving)
         return Counter(host for each in staying for host in each.hosts)

@@ -166,6 +166,8 @@ class Scheduler(Generic[_T]):
         self.waiters = [each for each in self.waiters if each.is_waiting]
         roster.replacements = {each.version for each in self.waiters if each.replaces}
         self.updater.collect()
+        if not self._builder.is_local:
+            roster.review_pace(time.monotonic())
         roster.review()
         self._begin_move()
         self._attend_all()  # Or an update that is retried would take each new session from the requests.
@@ -355,6 +357,9 @@ class Scheduler(Generic[_T]):
                 # A set-up that is only slow has the room for a second session, and needs no restart.
                 draining=draining.session if draining and not self._set_ups else None,
             )
+            self._builder.blame.note_slow(roster.moves.avoided)
+            if attempt.is_spare and attempt.can_wait:
+                attempt.avoid = roster.moves.hosts_to_avoid(roster.serving, attempt.avoid)
             self._start(attempt, partial(self._builder.attempt, attempt))
 
     def _wants_attempt(self) -> bool:
@@ -373,7 +378,7 @@ class Scheduler(Generic[_T]):
         if not (roster.spent or roster.vacancies) and any(each.is_about_to_go for each in roster.retiring):
             return False
         if not self._builder.is_local:
-            return roster.missing > 0 or (roster.is_crowded and not self.jobs)
+            return roster.missing > 0 or (roster.seeks_better_hosts and not self.jobs)
         # No slots limit one machine, so a standby leaves the old session time to give its memory back.
         has_room = len(roster.retiring) <= 1 and all(each.is_lingering for each in roster.retiring)
         return roster.needs_successor or (roster.missing > 0 and has_room)
