@@ -15,6 +15,7 @@ class StandIn:
         self.members, self._placement = [SimpleNamespace(host=host)], SimpleNamespace(is_draining=False)
         self.ending, self.is_silent, self.weights = None, False, weights
         self._is_suspect, self._is_borrowed = lambda: self.is_silent, bool
+        self._generation = SimpleNamespace(cause=None, meter=SimpleNamespace())
 
 
 class World:

@@ -117,7 +117,10 @@ def show_replicas(name: str, read: Callable[[], Replicas | None]) -> Callable[[]
 
 
 def metrics() -> str:
-    """How this process's sessions and supervisors are serving, in Prometheus's text format. Never blocks."""
+    """How this process's sessions and supervisors are serving, in Prometheus's text format.
+
+    It waits for no worker and no lock, so a coroutine may call it.
+    """
     from oarlock._metrics.families import serving_families, text_of  # Too slow to import for every session.
 
     (live, past), now = _process.generations, now_s()

@@ -65,7 +65,7 @@ class MetricsServer:
         listener: socket.socket,
         status: Callable[[], HostStatus],
         counts: Callable[[], Counter[str]],
-        serving: Callable[[], dict[str, Totals]] = dict,
+        serving: Callable[[], dict[str, Totals]],
     ) -> None:
         self._loop, self._listener, self._status, self._counts = loop, listener, status, counts
         self._clients: dict[ByteStream, _Client] = {}

@@ -11,6 +11,8 @@ class Timeline:
     @property
     def peak(self) -> int:
         """The most that were unfinished at once, since `take_peak`."""
+    def note_waiting(self, commands: int, /) -> None:
+        """Has `peak` count so many more, which have no numbers yet."""
     def take_peak(self) -> int: ...
     def oldest_s(self) -> float:
         """The age of the first unfinished command, or zero."""

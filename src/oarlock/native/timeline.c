@@ -113,6 +113,13 @@ static PyObject *py_oldest_s(Timeline *self, ARGUMENTS) {
     return PyFloat_FromDouble(self->unfinished ? monotonic_s() - entry(self, self->head)->issued_s : 0);
 }
 
+static PyObject *py_note_waiting(Timeline *self, ARGUMENTS) {
+    uint64_t waiting;
+    PARSE("n", &waiting);
+    self->peak = MAX(self->peak, self->unfinished + (long long)waiting);
+    Py_RETURN_NONE;
+}
+
 static PyObject *py_take_peak(Timeline *self, ARGUMENTS) {
     PyObject *peak = PyLong_FromLongLong(self->peak);
     self->peak = self->unfinished;
@@ -145,13 +152,9 @@ static void destroy(Timeline *self) {
 static PyMemberDef members[] = {{"unfinished", T_LONGLONG, offsetof(Timeline, unfinished), READONLY},
                                 {"peak", T_LONGLONG, offsetof(Timeline, peak), READONLY},
                                 {NULL}};
-static PyMethodDef methods[] = {EXPORT(acknowledge),
-                                EXPORT(backdate),
-                                EXPORT(oldest_s),
-                                EXPORT(take_peak),
-                                EXPORT(histogram),
-                                EXPORT(drop_unfinished),
-                                {NULL}};
+static PyMethodDef methods[] = {
+    EXPORT(acknowledge),  EXPORT(backdate),  EXPORT(oldest_s),        EXPORT(take_peak),
+    EXPORT(note_waiting), EXPORT(histogram), EXPORT(drop_unfinished), {NULL}};
 static PyTypeObject TimelineType = {.tp_name = "oarlock._native.Timeline",
                                     .tp_basicsize = sizeof(Timeline),
                                     .tp_new = PyType_GenericNew,
