@@ -75,7 +75,12 @@ class Agent:
             **dict.fromkeys(("status", "drain", "undrain"), self._admit_operator),
         }
         self._acceptor = Acceptor(
-            self._loop, listener, secret, self._admit, admit_at_limit=self._admit_at_limit
+            self._loop,
+            listener,
+            secret,
+            self._admit,
+            admit_at_limit=self._admit_at_limit,
+            must_wait=self._must_wait,
         )
 
     def serve_http(self, listener: socket.socket) -> None:
@@ -165,6 +170,13 @@ class Agent:
         for reservation in self._reservations:
             if reservation.controller.endswith(f":{self._parent}"):
                 self._reservations.end(reservation)
+
+    def _must_wait(self, hello: Hello) -> bool:
+        """A worker dials its next link once it has an answer, and thousands would use up the descriptors."""
+        return hello.route == "link" and any(
+            each.relay and each.relay.forwarder.is_behind and each.relay.spec.generation == hello.generation
+            for each in self._reservations
+        )
 
     def _admit(self, hello: Hello) -> Admission:
         if self._quitting and hello.route in ("prepare", "launch"):

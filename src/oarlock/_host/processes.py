@@ -122,6 +122,11 @@ class Forwarder:
         self._loop, self._socket = loop, socket
         self._queue: deque[tuple[Hello, ByteStream]] = deque()
 
+    @property
+    def is_behind(self) -> bool:
+        """Whether it holds streams for which the child's socket has no room."""
+        return bool(self._queue)
+
     def forward(self, hello: Hello, stream: ByteStream) -> None:
         self._queue.append((hello, stream))
         if len(self._queue) == 1:

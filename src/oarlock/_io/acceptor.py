@@ -42,7 +42,7 @@ def _refuse(hello: Hello) -> Admission:
 class Acceptor:
     """Accepts and authenticates connections on a loop. A bad one is dropped and affects no other.
 
-    `admit_at_limit` decides on those that have a spare descriptor.
+    `admit_at_limit` decides on those that have a spare descriptor. While one `must_wait`, it has no answer.
     """
 
     def __init__(
@@ -53,8 +53,10 @@ class Acceptor:
         admit: Callable[[Hello], Admission],
         *,
         admit_at_limit: Callable[[Hello], Admission] = _refuse,
+        must_wait: Callable[[Hello], bool] = lambda _: False,
     ) -> None:
         self._loop, self._listener, self._secret, self._admit = loop, listener, secret, admit
+        self._must_wait = must_wait
         self._unauthenticated: dict[ByteStream, float] = {}
         self._tls_folder = "" if listener.family == socket.AF_UNIX else tls.folder()
         self._admit_at_limit, self.dropped, self._worked_s = admit_at_limit, 0, 0.0
@@ -84,7 +86,7 @@ class Acceptor:
             self._drop(next(iter(self._unauthenticated)))
         admit = self._admit_at_limit if is_short or is_spare(stream.read_fd) else self._admit
         self._unauthenticated[stream] = time.monotonic()
-        steps = examine(stream, self._secret, admit)
+        steps = examine(stream, self._secret, admit, self._must_wait)
         self._loop.on_readable(stream.read_fd, lambda: self._step(stream, steps))
         self._advance(stream, steps)
 
@@ -113,7 +115,9 @@ class Acceptor:
 
     def _advance(self, stream: ByteStream, steps: Examination) -> None:
         try:
-            next(steps)
+            if next(steps):
+                self._loop.on_readable(stream.read_fd, None)
+                self._loop.after(_PAUSE_S, lambda: self._ask_again(stream, steps))
             return
         except StopIteration as finished:
             taker = finished.value
@@ -124,6 +128,10 @@ class Acceptor:
             taker(stream)
         else:
             self._drop(stream)
+
+    def _ask_again(self, stream: ByteStream, steps: Examination) -> None:
+        if stream in self._unauthenticated:
+            self._advance(stream, steps)
 
     def _forget(self, stream: ByteStream) -> None:
         del self._unauthenticated[stream]

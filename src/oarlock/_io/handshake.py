@@ -99,7 +99,7 @@ class _HungUpOnHello(PeerClosed):
 HELLO, _ANSWER = decoder_for(Hello), decoder_for(Answer)
 Admission: TypeAlias = tuple[Answer, Callable[[ByteStream], None] | None]
 """The answer to send, and who then takes the stream. Without a taker it is closed."""
-Examination: TypeAlias = Generator[None, None, Callable[[ByteStream], None] | None]
+Examination: TypeAlias = Generator[bool | None, None, Callable[[ByteStream], None] | None]
 
 
 def encode_hello(hello: Hello) -> bytes:
@@ -320,8 +320,13 @@ def start_tls(stream: ByteStream, folder: str) -> None:
         stream.tls = tls.context(folder).session(listening=True)
 
 
-def examine(stream: ByteStream, secret: bytes, admit: Callable[[Hello], Admission]) -> Examination:
-    """The listener's side. Yields whenever it needs more input, and returns who takes the stream."""
+def examine(
+    stream: ByteStream, secret: bytes, admit: Callable[[Hello], Admission], must_wait: Callable[[Hello], bool]
+) -> Examination:
+    """The listener's side, which returns who takes the stream.
+
+    It yields None whenever it needs more input, and then True for as long as the answer `must_wait`.
+    """
     secret, ours = (yield from _bound_secret(stream, secret, listening=True)), _greeting()
     _write_small(stream, ours)
     theirs = yield from _read_exactly(stream, _GREETING_BYTES, _MAGIC)
@@ -333,6 +338,8 @@ def examine(stream: ByteStream, secret: bytes, admit: Callable[[Hello], Admissio
     hello = unpack((yield from _read_message(stream)), HELLO)
     software = theirs[len(_MAGIC) : 64].decode(errors="replace").strip()
     if software == SOFTWARE or hello.route in ANY_VERSION_ROUTES:
+        while must_wait(hello):
+            yield True
         answer, taker = admit(hello)
     else:
         answer, taker = Answer(refusal=f"it runs {SOFTWARE}, but this end runs {software}"), None
