@@ -55,6 +55,26 @@ CHANGES = {
     "a list's length": ("T = [0]\nf = lambda x: len(T)", "T.append(0)"),
     "a dict's order": ("T = {1: 0, 2: 0}\nf = lambda x: [*T][0]", "T[1] = T.pop(1)"),
     "two globals becoming one": ("T, U = [], []\nf = lambda x: 1 + (T is U)", "U = T"),
+    "an object's attribute": ("class A: ...\nC = A()\nC.n = [1]\nf = lambda x: C.n[0]", "C.n[0] = 2"),
+    "an object's class": (
+        "class A: n = 1\nclass B: n = 2\nC = A()\nf = lambda x: B and C.n",
+        "C.__class__ = B",
+    ),
+    "a frozen object": (
+        "@dataclass(frozen=True)\nclass A: n: int\nC = A(1)\nclass B:\n def f(x): return C.n\nf = B.f",
+        "del C\nC = A(2)",
+    ),
+    "parsed options": ("import argparse\nC = argparse.Namespace(n=1)\nf = lambda x: C.n", "C.n = 2"),
+    "a logger": (
+        "from logging import getLogger\nL = getLogger('a')\nf = lambda x: len(L.name)",
+        "L = getLogger('ab')",
+    ),
+    "a dtype": ("D = np.dtype('i1')\nf = lambda x: D.itemsize", "D = np.dtype('i2')"),
+    "a keyword's default": ("class A:\n def f(x, *, n=1): return n\nf = A.f", "f.__kwdefaults__['n'] = 2"),
+    "an argument that is a global object": (
+        "C = here.Point(0)\nf = lambda x: 1 + (x is C)",
+        "arg = lambda: C",
+    ),
     "a default": ("def f(x, n=1): return n", "f.__defaults__ = (2,)"),
     "a first attribute": ("f = lambda x: getattr(f, 'n', 1)", "f.n = 2"),
     "a cell": ("def make(n): return lambda x: n\nf = make(1)", "f.__closure__[0].cell_contents = 2"),
@@ -186,16 +206,16 @@ def test_a_global_that_came_and_went_between_two_calls_is_gone(session):
 
 
 def test_a_value_that_another_thread_set_only_briefly_is_not_kept(session, monkeypatch):
-    script = run("T = [1]\nf = lambda: T[0]")
+    script = run("T = [1]\nf = lambda: T[0] * P.x", P=Point(1))
 
-    class Interrupted(repeats.CallPickler):
+    class Interrupted(repeats.CopyPickler):
         def pickle(self, value):
-            script["T"][0] = 2
+            script["T"][0] = script["P"].x = 2
             brought = super().pickle(value)
-            script["T"][0] = 1
+            script["T"][0] = script["P"].x = 1
             return brought
 
-    monkeypatch.setattr(repeats, "CallPickler", Interrupted)
+    monkeypatch.setattr(repeats, "CopyPickler", Interrupted)
     assert warm(lambda: session.call(script["f"])) == 1
 
 
@@ -216,6 +236,15 @@ def test_a_dropped_global_frees_a_ref_that_it_got_after_the_last_call(session):
     script["T"][0] = session.put(1)
     watched = weakref.ref(script["T"][0])
     del script["T"]
+    assert watched() is None
+
+
+def test_a_ref_is_freed_once_a_modules_class_has_dropped_it(session, monkeypatch):
+    script = run("f = lambda point: point.x")
+    monkeypatch.setattr(Point, "weights", session.put(1), raising=False)
+    watched = weakref.ref(Point.weights)
+    assert warm(lambda: session.call(script["f"], Point(1))) == 1
+    monkeypatch.undo()
     assert watched() is None
 
 

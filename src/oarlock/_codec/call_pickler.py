@@ -31,7 +31,7 @@ class _Seed:
 
 
 _MAX_EARLIER = 8
-_NEW = copyreg.__newobj__  # type: ignore[attr-defined]
+NEW = copyreg.__newobj__  # type: ignore[attr-defined]
 _DEFINITIONS, _CLASS_FOR, RESOLVE = _Seed(), _Seed(), _Seed()
 _MEMO, PREFIX = seeded_memo(seeds(_DEFINITIONS, _CLASS_FOR, RESOLVE))
 
@@ -114,7 +114,7 @@ class CallPickler(Pickler):
             return constants.reduce_constant(value, False)
         elif (entry := self._sent.classes.get(id(kind))) and (sent := entry()):
             if sent.is_only_a_dict and is_unchanged(sent.guard, None) and kind not in copyreg.dispatch_table:
-                return _NEW, (kind,), value.__dict__ or None  # Pickle takes a microsecond to find that out.
+                return NEW, (kind,), value.__dict__ or None  # Pickle takes a microsecond to find that out.
             if sent.is_ordinary:
                 return NotImplemented
             if type(kind) is enum.EnumType:
@@ -130,7 +130,7 @@ class CallPickler(Pickler):
         self.used_tokens[id(value)] = token
         if self.constants and id(value) in self.constants:
             return constants.reduce_constant(value, False)
-        return kept, (token, _NEW, type(value)), value.__dict__ or None
+        return kept, (token, NEW, type(value)), value.__dict__ or None
 
     def reduce_function(self, function: FunctionType) -> Any:
         if (known := methods.known_owner(function)) and self._brings(known[0]):

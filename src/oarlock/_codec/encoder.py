@@ -1,8 +1,9 @@
 """Turns calls into commands for one stream. Thread-safe.
 
-Code is cached and state never is. A definition is sent once, to all workers, ahead of the first call that
+Workers cache code, and never state. A definition is sent once, to all workers, ahead of the first call that
 needs it. Everything that a call captures is in its one pickle. So a call means the same however often its
-function has been used. A call that captures nothing but simple arguments has no need of pickle.
+function has been used. A call that captures nothing but simple arguments has no need of pickle, and one that
+is often made reuses the part of its pickle that has not changed (repeats.py).
 """
 
 from __future__ import annotations
@@ -86,6 +87,17 @@ class Encoder:
         that are in use go ahead of it.
         """
         is_function = type(fn) is FunctionType
+        may_repeat = is_function and len(ranks) == self._size and not is_value
+        if may_repeat and (repeats := self._sent.repeats.get(id(fn.__code__))):
+            for start in repeats.starts:
+                refs: list[Any] = []
+                if (
+                    start.is_current()
+                    and (whole := start.complete(fn, args, kwargs, refs))
+                    and len(whole) <= limit_bytes
+                    and (not start.brought or self._known.has(start.brought))
+                ):
+                    return PICKLE, whole, refs, start, start.brought
         if not (is_function and fn.__module__ == "__main__") and (name := name_of(fn)):
             if encoded := self._flatten(name, args, kwargs, None, limit_bytes):
                 return encoded
@@ -97,17 +109,6 @@ class Encoder:
                     return encoded
         elif not callable(fn) and not isinstance(fn, Handle):
             raise TypeError(f"a command needs a function or a class, not {type(fn).__name__}")
-        may_repeat = is_function and len(ranks) == self._size and not is_value
-        if may_repeat and (repeats := self._sent.repeats.get(id(fn.__code__))):
-            for start in repeats.starts:
-                refs: list[Any] = []
-                if (
-                    (whole := start.complete(fn, args, kwargs, refs))
-                    and start.is_current()
-                    and len(whole) <= limit_bytes
-                    and (not start.brought or self._known.has(start.brought))
-                ):
-                    return PICKLE, whole, refs, start, start.brought
         try:
             pickler = self._idle.pop()
         except IndexError:

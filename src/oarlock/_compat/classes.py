@@ -21,6 +21,12 @@ CLOSURE_CACHES = frozenset({"repr_running"})
 """Variables in which the standard library's methods keep what they are doing just now."""
 
 
+def own_dict(cls: type) -> dict[str, Any]:
+    """The dict behind `vars(cls)`. It must only be read."""
+    own: dict[str, Any] = gc.get_referents(vars(cls))[0]
+    return own
+
+
 def is_heap_type(cls: type) -> bool:
     return bool(cls.__flags__ & 1 << 9)
 

@@ -5,6 +5,7 @@ def all_hold(guards: tuple[Any, ...], facts: tuple[Any, ...], missing: object, /
 
     The key is that of a dict, whose value may be `missing`, or else an attribute. Values go by identity. For
     a dict, list or tuple, a list may stand in: its id, its type, and then its items, or its keys and values.
+    Any other object counts as having one item, its `__dict__`.
     """
 
 def continue_pickle(

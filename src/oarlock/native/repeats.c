@@ -5,7 +5,8 @@
 
 static PyObject *key_name, *__dict___name;
 
-/* `expected` is the object itself, or for a container a list of its address, its type and what it holds. */
+/* `expected` is the object itself, or for a container a list of its address, its type and what it holds. Any
+ * other object holds its `__dict__`. This runs no Python. */
 static bool matches(PyObject *value, PyObject *expected) {
     if (!PyList_CheckExact(expected)) return value == expected;
     PyObject **parts = PySequence_Fast_ITEMS(expected), *key, *item;
@@ -18,7 +19,15 @@ static bool matches(PyObject *value, PyObject *expected) {
             same = matches(key, parts[0]) && matches(item, parts[1]);
         return same;
     }
-    bool same = (PyList_CheckExact(value) || PyTuple_CheckExact(value)) && Py_SIZE(value) == count;
+    if (!PyList_CheckExact(value) && !PyTuple_CheckExact(value)) {
+        /* It may have to make the dict, and a collection would let other threads change what is being walked.
+         */
+        bool was_enabled = PyGC_Disable();
+        Owned *state = PyObject_GenericGetDict(value, NULL);
+        if (was_enabled) PyGC_Enable();
+        return state ? count == 1 && matches(state, *parts) : (PyErr_Clear(), false);
+    }
+    bool same = Py_SIZE(value) == count;
     for (Py_ssize_t i = 0; same && i < count; i++) same = matches(PySequence_Fast_ITEMS(value)[i], parts[i]);
     return same;
 }
