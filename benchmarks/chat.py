@@ -2,12 +2,15 @@
 
 - `load`: 32 clients send requests of uneven length, on each backend, and once more while a worker is killed.
 - `recover`: one client streams an answer while a worker is killed, without a standby and with one.
+- `overload`: finds how many requests a second the server can answer, and then offers it twice as many.
+- `mixed`: times short prompts alone, and beside eight long ones.
 
-Every run has a fresh server. Requests are greedy and never retried, and all runs must give the same answers.
+Requests are greedy, and never retried unless a run says so. Equal requests must get equal answers.
 """
 
 import argparse
 import asyncio
+import itertools
 import os
 import random
 import signal
@@ -15,6 +18,7 @@ import statistics
 import subprocess
 import sys
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -23,6 +27,8 @@ import numpy as np
 import openai
 
 CLIENTS = 32
+PATIENT = "--max-wait", "600"
+"""For runs in which no request may be refused."""
 TOPICS = ["rowing", "glaciers", "bread", "compilers", "bees", "the Moon", "chess", "bridges", "tea", "jazz"]
 NOTE = "Reader {} asked about {}, and wants {} examples. "
 
@@ -62,6 +68,10 @@ class Server:
     def kill_a_worker(self) -> float:
         os.kill(random.choice(self._sessions.pop(0)), signal.SIGKILL)
         return time.perf_counter()
+
+    @property
+    def sessions(self) -> int:
+        return len(self._sessions)
 
     async def __aenter__(self) -> "Server":
         await self.ready()
@@ -134,7 +144,7 @@ async def load(options: list[str], runs: list[str], count: int) -> None:
     print("|---" * 7 + "|")
     expected = None
     for run in runs:
-        async with Server(*options, "--backend", "gloo" if run == "gloo" else "oarlock") as server:
+        async with Server(*options, *PATIENT, "--backend", "gloo" if run == "gloo" else "oarlock") as server:
             start_s = time.perf_counter()
             answers = await under_load(server, count, kills=run == "kill")
             rate = sum(each.usage.completion_tokens for each in answers) / (time.perf_counter() - start_s)
@@ -175,14 +185,117 @@ async def recover(options: list[str], kills: int) -> None:
         )
 
 
+async def find_capacity(
+    server: Server, work: list[tuple[str, int]], texts: dict[str, set[str]], duration_s: float
+) -> tuple[float, float]:
+    """Requests a second with 64 always open on each replica, and the time that 9 in 10 of them then take."""
+    turns, ended = itertools.cycle(work), []
+
+    async def client() -> None:
+        for prompt, tokens in turns:
+            answer = await ask(server, prompt, tokens)
+            texts[prompt].add(answer.text)
+            ended.append(answer.times_s)
+
+    async with asyncio.TaskGroup() as group:
+        clients = [group.create_task(client()) for _ in range(64 * server.sessions)]
+        while len(ended) < len(clients):  # Those began all at once.
+            await asyncio.sleep(0.05)
+        ended.clear()
+        await asyncio.sleep(duration_s)
+        for each in clients:
+            each.cancel()
+    return len(ended) / duration_s, np.percentile([times[-1] - times[0] for times in ended], 90)
+
+
+async def offer(
+    server: Server,
+    work: list[tuple[str, int]],
+    texts: dict[str, set[str]],
+    due_s: list[float],
+    limit_s: float,
+) -> list[tuple[str, float, float]]:
+    """For each request: its outcome, when that came, and how long after it was due. Late clients leave."""
+    start_s = time.perf_counter()
+
+    async def client(at_s: float, prompt: str, tokens: int) -> tuple[str, float, float]:
+        await asyncio.sleep(start_s + at_s - time.perf_counter())
+        try:
+            async with asyncio.timeout(start_s + at_s + limit_s - time.perf_counter()):
+                texts[prompt].add((await ask(server, prompt, tokens)).text)
+            outcome = "on time"
+        except TimeoutError:
+            outcome = "late"
+        except openai.InternalServerError as error:
+            assert error.status_code == 503 and error.response.headers["Retry-After"], error
+            outcome = "refused"
+        return outcome, (now_s := time.perf_counter() - start_s), now_s - at_s
+
+    return await asyncio.gather(*(client(at_s, *each) for at_s, each in zip(due_s, itertools.cycle(work))))
+
+
+async def overload(options: list[str], tokens: int, duration_s: float, limit_s: float | None) -> None:
+    work = [(prompt, tokens) for prompt, _ in requests(32)]
+    texts: dict[str, set[str]] = {prompt: set() for prompt, _ in work}
+    roomy = Server(*options, *PATIENT, "--max-texts", "64", "--standby", "0")
+    async with roomy, Server(*options) as server:
+        after, full_s = await find_capacity(roomy, work, texts, duration_s)
+        limit_s = limit_s or full_s
+        print(f"On time is a whole answer within {limit_s:.1f} s. At capacity, the p90 is {full_s:.1f} s.")
+        print("| Load | Retries | Capacity/s | On time/s | Share | Refused | Late | Answer, s: p50 | p99 |")
+        print("|---" * 9 + "|")
+        for factor, retries in (2, 0), (2, openai.DEFAULT_MAX_RETRIES), (0.5, 0):
+            server.client, pick = server.client.with_options(max_retries=retries), random.Random(2)
+            before, end_s = after, limit_s + duration_s
+            due_s = sorted(pick.uniform(0, end_s) for _ in range(round(factor * before * end_s)))
+            outcomes = await offer(server, work, texts, due_s, limit_s)
+            after, _ = await find_capacity(roomy, work, texts, duration_s)  # A machine's speed drifts.
+            # Only while the server is full and requests still come. Its first and last answers are easier.
+            took_s = [s for outcome, at_s, s in outcomes if outcome == "on time" and limit_s <= at_s < end_s]
+            rate, counts = len(took_s) / duration_s, Counter(outcome for outcome, _, _ in outcomes)
+            print(
+                f"| {factor}x | {retries} | {before:.2f}, then {after:.2f} | {rate:.2f} |",
+                f"{rate / statistics.mean([before, after]):.0%} |",
+                *(f"{counts[outcome] / len(outcomes):.0%} |" for outcome in ("refused", "late")),
+                *(f"{figure:.1f} |" for figure in np.percentile(took_s or [np.nan], [50, 99])),
+                flush=True,
+            )
+    if differing := [each for each in texts.values() if len(each) > 1]:
+        sys.exit(f"{len(differing)} prompts got more than one answer, such as {differing[0]}")
+
+
+async def mixed(options: list[str]) -> None:
+    async def first_token_s() -> float:
+        sent_s, first_s, *_ = (await ask(server, "Why do boats float?", 2)).times_s
+        return first_s - sent_s
+
+    long_prompt = "".join(NOTE.format(number, "rowing", 3) for number in range(130))
+    async with Server(*options, *PATIENT) as server:
+        alone, beside = [await first_token_s() for _ in range(10)], []
+        long_ones = asyncio.gather(*(ask(server, long_prompt, 1) for _ in range(8)))
+        while not (await asyncio.wait([long_ones], timeout=0.5))[0]:
+            beside.append(await first_token_s())
+    tokens = long_ones.result()[0].usage.prompt_tokens
+    print("A short prompt's first token:")
+    for name, waits_s in ("Alone", alone), (f"Beside 8 prompts of {tokens} tokens", beside):
+        print(f"{name}: {statistics.median(waits_s):.2f} s, and at most {max(waits_s):.2f}")
+
+
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to the server.")
-    parser.add_argument("--only", choices=["load", "recover"])
+    parser.add_argument("--only", choices=["load", "recover", "overload", "mixed"])
     parser.add_argument("--runs", nargs="+", choices=["oarlock", "gloo", "kill"])
     parser.add_argument("--requests", type=int, default=64)
     parser.add_argument("--kills", type=int, default=5)
+    parser.add_argument("--tokens", type=int, default=16, help="In each answer of `overload`.")
+    parser.add_argument("--duration", type=float, default=40, help="Seconds for each run of `overload`.")
+    parser.add_argument("--on-time", type=float, help="Seconds. The default is the p90 at capacity.")
     arguments, others = parser.parse_known_args()
-    if arguments.only != "recover":
+    if arguments.only in (None, "load"):
         asyncio.run(load(others, arguments.runs or ["oarlock", "gloo", "kill"], arguments.requests))
-    if arguments.only != "load":
+    if arguments.only in (None, "recover"):
         asyncio.run(recover(others, arguments.kills))
+    if arguments.only in (None, "overload"):
+        asyncio.run(overload(others, arguments.tokens, arguments.duration, arguments.on_time))
+    if arguments.only in (None, "mixed"):
+        asyncio.run(mixed(others))

@@ -14,6 +14,9 @@ os.environ["GLOO_SOCKET_IFNAME"] = "lo"
 os.environ.pop("MASTER_ADDR", None)
 # Files run side by side, and each session would otherwise start a computing thread for every core.
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
+# The model hub's HTTP client overflows on a timeout of weeks, on some of its connections.
+if float(os.environ.get("HF_HUB_ETAG_TIMEOUT") or 0) > 120:
+    os.environ["HF_HUB_ETAG_TIMEOUT"] = "120"
 
 
 @pytest.fixture(scope="session", params=["one host", "two hosts"])

@@ -8,6 +8,7 @@ import random
 import shutil
 import signal
 from collections import Counter
+from functools import partial
 
 import pytest
 import torch
@@ -15,10 +16,11 @@ from transformers import AutoConfig, AutoModelForCausalLM, LlamaTokenizer, TopPL
 
 import oarlock
 from examples.chat import model
+from examples.chat.batch import PREFILL_TOKENS, Full, Unavailable
 from examples.chat.checkpoint import Checkpoint
-from examples.chat.engine import MAX_FAILED_STEPS, PREFILL_TOKENS, Engine, Unavailable
+from examples.chat.engine import MAX_FAILED_STEPS, Engine
 from examples.chat.model import Row, Sampling
-from examples.chat.replica import Settings, supervise
+from examples.chat.replica import Settings, load, supervise
 from examples.chat.text import Codec
 from examples.hosting import BadInput
 
@@ -38,6 +40,7 @@ TEXTS = [
     (PICK.choices(range(VOCABULARY), k=length), count)
     for length, count in [(1, 40), (31, 3), (32, 1), (33, 35), (2 * PREFILL_TOKENS + 1, 9), (100, 20)]
 ]
+SHORT, LONG = 0, 4
 
 
 @pytest.fixture(scope="module")
@@ -45,10 +48,10 @@ def smol():
     return Checkpoint()
 
 
-def write_model(folder, smol, family):
+def write_model(folder, smol, family, seed=0):
     """Returns the checkpoint, and the greedy tokens that transformers gives for `TEXTS`."""
     torch.set_num_threads(1)
-    torch.manual_seed(0)
+    torch.manual_seed(seed)
     sizes = {"hidden_size": 72, "intermediate_size": 50, "num_attention_heads": 9, "num_key_value_heads": 3}
     config = AutoConfig.for_model(
         family, vocab_size=VOCABULARY, num_hidden_layers=2, **sizes, **FAMILIES[family]
@@ -71,17 +74,48 @@ def llama(tmp_path_factory, smol):
 
 @contextlib.asynccontextmanager
 async def running(checkpoint, **options):
-    """The cache is too small for all of `TEXTS` at once, so some wait and then get used pages."""
-    with supervise(checkpoint, settings := Settings(cache_tokens=640, **options)) as supervisor:
-        engine = Engine(supervisor, settings.cache_tokens, end_tokens=())
-        task = asyncio.create_task(engine.run())
+    """The cache is too small for all of `TEXTS` at once, so some are refused and later get used pages."""
+    with supervise(checkpoint, Settings(cache_tokens=640, **options)) as supervisor:
         async with asyncio.timeout(200):
-            yield engine, supervisor
-        task.cancel()
+            await until(lambda: supervisor.serving == options.get("replicas", 1))
+            yield Engine(supervisor, max_wait_s=6000, end_tokens=()), supervisor
+
+
+async def read(tokens):
+    return [token async for token in tokens]
 
 
 async def collect(engine, prompt, count, sampling=Sampling()):  # noqa: B008
-    return [token async for token in engine.generate(prompt, count, sampling)]
+    """As a client that heeds Retry-After. A text that has begun must never be refused."""
+    while True:
+        try:
+            first = await anext(tokens := engine.generate(prompt, count, sampling))
+        except Full:
+            await asyncio.sleep(0.01)
+        else:
+            return [first, *await read(tokens)]
+
+
+async def until(condition):
+    while not condition():
+        await asyncio.sleep(0.005)
+
+
+def workers_of(supervisor, key=None):
+    with supervisor.use(key) as replica:
+        return replica.workers
+
+
+@contextlib.contextmanager
+def held(session, stream):
+    """No later command of `stream` runs during the block."""
+    key = os.urandom(8).hex()
+    stream.send(lambda key: oarlock.store().wait([key], 200), key)
+    try:
+        yield
+    finally:
+        with contextlib.suppress(oarlock.SessionEnded):
+            session.store.set(key, b"")
 
 
 @pytest.mark.parametrize(
@@ -116,7 +150,7 @@ def test_texts_outlive_a_killed_and_a_frozen_worker_and_a_text_that_breaks_every
             others = asyncio.gather(*(collect(engine, *text) for text in TEXTS))
             async for token in engine.generate(prompt, 60, sampling):
                 tokens.append(token)
-                generations.add((session := (await supervisor.current_async()).session).generation)
+                generations.add((session := workers_of(supervisor).session).generation)
                 if len(tokens) in faults:
                     os.kill(session.members[1].pid, faults[len(tokens)])
             assert (tokens, await others, len(generations)) == (sampled, expected, 3)
@@ -128,13 +162,113 @@ def test_texts_outlive_a_killed_and_a_frozen_worker_and_a_text_that_breaks_every
     asyncio.run(main())
 
 
-def test_a_restart_does_not_run_another_model_with_the_old_configuration(llama, tmp_path):
-    shutil.copytree(llama[0].folder, tmp_path, dirs_exist_ok=True)
-    with supervise(Checkpoint(str(tmp_path)), Settings(cache_tokens=640, workers=1, standby=0)) as supervisor:
+def test_a_short_prompt_passes_long_ones_and_a_text_that_leaves_or_is_refused_costs_no_step(
+    llama, monkeypatch
+):
+    checkpoint, expected = llama
+
+    async def main():
+        async with running(checkpoint, workers=2) as (engine, supervisor):
+            workers = workers_of(supervisor)
+            stream, long_text = workers.long_prompts, (*TEXTS[LONG], Sampling())
+            with held(workers.session, stream):
+                waiting = asyncio.create_task(read(engine.generate(*long_text)))
+                await until(lambda: stream.backlog().waiting)
+                with pytest.raises(Full, match="free cache pages"):
+                    await read(engine.generate(*long_text))
+                assert await read(engine.generate(*TEXTS[SHORT], Sampling())) == expected[SHORT]
+                with monkeypatch.context() as patch, pytest.raises(Full, match="2 prompts have waited"):
+                    patch.setattr("examples.chat.batch.BACKLOG_SHARE", 0)
+                    await read(engine.generate(*long_text))
+
+                waiting.cancel()
+                await until(lambda: not stream.backlog().waiting)
+                with pytest.raises(Full, match="took too long"):
+                    await read(Engine(supervisor, 0.05, ()).generate(*long_text))
+                await until(lambda: (stream.backlog().cancelled, stream.backlog().expired) == (1, 1))
+            assert await read(engine.generate(*long_text)) == expected[LONG]
+
+    asyncio.run(main())
+
+
+def test_a_text_that_leaves_keeps_its_pages_until_the_workers_have_finished_its_step(llama):
+    checkpoint, expected = llama
+
+    async def main():
+        async with running(checkpoint, workers=1) as (engine, supervisor):
+            workers, rows = workers_of(supervisor), []
+            prefill, decode, is_decoding = workers.prefill, workers.decode, asyncio.Event()
+            workers.prefill = lambda stream, row, wait_s: rows.append(row) or prefill(stream, row, wait_s)
+            workers.decode = lambda rows: is_decoding.set() or decode(rows)
+            with held(workers.session, workers.session):
+                await anext(leaving := engine.generate(TEXTS[SHORT][0], 500, Sampling()))
+                await is_decoding.wait()
+                await leaving.aclose()
+                # This one fits beside the first, and needs no decoding.
+                assert await collect(engine, *TEXTS[2]) == expected[2]
+                following = asyncio.create_task(read(engine.generate(*TEXTS[LONG], Sampling())))
+                assert await collect(engine, *TEXTS[2]) == expected[2]
+                assert [len(row.tokens) for row in rows] == [1, 32, 32]
+            assert await following == expected[LONG]
+
+    asyncio.run(main())
+
+
+def test_a_lost_replicas_text_goes_on_elsewhere_and_the_other_replicas_text_stays(llama):
+    checkpoint, expected = llama
+
+    async def main():
+        async with running(checkpoint, workers=1, replicas=2, max_texts=1) as (engine, supervisor):
+            both = set()
+            await until(lambda: both.add(workers_of(supervisor)) or len(both) == 2)
+            lost, kept = (each.session for each in both)
+            with held(lost, lost), held(kept, kept):
+                texts = asyncio.gather(*(collect(engine, *TEXTS[index]) for index in (SHORT, LONG)))
+                await until(lambda: min(each.backlog().commands for each in (lost, kept)) >= 2)
+                os.kill(lost.members[0].pid, signal.SIGKILL)
+                await until(lambda: lost.ending)
+            assert await texts == [expected[SHORT], expected[LONG]]
+            assert not kept.ending
+
+    asyncio.run(main())
+
+
+def test_new_weights_come_between_texts_and_outlast_a_restart_and_the_old_files(llama, smol, tmp_path):
+    old, link = shutil.copytree(llama[0].folder, tmp_path / "old"), tmp_path / "model"
+    link.symlink_to(old)
+    checkpoint, (_, expected) = Checkpoint(str(link)), write_model(tmp_path / "new", smol, "llama", seed=1)
+    assert expected[SHORT] != llama[1][SHORT]
+
+    async def main():
+        async with running(checkpoint, workers=2) as (engine, supervisor):
+            link.unlink()
+            link.symlink_to(tmp_path / "new")
+            session, new = workers_of(supervisor).session, checkpoint.with_new_weights()
+            with held(session, session):
+                first = await anext(tokens := engine.generate(*TEXTS[SHORT], Sampling()))
+                update = asyncio.create_task(supervisor.update_async(partial(load, new)))
+            assert [first, *await read(tokens)] == llama[1][SHORT]
+            await update
+            assert await collect(engine, *TEXTS[SHORT]) == expected[SHORT]
+            shutil.rmtree(old)
+            os.kill(session.members[0].pid, signal.SIGKILL)
+            assert await collect(engine, *TEXTS[SHORT]) == expected[SHORT]
+
+    asyncio.run(main())
+
+
+def test_a_restart_runs_no_other_weights_or_configuration_than_the_other_replicas_have(llama, tmp_path):
+    checkpoint = Checkpoint(str(shutil.copytree(llama[0].folder, tmp_path, dirs_exist_ok=True)))
+    with supervise(checkpoint, Settings(cache_tokens=640, workers=1, standby=0)) as supervisor:
+        os.utime(next(tmp_path.glob("*.safetensors")), (0, 0))
+        with pytest.raises(oarlock.Refused, match="send SIGHUP"):
+            supervisor.replace()
         config = json.loads((tmp_path / "config.json").read_text())
         (tmp_path / "config.json").write_text(json.dumps(config | {"rms_norm_eps": 0.5}))
         with pytest.raises(oarlock.Refused, match="start this again"):
             supervisor.replace()
+        with pytest.raises(BadInput, match="start this again"):
+            checkpoint.with_new_weights()
 
 
 @pytest.mark.parametrize(("temperature", "top_p"), [(1, 1), (0.5, 1), (2, 0.7), (1, 0)])
@@ -145,6 +279,13 @@ def test_tokens_are_drawn_with_the_chances_that_transformers_gives(temperature, 
     counts = Counter(model._sample(logits, row) for row in rows)
     assert [counts[token] / draws for token in range(6)] == pytest.approx(expected, abs=0.025)
     assert all(expected[token] for token in counts)
+
+
+def test_a_seed_draws_the_same_tokens_when_another_batch_rounds_the_logits_differently():
+    logits, noise = torch.randn(2, VOCABULARY, generator=torch.Generator().manual_seed(0))
+    for position in range(100):
+        row = Row([0], position, [], Sampling(1, 1, seed=-1))
+        assert model._sample(logits, row) == model._sample(logits + 3e-4 * noise, row)
 
 
 def test_a_message_cannot_end_its_own_turn(smol):

@@ -1,16 +1,22 @@
 """The chat example as users run it: its command line, the default model and the official `openai` client."""
 
+import http.client
+import json
 import os
 import re
 import signal
 import subprocess
 import sys
+import time
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from pathlib import Path
 
 import openai
 import pytest
 import torch
+from prometheus_client.parser import text_string_to_metric_families
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from examples.chat.checkpoint import DEFAULT_MODEL
@@ -54,6 +60,26 @@ class Server:
         }
         return self.client.chat.completions.create(**defaults | options)
 
+    def page(self, path):
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(str(self.client.base_url.join(path)), None, 60) as response:
+            return response.read().decode()
+
+    def metric(self, name, **labels):
+        samples = (
+            each
+            for family in text_string_to_metric_families(self.page("/metrics"))
+            for each in family.samples
+        )
+        [value] = [
+            each.value for each in samples if each.name == name and labels.items() <= each.labels.items()
+        ]
+        return value
+
+    def await_open_requests(self, count):
+        while self.metric("chat_open_requests") != count:
+            time.sleep(0.02)
+
     def text(self, prompt=ESSAY, **options):
         return self.ask(prompt, **options).choices[0].message.content
 
@@ -61,6 +87,7 @@ class Server:
 @pytest.fixture(scope="module")
 def process():
     command = [sys.executable, "-m", "examples.chat", "--port", "0", "--cache-tokens", str(CACHE_TOKENS)]
+    command += ["--max-wait", "600"]
     with subprocess.Popen(
         command, cwd=Path(__file__).parents[1], stderr=subprocess.PIPE, text=True
     ) as process:
@@ -142,16 +169,33 @@ def test_a_seed_repeats_a_sampled_answer(server):
     assert len(set(texts)) == 4
 
 
-def test_a_client_that_leaves_frees_its_part_of_the_cache(server, expected):
+def test_a_full_server_says_when_to_retry_and_a_client_that_leaves_frees_its_room(server, expected):
     """Each of these takes the whole cache, and at this temperature would run for minutes."""
     options = {"max_tokens": CACHE_TOKENS - expected[ESSAY][2], "temperature": 2, "seed": 1}
+    server.await_open_requests(0)
+    abandoned = server.metric("chat_requests_total", outcome="abandoned")
     with server.ask(stream=True, **options) as chunks:
         next(chunks)
-        with pytest.raises(openai.APITimeoutError):
-            server.ask(timeout=0.3, **options)  # Leaves while it waits.
-    with pytest.raises(openai.APITimeoutError):
-        server.ask(timeout=0.5, **options)  # Leaves while it runs, with nothing written to it.
-    assert server.text(timeout=30) == expected[ESSAY][0]
+        with pytest.raises(openai.InternalServerError, match="the server is full") as caught:
+            server.ask(stream=True)
+        assert (caught.value.status_code, caught.value.response.headers["Retry-After"]) == (503, "1")
+        assert json.loads(server.page("/healthz")) == {"replicas_serving": 1}
+    server.await_open_requests(0)
+    with closing(http.client.HTTPConnection("127.0.0.1", server.client.base_url.port)) as client:
+        client.request("POST", "/v1/chat/completions", json.dumps({"messages": user(ESSAY), **options}))
+        server.await_open_requests(1)  # It leaves with nothing written to it.
+    server.await_open_requests(0)
+    assert server.text() == expected[ESSAY][0]
+    assert server.metric("chat_requests_total", outcome="full") == 1
+    assert server.metric("chat_requests_total", outcome="abandoned") == abandoned + 2
+    assert server.metric("oarlock_replicas_serving") == 1
+
+
+def test_a_hangup_loads_the_weights_anew(server, process, expected):
+    server.page("/healthz")
+    process.send_signal(signal.SIGHUP)
+    assert server.read("The weights were (.*)") == "updated"
+    assert server.text() == expected[ESSAY][0]
 
 
 def test_fields_that_ask_for_nothing_and_text_parts_are_accepted(server, expected):

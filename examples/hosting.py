@@ -5,8 +5,9 @@ import math
 import os
 import signal
 import socket
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from typing import Any
 
 from aiohttp import web
 
@@ -17,6 +18,8 @@ BODY_TIMEOUT_S = 10
 SHUTDOWN_TIMEOUT_S = 2.5
 """aiohttp waits this long twice."""
 HOSTS_HELP = "host:port,host:port, a hosts file, or a number of hosts to simulate."
+REPLICAS_HELP = "How many copies of the model serve at once, each on its own workers."
+RETRY_SOON = {"Retry-After": "1"}
 
 
 class BadInput(ValueError):
@@ -56,6 +59,24 @@ async def read_body(request: web.Request) -> bytes:
         return await asyncio.wait_for(request.read(), BODY_TIMEOUT_S)
     except TimeoutError as error:
         raise web.HTTPRequestTimeout(text=f"the body did not arrive within {BODY_TIMEOUT_S} s\n") from error
+
+
+def add_monitoring(
+    app: web.Application, supervisor: oarlock.Supervisor[Any], more_metrics: Callable[[], str] = str
+) -> None:
+    """Adds `/metrics`, for Prometheus, and `/healthz`, which fails only while no replica serves."""
+
+    async def health(request: web.Request) -> web.Response:
+        if serving := supervisor.serving:
+            return web.json_response({"replicas_serving": serving})
+        return web.json_response({"replicas_serving": 0}, status=503, headers=RETRY_SOON)
+
+    async def metrics(request: web.Request) -> web.Response:
+        headers = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8"}
+        return web.Response(text=oarlock.metrics() + more_metrics(), headers=headers)
+
+    app.router.add_get("/healthz", health)
+    app.router.add_get("/metrics", metrics)
 
 
 async def serve(app: web.Application, listener: socket.socket, stop: asyncio.Event) -> None:

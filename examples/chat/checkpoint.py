@@ -29,11 +29,13 @@ class Checkpoint:
 
     def __init__(self, source: str = DEFAULT_MODEL) -> None:
         self.name = source
-        self.folder = Path(source) if os.path.exists(source) else _download(source)
+        # A link may come to point at other weights, which only an update may bring in.
+        self.folder = Path(source).resolve() if os.path.exists(source) else _download(source)
         try:
             if not (self.folder / "config.json").is_file():
                 raise ValueError("it is not a folder with a config.json")
             self._config_text = (self.folder / "config.json").read_bytes()
+            self._versions = self._file_versions()
             config = self._config = AutoConfig.from_pretrained(self.folder, trust_remote_code=False)
             _check_arithmetic(config)
             self._check_weights()
@@ -70,9 +72,26 @@ class Checkpoint:
             )
 
     def check_unchanged(self) -> None:
-        """Each session reads the weights anew, and another model's would give nonsense with this `shape`."""
+        """Each session reads the files anew, and all replicas must give the same tokens."""
         if (self.folder / "config.json").read_bytes() != self._config_text:
             raise oarlock.Refused(f"the config.json of {self.name} has changed: start this again")
+        if self._file_versions() != self._versions:
+            raise oarlock.Refused(f"the weights of {self.name} have changed: send SIGHUP to serve them")
+
+    def with_new_weights(self) -> "Checkpoint":
+        """What its name holds now. Blocks, and raises `BadInput` if more than the weights has changed."""
+        new = Checkpoint(self.name)
+        if new._all_but_weights() != self._all_but_weights():
+            raise BadInput(f"the configuration or tokenizer of {self.name} has changed: start this again")
+        return new
+
+    def _all_but_weights(self) -> tuple[object, ...]:
+        tokens = self.tokenizer.get_vocab(), self.tokenizer.chat_template, self.end_tokens
+        return self.shape, self.context_tokens, *tokens
+
+    def _file_versions(self) -> dict[str, tuple[int, int]]:
+        paths = {each.path for each in oarlock.checkpoint_tensors(self.folder).values()}
+        return {path: (os.stat(path).st_size, os.stat(path).st_mtime_ns) for path in paths}
 
     def rule(self, name: str) -> object:
         """How `load_checkpoint` splits a tensor."""

@@ -2,16 +2,16 @@
 
 - A worker holds whole attention heads, a run of the feed-forward units and a run of the vocabulary.
 - Keys and values live in pages of `PAGE_TOKENS` positions. The controller decides which text has which pages.
-- Prefill and decode run at once, on two threads. They share the weights and the cache, but never a page.
+- Steps run at once, each on its own thread and group. They share the weights and the cache, but never a page.
 - Only rank 0 learns a step's tokens. By then every worker has written that step's keys and values.
 """
 
 import mmap
-import random
 from collections.abc import Callable, Mapping, Sequence
 from itertools import accumulate
 from typing import NamedTuple
 
+import numpy as np
 import torch
 import torch.distributed as dist
 from torch import Tensor
@@ -67,8 +67,6 @@ class Shard:
         each, extra = divmod(shape.vocabulary, dist.get_world_size())
         self._vocabulary_sizes = [each + (rank < extra) for rank in range(dist.get_world_size())]
         self._first_token = sum(self._vocabulary_sizes[: dist.get_rank()])
-        # Oarlock could serve both streams with one group. Gloo would mix up their collectives.
-        self._prefill_group, self._decode_group = dist.new_group(), dist.new_group()
 
         kv_heads = len(self._weights["model.layers.0.self_attn.k_proj.weight"]) // shape.head_size
         size = torch.Size([shape.layers, 2, pages, kv_heads, PAGE_TOKENS, shape.head_size])
@@ -76,13 +74,13 @@ class Shard:
         memory = mmap.mmap(-1, size.numel() * torch.float32.itemsize, mmap.MAP_PRIVATE)
         self._cache = [tuple(layer) for layer in torch.frombuffer(memory, dtype=torch.float32).view(size)]
 
-    def prefill(self, rows: Sequence[Row]) -> list[int] | None:
+    def prefill(self, rows: Sequence[Row], group: dist.ProcessGroup) -> list[int] | None:
         """The token that follows each row. Rows may have any length."""
-        return self._step(rows, _prefill_attention(rows), self._prefill_group)
+        return self._step(rows, _prefill_attention(rows), group)
 
-    def decode(self, rows: Sequence[Row]) -> list[int] | None:
+    def decode(self, rows: Sequence[Row], group: dist.ProcessGroup) -> list[int] | None:
         """The same for rows of one token each, which is faster for many rows."""
-        return self._step(rows, _decode_attention(rows), self._decode_group)
+        return self._step(rows, _decode_attention(rows), group)
 
     def _step(self, rows: Sequence[Row], attend: Attention, group: dist.ProcessGroup) -> list[int] | None:
         with torch.inference_mode():
@@ -200,8 +198,9 @@ def _sample(logits: Tensor, row: Row) -> int:
         # Tokens below this chance add up to less than 1 - top_p, so they need not be sorted.
         tokens = tokens[chances >= min((1 - top_p) / len(chances), chances.max())]
         chances, order = chances[tokens].sort(descending=True, stable=True)
-        tokens = tokens[order]
-        chances = chances[: int(torch.searchsorted(chances.cumsum(0), top_p)) + 1]
-    totals = chances.cumsum(0, dtype=torch.float64)
-    draw = random.Random(f"{seed} {row.end}").random()
-    return int(tokens[torch.searchsorted(totals, draw * totals[-1])])
+        count = int(torch.searchsorted(chances.cumsum(0), top_p)) + 1
+        chances, tokens = chances[:count], tokens[order[:count]]
+    # Each token waits a random time, at a rate of its chance, and the first wins. Another batch rounds the
+    # logits differently, which seldom changes the winner, but would shift a draw from their running total.
+    waits = np.random.default_rng([seed % 2**64, row.end]).standard_exponential(len(logits))
+    return int(tokens[(chances.numpy() / waits[tokens.numpy()]).argmax()])

@@ -1,25 +1,30 @@
-"""The model on the workers of one session, and the supervisor that keeps such a replica ready.
+"""The supervisor that keeps the replicas ready, each with the same weights.
 
+- Weights come by `update`, even the first. So a new session loads only the latest, and old files may go.
 - A restart moves no weights, since the hosts keep the shards. Each host imports PyTorch only once for it.
 - Other hosts need only Oarlock and PyTorch. The model's code travels with the commands.
 """
 
 import logging
-from collections.abc import Iterator, Sequence
+import threading
+import time
+from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
-
-import torch.distributed as dist
+from functools import partial
 
 import oarlock
 
 from ..hosting import open_hosts
 from . import model
+from .batch import Batch
 from .checkpoint import Checkpoint
-from .model import Row, Sampling, Shard, pages_for
+from .workers import Workers
 
-LOAD_TIMEOUT_S = 600
 PATIENCE_S = 600
+"""For a text that has lost its workers, and for the texts that an update waits for."""
+OTHER_REPLICAS_S = 60
+"""How long the start waits for the replicas after the first."""
 log = logging.getLogger("chat")
 
 
@@ -31,54 +36,46 @@ class Settings:
     threads: int = 1
     backend: str = "oarlock"
     cache_tokens: int = 65536
+    replicas: int = 1
+    max_texts: int = 64
+    max_wait_s: float = 10
 
 
 class Replica:
-    """Blocks until the model is loaded on every worker of `session`."""
+    def __init__(self, settings: Settings, session: oarlock.Session) -> None:
+        self.workers = Workers(session, settings.backend, model.pages_for(settings.cache_tokens))
+        self.batch = Batch(self.workers, settings.max_texts)
 
-    def __init__(self, session: oarlock.Session, checkpoint: Checkpoint, settings: Settings) -> None:
-        self.session, self._prefill_stream = session, session.stream()
-        with session.busy(LOAD_TIMEOUT_S):
-            session.send(dist.init_process_group, settings.backend)
-            weights = session.load_checkpoint(checkpoint.folder, checkpoint.rule, dtype="float32", keep=True)
-            checkpoint.check_unchanged()
-            self._shard = session.call(Shard, checkpoint.shape, weights, pages_for(settings.cache_tokens))
-            # The first step is slow. It should not be a user's, least of all on a standby.
-            self._prefill_stream.send(Shard.prefill, self._shard, [Row([0, 0], 0, [0], Sampling())])
-        session.sync()
 
-    async def prefill(self, rows: Sequence[Row]) -> list[int]:
-        ref = await self._prefill_stream.aio.call(Shard.prefill, self._shard, rows)
-        return await ref.aio.get(0)
-
-    async def decode(self, rows: Sequence[Row]) -> list[int]:
-        ref = await self.session.aio.call(Shard.decode, self._shard, rows)
-        return await ref.aio.get(0)
+def load(checkpoint: Checkpoint, replica: Replica) -> None:
+    """For `Supervisor.update`."""
+    workers, is_first = replica.workers, not replica.workers.checkpoint
+    workers.load(checkpoint)
+    if is_first:
+        log.info("Worker processes: %s", " ".join(str(member.pid) for member in workers.session.members))
 
 
 @contextmanager
 def supervise(checkpoint: Checkpoint, settings: Settings) -> Iterator[oarlock.Supervisor[Replica]]:
-    """Blocks until the first replica is ready. Raises `BadInput` or `OarlockError`."""
+    """Blocks until the replicas are ready, or at least one. Raises `BadInput` or `OarlockError`."""
     checkpoint.check_workers(settings.workers)
-    has_started = False
-
-    def set_up(session: oarlock.Session) -> Replica:
-        replica = Replica(session, checkpoint, settings)
-        log.info("Worker processes: %s", " ".join(str(member.pid) for member in session.members))
-        return replica
+    has_started, has_failed = False, threading.Event()
 
     def on_failure(error: oarlock.OarlockError) -> None:
         if not has_started:  # More likely a wrong address than a passing fault, so it is not retried.
             raise error
+        has_failed.set()
         log.warning("Restarting, because %s", error)
 
     with (
-        open_hosts(settings.workers, settings.hosts, 1 + settings.standby) as hosts,
+        open_hosts(settings.workers, settings.hosts, settings.replicas + settings.standby) as hosts,
         oarlock.Supervisor(
-            set_up,
+            partial(Replica, settings),
             settings.workers,
+            replicas=settings.replicas,
             standby=settings.standby,
             patience_s=PATIENCE_S,
+            retire_timeout_s=PATIENCE_S,
             on_failure=on_failure,
             name="chat",
             hosts=hosts,
@@ -87,6 +84,9 @@ def supervise(checkpoint: Checkpoint, settings: Settings) -> Iterator[oarlock.Su
             env={"OMP_NUM_THREADS": str(settings.threads)},
         ) as supervisor,
     ):
-        supervisor.current()
-        has_started = True
+        supervisor.update(partial(load, checkpoint))
+        has_started, overdue = True, time.monotonic() + OTHER_REPLICAS_S
+        while supervisor.serving < settings.replicas and time.monotonic() < overdue:
+            if has_failed.wait(0.05):
+                break
         yield supervisor

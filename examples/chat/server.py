@@ -1,4 +1,4 @@
-"""The OpenAI-style endpoint: `/v1/chat/completions` and `/v1/models`.
+"""The OpenAI-style endpoint: `/v1/chat/completions` and `/v1/models`, with `/healthz` and `/metrics`.
 
 - The event loop never blocks. Prompts are tokenized on other threads.
 - However a request ends, its text stops and its cache pages are freed.
@@ -8,21 +8,29 @@
 import asyncio
 import contextlib
 import secrets
+import signal
 import time
 from collections.abc import AsyncGenerator, AsyncIterator
+from functools import partial
 from typing import Any
 
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from ..hosting import MAX_BODY_BYTES, BadInput, read_body
+import oarlock
+
+from ..hosting import MAX_BODY_BYTES, RETRY_SOON, BadInput, add_monitoring, read_body
 from . import protocol
+from .batch import Full, Unavailable
 from .checkpoint import Checkpoint
-from .engine import Engine, Unavailable
+from .engine import Engine
+from .metrics import Metrics, Record
+from .replica import Replica, Settings, load, log
 from .text import Codec, Decoder
 
-MAX_REQUESTS = 256
+REQUESTS_PER_TEXT = 4
+"""Bounds those that hold no replica: they are being tokenized, wait for workers, or are read slowly."""
 DEFAULT_MAX_TOKENS = 1024
 
 
@@ -60,16 +68,20 @@ class Answer:
 
 
 class Endpoint:
-    def __init__(self, checkpoint: Checkpoint, engine: Engine, cache_tokens: int) -> None:
+    def __init__(self, checkpoint: Checkpoint, engine: Engine, settings: Settings, metrics: Metrics) -> None:
         self._checkpoint, self._engine, self._codec = checkpoint, engine, Codec(checkpoint.tokenizer)
-        self._context_tokens = min(checkpoint.context_tokens, cache_tokens)
+        self._context_tokens = min(checkpoint.context_tokens, settings.cache_tokens)
         self._card = {
             "id": checkpoint.name,
             "object": "model",
             "created": int(time.time()),
             "owned_by": "user",
         }
-        self._places = asyncio.Semaphore(MAX_REQUESTS)
+        self._metrics, self._max_requests = (
+            metrics,
+            REQUESTS_PER_TEXT * settings.max_texts * settings.replicas,
+        )
+        self._places = asyncio.Semaphore(self._max_requests)
         self._codec.encode([("user", "Hello")])  # Compiles the template now, not for the first request.
 
     async def list_models(self, request: web.Request) -> web.Response:
@@ -80,19 +92,25 @@ class Endpoint:
         return web.json_response(self._card)
 
     async def complete(self, request: web.Request) -> web.StreamResponse:
-        chat = protocol.parse(await read_body(request))
-        self._check_model(chat.model)
-        if self._places.locked():
-            raise web.HTTPTooManyRequests(text=f"{MAX_REQUESTS} requests are open, which is the limit")
-        async with self._places:
-            prompt = await asyncio.to_thread(self._codec.encode, [each.plain() for each in chat.messages])
-            count = self._count(len(prompt), chat.max_completion_tokens or chat.max_tokens)
-            answer = Answer(self._checkpoint, len(prompt))
-            async with contextlib.aclosing(self._engine.generate(prompt, count, chat.sampling())) as tokens:
-                pieces = answer.pieces(tokens, self._codec.decoder(chat.stops))
-                if chat.stream:
-                    return await _stream(request, answer, pieces, bool(chat.stream_options.include_usage))
-                return web.json_response(answer.whole("".join([piece async for piece in pieces])))
+        with self._metrics.request() as record:
+            chat = protocol.parse(await read_body(request))
+            self._check_model(chat.model)
+            if self._places.locked():
+                raise Full(f"{self._max_requests} requests are open, which is the limit")
+            async with self._places:
+                return await self._answer(request, chat, record)
+
+    async def _answer(
+        self, request: web.Request, chat: protocol.ChatRequest, record: Record
+    ) -> web.StreamResponse:
+        prompt = await asyncio.to_thread(self._codec.encode, [each.plain() for each in chat.messages])
+        count = self._count(len(prompt), chat.max_completion_tokens or chat.max_tokens)
+        answer = Answer(self._checkpoint, len(prompt))
+        async with contextlib.aclosing(self._engine.generate(prompt, count, chat.sampling())) as tokens:
+            pieces = answer.pieces(record.counting(tokens), self._codec.decoder(chat.stops))
+            if chat.stream:
+                return await _stream(request, answer, pieces, bool(chat.stream_options.include_usage), record)
+            return web.json_response(answer.whole("".join([piece async for piece in pieces])))
 
     def _check_model(self, name: str | None) -> None:
         if name not in (None, self._checkpoint.name):
@@ -109,14 +127,14 @@ class Endpoint:
 
 
 async def _stream(
-    request: web.Request, answer: Answer, pieces: AsyncIterator[str], with_usage: bool
+    request: web.Request, answer: Answer, pieces: AsyncIterator[str], with_usage: bool, record: Record
 ) -> web.StreamResponse:
     async def send(event: dict[str, Any]) -> None:
         await response.write(b"data: %b\n\n" % msgspec.json.encode(event))
 
     first = await anext(pieces)  # Until then, an error can still have a status.
     response = web.StreamResponse(headers={"Content-Type": "text/event-stream", "Cache-Control": "no-cache"})
-    with contextlib.suppress(ConnectionError):  # The client has left.
+    try:
         await response.prepare(request)
         try:
             await send(answer.chunk({"role": "assistant", "content": first}))
@@ -124,12 +142,15 @@ async def _stream(
                 if piece:
                     await send(answer.chunk({"content": piece}))
         except Unavailable as error:
+            record.outcome = "failed"
             await send(_error(503, str(error)))
             return response
         await send(answer.chunk({}, answer.finish_reason))
         if with_usage:
             await send({**answer.chunk({}), "choices": [], "usage": answer.usage()})
         await response.write(b"data: [DONE]\n\n")
+    except ConnectionError:
+        record.outcome = "abandoned"
     return response
 
 
@@ -144,24 +165,45 @@ async def _errors_as_json(request: web.Request, handler: Handler) -> web.StreamR
         return await handler(request)
     except BadInput as error:
         status, message = 400, str(error)
+    except Full as error:
+        status, message = 503, f"the server is full, so try again shortly: {error}"
     except Unavailable as error:
         status, message = 503, str(error)
     except web.HTTPError as error:
         status, message = error.status, error.text
-    return web.json_response(_error(status, message), status=status)
+    headers = RETRY_SOON if status == 503 else None
+    return web.json_response(_error(status, message), status=status, headers=headers)
 
 
-def application(checkpoint: Checkpoint, engine: Engine, cache_tokens: int) -> web.Application:
-    """Runs the engine for as long as it serves."""
+async def _update_on_hangup(
+    checkpoint: Checkpoint, supervisor: oarlock.Supervisor[Replica], asked: asyncio.Event
+) -> None:
+    while await asked.wait():
+        asked.clear()
+        try:
+            await supervisor.update_async(partial(load, await asyncio.to_thread(checkpoint.with_new_weights)))
+        except Exception as error:  # Whatever went wrong, the next signal must work.
+            log.error("The weights were not updated: %s", error)
+        else:
+            log.info("The weights were updated")
 
-    async def run_engine(app: web.Application) -> AsyncIterator[None]:
-        task = asyncio.create_task(engine.run())
+
+def application(
+    checkpoint: Checkpoint, supervisor: oarlock.Supervisor[Replica], settings: Settings
+) -> web.Application:
+    """While it serves, SIGHUP updates the weights."""
+
+    async def follow_hangups(app: web.Application) -> AsyncIterator[None]:
+        asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, (asked := asyncio.Event()).set)
+        task = asyncio.create_task(_update_on_hangup(checkpoint, supervisor, asked))
         yield
         task.cancel()
 
-    endpoint = Endpoint(checkpoint, engine, cache_tokens)
+    engine, metrics = Engine(supervisor, settings.max_wait_s, checkpoint.end_tokens), Metrics()
+    endpoint = Endpoint(checkpoint, engine, settings, metrics)
     app = web.Application(client_max_size=MAX_BODY_BYTES, middlewares=[_errors_as_json])
-    app.cleanup_ctx.append(run_engine)
+    app.cleanup_ctx.append(follow_hangups)
+    add_monitoring(app, supervisor, metrics.text)
     app.router.add_post("/v1/chat/completions", endpoint.complete)
     app.router.add_get("/v1/models", endpoint.list_models)
     app.router.add_get("/v1/models/{name:.+}", endpoint.get_model)

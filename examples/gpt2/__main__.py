@@ -57,24 +57,28 @@ def main(
     transport: Annotated[Transport, typer.Option(help="How processes on one host talk.")] = Transport.auto,
     model: Annotated[str, typer.Option(help="A folder, or a name on the model hub.")] = DEFAULT_MODEL,
     serve: Annotated[bool, typer.Option("--serve", help="Take prompts over HTTP instead.")] = False,
+    replicas: Annotated[int, typer.Option(min=1, help=hosting.REPLICAS_HELP)] = 1,
     bind: Annotated[str, typer.Option(help="The address to serve on.")] = "127.0.0.1",
     port: Annotated[int, typer.Option(min=0, max=65535, help="The port to serve on; 0 picks one.")] = 8000,
 ) -> None:
     """Continue a text with GPT-2, split over Oarlock workers.
 
     The prompt and the new tokens must fit in 1,024. After a fault a text goes on unchanged, and fails after 3
-    restarts without a new token, or 60 s without workers. With --serve, 64 texts run at once, and more get a
-    503. A text that fails part-way ends in a broken connection.
+    restarts without a new token, or 600 s without workers. With --serve, 64 texts for each replica run at
+    once. More get a 503, as does one that waits 30 s for its turn. A text that fails part-way ends in a
+    broken connection.
     """
     report = partial(typer.echo, err=True)
     progress = partial(track, description="Pushing shards", total=workers, console=Console(stderr=True))
     try:
         checkpoint = Checkpoint(model)
-        starting = open_service(checkpoint, workers, stages, hosts, transport.value, report, progress)
+        starting = open_service(
+            checkpoint, workers, stages, hosts, transport.value, report, progress, replicas
+        )
         if serve:
             with hosting.listen(bind, port) as listener, starting as service:
                 report(f"Serving on {hosting.url_of(listener)}/generate")
-                hosting.run(server.application(service, tokens), listener)
+                hosting.run(server.application(service, tokens, replicas), listener)
         else:
             prompt_tokens = text.encode(checkpoint, prompt, tokens)
             with starting as service:

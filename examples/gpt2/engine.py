@@ -2,9 +2,10 @@
 
 - Weights and caches stay on the workers. The controller holds only refs to them.
 - Each text has a cache of its own, so several may be generated at once, from any threads.
-- A text's cache is freed when its generator finishes, is closed or is dropped.
+- A text's cache is freed when its generator finishes, is closed or is dropped. Its next step is withdrawn.
 """
 
+import math
 from collections.abc import Generator, Iterable, Sequence
 from concurrent.futures import Future
 
@@ -39,30 +40,38 @@ class Engine:
         session.sync()
 
     def generate(
-        self, prompt: Sequence[int], count: int, known: Sequence[int] = ()
+        self, prompt: Sequence[int], count: int, known: Sequence[int] = (), timeout_s: float = math.inf
     ) -> Generator[int, None, None]:
         """Yields those of `count` greedy tokens that follow the `known` ones. Stops after the end token.
 
         Blocks for each. Raises `oarlock.SessionEnded` if a worker is lost; the tokens before that are right.
+        On a session with a `depth`, raises `oarlock.Expired` if the prompt waits for over `timeout_s`.
         """
-        call = self.session.call
-        cache = call(lambda member, size: member.shard.new_cache(size), self._member, len(prompt) + count)
+        session, call = self.session, self.session.call
 
         def step(tokens: Sequence[int] | oarlock.Ref) -> tuple[oarlock.Ref, Future[list[int]]]:
             ref = call(lambda member, cache, tokens: member.step(cache, tokens), self._member, cache, tokens)
             return ref, ref.fetch(self._last_rank)
 
-        ref, fetch = step(prompt)
+        with session.step(), session.deadline(timeout_s):  # The workers get both commands, or neither.
+            cache = call(lambda member, size: member.shard.new_cache(size), self._member, len(prompt) + count)
+            ref, fetch = step(prompt)
         # Known tokens go in one by one, as they did the first time. As one long prompt they would be summed
         # in another order, and a near tie later in the text could then fall the other way.
         for token in known:
             fetch.result()
             ref, fetch = step([token])
-        for more in reversed(range(count - len(known))):
-            # In a single stage every worker has the token, so the next step need not wait for the controller.
-            ahead = step(ref) if more and self._stages == 1 else None
-            [token] = fetch.result()
-            yield token
-            if not more or token == self._end_token:
-                return
-            ref, fetch = ahead or step([token])
+        try:
+            for more in reversed(range(count - len(known))):
+                due = fetch
+                # In a single stage every worker has the token, so the next step need not wait for it here.
+                if more and self._stages == 1:
+                    ref, fetch = step(ref)
+                [token] = due.result()
+                yield token
+                if not more or token == self._end_token:
+                    return
+                if self._stages > 1:
+                    ref, fetch = step([token])
+        finally:
+            fetch.cancel()

@@ -16,11 +16,12 @@ from aiohttp import web
 
 import oarlock
 
-from ..hosting import MAX_BODY_BYTES, BadInput, read_body
+from ..hosting import MAX_BODY_BYTES, RETRY_SOON, BadInput, add_monitoring, read_body
 from . import text
 from .service import Service
 
 MAX_TEXTS = 64
+"""For each replica."""
 
 
 class Query(msgspec.Struct, forbid_unknown_fields=True):
@@ -29,9 +30,9 @@ class Query(msgspec.Struct, forbid_unknown_fields=True):
 
 
 class Endpoint:
-    def __init__(self, service: Service, default_tokens: int) -> None:
+    def __init__(self, service: Service, default_tokens: int, max_texts: int) -> None:
         self._service, self._default_tokens = service, default_tokens
-        self._places = threading.Semaphore(MAX_TEXTS)
+        self._max_texts, self._places = max_texts, threading.Semaphore(max_texts)
 
     def _pieces(self, query: Query) -> Generator[str, None, None]:
         checkpoint, count = self._service.checkpoint, query.tokens or self._default_tokens
@@ -42,7 +43,7 @@ class Endpoint:
         query = await _read_query(request)
         if not self._places.acquire(blocking=False):
             raise web.HTTPServiceUnavailable(
-                text=f"{MAX_TEXTS} texts are under way, which is the limit\n", headers={"Retry-After": "1"}
+                text=f"{self._max_texts} texts are under way, which is the limit\n", headers=RETRY_SOON
             )
         loop, thread, pieces = asyncio.get_running_loop(), ThreadPoolExecutor(1), self._pieces(query)
         response = web.StreamResponse(
@@ -57,7 +58,9 @@ class Endpoint:
         except oarlock.OarlockError as error:
             request.app.logger.error("A text failed: %s", error)
             if not response.prepared:
-                raise web.HTTPServiceUnavailable(text=f"the workers are not available: {error}\n") from error
+                raise web.HTTPServiceUnavailable(
+                    text=f"the workers are not available: {error}\n", headers=RETRY_SOON
+                ) from error
             if request.transport:
                 request.transport.close()
         except ConnectionError:
@@ -78,7 +81,8 @@ async def _read_query(request: web.Request) -> Query:
         raise web.HTTPBadRequest(text=f"{error}; send JSON such as {example}\n") from error
 
 
-def application(service: Service, default_tokens: int) -> web.Application:
+def application(service: Service, default_tokens: int, replicas: int = 1) -> web.Application:
     app = web.Application(client_max_size=MAX_BODY_BYTES)
-    app.router.add_post("/generate", Endpoint(service, default_tokens).generate)
+    app.router.add_post("/generate", Endpoint(service, default_tokens, MAX_TEXTS * replicas).generate)
+    add_monitoring(app, service.supervisor)
     return app

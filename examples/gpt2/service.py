@@ -5,6 +5,7 @@
 - No token is yielded twice or skipped.
 """
 
+import math
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
@@ -19,31 +20,35 @@ from .engine import Engine
 MAX_FRUITLESS_RESTARTS = 3
 """A text that itself kills workers, as by exhausting their memory, must not restart the session for ever."""
 PATIENCE_S = 600
+MAX_WAIT_S = 30
+"""For a new text's turn on its workers."""
+DEPTH = 4
+"""Enough steps that the workers never wait for the next. The rest can still be withdrawn."""
 
 
 class Service:
-    """Generates texts on whichever engine `supervisor` has running. Thread-safe."""
+    """Generates each text on the least busy of `supervisor`'s replicas. Thread-safe."""
 
     def __init__(self, checkpoint: Checkpoint, supervisor: oarlock.Supervisor[Engine]) -> None:
-        self.checkpoint = checkpoint
-        self.engine = supervisor.current
+        self.checkpoint, self.supervisor = checkpoint, supervisor
 
     def generate(self, prompt: Sequence[int], count: int) -> Generator[int, None, None]:
         """Like `Engine.generate`, but blocks through a restart. Raises `OarlockError` once it gives up."""
         known: list[int] = []
         restarts = 0
         while True:
-            engine = self.engine()
-            try:
-                for token in engine.generate(prompt, count, tuple(known)):
-                    known.append(token)
-                    restarts = 0
-                    yield token
-                return
-            except oarlock.SessionEnded:
-                if restarts == MAX_FRUITLESS_RESTARTS:
-                    raise
-                restarts += 1
+            with self.supervisor.use() as engine:
+                try:
+                    timeout_s = math.inf if known else MAX_WAIT_S
+                    for token in engine.generate(prompt, count, tuple(known), timeout_s):
+                        known.append(token)
+                        restarts = 0
+                        yield token
+                    return
+                except oarlock.SessionEnded:
+                    if restarts == MAX_FRUITLESS_RESTARTS:
+                        raise
+                    restarts += 1
 
 
 @contextmanager
@@ -55,8 +60,9 @@ def open_service(
     transport: str = "auto",
     report: Callable[[str], object] = lambda line: None,
     track: Callable[[Iterator[Any]], Iterable[Any]] = iter,
+    replicas: int = 1,
 ) -> Iterator[Service]:
-    """Blocks until the model is loaded. `report` gets news of the workers, and `track` wraps the shards."""
+    """Blocks until a replica is loaded. `report` gets news of the workers, and `track` wraps the shards."""
     checkpoint.shards(workers, stages)  # Refuses a bad layout before any process starts.
     service = None
 
@@ -72,10 +78,13 @@ def open_service(
         report(f"\nRestarting, because {error}")
 
     with (
-        open_hosts(workers, hosts) as agents,
+        open_hosts(workers, hosts, replicas) as agents,
         oarlock.Supervisor(
             set_up,
             workers,
+            replicas=replicas,
+            depth=DEPTH,
+            name="gpt2",
             patience_s=PATIENCE_S,
             on_failure=on_failure,
             hosts=agents,
@@ -83,6 +92,6 @@ def open_service(
             py_modules=[stage],  # So that other hosts need no copy of this folder.
         ) as supervisor,
     ):
-        supervisor.current()
-        service = Service(checkpoint, supervisor)
+        with supervisor.use():
+            service = Service(checkpoint, supervisor)
         yield service

@@ -1,6 +1,7 @@
 """The GPT-2 demo, on a tiny random model, against a plain reference with no split and no cache."""
 
 import fcntl
+import gc
 import json
 import os
 import signal
@@ -167,7 +168,7 @@ def test_the_hosts_may_be_in_a_file(checkpoint, tmp_path, monkeypatch):
     with oarlock.local_fleet(2, 1) as fleet:
         (tmp_path / "hosts.txt").write_text("\n".join(fleet.hosts))
         with open_service(checkpoint, 2, hosts="hosts.txt") as service:
-            assert [member.host for member in service.engine().session.members] == fleet.hosts
+            assert [member.host for member in service.supervisor.current().session.members] == fleet.hosts
 
 
 @pytest.mark.parametrize(("stages", "hosts"), [(1, None), (2, "2")])
@@ -176,17 +177,42 @@ def test_a_text_is_the_same_when_workers_are_killed_in_the_middle_of_it(checkpoi
         tokens, written, sessions = service.generate(list(PROMPT.encode()), NEW_TOKENS), [], []
         for rank in range(4):
             written += islice(tokens, 3)
-            sessions.append(service.engine().session)
+            sessions.append(service.supervisor.current().session)
             os.kill(sessions[-1].members[rank].pid, signal.SIGKILL)
         assert [*written, *tokens] == reference(PROMPT)
-        assert len({session.generation for session in [*sessions, service.engine().session]}) == 5
+        assert len({session.generation for session in [*sessions, service.supervisor.current().session]}) == 5
+
+
+def test_texts_are_spread_over_replicas_and_are_the_same_when_one_is_lost(checkpoint):
+    def caches():
+        return sum(type(each).__name__ == "Cache" for each in gc.get_objects())
+
+    with open_service(checkpoint, 2, replicas=2) as service:
+        until(lambda: service.supervisor.serving == 2)
+        texts = [service.generate(list(PROMPT.encode()), NEW_TOKENS) for _ in range(2)]
+        starts = [next(each) for each in texts]
+        session = service.supervisor.current().session
+        assert session.call(caches).get() == 1
+        os.kill(session.members[0].pid, signal.SIGKILL)
+        assert [[start, *rest] for start, rest in zip(starts, texts, strict=True)] == [reference(PROMPT)] * 2
+
+
+@pytest.mark.parametrize("stages", [1, 2])
+def test_a_text_that_waits_too_long_for_its_turn_is_withdrawn_and_stops_no_other(checkpoint, stages):
+    with oarlock.Session(2, depth=1) as session:
+        engine = Engine(session, checkpoint, checkpoint.shards(2, stages), stages)
+        session.send(lambda: oarlock.store().wait(["go"], timeout_s=120))
+        with pytest.raises(oarlock.Expired):
+            next(engine.generate([1], 4, timeout_s=0.01))
+        session.store.set("go", b"")
+        assert generate(engine, checkpoint) == reference(PROMPT)
 
 
 def test_a_restart_has_the_same_weights_after_their_file_is_replaced(checkpoint, tmp_path):
     with open_service(checkpoint, 2) as service:
         save_file(WEIGHTS, tmp_path / "next", {"note": "a longer header moves every tensor"})
         (tmp_path / "next").replace(tmp_path / "model.safetensors")
-        os.kill(service.engine().session.members[0].pid, signal.SIGKILL)
+        os.kill(service.supervisor.current().session.members[0].pid, signal.SIGKILL)
         assert list(service.generate(list(PROMPT.encode()), NEW_TOKENS)) == reference(PROMPT)
 
 
@@ -200,7 +226,7 @@ def test_a_restart_is_refused_after_the_weights_are_overwritten(checkpoint, tmp_
         with open(tmp_path / "model.safetensors", "r+b") as file:
             file.seek(-1000, os.SEEK_END)
             file.write(bytes(1000))
-        os.kill(service.engine().session.members[0].pid, signal.SIGKILL)
+        os.kill(service.supervisor.current().session.members[0].pid, signal.SIGKILL)
         with pytest.raises(oarlock.Refused, match="overwritten"):
             list(service.generate(list(PROMPT.encode()), NEW_TOKENS))
 
@@ -258,7 +284,11 @@ def test_generation_stops_after_the_end_token(tmp_path):
 def test_workers_need_no_copy_of_the_examples(checkpoint):
     with open_service(checkpoint, 2, 2, "2") as service:
         generate(service, checkpoint)
-        files = service.engine().session.call(lambda: sys.modules["examples.gpt2.model"].__file__).gather()
+        files = (
+            service.supervisor.current()
+            .session.call(lambda: sys.modules["examples.gpt2.model"].__file__)
+            .gather()
+        )
         assert ["/oarlock-modules-" in each for each in files] == [True, True]
 
 

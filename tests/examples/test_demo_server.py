@@ -32,6 +32,7 @@ class Served:
 
     def __init__(self, service, port, stack):
         self._service, self.checkpoint, self.port, self._stack = service, service.checkpoint, port, stack
+        self.supervisor = service.supervisor
         self.flowing, self.failure, self.steps = threading.Event(), None, 0
 
     def generate(self, prompt, count):
@@ -45,7 +46,7 @@ class Served:
 
     @property
     def session(self):
-        return self._service.engine().session
+        return self._service.supervisor.current().session
 
     def caches(self):
         """How many each worker holds."""
@@ -150,6 +151,10 @@ def test_the_command_serves_on_loopback_until_it_is_stopped(tmp_path, stop):
             client = urllib.request.build_opener(urllib.request.ProxyHandler({}))
             with client.open(url, json.dumps({"prompt": PROMPT}).encode(), 60) as response:
                 assert response.read().decode() == continuation(PROMPT)
+            with client.open(url.replace("generate", "healthz"), None, 60) as response:
+                assert json.load(response) == {"replicas_serving": 1}
+            with client.open(url.replace("generate", "metrics"), None, 60) as response:
+                assert b"oarlock_backlog_commands{" in response.read()
             second = run_demo(*options, f"--port={urllib.parse.urlsplit(url).port}")
             assert (second.returncode, b"cannot serve on" in second.stderr) == (1, True)
         finally:
