@@ -6,7 +6,8 @@ error, or may do `either`, because it hits a connection that the runtime may or 
 A run has 2 to 64 workers, local or on 1 to 8 agents, with any transport, sometimes TLS or only two cores, and
 1 to 4 streams. The controller's threads send 20,000 small commands a second, steps of four chained sums on
 every stream, sums of up to 16 MiB, other collectives, pushes, weight swaps under `exclusive`, and store
-requests. Some runs send only steps, so that nothing else can expose the fault. One generation meets the
+requests. Some runs add bursts on a stream with a depth, of which some expire or are cancelled.
+Some send only steps, so that nothing else can expose the fault. One generation meets the
 faults, and another follows by `restart()`, a new session or a supervisor. What was frozen or cut off comes
 back while its successor runs.
 
@@ -46,7 +47,7 @@ def blank(seed=0, **settings):
         seed=seed, scenario="calm", workers=4, hosts=0, spare_hosts=0, transport="auto", tls=False,
         streams=2, commands_per_s=20_000, steps_per_s=25, duration_s=0.5, recovery="restart", eager=False,
         standby=0, replace_after_s=None, listen=True, children=False, donor=False, files=[], bug="",
-        sparse=False, cores=0, faults=[],
+        sparse=False, cores=0, depth=0, faults=[],
     )  # fmt: skip
     return plan | settings
 
@@ -239,6 +240,7 @@ def draw(seed, max_workers=64):
     scenario(plan, rng)
     if plan["hosts"] <= 1 and plan["workers"] <= 8 and rng.random() < 0.3:
         plan["cores"] = 2  # Workers that outnumber the cores share their memory in other ways.
+    plan["depth"] = rng.choice([0, 0, 0, 1, 3])
     return plan
 
 
@@ -255,6 +257,7 @@ def summary(plan):
     where = f"{plan['hosts']} hosts" if plan["hosts"] else "this machine"
     faults = "; ".join(f"{label(fault)} at {fault['point']}" for fault in plan["faults"])
     where += f" and {plan['cores']} cores" if plan["cores"] else ""
+    where += f", bursts at depth {plan['depth']}" if plan["depth"] else ""
     return (
         f"{plan['scenario']}: {faults}. {plan['workers']} workers on {where}, {plan['streams']} streams, "
         f"{plan['transport']}{', TLS' * plan['tls']}{', sparse' * plan['sparse']}, then {plan['recovery']}"

@@ -82,6 +82,11 @@ def command_run_twice(real, stream, *args):
         real(stream, *args)
 
 
+@_bug("withdrawals", "Stream", "step", settings=dict(depth=1))
+def step_withdrawn_in_part(real, stream):
+    return threading.Lock()
+
+
 @_bug("reductions", "", "allreduce")
 def one_wrong_bit(real, x, *args, **options):
     result = real(x, *args, **options)

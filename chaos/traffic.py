@@ -4,6 +4,7 @@ import collections
 import contextlib
 import ctypes
 import itertools
+import math
 import random
 import threading
 import time
@@ -41,6 +42,7 @@ class Traffic:
         self.stop, self.failed = threading.Event(), threading.Event()
         self.session, self._threads, self._old_ref = None, [], None
         self._fetched, self._versions = Retainer(self.recorder, "fetched array"), itertools.count(1)
+        self._requests = itertools.count()
 
     def start(self, make_session, **fields):
         """Raises what starting the session or its workers' first command does."""
@@ -74,6 +76,9 @@ class Traffic:
         if self._has_queue_hang:
             clients, periods_s = [], {self._small_commands: 0.005}
         clients += [(action, period_s, rng.choice(streams)) for action, period_s in periods_s.items()]
+        if periods_s and self.plan["depth"]:
+            self._burst_stream = self.session.stream(depth=self.plan["depth"])
+            clients.append((self._burst, 0.1, 0))
         if any(fault["how"] in ("unwaited", "session-busy") for fault in self.faults):
             self._extra_stream = self.session.stream()
             clients.append((self._visit, 0.1, 0))
@@ -253,6 +258,29 @@ class Traffic:
                 done = client.stream.call(worker.load, second, version, ref)
             self.recorder.write("swapped", version=version)
             done.get()
+
+    def _burst(self, client):
+        """More steps than fit at once. Each has a part for a few ranks, and then one for all."""
+        rng, stream, futures = client.rng, self._burst_stream, {}
+        with self.recorder.call("burst"):
+            for number in itertools.islice(self._requests, 12):
+                ranks = rng.sample(range(self.size), rng.randint(1, min(self.size, 3)))
+                self.recorder.write("request", number=number, ranks=ranks)
+                with stream.step(), stream.deadline(rng.choice([0, 0.005, 0.02, math.inf])):
+                    stream.on(ranks).send(worker.serve, number, 0)
+                    futures[number] = stream.call(worker.serve, number, 1).fetch()
+            for number in rng.sample(sorted(futures), 4):
+                if futures[number].cancel():
+                    self.recorder.write("withdrawn", number=number)
+                    del futures[number]
+                time.sleep(rng.random() / 500)
+            for number, future in futures.items():
+                try:
+                    future.result()
+                except oarlock.Expired:
+                    self.recorder.write("withdrawn", number=number)
+                else:
+                    self.recorder.write("answered", number=number)
 
     def _ask_workers(self, client):
         tag, ranks = client.tag(), client.rng.sample(range(self.size), min(self.size, 4))

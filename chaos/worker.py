@@ -79,6 +79,12 @@ def aside(client, after):
     me.recorder.write("aside", issued_after=after, ran_after=me.counters[client])
 
 
+def serve(number, part):
+    """One part of a step that may be withdrawn."""
+    me.recorder.write("served", number=number, part=part)
+    time.sleep(0.002)
+
+
 class Pickled:
     """Arrives as None, and gives the worker a place to hang while it unpickles a command."""
 

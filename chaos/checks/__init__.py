@@ -8,6 +8,8 @@ They pass when:
   never.
 - `order`: Each worker ran each thread's commands in order, with no gap or repeat, and none meant for other
   ranks.
+- `withdrawals`: A step that expired or was cancelled ran on no worker. Each worker ran the rest whole and in
+  order, and skipped none that another ran.
 - `reductions`, `collectives`: Every success has exactly the promised bits. Success at the controller means
   success on every worker.
 - `swaps`: A step on any stream saw one version of the weights, on all ranks: the one that was current when it
@@ -41,7 +43,7 @@ from chaos.checks import data, endings, run, store
 FOR_EACH_GENERATION = [
     data.arrays, store.store, data.order, data.reductions, data.collectives, data.swaps,
     endings.bound, endings.survivors, endings.alarms, endings.cause, endings.refusal, endings.fence,
-    endings.promptness, endings.agreement, endings.leases,
+    endings.promptness, endings.agreement, endings.leases, data.withdrawals,
 ]  # fmt: skip
 FOR_THE_RUN = [run.recovery, run.standby, run.leftovers, run.secrecy]
 NAMES = [check.__name__ for check in FOR_EACH_GENERATION + FOR_THE_RUN]
@@ -62,6 +64,8 @@ def verdict(history):
         checked["other collectives"] += len(log.calls("exchange"))
         checked["pushed values"] += len(log.events("received"))
         checked["store requests"] += len(log.calls("store"))
+    for generation in history.generations:
+        checked["withdrawn steps"] += len(generation.controller.events("withdrawn"))
     return summary(history, violations, checked)
 
 

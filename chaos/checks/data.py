@@ -57,6 +57,26 @@ def order(history, generation):
             yield f"rank {rank} ran a command for a few ranks out of its order"
 
 
+def withdrawals(history, generation):
+    controller = generation.controller
+    withdrawn, answered = (
+        {e["number"] for e in controller.events(kind)} for kind in ("withdrawn", "answered")
+    )
+    first_ranks = {request["number"]: request["ranks"] for request in controller.events("request")}
+    served = {
+        rank: [(e["number"], e["part"]) for e in log.events("served")]
+        for rank, log in generation.workers.items()
+    }
+    begun = {number for parts in served.values() for number, _ in parts}
+    yield from (f"step {number} was withdrawn, but ran" for number in begun & withdrawn)
+    for rank, ran in served.items():
+        due = [
+            (n, part) for n in sorted(begun | answered) for part in (0, 1) if part or rank in first_ranks[n]
+        ]
+        if ran != due[: len(ran)] or any(number in answered for number, _ in due[len(ran) :]):
+            yield f"rank {rank} ran the parts {ran}, but those admitted were {due}"
+
+
 def reductions(history, generation):
     hosts = _hosts(generation)
     calls = {rank: _by_tag(log.calls("reduce")) for rank, log in generation.workers.items()}
