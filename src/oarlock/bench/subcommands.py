@@ -9,6 +9,7 @@ import numpy as np
 import typer
 
 from . import bare_tcp, measures, oarlock_measures, script_timing
+from .burst import burst
 from .collectives import measure_us
 from .failover import Fault
 from .failover import failover as run_failover
@@ -66,6 +67,9 @@ def serve(
     )
     with measuring(layout, as_json, benchmark="serve", push_mib=push_mib, **vars(load)) as (system, figures):
         figures |= run_serve(system, load, push_mib)
+
+
+app.command()(burst)
 
 
 @app.command()
