@@ -1,5 +1,6 @@
 """Workers read the files, and run the modules, that the controller means."""
 
+import ctypes
 import importlib.util
 import os
 import queue
@@ -54,6 +55,14 @@ def test_each_command_runs_in_the_directory_that_it_was_issued_in(layout, folder
         assert stream.on(1).call(os.getcwd).get() == str(folders[0])
         monkeypatch.chdir(folders[1])
         assert session.call(os.getcwd).gather() == [str(folders[1])] * 2
+
+
+def test_the_quickest_commands_follow_a_change_of_directory_that_native_code_makes(folders, monkeypatch):
+    monkeypatch.chdir(folders[0])
+    with oarlock.Session(1) as session:
+        for folder in folders * 3:
+            assert ctypes.CDLL(None).chdir(bytes(folder)) == 0
+            assert session.call(os.getcwd).get() == str(folder)
 
 
 def test_a_stream_keeps_its_directory_while_another_follows_a_later_change(gate, tmp_path, monkeypatch):
@@ -245,6 +254,7 @@ def test_dot_dot_in_the_path_starts_where_a_link_leads(folders, monkeypatch):
 
 
 _HOOK = """
+import ctypes
 import importlib.util, sys
 
 class Finder:
