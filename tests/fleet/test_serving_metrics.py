@@ -92,6 +92,23 @@ def test_a_backlog_shows_while_it_lasts_and_after_its_session_has_gone(service, 
     assert service.shown("backlog_peak_commands", stream="1") == [400, 400]
 
 
+def test_commands_that_wait_in_the_controller_and_are_withdrawn_leave_a_trace(service, tmp_path):
+    with oarlock.Session(1, depth=1, **service.options) as session:
+        session.call(wait_for, str(tmp_path / "go")).fetch()
+        session.call(int).fetch()
+        for future in [session.call(int).fetch() for _ in range(398)]:
+            assert future.cancel()
+        with session.deadline(0.01), pytest.raises(oarlock.Expired):
+            session.call(int).get()
+        service.becomes("withdrawals_total", 1, reason="expired")
+        service.becomes("withdrawals_total", 398, reason="cancelled")
+        service.becomes("backlog_commands", 2)
+        time.sleep(0.25)
+        (tmp_path / "go").touch()
+    service.becomes("command_seconds_count", 2)
+    assert service.shown("command_seconds_bucket", le="0.25") == [0, 0]
+
+
 def test_a_busy_rank_does_not_count_against_commands_for_others(service, tmp_path):
     with oarlock.Session(2, **service.options) as session:
         session.on(0).send(wait_for, str(tmp_path / "go"))

@@ -13,6 +13,7 @@ import weakref
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
+from oarlock._controller.commands.backlog import Backlog
 from oarlock._io.frames import pack
 from oarlock._metrics.totals import Past, Peaks, Totals, highest, with_peaks
 from oarlock._native import Timeline
@@ -28,8 +29,7 @@ class Source(NamedTuple):
     """Where any thread can read one stream's figures, without waiting."""
 
     timeline: Timeline
-    backlog: Callable[[], tuple[int, float]]
-    withdrawals: dict[Withdrawal, int]
+    backlog: Callable[[], Backlog]
 
 
 class Meter:
@@ -59,9 +59,11 @@ class Meter:
         return Reading(self.name, self._generation, streams, self.switch, self.replicas())
 
     def _read_stream(self, index: int, source: Source) -> StreamReading:
-        backlog, oldest_s = source.backlog()
-        peak = max(backlog, source.timeline.peak, highest(self._peaks, index, now_s()))
-        return StreamReading(backlog, oldest_s, peak, *source.timeline.histogram(), dict(source.withdrawals))
+        backlog = source.backlog()
+        peak = max(backlog.commands, source.timeline.peak, highest(self._peaks, index, now_s()))
+        withdrawals: dict[Withdrawal, int] = {"expired": backlog.expired, "cancelled": backlog.cancelled}
+        finished, total_s = source.timeline.histogram()
+        return StreamReading(backlog.commands, backlog.oldest_s, peak, finished, total_s, withdrawals)
 
 
 Ending = Callable[[], tuple[Cause | None, float]]

@@ -218,10 +218,10 @@ class Reservations:
             if not reservation.relay and not reservation.connection.open:
                 self.release_template(reservation)
                 self._by_name.pop(reservation.name, None)
+                self._note_reading(reservation, None)
         for waiting in (each for each in self if each.wanted):
             if waiting.offered != left_for(waiting, self._free, self):
                 self._answer(waiting)
-                self._note_reading(reservation, None)
 
     def tick(self) -> None:
         """Due every `PING_S`."""

@@ -82,7 +82,7 @@ class Streams:
         self._opening = interruptible(threading.RLock())
         generation.health.issued = lambda: [queue.sequencer.number for queue in self.queues]
         generation.health.given = lambda: [queue.sets.given() for queue in self.queues]
-        generation.meter.sources = lambda: [queue.source for queue in self.queues]
+        generation.meter.sources = lambda: [Source(q.sequencer.timeline, q.backlog) for q in self.queues]
         try:
             self.open()
         except BaseException:
@@ -145,8 +145,6 @@ class CommandQueue:
         self.scope = object()
         self.gate: Gate | None = None
         """None until one of the session's streams has a depth."""
-        timeline = self.sequencer.timeline
-        self.source: Source = Source(timeline, lambda: (timeline.unfinished, timeline.oldest_s()), {})
         self.plain_ref = partial(Ref, self)
         """Takes the number and the ranks of a command that used no refs."""
         self.bridge: AsyncBridge = AsyncBridge(streams.generation, streams.exclusive)
