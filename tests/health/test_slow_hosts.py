@@ -22,6 +22,8 @@ from tests.host.test_environments import permitted
 
 SEEDS = range(10)
 ALL = range(8)
+CASES = [*itertools.product((2, 3), SEEDS, (0, 15)), *itertools.product([8], range(2), (0, 15))]
+"""Hosts, a seed, and the healthy seconds before the trouble."""
 
 
 @dataclass
@@ -126,7 +128,7 @@ HEALTHY = {
 @pytest.mark.parametrize("name", FAULTS)
 def test_a_slow_host_alone_is_named_within_ten_seconds_and_cleared_when_it_recovers(name):
     fault, kind = FAULTS[name]
-    for case in itertools.product((2, 3), SEEDS, (0, 15)):
+    for case in CASES:
         trace = Trace(*case[:2])
         assert not any(trace.run(case[2], Conditions())), case
         verdicts = trace.run(25, fault)
@@ -137,7 +139,7 @@ def test_a_slow_host_alone_is_named_within_ten_seconds_and_cleared_when_it_recov
 
 @pytest.mark.parametrize("name", HEALTHY)
 def test_nobody_is_named_for_overload_unequal_work_or_a_slow_fleet(name):
-    for case in itertools.product((2, 3), SEEDS, (0, 15)):
+    for case in CASES:
         trace = Trace(*case[:2])
         trace.run(case[2], Conditions(is_one_way=HEALTHY[name].is_one_way))
         assert not any(trace.run(45, HEALTHY[name])), case

@@ -52,7 +52,7 @@ class Second(NamedTuple):
     is_behind: bool = False
     """Commands that were issued before this second have yet to finish."""
     flows: Sequence[tuple[int, Flow]] = ()
-    """Those that cross a network, each with its sender."""
+    """Some of those that cross a network, each with its sender."""
 
 
 def _traffic(sent: list[Flow], received: list[Flow]) -> Traffic:
@@ -65,6 +65,14 @@ def _traffic(sent: list[Flow], received: list[Flow]) -> Traffic:
         max((each.queue_s for each in main), default=0),
         min((each.delivery_bytes_per_s for each in main), default=0),
     )
+
+
+def _most_telling(sender: int, flows: list[Flow]) -> list[Flow]:
+    """The lossiest and the busiest few, so that a record does not grow with the square of the hosts."""
+    if sender == CONTROLLER or len(flows) <= 4:
+        return flows
+    by_loss = sorted(flows, key=lambda each: -each.lost_per_s)
+    return by_loss[:2] + sorted(by_loss[2:], key=lambda each: -each.segments_per_s)[:2]
 
 
 def _totals(report: HostReport) -> list[int]:
@@ -118,4 +126,5 @@ class PaceHistory:
             each for report in reports.values() for worker in report.workers for each in worker.streams
         )
         is_behind = any(each.done < issued.get(each.stream, 0) for each in streams)
+        flows = [(sender, flow) for sender, own in sent.items() for flow in _most_telling(sender, own)]
         return Second(hosts, awake, progress, is_behind, flows)

@@ -14,6 +14,7 @@ from __future__ import annotations
 
 from collections import Counter, defaultdict, deque
 from collections.abc import Iterable, Iterator, Sequence
+from functools import cached_property
 from statistics import fmean, median
 
 from oarlock._health.pace_history import HostSecond, Second, Traffic
@@ -27,15 +28,17 @@ _LOSS_WINDOW = 20
 """Links to the controller may need so many seconds to show which end of a link loses packets."""
 _ACTIVE, _LOADED, _SATURATED = 0.02, 0.5, 0.9
 """Shares of the time."""
-_SLOWED = 1.3
+_SLOWED = 1.2
 _FAR = 4
 """Times worse than its past or its peer. The figures of healthy links waver by half as much."""
-_SLOW_SHARE, _FULL_SHARE = 0.55, 0.75
-"""Of the processor time that workers want."""
+_SLOW_SHARE = 0.45
+"""Of the processor time that workers want. Two that Linux wakes on one core of a healthy host get half."""
 _SLOW_CORE = 0.42
 """A healthy virtual core falls to 0.54 of its speed while the other half of the physical one is in use."""
 _QUEUE_S = 200e-6
 _LOSSY = 0.005
+_COMPARED = 4
+"""A host is compared with only so many peers, since the monitor must not stall in a wide session."""
 
 
 def _is_sustained(seconds: Iterable[object]) -> bool:
@@ -65,11 +68,11 @@ def _is_starved(host: HostSecond, awake: float) -> bool:
 
 
 def _is_better_fed(peer: HostSecond, host: HostSecond) -> bool:
-    return peer.share > max(_FULL_SHARE, 1.6 * host.share)
+    return peer.share > max(_SLOW_SHARE, 1.8 * host.share)
 
 
 class _Evidence:
-    """`past` has earlier seconds, in which the generation was working and showed no symptom."""
+    """`past` has earlier seconds, in which the generation was working as usual."""
 
     def __init__(self, nodes: dict[int, Node], recent: list[Second], past: Sequence[Second]) -> None:
         self._nodes, self._recent, self._window = nodes, recent, recent[-WINDOW:]
@@ -80,9 +83,9 @@ class _Evidence:
     def verdicts(self) -> tuple[Slow, ...]:
         """A starved host's links look slow, and a slow link drops packets. So the order matters."""
         slow = tuple(self._processors()) or tuple(self._links()) or tuple(self._losses())
-        return slow if slow and self._have_steps_slowed() else ()
+        return slow if slow and self.have_steps_slowed() else ()
 
-    def _have_steps_slowed(self) -> bool:
+    def have_steps_slowed(self) -> bool:
         window = self._window
         if _is_sustained(each.is_behind and each.awake < _SATURATED for each in window):
             return True  # Commands are held up on their way.
@@ -98,6 +101,7 @@ class _Evidence:
     def _processors(self) -> Iterator[Slow]:
         window = self._window
         fastest = [max(host.core_speed for host in each.hosts.values()) for each in window]
+        best_fed = sorted(self._nodes, key=lambda host: -sum(each.hosts[host].share for each in window))
         for first, node in self._nodes.items():
             own = [each.hosts[first] for each in window]
             is_starved = _is_sustained(_is_starved(each.hosts[first], each.awake) for each in window)
@@ -109,7 +113,7 @@ class _Evidence:
             if not (is_starved or _is_sustained(speeds)):
                 continue
             self.has_symptom = True
-            peers = [peer for peer, other in self._nodes.items() if other.machine != node.machine]
+            peers = [peer for peer in best_fed if self._nodes[peer].machine != node.machine][:_COMPARED]
             has_fed_peer = any(
                 _is_sustained(_is_better_fed(each.hosts[peer], each.hosts[first]) for each in window)
                 for peer in peers
@@ -126,9 +130,16 @@ class _Evidence:
         pings_s = (each.hosts[host].ping_queue_s for each in self._window)
         return [each for each in pings_s if each is not None]
 
+    @cached_property
+    def _calmest(self) -> list[int]:
+        """Of the hosts whose heartbeats cross a network."""
+        return sorted(filter(self._pings_s, self._nodes), key=lambda host: fmean(self._pings_s(host)))[
+            :_COMPARED
+        ]
+
     def _calmer_peers(self, host: int, least_s: float) -> Iterator[int]:
         """Those whose heartbeats queue for far less long, if the host's do for `least_s`."""
-        for peer in self._nodes if _is_sustained(each > least_s for each in self._pings_s(host)) else ():
+        for peer in self._calmest if _is_sustained(each > least_s for each in self._pings_s(host)) else ():
             pairs = ((each.hosts[host].ping_queue_s, each.hosts[peer].ping_queue_s) for each in self._window)
             if _is_sustained(own and other is not None and own > _FAR * other for own, other in pairs):
                 yield peer
@@ -264,8 +275,10 @@ class Judge:
         self._recent.append(second)
         evidence = _Evidence(self._nodes, recent := list(self._recent), self._past)
         slow, window = evidence.verdicts(), recent[-WINDOW:]
-        if len(window) == WINDOW and window[0].awake > _ACTIVE and not evidence.has_symptom:
-            self._past.append(window[0])
+        # A harmless symptom that is there from the start must not leave the generation with no past.
+        is_usual = not evidence.has_symptom or (len(self._past) < WINDOW and not evidence.have_steps_slowed())
+        if len(window) == WINDOW and window[0].awake > _ACTIVE and is_usual:
+            self._past.append(window[0]._replace(flows=()))
         by_host = ([each.hosts[first] for each in window] for first in self._nodes)
         return Pace(slow, not evidence.has_symptom and all(map(_is_calm, by_host)))
 

@@ -13,7 +13,7 @@ from oarlock._os.marks import cpu_ns
 from oarlock._os.thread_sleeps import core_times_s
 from oarlock._protocol.pace import HostPace
 
-_IN_DOUBT = 0.75
+_IN_DOUBT = 0.5
 """With less of the time that they wanted, the workers' own children are looked for, which is costly."""
 
 
