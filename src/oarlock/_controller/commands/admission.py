@@ -1,6 +1,6 @@
 """Moves the lines of a session that has a stream with a depth. lines.py has their rules.
 
-Every call of such a session joins its stream's line. If it may go at once, its caller numbers it. Otherwise
+A call of such a session joins its stream's line. If it may go at once, its caller numbers it. Otherwise
 the line's own thread does, later. One more thread keeps the deadlines, since numbering can block.
 """
 
@@ -86,6 +86,10 @@ class Admission:
     def calls(self) -> int:
         return self._lines.serial
 
+    def has_set_barriers(self) -> bool:
+        """For all blocks so far. Then no line has an entry from before the last."""
+        return self._epoch == self._exclusive.epoch
+
     def close(self) -> None:
         """After the end."""
         for sleeper in [self._clock, *self._movers.values()]:
@@ -122,7 +126,9 @@ class Admission:
                 self._finish(entry, result)
             return result
         finally:
-            entry.is_attended = False
+            entry.is_attended = entry.is_callers = False
+            if entry in line.entries:
+                line.numbering.limit = -1
             may_move = entry.is_begun or line.first() is entry or line.owed_until >= entry.serial
             if may_move and (line.entries or line.chores):
                 self._movers[line].wake()
@@ -170,6 +176,7 @@ class Admission:
         self._lines.add(entry)
         self._clear_withdrawn()
         if entry.line.first() is entry and not entry.reason and self._begin(entry):
+            entry.is_callers = True
             return True
         if self._lines.watch(entry):
             self._clock.wake()
@@ -224,6 +231,7 @@ class Admission:
     def after_waiting(self, line: Line, action: Callable[[], object], key: object = None) -> None:
         """Has a quick `action` run once all that is now in `line` has gone. Takes no lock."""
         line.chores[key or object()] = self._lines.serial, action
+        line.numbering.limit = -1
         self._movers[line].wake()
 
     @contextlib.contextmanager

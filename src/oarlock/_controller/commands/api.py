@@ -17,6 +17,7 @@ from oarlock._controller.commands.backlog import Backlog, combined
 from oarlock._controller.commands.deadlines import Deadline, check_depth
 from oarlock._controller.commands.exclusive_and_busy import Block
 from oarlock._controller.commands.steps import Step
+from oarlock._controller.commands.tickets import MustJoinLine
 from oarlock._controller.exhaustion import naming_limits
 from oarlock._controller.log_levels import LevelTracker, up_to_date
 from oarlock._protocol.commands import CALL, SEND, key_of
@@ -54,26 +55,32 @@ class Workers:
         # The commonest commands skip the encoder's Python. Their form is 0.
         encode, ranks = self._positional, self._ranks
         if (
-            not (kwargs or self._queue.gate)
+            not kwargs
             and self._stream_levels in up_to_date
             and (payload := encode(fn, args))
             and self._is_in_place()
         ):
-            return self._queue.plain_ref(self._sequencer.issue_call(CALL, 0, payload, ranks), ranks)
+            try:
+                return self._queue.plain_ref(self._sequencer.issue_call(CALL, 0, payload, ranks), ranks)
+            except MustJoinLine:
+                pass
         return self._queue.command(CALL, ranks, fn, args, kwargs)  # type: ignore[no-any-return]
 
     def send(self, fn: Callable[..., Any] | Ref, /, *args: Any, **kwargs: Any) -> None:
         """Like `call`, but keeps no result."""
         encode = self._positional
         if (
-            not (kwargs or self._queue.gate)
+            not kwargs
             and self._stream_levels in up_to_date
             and (payload := encode(fn, args))
             and self._is_in_place()
         ):
-            self._sequencer.issue_call(SEND, 0, payload, self._ranks)
-        else:
-            self._queue.command(SEND, self._ranks, fn, args, kwargs)
+            try:
+                self._sequencer.issue_call(SEND, 0, payload, self._ranks)
+                return
+            except MustJoinLine:
+                pass
+        self._queue.command(SEND, self._ranks, fn, args, kwargs)
 
     def put(self, value: Any, *, keep: bool = False) -> Ref:
         """Gives each worker a copy of `value`. The caller may reuse its buffers once this returns.

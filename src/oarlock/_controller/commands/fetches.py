@@ -300,7 +300,7 @@ class Fetches:
 
     def _deliver(self, request: Request, future: Fetch, is_single: bool) -> None:
         if request.error and future.cancelled():
-            return
+            return future.settle_cancelled()
         if future.done():  # `Results.settle` was interrupted, and has run again.
             return
         if (error := request.error) and (request.count or isinstance(error, Cause)):

@@ -160,7 +160,7 @@ class Fetch(Future[Any]):
     """A value on its way. It can be awaited, and cancelled while its command waits in the controller."""
 
     _in_line: InLine | None = None
-    _awaiters, _has_told_waiters = 0, False
+    _awaiters = 0
 
     def __init__(self, callbacks: CallbackThread, in_line: InLine | None = None) -> None:
         super().__init__()
@@ -194,16 +194,16 @@ class Fetch(Future[Any]):
         return bool(self._in_line and self._in_line.cancel()) and self.cancelled()
 
     def cancelled(self) -> bool:
-        """Whichever future of its step was cancelled, this one follows here."""
-        if not (self._in_line and self._in_line.is_cancelled()):
-            return False
-        if is_cancelled := super().cancel():
-            with self._condition:
-                if not self._has_told_waiters:
-                    self._has_told_waiters = True
-                    self.set_running_or_notify_cancel()
-            self._settled.set()  # Ctrl-C may have cut an earlier call short.
-        return is_cancelled
+        """True at once for every future of a cancelled step, although `settle_cancelled` comes later."""
+        return bool(self._in_line and self._in_line.is_cancelled())
+
+    def done(self) -> bool:
+        return self._settled.is_set or (self._in_line is not None and self.cancelled()) or super().done()
+
+    def settle_cancelled(self) -> None:
+        """Not on the thread that cancelled, where Ctrl-C could leave waiters untold."""
+        if not self._settled.is_set and super().cancel():
+            self.set_running_or_notify_cancel()
 
     def add_done_callback(self, fn: Callable[[Future[Any]], object]) -> None:
         if copy := asyncio_copy_made_by(fn):

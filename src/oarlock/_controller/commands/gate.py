@@ -124,6 +124,7 @@ class _Command(Entry):
 
     def on_added(self) -> None:
         self.recoveries, self.gate.last_command = self.gate.recoveries, self
+        self.gate.sequencer.timeline.note_waiting(len(self.line.commands))
 
     def on_numbered(self, result: Ref | None) -> None:
         if self.reason:
@@ -265,6 +266,15 @@ class Gate:
         self._change = 0, Unit()
         """The latest `exclusive` block that has had a command on this stream."""
         self.sequencer.in_turn = partial(admission.after_waiting, self.line)
+        self.line.numbering, self.sequencer.set_limit = self.sequencer.numbering, self.set_limit
+
+    def set_limit(self, limit: int) -> None:
+        """Under the limit, the commonest calls skip the line. So it is raised only if they pass nothing."""
+        line = self.line
+        # A call that has yet to return is not ordered with other threads' calls.
+        is_clear = not line.depth and all(each.is_callers for each in line.entries)
+        if is_clear and self.admission.has_set_barriers() and not line.chores:
+            line.numbering.limit = limit
 
     def in_turn(self, issue: Callable[[], object]) -> None:
         """For what is never withdrawn, and needs no room."""

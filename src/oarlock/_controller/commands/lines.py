@@ -19,6 +19,7 @@ from concurrent.futures import CancelledError
 from typing import Any, NamedTuple
 
 from oarlock._controller.commands.ranks import Ranks
+from oarlock._native import Numbering
 
 MAX_WAITING, MAX_WAITING_BYTES = 16_384, 64 << 20
 """A caller blocks while its stream has this many commands waiting, or this much of their arguments."""
@@ -60,6 +61,7 @@ class Entry:
     called_s = 0.0
     is_begun = is_attended = False
     """Whether somebody has set about numbering it, and whether that one is still there."""
+    is_callers = False
 
     def __init__(self, line: Line, issue: Callable[[], Any]) -> None:
         self.line, self.issue = line, issue
@@ -102,6 +104,8 @@ class Running(NamedTuple):
 class Line:
     def __init__(self, depth: int | None, done: list[list[int]]) -> None:
         self.depth, self._done = depth, done
+        self.numbering = Numbering()
+        """The stream's. Whoever leaves something here lowers its limit, so that later calls come here too."""
         self.entries = OrderedDict[Entry, None]()
         self.commands = OrderedDict[Entry, None]()
         self.size_bytes = self.cancelled = self.expired = 0

@@ -33,7 +33,7 @@ from oarlock._controller.commands.refs import Ref
 from oarlock._controller.commands.results import Need, Request
 from oarlock._controller.commands.sequencer import Sequencer
 from oarlock._controller.commands.shared_state import SharedState
-from oarlock._controller.commands.tickets import WouldBlock, may_block
+from oarlock._controller.commands.tickets import MustJoinLine, WouldBlock, may_block
 from oarlock._controller.exhaustion import named, naming_limits
 from oarlock._controller.generation import Generation
 from oarlock._controller.log_levels import LevelTracker, up_to_date
@@ -111,6 +111,7 @@ class Streams:
     def limit_first(self, depth: int) -> None:
         with self._opening, naming_limits():
             self._admission().line_of(0).depth = depth
+            self.queues[0].sequencer.stop()
 
     def _admission(self) -> Admission:
         """From now on every stream has a line, since any may need the result of a waiting command."""
@@ -196,6 +197,8 @@ class CommandQueue:
             except BaseException:  # After Ctrl-C it may have been issued.
                 self.note_uses(refs)
                 raise
+        except MustJoinLine:  # Another thread has just opened the first stream with a depth.
+            return self.command(kind, ranks, fn, args, kwargs, bits)
         except (MemoryError, OSError) as error:
             raise named(error)  # noqa: B904
         if kind == SEND:

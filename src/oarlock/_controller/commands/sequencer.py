@@ -29,12 +29,12 @@ from typing import Any
 from oarlock._codec.decoder import POSITIONAL
 from oarlock._codec.names import head_of
 from oarlock._compat.tasks import calling_task
-from oarlock._controller.commands.exclusive_and_busy import Block, Busy, Exclusive
+from oarlock._controller.commands.exclusive_and_busy import Block, Busy, Exclusive, from_line
 from oarlock._controller.commands.issuers import NOT_ISSUING, Issuer, Issuers
 from oarlock._controller.commands.ranks import Ranks, RankSets
 from oarlock._controller.commands.results import Request
 from oarlock._controller.commands.steps import inside
-from oarlock._controller.commands.tickets import WouldBlock, may_block, ticket
+from oarlock._controller.commands.tickets import MustJoinLine, WouldBlock, may_block, ticket
 from oarlock._controller.generation import Generation
 from oarlock._native import Numbering, issue_call
 from oarlock._os.latch import Latch
@@ -120,6 +120,7 @@ class Sequencer:
         """For each other stream, a command that comes before this one's next, on every worker."""
         self.in_turn: Callable[[Callable[[], object]], object] = operator.call
         """Runs a quick action behind any commands that wait in the controller. It never blocks."""
+        self.set_limit: Callable[[int], None] | None = None  # `Gate.set_limit`, once the stream has a line.
         self._barrier: dict[int, int] = {}
         self._checkpointed = self._repaid = self._last_sync = self._revoked_in = 0
         self._checkpoints: deque[tuple[int, int]] = deque()
@@ -161,6 +162,8 @@ class Sequencer:
 
         Raises `SessionEnded`, or what `look` does. `post` takes the place of `numbering.post`, and may raise.
         """
+        if self.set_limit and kind <= CALL and not from_line.get():
+            raise MustJoinLine
         if self._postponed and kind != FETCH and kind in _USERS_KINDS:
             self._exclusive.issue_postponed(self._stream)
         if self.freed or self.told:
@@ -329,7 +332,7 @@ class Sequencer:
                     if (number := post(self.write, kind, detail, payload, noted, limit)) < 0:
                         continue
                     if not exclusive.blocks and exclusive.turn in (None, self._stream):
-                        self.numbering.limit = limit
+                        (self.set_limit or partial(setattr, self.numbering, "limit"))(limit)
                     return number
             finally:
                 self._lock.release()

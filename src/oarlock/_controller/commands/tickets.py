@@ -14,6 +14,10 @@ class WouldBlock(Exception):
     """A command was not issued, because its caller could not wait any longer."""
 
 
+class MustJoinLine(Exception):
+    """A call was not issued, because its stream has a line that it cannot be sure to pass."""
+
+
 class Ticket:
     """That of a call which a thread makes for a coroutine. It is cancelled under `Exclusive.lock`."""
 
