@@ -11,6 +11,7 @@ import zipfile
 import pytest
 
 import oarlock
+from tests.io.test_tls import encrypted, folders  # noqa: F401 (fixtures)
 from tests.support import sessions as rig
 from tests.support.fleet import agent, kept_address
 from tests.support.processes import until
@@ -228,7 +229,10 @@ def test_os_exit_ends_a_script_at_once(tmp_path, call):
 
 
 @pytest.mark.parametrize("hosts", [1, 2])
-def test_nothing_of_a_finished_script_runs_on(tmp_path, hosts):
+@pytest.mark.parametrize("tls", [False, True])
+def test_nothing_of_a_finished_script_runs_on(tmp_path, hosts, tls, request):
+    if tls:
+        request.getfixturevalue("encrypted")
     source = """
         import oarlock
         def watchdog():

@@ -48,7 +48,7 @@ class StreamHistory:
         """When earlier commands last moved, of another member or another stream, while its own waited."""
         self.holds_gil = self.starves_a_push = False
         self.lacked_gil_at = -math.inf
-        """When either was last so."""
+        """When either was last so, with an interpreter that may yet go on."""
         self.is_behind_busy = False
         """Whether its thread waits for the GIL, while another stream of its worker is in `busy`."""
         self.held_since = math.inf
@@ -81,7 +81,7 @@ class StreamHistory:
         old, before, clock = self.report, self.heard_at, self.clock
         self.report, self.heard_at, self.holds_gil = report, clock.heard_at, worker.holds_gil
         self.starves_a_push = worker.starves_a_push
-        if self.holds_gil or self.starves_a_push:
+        if (self.holds_gil or self.starves_a_push) and not report.script_has_ended:
             self.lacked_gil_at = self.heard_at
         self.waits = [DatedWait(wait, clock.to_monitor(wait.since_ns)) for wait in report.waits]
         looks_ns = (wait.looked_ns for wait in report.waits if wait.looked_ns and not wait.for_keys)

@@ -17,7 +17,7 @@ from collections.abc import Callable
 from typing import TextIO
 
 from oarlock._collectives.node_memory import create_node_memory
-from oarlock._health.status_table import EXIT_AT_NS, JOINED, PID, Row, StatusTable
+from oarlock._health.status_table import EXIT_AT_NS, JOINED, PID, SCRIPT_HAS_ENDED, Row, StatusTable
 from oarlock._host.exit_clock import time_exit
 from oarlock._host.output import OutputSender
 from oarlock._host.processes import Forwarder, describe_exit, fork
@@ -56,6 +56,7 @@ class WorkerPool:
         """Of the living workers, by pid."""
         self._helpers: dict[int, list[Row]] = {}
         self.verdicts = ByteStream([])
+        self._unread: list[ByteStream] = []
         """The monitor's connection to the workers. Set before any starts."""
         self.started = 0
         self._output = OutputSender(loop, start.report_printed)
@@ -148,6 +149,9 @@ class WorkerPool:
         elif hello.route == "signal":
             self._scripts.pass_on(hello.body)
             stream.close()
+        elif stream.key and hello.route == "link" and self._table.row(hello.rank, 0).words[SCRIPT_HAS_ENDED]:
+            # A small message needs no receiver, but that worker may have no interpreter left to shake hands.
+            takeover.take_over_on(self._loop, stream, self._unread.append)
         else:
             self.forwarders[hello.rank].forward(hello, stream)
 
