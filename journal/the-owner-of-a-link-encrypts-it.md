@@ -1,0 +1,54 @@
+# The process that owns a link encrypts it
+
+## The problem
+
+Between machines TLS is the default, and every byte crossed two Python tunnel processes ([encryption.md](encryption.md)). On two hosts of 8 cores, one
+round of `serve` gave a p99 of 116 ms and 32 steps a second on 13 cores. Plain connections gave 27 ms and 115 steps on 5. A faster OpenSSL in the tunnels had
+gained nothing, so the cost was their wake-ups and copies, and not the cipher.
+
+The tunnels had bought three things, and each needed another answer: a library that C can call, links that act like plain sockets, and links that can be passed between processes.
+
+## Which OpenSSL
+
+| Option | Outcome |
+|---|---|
+| Python's `ssl` | Not built. C has no supported way to it, and heartbeats and collectives run without the GIL. |
+| The system's `libssl`, loaded at run time | Not built. Debian 12's is 3.0, whose AES-GCM does not use wide vectors, and a slim image may have none. |
+| Kernel TLS | Absent from the machines that we test on. |
+| OpenSSL built with the package | Not built. Every install would need Perl and minutes, and every security fix a release of ours. |
+| **The OpenSSL inside `cryptography`** | Kept. Its wheels carry a recent one for every Python, and its maintainers ship the fixes. |
+
+Its bindings exist for pyOpenSSL, and are not promised to anybody else. So the dependency has an upper bound, as pyOpenSSL's has. Python sets the contexts up through them,
+and gives C the addresses of 19 functions. They have no custom BIO, no read-ahead, no way to turn tickets off and no key update, which shaped what follows.
+So, as in 0.6.0, a link keeps one key for its life.
+
+## A link that acts like a socket
+
+TLS may hold decrypted bytes while its socket shows none, and encrypted ones that the socket has not taken. About twenty places poll a link's descriptor, in Python and in C.
+Teaching each of them to ask first would have left a hang for every one that was missed, now or later. Instead `native/tls.c` keeps `poll` true:
+
+- It reads with `MSG_PEEK`, and takes the bytes out of the socket, with `MSG_TRUNC` and no copy, only when nothing is left to deliver.
+- It reports the last bytes of a write as taken only when their record is in the socket. The writer therefore comes back, as it would after any short write.
+
+No caller's waiting changed. The one new rule is that bytes which a write did not take must come first in the next, which every writer already obeyed.
+
+A host's workers share one connection on which the monitor sends its verdict, and each only peeks. That still works: each inherits a copy of the session, and decrypts for itself.
+A forked child can do nothing else with a link, because its records would repeat its parent's nonces.
+
+## Passing a link on
+
+| Option | Outcome |
+|---|---|
+| The agent routes on an opening that it does not trust, and the worker checks certificate and secret | Not built. Strangers would reach workers, which would need their own bounds on floods, and a refusal would no longer come from the agent. |
+| **The agent authenticates as before, and passes a key exported from that session** | Kept. The new owner shakes hands under that key alone. 0.6.0's `status` and `drain` still work, since their connections are never passed on. |
+| Early data, so that the dialler need not wait for the owner | The bindings cannot set it up. |
+
+The price is a second handshake, and that a dialler now waits for the worker's GIL. The monitor does not count time in which that worker's GIL is held.
+
+## What went wrong
+
+- `SSL_want_read` stays true after a fatal alert. A damaged handshake looked like one that needed more input, and passed for a slow one. `SSL_get_error` is the only sound test.
+- Tickets cannot be turned off, and arrive after the handshake. Unread, they would make an idle link look readable, and its close a reset. So the owner sends one byte after them, and the dialler waits for it.
+- We ran the suites for promises, transfers, hosts, fleets and the store with TLS on everywhere (`pytest --tls`). They found one hang: the first small message to a script that had finished,
+  whose process has no interpreter left to shake hands. Its relay now does that, and leaves the bytes unread. A dial that is under way just as the script ends can still fail, in time.
+- The table of links gained a column that holds a pointer. A test with the old width crashed the interpreter, so the width is now checked.
