@@ -34,6 +34,7 @@ class Conditions:
     work: float = 1
     """How much gets done, against the usual."""
     starved: object = ()
+    waiting: object = ()
     slow_cores: dict = field(default_factory=dict)
     queuing: object = ()
     losing: object = ()
@@ -77,7 +78,8 @@ class Trace:
         flows = [self.flow(host, peer, now) for peer in (CONTROLLER, *self.hosts) if peer != host]
         ping_s = self.noisy(800e-6 if host in now.queuing else 30e-6, 0.25)
         share = min(self.noisy(0.33 if host in now.starved else 0.95, 0.08), 1)
-        pace = HostPace(flows, None if host in now.has_controller else ping_s, now.awake, share * now.awake)
+        wanted = now.awake * (0.45 if host in now.waiting else 1)
+        pace = HostPace(flows, None if host in now.has_controller else ping_s, wanted, share * wanted)
         self.speeds[host] += int(self.noisy(1000 * now.slow_cores.get(host, 1), 0.05))
         core, half_ns = (0, 0, self.now_ns // 10**9, self.speeds[host]), self.awake_ns // 2
         stream = StreamReport(done=self.done, computing_ns=half_ns, waiting_ns=half_ns, core=core)
@@ -115,6 +117,7 @@ HEALTHY = {
     "more than the links can carry": slowed(work=1.5, queuing=ALL, losing=ALL),
     "more than one sender's link can carry": slowed(work=1.5, queuing=[0], losing=[0], is_one_way=True),
     "one host has more to do": slowed(late_readers=[1]),
+    "a crowded host waits for one with more to do": slowed(starved=[1], waiting=[1]),
     "every host is starved": slowed(starved=ALL),
     "every core is slow": slowed(slow_cores=dict.fromkeys(ALL, 0.33)),
     "every link is slow": slowed(queuing=ALL),

@@ -64,7 +64,8 @@ def _carries_no_more(own: Traffic, other: Traffic) -> bool:
 
 
 def _is_starved(host: HostSecond, awake: float) -> bool:
-    return host.share < _SLOW_SHARE and host.wanted - host.needed > max(min(awake, 1) / 4, 0.1)
+    """A host that sleeps through most of each step is waiting for others, however crowded it is."""
+    return host.share < _SLOW_SHARE and host.wanted - host.needed > max(0.4 * min(awake, 1), 0.1)
 
 
 def _is_better_fed(peer: HostSecond, host: HostSecond) -> bool:
