@@ -320,6 +320,22 @@ def test_a_withdrawn_command_still_brings_its_definitions_and_class_changes(gate
         assert session.call(first_sent_with_it).get() == 5
 
 
+def test_a_lasting_command_that_brings_a_new_constant_holds_up_no_other_stream(local, gate):
+    offset, stream = 0, local.stream(depth=1)
+
+    class Model:
+        def loop(self, gate):
+            gate.wait()
+            return offset
+
+    model = stream.call(Model)
+    stream.sync()
+    offset = 1
+    loop = stream.call(Model.loop, model, gate)
+    local.call(gate.open).get(timeout_s=60)
+    assert loop.get() == 1
+
+
 def test_a_waiting_command_keeps_its_busy_block(local, held, gate, tmp_path):
     second = Gate(tmp_path / "second")
     with local.busy(100):

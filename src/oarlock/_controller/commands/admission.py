@@ -90,6 +90,11 @@ class Admission:
         """For all blocks so far. Then no line has an entry from before the last."""
         return self._epoch == self._exclusive.epoch
 
+    def refuse_if_unsafe(self) -> None:
+        self._generation.refuse_if_forked()
+        if self._generation.is_interrupted() or self._exclusive.is_held():
+            raise RuntimeError(INTERRUPTED)
+
     def close(self) -> None:
         """After the end."""
         for sleeper in [self._clock, *self._movers.values()]:
@@ -120,6 +125,10 @@ class Admission:
             try:
                 result = contextvars.copy_context().run(_issue_as_caller, entry, is_patient)
             except WouldBlock:
+                if is_patient and not line.depth:  # A full window holds the caller back, as in any session.
+                    with self.lock:
+                        self._finish(entry, None)
+                    raise
                 entry.is_begun = False
                 return WAITS
             with self.lock:
@@ -138,9 +147,7 @@ class Admission:
     ) -> bool:
         """Returns whether the caller is to number it."""
         generation, exclusive, own = self._generation, self._exclusive, ticket.get()
-        generation.refuse_if_forked()
-        if generation.is_interrupted() or exclusive.is_held():
-            raise RuntimeError(INTERRUPTED)
+        self.refuse_if_unsafe()
         expiry_s, has_waited = expiry_s if may_block.get() else 0, bool(own)
 
         def check() -> None:

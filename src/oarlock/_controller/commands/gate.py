@@ -82,6 +82,10 @@ class AliasedRef(Ref):
         self.known_on: set[int] = set()
         """The streams whose workers know the alias."""
 
+    def adopt(self, numbered: Ref) -> None:
+        self.numbered, self.inputs, self.involved = numbered, numbered.inputs, numbered.involved
+        self.command = numbered.command
+
     def describe(self) -> str:
         state = "was withdrawn" if self.entry.reason else "waits"
         return super().describe() if self.command else f"the result of a command that {state}"
@@ -91,6 +95,8 @@ class _Command(Entry):
     """With the caller's surroundings, which the line's thread takes on to number it."""
 
     ref: AliasedRef | None = None
+    unclaimed: Ref | None = None
+    """Its result, if it was numbered before its caller had made `ref`."""
     staged: Staged | None = None
     remainder: Callable[[], object] | None = None
     """Issues the change to a class that it brings."""
@@ -129,9 +135,10 @@ class _Command(Entry):
     def on_numbered(self, result: Ref | None) -> None:
         if self.reason:
             return
-        if (ref := self.ref) and result:
-            ref.numbered, ref.inputs, ref.involved = result, result.inputs, result.involved
-            ref.command = result.command
+        if not (self.ref or self.is_callers):
+            self.unclaimed = result
+        elif self.ref and result:
+            self.ref.adopt(result)
             for dependent in self.dependents:
                 if isinstance(dependent, Fetching):
                     dependent.on_added()
@@ -295,7 +302,7 @@ class Gate:
         if not prepared.brought:
             return self._enter(prepared)
         return queue.streams.shared.keep_order(
-            self.sequencer, prepared.brought, partial(self._enter, prepared)
+            self.sequencer, queue.issue_definitions, prepared.brought, partial(self._enter, prepared)
         )
 
     def _enter(self, prepared: Prepared, is_in_block: bool | None = None) -> Any:
@@ -323,11 +330,19 @@ class Gate:
     ) -> Any:
         if (exclusive := self.queue.streams.exclusive).postponed:
             exclusive.issue_postponed(self.queue.index)
-        entry.called_s, ref = entry.called_s or time.monotonic(), None
-        if has_ref and isinstance(entry, _Command):
-            entry.ref = ref = AliasedRef(self.queue, entry, next(self._aliases))
-        result = self.admission.submit(entry, join_unit)
-        return ref if result is WAITS else result
+        entry.called_s = entry.called_s or time.monotonic()
+        if (result := self.admission.submit(entry, join_unit)) is not WAITS:
+            return result
+        if not (has_ref and isinstance(entry, _Command)):
+            return None
+        ref = AliasedRef(self.queue, entry, next(self._aliases))
+        with self.admission.lock:
+            if entry.is_waiting:
+                entry.ref = ref
+            elif numbered := entry.unclaimed:
+                entry.unclaimed = None
+                ref.adopt(numbered)
+        return ref
 
     def _join_unit(self, entry: _Command, has_result: bool, is_in_block: bool) -> Unit:
         steps, is_kept = self.sequencer.issuers.steps.callers_steps(), is_in_block or bool(entry.change)
@@ -380,7 +395,7 @@ class Gate:
     def cancel(self, entry: Entry) -> None:
         """Unless a fetch still wants it."""
         if entry.unit and self.line.depth and entry.unit.may_be_withdrawn:
-            self.queue.streams.generation.refuse_if_forked()
+            self.admission.refuse_if_unsafe()
             with self.admission.lock:
                 if not any(isinstance(each, Fetching) and each.is_wanted() for each in entry.dependents):
                     self.admission.withdraw(entry.unit, _CANCELLED)

@@ -82,22 +82,26 @@ def _doubts(queue: CommandQueue, earlier: Callers) -> tuple[Doubts, Doubts]:
     return queue.sequencer.issuers.doubts(recovered_in, queue.sequencer.number, earlier)
 
 
-def _call(queue: CommandQueue, doubts: tuple[Doubts, Doubts]) -> Ref:
-    ref: Ref = queue.command(CALL, queue.sets.everyone, recovery.recover, doubts, {})
-    return ref
-
-
 def _issue(queue: CommandQueue) -> _Issued:
-    if queue.gate:
-        callers = queue.sequencer.issuers.callers()
-        return _follow(queue, queue.gate.recover(lambda: _call(queue, _doubts(queue, callers))))
-    steps, doubts = queue.sequencer.issuers.steps, _doubts(queue, [])
-    if steps.last_recovery:  # Every request that one failure has refused may call it.
+    issuers, gate = queue.sequencer.issuers, queue.gate
+    steps, callers, doubts = issuers.steps, issuers.callers() if gate else [], _doubts(queue, [])
+    # Every request that one failure has refused may call it.
+    if steps.last_recovery and not (gate and (gate.line.entries or gate.line.chores)):
         command, verdict, doubted = steps.last_recovery
-        if not verdict.done() and (command, doubted) == (max(queue.sequencer.sets.latest()), doubts[0][:2]):
+        latest = max(queue.sequencer.revoked_in, *queue.sets.latest())
+        if not verdict.done() and (command, doubted) == (latest, doubts[0][:2]):
             return _Issued(queue, lambda: command, verdict)
-    issued = _follow(queue, _call(queue, doubts))
-    steps.last_recovery = issued.command(), issued.verdict, doubts[0][:2]
+
+    def call() -> Ref:
+        nonlocal doubts
+        if gate:
+            doubts = _doubts(queue, callers)
+        ref: Ref = queue.command(CALL, queue.sets.everyone, recovery.recover, doubts, {})
+        return ref
+
+    issued = _follow(queue, gate.recover(call) if gate else call())
+    if number := issued.command():
+        steps.last_recovery = number, issued.verdict, doubts[0][:2]
     return issued
 
 

@@ -122,7 +122,7 @@ class Sequencer:
         """Runs a quick action behind any commands that wait in the controller. It never blocks."""
         self.set_limit: Callable[[int], None] | None = None  # `Gate.set_limit`, once the stream has a line.
         self._barrier: dict[int, int] = {}
-        self._checkpointed = self._repaid = self._last_sync = self._revoked_in = 0
+        self._checkpointed = self._repaid = self._last_sync = self.revoked_in = 0
         self._checkpoints: deque[tuple[int, int]] = deque()
         self._uncounted: deque[int] = deque()
         """Fetches, frees and the like that may be unfinished. A worker is not behind by those."""
@@ -249,9 +249,9 @@ class Sequencer:
 
     def revoke_now(self, is_users: bool = True) -> int:
         """Only once between two of the user's commands, however many steps have been withdrawn there."""
-        if self._revoked_in < max(1, *self.sets.latest()):
-            self._revoked_in = self._force(SEND, POSITIONAL, _REVOKE, self.everyone if is_users else None)
-        return self._revoked_in
+        if self.revoked_in < max(1, *self.sets.latest()):
+            self.revoked_in = self._force(SEND, POSITIONAL, _REVOKE, self.everyone if is_users else None)
+        return self.revoked_in
 
     def _force(self, kind: int, detail: int, payload: bytes, noted: Ranks | None) -> int:
         number = self.numbering.post(self.write, kind, detail, payload, noted, _UNLIMITED)

@@ -139,7 +139,13 @@ class SharedState:
                     known.set(holder, variable, marks[holder][variable])
             return number
 
-    def keep_order(self, sequencer: Sequencer, brought: Brought, submit: Callable[[bool], Any]) -> Any:
+    def keep_order(
+        self,
+        sequencer: Sequencer,
+        define: Callable[[list[Payload]], None],
+        brought: Brought,
+        submit: Callable[[bool], Any],
+    ) -> Any:
         """Has a change join its line inside a block, so that it keeps its place among all waiting commands.
 
         `submit` is told whether the caller is in a block of its own.
@@ -153,6 +159,9 @@ class SharedState:
                     name = brought.mutable
                 elif is_new and (changes := each.differences(brought.marks)):
                     name = brought.mutable or _name_of(*changes[0])
+        if name and brought.ahead and not brought.mutable:  # Only that runs alone. The command may last.
+            define([brought.ahead])
+            name = ""
         with self.alone(sequencer, name, bool(brought.mutable)) if name else contextlib.nullcontext():
             result = submit(is_in_block)
             if is_new:
