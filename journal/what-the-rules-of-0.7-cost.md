@@ -36,4 +36,4 @@ We had expected one stream to pay nothing. It still pays, because a stream that 
 
 The best of many short bursts showed no difference at all (14 to 19 µs against 15 to 16), while the mean over 30,000 commands on 8 workers did (17 to 22 against 18 to 30). So judge this path by its mean.
 
-Not yet tried: noting the issuer inside the native step that numbers a command; a native guard in place of the list of captured objects' ids; and a native check of the working directory.
+[the-floor-of-a-small-command.md](the-floor-of-a-small-command.md) and [a-repeated-call-keeps-its-start.md](a-repeated-call-keeps-its-start.md) have what was won back.
