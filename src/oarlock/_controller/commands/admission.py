@@ -185,6 +185,7 @@ class Admission:
         if entry.line.first() is entry and not entry.reason and self._begin(entry):
             entry.is_callers = True
             return True
+        self._lines.admit_if_next(entry)
         if self._lines.watch(entry):
             self._clock.wake()
         return False

@@ -227,6 +227,13 @@ class Lines:
             entry.line.owed_until = max(entry.line.owed_until, next(reversed(unit.entries)).serial)
             unit.is_admitted = True
 
+    def admit_if_next(self, entry: Entry) -> None:
+        """A fetch may have been answered before its entry has gone, and must not make a command expire."""
+        first = entry.line.first()
+        is_next = len(entry.line.entries) == 2 and first and first.is_begun and not first.unit
+        if is_next and entry.is_waiting and self.may_go(entry):
+            self.admit(entry)
+
     def watch(self, entry: Entry) -> bool:
         """Has its deadline kept. Returns whether that is now the nearest."""
         if not (unit := entry.unit) or unit.expiry_s == math.inf:
