@@ -148,6 +148,21 @@ def test_nobody_is_named_for_overload_unequal_work_or_a_slow_fleet(name):
         assert not any(trace.run(45, HEALTHY[name])), case
 
 
+def test_no_sequence_of_healthy_work_makes_a_past_that_blames_a_host():
+    kinds = [
+        each for name, each in HEALTHY.items() if "more" in name and each.work <= 1.5
+    ]  # The links' limit.
+    kinds += [
+        Conditions(),
+        Conditions(work=0.2, is_one_way=True),
+        slowed(work=1.5, queuing=[0], is_one_way=True),
+    ]
+    for seed in SEEDS:
+        trace = Trace(2, seed)
+        for now in trace.rng.choices(kinds, k=25):
+            assert not any(trace.run(trace.rng.randint(15, 40), now)), (seed, now)
+
+
 @pytest.mark.parametrize("name", FAULTS)
 def test_trouble_that_comes_and_goes_names_nobody(name):
     for seed in SEEDS:

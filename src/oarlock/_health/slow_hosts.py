@@ -33,6 +33,8 @@ _FAR = 4
 """Times worse than its past or its peer. The figures of healthy links waver by half as much."""
 _SLOW_SHARE = 0.45
 """Of the processor time that workers want. Two that Linux wakes on one core of a healthy host get half."""
+_TAKEN = 0.75
+"""A host has cores to spare while others use less of them."""
 _SLOW_CORE = 0.42
 """A healthy virtual core falls to 0.54 of its speed while the other half of the physical one is in use."""
 _QUEUE_S = 200e-6
@@ -61,6 +63,11 @@ def _carries_no_more(own: Traffic, other: Traffic) -> bool:
         own.sent_bytes_per_s <= other.sent_bytes_per_s + slack
         and own.received_bytes_per_s <= other.received_bytes_per_s + slack
     )
+
+
+def _had_room_for(old: Traffic, new: Traffic) -> bool:
+    margin = 1.5 if old.busy > _LOADED else 1
+    return _carries_no_more(Traffic(margin * new.sent_bytes_per_s, margin * new.received_bytes_per_s), old)
 
 
 def _is_starved(host: HostSecond, awake: float) -> bool:
@@ -145,23 +152,25 @@ class _Evidence:
             if _is_sustained(own and other is not None and own > _FAR * other for own, other in pairs):
                 yield peer
 
-    def _once_carried_as_much(self, host: int) -> bool:
+    def _comparable_past(self, host: int) -> list[Second]:
+        """The seconds in which its link carried what it does now with room to spare, if there are enough."""
         now = _typical(self._window, host)
-        return bool(self._past) and _carries_no_more(now, _typical(self._past, host, 0.8))
+        seconds = [each for each in self._past if _had_room_for(each.hosts[host].traffic, now)]
+        return seconds if len(seconds) >= _LEAST_PAST else []
 
     def _carries_as_much(self, peer: int, host: int) -> bool:
         return _carries_no_more(_typical(self._window, host), _typical(self._window, peer))
 
     def _has_worsened(self, host: int) -> bool:
-        if not self._once_carried_as_much(host):
+        if not (past := self._comparable_past(host)):
             return False
-        old = _typical(self._past, host)
-        return _is_sustained(each.hosts[host].traffic.queue_s > _FAR * old.queue_s for each in self._window)
+        old, own = _typical(past, host), (each.hosts[host].traffic for each in self._window)
+        return _is_sustained(new.queue_s > _FAR * old.queue_s for new in own)
 
     def _delivers_less(self, host: int) -> bool:
         """A peer that reads late delays its acknowledgements, which looks like a queue, but not like this."""
-        new, old = (_typical(each, host, 0.25).delivery_bytes_per_s for each in (self._window, self._past))
-        return _FAR * new < old
+        new, old = (_typical(each, host, 0.25) for each in (self._window, self._comparable_past(host)))
+        return _FAR * new.delivery_bytes_per_s < old.delivery_bytes_per_s
 
     def _lags_its_peers(self, host: int) -> bool:
         """Only work without a break will do. Otherwise one host's heartbeats may all fall between steps."""
@@ -214,7 +223,7 @@ class _Evidence:
         hosts = [end for end in losses.suspects(pair) if end != CONTROLLER]
         peers = self._nodes.keys() - set(hosts)
         if hosts and all(
-            self._once_carried_as_much(host) or any(self._carries_as_much(peer, host) for peer in peers)
+            self._comparable_past(host) or any(self._carries_as_much(peer, host) for peer in peers)
             for host in hosts
         ):
             yield Slow(self._names(hosts), "loss", f"{self._link_of(hosts)} loses {share:.1%} of its packets")
@@ -271,19 +280,21 @@ class Judge:
     def __init__(self, nodes: Iterable[Node]) -> None:
         self._nodes = {node.first: node for node in nodes}
         self._recent, self._past = deque[Second](maxlen=_LOSS_WINDOW), deque[Second](maxlen=_PAST)
+        self._since_symptom = WINDOW
 
     def judge(self, second: Second) -> Pace:
         self._recent.append(second)
         evidence = _Evidence(self._nodes, recent := list(self._recent), self._past)
         slow, window = evidence.verdicts(), recent[-WINDOW:]
+        self._since_symptom = 0 if evidence.has_symptom else self._since_symptom + 1
         # A harmless symptom that is there from the start must not leave the generation with no past.
-        is_usual = not evidence.has_symptom or (len(self._past) < WINDOW and not evidence.have_steps_slowed())
+        is_harmless = len(self._past) < WINDOW and evidence.has_symptom and not evidence.have_steps_slowed()
+        is_usual = self._since_symptom >= WINDOW or is_harmless
         if len(window) == WINDOW and window[0].awake > _ACTIVE and is_usual:
             self._past.append(window[0]._replace(flows=()))
-        by_host = ([each.hosts[first] for each in window] for first in self._nodes)
-        return Pace(slow, not evidence.has_symptom and all(map(_is_calm, by_host)))
-
-
-def _is_calm(host: list[HostSecond]) -> bool:
-    queue_s = min(each.ping_queue_s or 0 for each in host[-3:])
-    return fmean(each.taken for each in host) < _LOADED and queue_s < _QUEUE_S
+        by_host = [[each.hosts[first] for each in window[-3:]] for first in self._nodes]
+        return Pace(
+            slow,
+            all(fmean(each.taken for each in host) < _TAKEN for host in by_host),
+            all(min(each.ping_queue_s or 0 for each in host) < _QUEUE_S for host in by_host),
+        )

@@ -55,5 +55,6 @@ class Pace(Struct, tag=True, frozen=True):
     """From the monitor to the controller, when it changes."""
 
     slow: tuple[Slow, ...] = ()
-    is_calm: bool = False
-    """Every host has cores to spare, and no queue on its link. An idle session can tell that too."""
+    has_spare_cores: bool = False
+    has_clear_links: bool = False
+    """These two speak of every host, and an idle session knows them too."""

@@ -193,4 +193,6 @@ def failover(
             "switched": supervisor.current()[0].session is not first,
             "switched_after_s": [round(at - struck_at, 2) for at in switched_at],
         }
+        with contextlib.suppress(oarlock.SessionClosed):  # Steps that are still queued count as lost.
+            stack.close()
         return labels | figures | _over_time(finished_s, load.step_ms / 1000, struck_at - start)

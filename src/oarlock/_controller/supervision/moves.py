@@ -97,4 +97,5 @@ class Moves:
         if any(node.machine in starved for node in standby.nodes):
             return False
         # A session on one host has no peers to show that not every host is slow, so the standby must.
-        return len(replica.nodes) > 1 or standby.pace.is_calm
+        is_better_off = standby.pace.has_spare_cores if starved else standby.pace.has_clear_links
+        return len(replica.nodes) > 1 or is_better_off
