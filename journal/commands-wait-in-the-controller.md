@@ -1,0 +1,48 @@
+# Commands wait in the controller, where they can be withdrawn
+
+## The problem
+
+At twice capacity nothing was shed. On the rack (16 workers, 2 hosts of 8 cores, TLS), a burst of 4 s had 12% of capacity answered within 250 ms, waits of 2.9 s, and misses until the
+run ended 4 s later. Workers cannot shed, since each would read its own clock, and a collective that some skip ends the generation. So the controller decides, before it numbers a command.
+
+## What was chosen, and over what
+
+The other options were reasoned about and not built, unless figures are given.
+
+| Question | Choice | Why not otherwise |
+|---|---|---|
+| Where does a call wait? | After encoding and pushing, just before numbering | Keeping the arguments instead would mean copying shards. Postponing definitions, as `aio` does, would repeat them in every waiting call. |
+| How is a waiting result named in a later payload? | By an alias, which a stream binds when it first uses one | A key holds the command's number. Patching pickles is fragile. Reserving numbers leaves gaps, which workers treat as faults. The ref keeps its alias for good, or a class that holds it would seem to have changed. |
+| Who numbers? | The caller if it may go at once, and otherwise a thread for the stream | The I/O thread must not block. With only the thread, whether `cancel()` succeeds on an idle stream would be a race. |
+| How does `exclusive` keep its place? | Each end begins an epoch, and the barrier is set again when that epoch's first entry goes | Waiting at the block's start can deadlock a caller that would end the backlog itself. Admitting the backlog loses its deadlines. |
+| A `send` needs a withdrawn result | It is issued, and fails on its workers | Nobody would hear of its withdrawal. Keeping its input instead would let a log line defeat every deadline. |
+| Another thread's command lies between an admitted step's stages | It goes past the depth | Otherwise either the order breaks, or the step waits for itself. |
+| Does the monitor hear that commands wait? | No | It would give a long command on one rank 7 s, and not `command_timeout_s`, whenever another waited. So stages outside a step can wait for each other until that timeout. |
+
+A withdrawal outside a step revokes messages at its own place in the line, in its issuer's name, so `recover()` doubts it as it would a failure. Withdrawals between two commands share one revocation,
+since that does not wait for room, and thousands of them behind a stuck worker would overrun the ring.
+
+## Measurements
+
+`oarlock bench burst --workers 16` on the rack, on a quiet 32-core EPYC machine, with a deadline of 100 ms. Capacity is measured first, with no depth, and was 105 to 133 steps a second.
+
+| Burst | Depth | On time, of capacity | Slowest answer | Controller's growth |
+|---|---|---|---|---|
+| 2×, 4 s | None | 12% | 2,887 ms | 4.8 MiB |
+| 2×, 4 s | 1 | 68% | 133 ms | 3.2 MiB |
+| 2×, 4 s | 2 | 95%, 100%, 95% | 141, 140, 143 ms | 1.9, 2.5, 2.1 MiB |
+| 4×, 60 s | 2 | 94% | 155 ms | 6.6 MiB |
+
+With a depth, no step was missed after the burst. The one run at depth 1 also measured the highest capacity, so not all of its loss need be the idle round trip.
+
+A session's other streams need lines too. At first all their calls went through those, and a `send` took 16 µs against 3.1 with no depth, on a busy machine. The quick path already stops at `numbering.limit`,
+so the gate now raises that only while a call would pass nothing: 3.2 µs against 3.4. That also took the one added test off the quick path. A call with keywords still takes 27 µs against 7.
+Back to back at depth 2, a trivial command took 120 to 230 µs there.
+
+## Wrong guesses
+
+- A withdrawn input at first counted as a command that could not be loaded. The random driver's endings named it so.
+- `cancel()` at first settled the future itself. The sweep found a place where Ctrl-C left `concurrent.futures.wait` untold. It now only withdraws, and the callbacks' thread settles.
+- The new tests passed while three things were broken on streams beside a depth. Running the older tests with lines forced on showed them: `recover()` calls no longer shared a command, a full window
+  no longer held an `aio` caller back, and a loop that brought a new constant ran alone, so that nothing could stop it.
+- The limit alone did not make the quick path safe. It knows nothing of a step that is withdrawn after its first quick call, or of a revocation that a call leaves as it is withdrawn at once.
