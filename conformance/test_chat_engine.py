@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import math
 import os
 import random
 import shutil
@@ -16,12 +17,13 @@ from transformers import AutoConfig, AutoModelForCausalLM, LlamaTokenizer, TopPL
 
 import oarlock
 from examples.chat import model
-from examples.chat.batch import PREFILL_TOKENS, Full, Unavailable
+from examples.chat.batch import Full, Unavailable
 from examples.chat.checkpoint import Checkpoint
 from examples.chat.engine import MAX_FAILED_STEPS, Engine
 from examples.chat.model import Row, Sampling
 from examples.chat.replica import Settings, load, supervise
 from examples.chat.text import Codec
+from examples.chat.workers import PREFILL_TOKENS
 from examples.hosting import BadInput
 
 VOCABULARY = 49153
@@ -177,8 +179,9 @@ def test_a_short_prompt_passes_long_ones_and_a_text_that_leaves_or_is_refused_co
                 with pytest.raises(Full, match="free cache pages"):
                     await read(engine.generate(*long_text))
                 assert await read(engine.generate(*TEXTS[SHORT], Sampling())) == expected[SHORT]
-                with monkeypatch.context() as patch, pytest.raises(Full, match="2 prompts have waited"):
+                with monkeypatch.context() as patch, pytest.raises(Full, match="coming faster"):
                     patch.setattr("examples.chat.batch.BACKLOG_SHARE", 0)
+                    patch.setattr("examples.chat.batch.OVERLOADED_STEPS", 1)
                     await read(engine.generate(*long_text))
 
                 waiting.cancel()
@@ -191,6 +194,29 @@ def test_a_short_prompt_passes_long_ones_and_a_text_that_leaves_or_is_refused_co
     asyncio.run(main())
 
 
+def test_waiting_prompts_share_a_step_and_one_that_leaves_or_expires_fails_no_other(llama, monkeypatch):
+    checkpoint, expected = llama
+
+    async def main():
+        async with running(checkpoint, workers=1) as (engine, supervisor):
+            workers, texts = workers_of(supervisor), []
+            stream = workers.short_prompts
+            with held(workers.session, stream):
+                for text in TEXTS[:3]:
+                    texts.append(asyncio.create_task(read(engine.generate(*text, Sampling()))))
+                    await until(
+                        lambda: (now := stream.backlog()).waiting == 1 and now.cancelled == len(texts) - 1
+                    )
+                with pytest.raises(Full, match="took too long"):
+                    await read(Engine(supervisor, 0.05, ()).generate(*TEXTS[3], Sampling()))
+                await until(lambda: stream.backlog().waiting)
+                texts.pop(0).cancel()
+            assert await asyncio.gather(*texts) == expected[1:3]
+
+    monkeypatch.setattr("examples.chat.batch.BACKLOG_SHARE", math.inf)
+    asyncio.run(main())
+
+
 def test_a_text_that_leaves_keeps_its_pages_until_the_workers_have_finished_its_step(llama):
     checkpoint, expected = llama
 
@@ -198,7 +224,7 @@ def test_a_text_that_leaves_keeps_its_pages_until_the_workers_have_finished_its_
         async with running(checkpoint, workers=1) as (engine, supervisor):
             workers, rows = workers_of(supervisor), []
             prefill, decode, is_decoding = workers.prefill, workers.decode, asyncio.Event()
-            workers.prefill = lambda stream, row, wait_s: rows.append(row) or prefill(stream, row, wait_s)
+            workers.prefill = lambda stream, row, by: rows.append(row) or prefill(stream, row, by)
             workers.decode = lambda rows: is_decoding.set() or decode(rows)
             with held(workers.session, workers.session):
                 await anext(leaving := engine.generate(TEXTS[SHORT][0], 500, Sampling()))

@@ -49,9 +49,9 @@ def main(
     and stop. Other fields that would change the answer get a 400, as does a prompt that does not fit. Where
     two tokens all but tie, answers can differ even with a seed. Weights are widened to float32.
 
-    A request gets a 503 with Retry-After if its replica has no room for another text, if the prompts ahead of
-    it have waited for a fifth of --max-wait, or once it has waited for all of that. So it does after 4 failed
-    steps in a row, or 600 s after losing its workers.
+    A request gets a 503 with Retry-After if its replica has no room for another text, or has lately been
+    behind by a fifth of --max-wait, or once it has waited for all of that. So it does after 4 failed steps in
+    a row, or 600 s without workers.
 
     Limits: one worker for each attention head; 4 open requests for each text that can run; a body of 1 MiB,
     sent within 10 s. SIGHUP loads the weights anew. SIGINT and SIGTERM give open requests 5 s.

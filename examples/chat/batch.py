@@ -13,13 +13,13 @@ from dataclasses import dataclass, field
 import oarlock
 
 from .model import Row, Sampling, pages_for
-from .workers import Workers
+from .workers import PREFILL_TOKENS, Workers
 
-PREFILL_TOKENS = 256
-"""In one step. A longer prompt takes turns with the other long ones."""
 BACKLOG_SHARE = 0.2
-"""A new text is refused at once if its stream is behind by this much of the time that it may wait. So a burst
-gets all of that time, while under lasting overload waits stay short."""
+"""A stream is overloaded once it is behind by this much of the time that a text may wait, and until it has
+refused none for as long. So a burst gets all of that time, while under lasting overload waits stay short."""
+OVERLOADED_STEPS = 2
+"""How many may then wait: a full one, so that the workers never idle, and the start of the next."""
 
 
 class Unavailable(Exception):
@@ -90,6 +90,7 @@ class Batch:
         self._free_pages = list(reversed(range(workers.pages)))
         self._holders: set[asyncio.Task[None]] = set()
         """The tasks of the texts that have pages."""
+        self._overloaded_until: dict[oarlock.Stream, float] = {}
         self._decoding: dict[Entry, asyncio.Future[None]] = {}
         self._decoder: asyncio.Task[None] | None = None
         self._step: asyncio.Task[list[int]] | None = None
@@ -99,9 +100,8 @@ class Batch:
         # Texts from a lost replica come all at once, and must not hold up this one's short prompts.
         is_short = text.is_new and len(text.tokens) <= PREFILL_TOKENS
         stream = self._workers.short_prompts if is_short else self._workers.long_prompts
-        backlog = stream.backlog()
-        if backlog.waiting and backlog.oldest_s > BACKLOG_SHARE * text.patience_s:
-            raise Full(f"{backlog.commands} prompts have waited for up to {backlog.oldest_s:.1f} s")
+        if text.is_new:
+            self._refuse_if_behind(stream, BACKLOG_SHARE * text.patience_s)
         entry = Entry(text, await self._take_pages(pages_for(text.max_length)))
         self._holders.add(task := asyncio.current_task())
         try:
@@ -111,6 +111,13 @@ class Batch:
         finally:
             self._free_pages += reversed(entry.pages)
             self._holders.remove(task)
+
+    def _refuse_if_behind(self, stream: oarlock.Stream, limit_s: float) -> None:
+        backlog, now = stream.backlog(), time.monotonic()
+        is_overloaded = backlog.oldest_s > limit_s or now < self._overloaded_until.get(stream, 0)
+        if is_overloaded and backlog.waiting >= OVERLOADED_STEPS:
+            self._overloaded_until[stream] = now + limit_s
+            raise Full("prompts are coming faster than the workers can read them")
 
     async def _take_pages(self, count: int) -> list[int]:
         while count > len(self._free_pages) or len(self._holders) >= self._max_texts:
@@ -127,8 +134,10 @@ class Batch:
         while True:
             row = entry.next_row(PREFILL_TOKENS)
             try:
-                token = await self._workers.prefill(stream, row, entry.text.patience_s)
+                token = await self._workers.prefill(stream, row, entry.text.start_by)
             except oarlock.Expired as error:
+                if entry.text.patience_s:  # It shared the step with one that had less.
+                    continue
                 raise Full("the prompts ahead of this one took too long") from error
             entry.text.start_by = math.inf
             if entry.advance(row, token):

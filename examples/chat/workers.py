@@ -2,13 +2,14 @@
 
 - Decoding, short prompts and long prompts each have a stream, so none of them waits behind another.
 - A prefill stream has `depth=1`. Its other steps wait in the controller, where they can still be withdrawn.
-- However a step's call ends, even by cancellation, no worker will touch its pages again.
+- A prompt shares the last of those if it fits, since much of a step's cost does not depend on its length.
+- However `prefill` ends, even by cancellation, no worker will touch its pages again.
 """
 
 import asyncio
-import contextlib
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
+from functools import partial
 
 import torch.distributed as dist
 
@@ -16,8 +17,11 @@ import oarlock
 
 from .checkpoint import Checkpoint
 from .model import Row, Sampling, Shard
+from .step import Step
 
 LOAD_TIMEOUT_S = 600
+PREFILL_TOKENS = 256
+"""In one step. A longer prompt takes turns with the other long ones."""
 
 
 class Workers:
@@ -26,6 +30,7 @@ class Workers:
     def __init__(self, session: oarlock.Session, backend: str, pages: int) -> None:
         self.session, self.pages = session, pages
         self.short_prompts, self.long_prompts = session.stream(depth=1), session.stream(depth=1)
+        self._last_steps: dict[oarlock.Stream, Step] = {}
         self.checkpoint: Checkpoint | None = None
         with session.busy(LOAD_TIMEOUT_S):
             session.send(dist.init_process_group, backend)
@@ -37,6 +42,7 @@ class Workers:
     def load(self, checkpoint: Checkpoint) -> None:
         """Blocks until every worker has these weights, and an empty cache."""
         session = self.session
+        self._last_steps.clear()  # They would keep the old weights alive.
         with session.busy(LOAD_TIMEOUT_S):
             weights = session.load_checkpoint(checkpoint.folder, checkpoint.rule, dtype="float32", keep=True)
             checkpoint.check_unchanged()
@@ -47,30 +53,24 @@ class Workers:
         session.sync()
         self.checkpoint = checkpoint
 
-    async def prefill(self, stream: oarlock.Stream, row: Row, timeout_s: float) -> int:
-        """The token after `row`. Raises `oarlock.Expired` if the step has not begun within `timeout_s`."""
-        [token] = await self._run(stream, Shard.prefill, [row], timeout_s)
-        return token
-
-    async def decode(self, rows: Sequence[Row]) -> list[int]:
-        return await self._run(self.session, Shard.decode, rows, math.inf)
-
-    async def _run(
-        self, stream: oarlock.Stream, method: Callable[..., object], rows: Sequence[Row], timeout_s: float
-    ) -> list[int]:
-        async with stream.step():
-            with stream.deadline(timeout_s):
-                ref = await stream.aio.call(method, self._shard, rows, self._groups[stream])
-        fetch = ref.fetch(0)
-        tokens = asyncio.wrap_future(fetch)
+    async def prefill(self, stream: oarlock.Stream, row: Row, start_by: float) -> int:
+        """The token after `row`. Raises `oarlock.Expired` if its step has not begun in time for some row."""
+        step = self._last_steps.get(stream)
+        fits = step and sum(len(each.tokens) for each in (*step.rows, row)) <= PREFILL_TOKENS
+        if not (fits and step.join(row, start_by)):
+            step = self._last_steps[stream] = self._step(stream, Shard.prefill, [row], start_by)
+        index = len(step.rows) - 1
         try:
-            return await asyncio.shield(tokens)
+            return (await asyncio.shield(step.tokens))[index]
         except asyncio.CancelledError:
-            if not fetch.cancel():  # The workers have it already.
-                with contextlib.suppress(oarlock.OarlockError):
-                    await tokens
+            await step.leave()
             raise
-        except oarlock.CommandError:
-            with contextlib.suppress(oarlock.OarlockError):
-                await stream.aio.sync()  # Rank 0 has left the step, but the others may not have.
-            raise
+
+    async def decode(self, rows: list[Row]) -> list[int]:
+        return await self._step(self.session, Shard.decode, rows, math.inf).tokens
+
+    def _step(
+        self, stream: oarlock.Stream, method: Callable[..., object], rows: list[Row], start_by: float
+    ) -> Step:
+        issue = partial(stream.aio.call, method, self._shard, group=self._groups[stream])
+        return Step(stream, issue, rows, start_by)
