@@ -234,13 +234,14 @@ async def offer(
     return await asyncio.gather(*(client(at_s, *each) for at_s, each in zip(due_s, itertools.cycle(work))))
 
 
-async def overload(options: list[str], tokens: int, duration_s: float, limit_s: float) -> None:
+async def overload(options: list[str], tokens: int, duration_s: float, limit_s: float | None) -> None:
     # All cost about the same, so the server gains nothing by choosing among them.
     work = [(f"{NOTE.format(1, each, 3) * 2}Write a long essay about {each}.", tokens) for each in TOPICS]
     texts: dict[str, set[str]] = {prompt: set() for prompt, _ in work}
     roomy = Server(*options, *PATIENT, "--max-texts", "64", "--standby", "0")
     async with roomy, Server(*options) as server:
         after, full_s = await find_capacity(roomy, work, texts, duration_s)
+        limit_s = limit_s or max(10, full_s / 2)
         print(f"On time is a whole answer within {limit_s:.1f} s. At capacity, the p90 is {full_s:.1f} s.")
         print("| Load | Retries | Capacity/s | On time/s | Share | Refused | Late | Answer, s: p50 | p99 |")
         print("|---" * 9 + "|")
@@ -289,7 +290,7 @@ if __name__ == "__main__":
     parser.add_argument("--kills", type=int, default=5)
     parser.add_argument("--tokens", type=int, default=16, help="In each answer of `overload`.")
     parser.add_argument("--duration", type=float, default=40, help="Seconds for each run of `overload`.")
-    parser.add_argument("--on-time", type=float, default=10, help="Seconds for a whole answer.")
+    parser.add_argument("--on-time", type=float, help="Seconds: 10, or half the p90 at capacity if more.")
     arguments, others = parser.parse_known_args()
     if arguments.only in (None, "load"):
         asyncio.run(load(others, arguments.runs or ["oarlock", "gloo", "kill"], arguments.requests))
