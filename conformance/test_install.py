@@ -1,11 +1,14 @@
 """A wheel, and pip given a git URL, each install a working Oarlock. Both use the last commit."""
 
 import os
+import re
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
+
+from chaos.cluster import make_certificates
 
 ROOT = Path(__file__).parents[1]
 
@@ -19,6 +22,12 @@ def forward(x, w):
 with oarlock.Session(workers=8) as session:
     w = session.scatter([np.full((4, 4), r, "float32") for r in range(8)])
     print(session.call(forward, np.ones((1, 4), "float32"), w).get())
+"""
+TWO_HOSTS = """
+import oarlock
+
+with oarlock.local_fleet(2, 1) as fleet, oarlock.Session(2, hosts=fleet.hosts) as session:
+    print(session.call(lambda: int(oarlock.allreduce(1))).gather())
 """
 
 
@@ -51,3 +60,9 @@ def test_an_installed_copy_runs_the_first_example_outside_the_checkout(source, t
     assert package.is_relative_to(tmp_path / "venv")
     assert (package / "py.typed").exists()
     assert "agent" in run(tools / "oarlock", "--help").stdout
+
+    if source == "git":  # Each release of it has another OpenSSL, and the other tests use only the newest.
+        oldest = re.search(r'"cryptography>=([\d.]+)', (ROOT / "pyproject.toml").read_text())[1]
+        run(tools / "pip", "install", f"cryptography=={oldest}")
+    environment["OARLOCK_TLS"] = str(make_certificates(tmp_path / "keys"))
+    assert run(tools / "python", "-c", TWO_HOSTS).stdout == "[2, 2]\n"

@@ -74,23 +74,27 @@ class Context:
         _check(_lib.SSL_CTX_use_PrivateKey_file(self._context, os.fsencode(key), _lib.SSL_FILETYPE_PEM))
         _check(_lib.SSL_CTX_check_private_key(self._context))
 
-    def accept_shared_keys(self) -> Context:
-        _lib.SSL_CTX_set_psk_server_callback(self._context, _LISTENERS_KEY)
-        _lib.SSL_CTX_set_psk_client_callback(self._context, _DIALLERS_KEY)
+    def accept_shared_keys(self, *, listening: bool) -> Context:
+        if listening:
+            _lib.SSL_CTX_set_psk_server_callback(self._context, _LISTENERS_KEY)
+            # Before 4.1, OpenSSL refuses a key unless the listener's context, and only that, has a name.
+            _check(_lib.SSL_CTX_set_session_id_context(self._context, b"oarlock", len(b"oarlock")))
+        else:
+            _lib.SSL_CTX_set_psk_client_callback(self._context, _DIALLERS_KEY)
         return self
 
     def session(self, *, listening: bool, key: bytes = b"") -> Tls:
         return Tls(_address(self._context), listening, key)
 
 
-_BY_KEY = Context().accept_shared_keys()
+_BY_KEY = {listening: Context().accept_shared_keys(listening=listening) for listening in (False, True)}
 
 
 def session_by_key(key: bytes, *, listening: bool) -> Tls:
     """Its handshake succeeds only with an end that has the same `next_key`."""
     if len(key) != _KEY_BYTES:
         raise ValueError(f"a connection's key has {_KEY_BYTES} bytes")
-    return _BY_KEY.session(listening=listening, key=key)
+    return _BY_KEY[listening].session(listening=listening, key=key)
 
 
 def next_key(session: Tls) -> bytes:
