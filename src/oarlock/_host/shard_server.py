@@ -15,7 +15,7 @@ from oarlock._compat.finalizers import Finalizer
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.chunks import narrow
 from oarlock._io.frames import pack
-from oarlock._io.loop import Loop
+from oarlock._io.loop import Loop, send_and_close
 from oarlock._os.memfd import is_sealed
 from oarlock._protocol.shard_cache import (
     ABSENT,
@@ -74,11 +74,8 @@ class ShardServer:
     def free_readers(self) -> int:
         return MAX_READERS - len(self._readers)
 
-    @staticmethod
-    def answer(holdings: Holdings, stream: ByteStream) -> None:
-        """If the answer does not fit the socket, the asker sees it cut short, and does without."""
-        with contextlib.closing(stream), contextlib.suppress(ChannelError):
-            stream.write([pack(holdings)])
+    def answer(self, holdings: Holdings, stream: ByteStream) -> None:
+        send_and_close(self._loop, stream, pack(holdings))
 
     def serve(self, entry: Entry | None, size_bytes: int, stream: ByteStream) -> None:
         status = (

@@ -29,12 +29,11 @@ from oarlock._io.byte_stream import ByteStream
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.frames import pack
 from oarlock._io.handshake import Hello
-from oarlock._io.loop import Loop
+from oarlock._io.loop import Loop, send_and_close
 from oarlock._native import signal_thread, stretch_slice
 from oarlock._os.process_control import adopt_orphans, line_buffer_c_stdout, signal_on_parent_exit
 from oarlock._protocol.timing import KILL_AFTER_S, PING_S, now_ns
 from oarlock._worker.main import STACK_SIGNAL, WorkerStart, run_worker
-from oarlock.errors import ChannelError
 
 _WORKERS_A_CORE = 32
 """With more than this, waits look around less often, and workers give way to the store and the relay."""
@@ -56,8 +55,8 @@ class WorkerPool:
         """Of the living workers, by pid."""
         self._helpers: dict[int, list[Row]] = {}
         self.verdicts = ByteStream([])
-        self._unread: list[ByteStream] = []
         """The monitor's connection to the workers. Set before any starts."""
+        self._unread: list[ByteStream] = []
         self.started = 0
         self._output = OutputSender(loop, start.report_printed)
         self.stacks = StackReader(loop, table, self._signal_for_stack)
@@ -139,8 +138,7 @@ class WorkerPool:
         """Takes a connection that the agent has passed on."""
 
         def send_stacks(text: str) -> None:
-            with contextlib.closing(stream), contextlib.suppress(ChannelError):
-                stream.write([pack(text)])
+            send_and_close(self._loop, stream, pack(text))
 
         if hello.route == "output":
             takeover.take_over_on(self._loop, stream, self._output.attach)

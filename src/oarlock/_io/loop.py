@@ -8,6 +8,7 @@ import select
 import time
 from collections.abc import Callable
 
+from oarlock._io.byte_stream import ByteStream
 from oarlock._io.channel import Channel
 from oarlock._io.frames import Frame
 from oarlock.errors import ChannelError
@@ -143,3 +144,12 @@ class Connection:
             self.open = False
             self.channel.close()
             self.channel.unsent = bytearray()
+
+
+def send_and_close(loop: Loop, stream: ByteStream, frame: bytes) -> None:
+    """Never blocks or raises. It gives up only if the far end does."""
+    connection = Connection(loop, Channel(stream), lambda _: None, lambda _: None)
+    connection.on_drained = connection.close
+    connection.post(frame)
+    if not connection.channel.unsent:
+        connection.close()
