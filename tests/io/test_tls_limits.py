@@ -2,6 +2,8 @@
 
 import contextlib
 import resource
+import select
+import socket
 import time
 
 import numpy as np
@@ -9,15 +11,19 @@ import pytest
 
 import oarlock
 from oarlock._controller.placement.connectors import Connector
+from oarlock._io import tls
+from oarlock._io.acceptor import Acceptor
 from oarlock._io.byte_stream import deadline
-from oarlock._io.handshake import Hello
+from oarlock._io.handshake import Hello, listen
+from oarlock._io.loop import Loop
 from oarlock._io.secret import load_secret
 from oarlock._os.linux import prlimit
+from oarlock._os.tcp_info import tcp_info
 from oarlock._protocol.agent import RENEW_S
 from tests.io.test_tls import encrypted, folders  # noqa: F401 (fixtures)
 from tests.support import sessions as rig
 from tests.support.fleet import agent, status_of
-from tests.support.processes import part_of
+from tests.support.processes import part_of, until
 
 pytestmark = pytest.mark.usefixtures("encrypted")
 
@@ -39,3 +45,22 @@ def test_an_agent_with_no_address_space_left_keeps_its_session():
         time.sleep(2 * RENEW_S)
         total = session.call(lambda: oarlock.allreduce(np.ones(4 * rig.MB)))
         assert [each.sum() for each in total.gather(120)] == [8 * rig.MB] * 2
+
+
+def test_connections_that_wait_together_cost_one_reading_of_the_certificates(monkeypatch):
+    context, readings = tls.context(tls.folder()), []
+    monkeypatch.setattr(tls, "context", lambda folder: readings.append(folder) or context)
+    with listen("127.0.0.1", 0) as listener, contextlib.ExitStack() as opened:
+        opened.callback((loop := Loop()).close)
+        opened.callback(Acceptor(loop, listener, b"secret", None)._drop_older_than, -1)
+        for crowds in (1, 2):
+            crowd = [
+                opened.enter_context(socket.create_connection(listener.getsockname())) for _ in range(20)
+            ]
+            until(lambda: tcp_info(listener.fileno()).unacknowledged_segments == 20)
+            while select.select([listener], [], [], 0)[0]:
+                loop.running = True
+                loop.after(0, loop.stop)
+                loop.run()
+            assert [each.recv(8) for each in crowd] == [b"OARLOCK+"] * 20
+            assert len(readings) == crowds

@@ -8,6 +8,7 @@ from __future__ import annotations
 import socket
 import time
 from collections.abc import Callable
+from typing import TYPE_CHECKING
 
 from oarlock._io import tls
 from oarlock._io.byte_stream import ByteStream
@@ -24,7 +25,11 @@ from oarlock._io.handshake import (
 )
 from oarlock._io.loop import Loop
 from oarlock._os.reserves import HeldDescriptors, is_spare, out_of_descriptors, spare_descriptors
+from oarlock._os.tcp_info import tcp_info
 from oarlock.errors import ChannelError, Refused, ResourceExhausted
+
+if TYPE_CHECKING:
+    from oarlock._io.openssl import Context
 
 MAX_UNAUTHENTICATED = 512
 """Connections that may be waiting to authenticate. Past this the oldest is dropped."""
@@ -59,6 +64,8 @@ class Acceptor:
         self._must_wait = must_wait
         self._unauthenticated: dict[ByteStream, float] = {}
         self._tls_folder = "" if listener.family == socket.AF_UNIX else tls.folder()
+        self._contexts: list[Context] = []
+        """One for each connection that was already in the listener's queue when the folder was read."""
         self._admit_at_limit, self.dropped, self._worked_s = admit_at_limit, 0, 0.0
         self._held = HeldDescriptors(2 if self._tls_folder else 1)  # The second is to read certificates.
         listener.setblocking(False)
@@ -97,12 +104,20 @@ class Acceptor:
         stream = ByteStream.of(sock)
         try:
             if self._tls_folder:
-                start_tls(stream, self._tls_folder)
+                start_tls(stream, self._next_context)
             return stream
         except (ChannelError, Refused, ResourceExhausted):
             self.dropped += 1
             stream.close()
             return None
+
+    def _next_context(self) -> Context:
+        """Reading the folder waits for a thread. Doing so for each of a crowd would let the queue grow."""
+        if not self._contexts:
+            info = tcp_info(self._listener.fileno())
+            queued = info.unacknowledged_segments if info else 0  # That is its meaning for a listener.
+            self._contexts = [tls.context(self._tls_folder)] * (1 + queued)
+        return self._contexts.pop()
 
     def _step(self, stream: ByteStream, steps: Examination) -> None:
         if self._worked_s > _TURN_S:

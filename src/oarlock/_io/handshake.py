@@ -23,7 +23,7 @@ import struct
 import sys
 import time
 from collections.abc import Callable, Generator
-from typing import TypeAlias
+from typing import TYPE_CHECKING, TypeAlias
 
 import msgspec
 
@@ -46,6 +46,9 @@ from oarlock.errors import (
     Refused,
     ResourceExhausted,
 )
+
+if TYPE_CHECKING:
+    from oarlock._io.openssl import Context
 
 MAX_HELLO_BYTES = 1 << 16
 HANDSHAKE_TIMEOUT_S = 10
@@ -313,11 +316,11 @@ def dial_nearby(name: str, secret: bytes, hello: Hello, watch: Watch) -> tuple[B
         raise
 
 
-def start_tls(stream: ByteStream, folder: str) -> None:
+def start_tls(stream: ByteStream, context: Callable[[], Context]) -> None:
     """For a listener, before `examine`. Raises `ChannelError`, `Refused` or `ResourceExhausted`."""
     _write_small(stream, _TLS_MAGIC)
     with naming_limits():
-        stream.tls = tls.context(folder).session(listening=True)
+        stream.tls = context().session(listening=True)
 
 
 def examine(
