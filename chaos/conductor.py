@@ -59,7 +59,7 @@ class Conductor:
     async def on_plan(self, pid):
         return {"plan": self.plan, "hosts": self.cluster.hosts}
 
-    async def on_connect(self, pid, address, thread, host):
+    async def on_connect(self, pid, address, thread, host, route):
         for fault in self.pending("start"):
             is_next_start = self.faults.struck if fault["index"] else not self.heard["started"]
             if is_next_start and self.heard["connect"] > fault["count"]:
@@ -67,7 +67,10 @@ class Conductor:
         if not self.is_proxied or address[0] not in self.cluster.addresses:
             return address
         if "{}:{}".format(*address) in self.cluster.hosts:
-            kind = "command" if host == CONTROLLER else "peer"
+            if host == CONTROLLER:
+                kind = "push" if route == "transfer" else "command"
+            else:
+                kind = "shard" if route == "shards" else "peer"
         else:
             kind = "store-client" if thread == "_store_client" else "store"
         return await self.proxy.route(

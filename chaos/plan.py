@@ -175,7 +175,7 @@ def bad_source(plan, rng):
     """The donor is a host outside the session whose cache has the kept shards."""
     _spread(plan, rng, rng.choice([2, 3]))
     copies = ["same", "stale", "truncated", "absent", "blocking"]
-    plan.update(donor=True, tls=False, files=[rng.choice(copies) for _ in range(plan["hosts"] + 1)])
+    plan.update(donor=True, files=[rng.choice(copies) for _ in range(plan["hosts"] + 1)])
     halfway = dict(point="bytes", link="shard", upstream=False, after_s=0, count=int(2 ** rng.uniform(8, 23)))
     for kind, target in rng.sample(
         [("damage-cache", "agent"), ("damage-cache", "donor"), ("kill", "donor"), ("freeze", "donor"),
@@ -227,7 +227,7 @@ def draw(seed, max_workers=64):
         hosts=hosts,
         spare_hosts=int(bool(hosts) and rng.random() < 0.3),
         transport=rng.choice(["auto", "auto", "auto", "pipe", "tcp"]),
-        tls=bool(hosts) and rng.random() < 0.15,
+        tls=bool(hosts) and rng.random() < 0.5,
         streams=rng.choice([1, 2, 4, 4]),
         recovery=rng.choice(["restart", "restart", "new", "supervisor"]),
         eager=rng.random() < 0.25,

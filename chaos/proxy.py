@@ -14,14 +14,12 @@ CONTROLLER = -1  # The controller's host.
 SLOW_BYTES_PER_S = 1 << 20
 SLOW_DELAY_S = 0.01
 READABLE = b"OARLOCK\n", b"chaos/register"  # A greeting, and a key.
-ROUTES = {("peer", b"\xa6shards"): "shard", ("command", b"\xa8transfer"): "push"}
-HELLO_BYTES = 512
 
 
 @dataclass(eq=False)
 class Link:
     """`kind` is "command" or "push" (controller to agent), "peer" or "shard" (worker to agent), "store" or
-    "store-client". Pushes and shards are told apart by their route, which TLS hides."""
+    "store-client"."""
 
     kind: str
     source: int
@@ -107,14 +105,9 @@ class Proxy:
         return any(e == effect and applies(link, upstream) for e, applies in self._rules.values())
 
     async def _pump(self, link, source, sink, upstream):
-        loop, hello = asyncio.get_running_loop(), b""
+        loop = asyncio.get_running_loop()
         try:
             while data := await loop.sock_recv(source, 1 << 17):
-                if upstream and len(hello) < HELLO_BYTES:
-                    hello += data[:HELLO_BYTES]
-                    for (kind, route), exact_kind in ROUTES.items():
-                        if link.kind == kind and route in hello:
-                            link.kind = exact_kind
                 if any(text in data[:256] for text in READABLE):
                     self.plain.add(link.kind)
                 for wire in [w for w in self.tripwires if w.upstream == upstream and w.watches(link)]:

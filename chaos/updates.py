@@ -40,7 +40,7 @@ def blank(seed=FIRST_SEED, replicas=2, standby=1, hosts=1, **settings):
 def draw(seed):
     rng = random.Random(seed)
     plan = blank(
-        seed, rng.choice([1, 2, 2, 3]), rng.choice([0, 1]), rng.choice([1, 1, 2]), tls=rng.random() < 0.15
+        seed, rng.choice([1, 2, 2, 3]), rng.choice([0, 1]), rng.choice([1, 1, 2]), tls=rng.random() < 0.5
     )
     count = 0
     for kind, target in rng.choices(FAULTS, k=rng.randint(1, 3)):

@@ -10,6 +10,7 @@ import os
 import signal
 import socket
 import threading
+import traceback
 from pathlib import Path
 
 from chaos.conductor_client import tell
@@ -18,12 +19,18 @@ _intended = {}  # For each of the proxy's addresses, the one that was asked for.
 _getpeername = socket.socket.getpeername
 
 
+def _route_being_dialled():
+    """TLS hides it from the proxy."""
+    dials = (frame for frame, _ in traceback.walk_stack(None) if frame.f_code.co_name == "dial")
+    return next((frame.f_locals["hello"].route for frame in dials), "")
+
+
 def _routed(connect):
     def route(self, address):
         if self.family == socket.AF_INET and self.type == socket.SOCK_STREAM:
             intended, host = address, int(os.environ["CHAOS_HOST"])
-            thread = threading.current_thread().name
-            address = tuple(tell("connect", address=intended, thread=thread, host=host))
+            thread, purpose = threading.current_thread().name, _route_being_dialled()
+            address = tuple(tell("connect", address=intended, thread=thread, host=host, route=purpose))
             _intended[address] = intended
         return connect(self, address)
 
