@@ -116,6 +116,8 @@ def test_the_group_has_what_newer_torch_asks_for(torch_session):
 
 def wait_as_a_graph_does():
     rank, x, received = dist.get_rank(), torch.ones(2), torch.zeros(2)
+    registered = torch._C._distributed_c10d._get_work_registry_size
+    before = registered()  # Other files share this session.
     rank and oarlock.store().wait(["started"], 60)
     with allow_inflight_collective_as_graph_input_ctx():
         works = [dist.all_reduce(x, async_op=True), dist.irecv(received, rank ^ 1)]
@@ -129,7 +131,7 @@ def wait_as_a_graph_does():
     kept = weakref.ref(waited)
     del waited
     gc.collect()
-    return total, is_over, message, kept(), torch._C._distributed_c10d._get_work_registry_size()
+    return total, is_over, message, kept(), registered() - before
 
 
 def test_wait_tensor_waits_for_an_eager_operation(torch_session):
