@@ -106,6 +106,7 @@ def test_commands_that_wait_in_the_controller_and_are_withdrawn_leave_a_trace(se
         time.sleep(0.25)
         (tmp_path / "go").touch()
     service.becomes("command_seconds_count", 2)
+    assert service.shown("backlog_peak_commands") == [400, 400]
     assert service.shown("command_seconds_bucket", le="0.25") == [0, 0]
 
 
