@@ -51,18 +51,24 @@ def half_of_an_update_is_lost(real, supervisor, fn):
     real(supervisor, load_one_layer)
 
 
+def error_is_swallowed(real, supervisor, fn):
+    with contextlib.suppress(oarlock.CommandError):
+        real(supervisor, fn)
+
+
 BUGS = {
     update_reaches_one_replica: "old_weights",
     later_sessions_lack_the_update: "old_weights",
     failed_update_stays: "failed_weights",
     half_of_an_update_is_lost: "whole_weights",
+    error_is_swallowed: "unreported",
 }
 """Each takes the place of `Supervisor.update`, and that check must catch it."""
 
 
 class Model:
     def __init__(self, epoch, session):
-        self.epoch, self.session = epoch, session
+        self.epoch, self.session, self.set_up_by = epoch, session, threading.current_thread()
         members = session.members
         tell("started", epoch=epoch, pids=[m.pid for m in members], hosts=[m.host for m in members])
         self.layers = [session.put(np.zeros(LAYER_ITEMS))] * 2
@@ -74,7 +80,8 @@ class Model:
         """A fault that is due strikes between the two layers."""
         layer = np.full(LAYER_ITEMS, float(version))
         self.layers[0] = self.session.put(layer, keep=True)
-        if tell("half_updated", epoch=self.epoch) == "raise":
+        is_run_again = threading.current_thread() is self.set_up_by
+        if tell("half_updated", epoch=self.epoch, awaited=None if is_run_again else version) == "raise":
             self.session.send(divmod, 1, 0)
         time.sleep(0.02)
         self.layers[1] = self.session.put(layer)

@@ -60,12 +60,14 @@ def draw(seed):
 class UpdateConductor(Conductor):
     """To a fault, "serving" is the session that is half updated, and "standby" any other that lives."""
 
-    async def on_half_updated(self, pid, epoch):
-        due = [each for each in self.pending("update") if each["count"] < self.heard["half_updated"]]
+    async def on_half_updated(self, pid, epoch, awaited):
+        """`awaited` is the update's version, or None if it is being run again, on a new session."""
+        points = ("update", "awaited-update") if awaited else ("update",)
+        due = [each for each in self.pending(*points) if each["count"] < self.heard["half_updated"]]
         for fault in due:
             if fault["after_s"]:
                 asyncio.get_running_loop().call_later(fault["after_s"], self.strike, fault, epoch)
-            elif self.strike(fault, epoch) and fault["kind"] == "raise":
+            elif self.strike(fault | dict(version=awaited), epoch) and fault["kind"] == "raise":
                 return "raise"
 
     def strike(self, fault, epoch):
@@ -76,7 +78,9 @@ class UpdateConductor(Conductor):
         return faults.strike(fault)
 
     async def on_is_calm(self, pid):
-        is_stormy = self.pending("update") or any(each["length_s"] for each in self.faults.unhealed.values())
+        is_stormy = self.pending("update", "awaited-update") or any(
+            each["length_s"] for each in self.faults.unhealed.values()
+        )
         self.heard["calm"] += not is_stormy
         return self.heard["calm"] > LEAST_UPDATES
 

@@ -37,6 +37,15 @@ def failed_weights(history):
                 yield f"session {each['epoch']} served version {version} after its update had raised"
 
 
+def unreported(history):
+    """An update raises if its command does, or if a worker is killed with half of it."""
+    succeeded = {each["version"] for each in history.supervisor.calls("update") if each["ok"]}
+    for each in history.faults:
+        is_hit = each["kind"] in ("raise", "kill") and (each["role"], each["target"]) == ("serving", "worker")
+        if is_hit and each.get("version") in succeeded:
+            yield f"update {each['version']} returned despite a {each['kind']} half way"
+
+
 def alarms(history):
     """Nothing fails before a fatal fault, and a request fails only with its session.
 
@@ -68,7 +77,16 @@ def recovery(history):
 
 
 def verdict(history):
-    checks = whole_weights, old_weights, failed_weights, alarms, recovery, run.leftovers, run.secrecy
+    checks = (
+        whole_weights,
+        old_weights,
+        failed_weights,
+        unreported,
+        alarms,
+        recovery,
+        run.leftovers,
+        run.secrecy,
+    )
     found = {check.__name__: list(itertools.islice(check(history), MAX_SHOWN)) for check in checks}
     updates = history.supervisor.calls("update")
     checked = {

@@ -13,14 +13,17 @@ def test_no_old_weights_serve_after_updates_that_meet_faults(tmp_path):
     for count, (kind, target, role) in enumerate(
         [("kill", "worker", "serving"), ("raise", "worker", "serving"), ("kill", "host", "standby")]
     ):
-        plan.add_fault(drawn, kind, target, "ends", point="update", count=4 * count + 2, role=role, after_s=0)
+        plan.add_fault(
+            drawn, kind, target, "ends", point="awaited-update", count=4 * count + 2, role=role, after_s=0
+        )
     (verdict,) = run_all([drawn], tmp_path)
     assert not verdict["violations"]
     assert len(verdict["struck"]) == 3
-    assert verdict["checked"]["failed updates"]
+    assert verdict["checked"]["failed updates"] >= 2
 
 
 def test_each_planted_bug_of_updates_is_caught_by_its_check(tmp_path):
     plans = [updates.blank(standby=0, bug=bug.__name__) for bug in update_client.BUGS]
+    plan.add_fault(plans[-1], "raise", "worker", "ends", point="awaited-update", count=0, after_s=0)
     for (bug, check), verdict in zip(update_client.BUGS.items(), run_all(plans, tmp_path), strict=True):
         assert check in verdict["violations"], (bug.__name__, verdict["violations"])
