@@ -39,6 +39,19 @@ A session's other streams need lines too. At first all their calls went through 
 so the gate now raises that only while a call would pass nothing: 3.2 µs against 3.4. That also took the one added test off the quick path. A call with keywords still takes 27 µs against 7.
 Back to back at depth 2, a trivial command took 120 to 230 µs there.
 
+A session with no depth, on the quiet machine with 8 workers: medians of five alternating runs, in µs, with ranges. "After" has early frees too, and still had that test on the quick path.
+Every range overlaps, but all seven medians are higher, by 3 to 13%, so a small cost is likely. It was not measured again without the test.
+
+| | Before | After |
+|---|---|---|
+| `send` | 3.02 (2.97-4.51) | 3.23 (2.95-3.49) |
+| `call` with a ref | 5.21 (5.00-5.92) | 5.69 (4.81-6.53) |
+| A ref as a keyword | 8.94 (8.78-10.6) | 9.86 (9.20-10.8) |
+| A pickled ref | 9.76 (9.12-11.2) | 10.4 (9.61-12.4) |
+| `call` and `fetch` | 51.4 (44.4-58.8) | 53.5 (46.2-56.7) |
+| Round trip of a number | 18.9 (16.7-22.4) | 19.4 (17.2-26.2) |
+| Round trip of a list | 50.9 (46.9-52.8) | 57.3 (47.8-72.8) |
+
 ## Wrong guesses
 
 - A withdrawn input at first counted as a command that could not be loaded. The random driver's endings named it so.
