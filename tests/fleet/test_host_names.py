@@ -3,7 +3,7 @@
 import pytest
 
 import oarlock
-from oarlock._controller.placement import connectors, host_selection
+from oarlock._controller.placement import connectors, host_probe
 from oarlock._controller.placement.host_list import HostList, read_hosts
 from oarlock._controller.placement.placement import FleetPlacement, SupervisedHosts
 from oarlock._io import handshake
@@ -128,6 +128,6 @@ def test_a_probe_that_cannot_start_is_not_a_full_fleet(hosts, monkeypatch):
     def refuse(*_):
         raise ResourceExhausted("out of threads")
 
-    monkeypatch.setattr(host_selection, "start_thread", refuse)
+    monkeypatch.setattr(host_probe, "start_thread", refuse)
     with pytest.raises(ResourceExhausted, match="out of threads"):
         oarlock.Session(1, hosts=hosts)

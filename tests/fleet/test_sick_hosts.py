@@ -16,7 +16,8 @@ import pytest
 
 import oarlock
 from oarlock._controller.placement.connectors import Connector
-from oarlock._controller.placement.host_selection import HostProbe, SlotSearch
+from oarlock._controller.placement.host_probe import HostProbe
+from oarlock._controller.placement.host_selection import SlotSearch
 from oarlock._controller.placement.reservation import Reservation, ask_all
 from oarlock._io.byte_stream import deadline
 from oarlock._io.secret import load_secret

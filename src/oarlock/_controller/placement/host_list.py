@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import ipaddress
 import logging
 import os
@@ -30,6 +31,7 @@ class CappedHost(str):
     slots: int
 
 
+@functools.lru_cache(1 << 14)  # Every placement reads the whole list again.
 def parse_host(text: str) -> str:
     why = ""
     try:

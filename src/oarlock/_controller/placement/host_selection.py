@@ -1,153 +1,55 @@
 """Finds slots in a fleet that has no master: looks at a few hosts, takes the best, and looks further if not.
 
 Looking holds nothing. A search never holds more than it needs, so searches that fit the fleet together
-all finish. One that has seen the whole fleet in vain lets go before it waits, so none deadlock.
+all finish. One that has looked in vain lets go, and waits in line at some hosts. Those keep their free slots
+from searches further back. The order is the same at every host, so none deadlock.
+
+A pass asks a number of hosts that follows the session's size, and not the fleet's.
 """
 
 from __future__ import annotations
 
 import contextlib
 import math
-import queue
 import random
 import socket
 import sys
-import threading
 import time
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping
 
-from oarlock._controller.placement.connectors import Connector, last_agents
+from oarlock._controller.placement.connectors import last_agents
+from oarlock._controller.placement.fleet_view import MOST_DIALS, Failure
+from oarlock._controller.placement.hints import Hints
 from oarlock._controller.placement.host_list import CappedHost
+from oarlock._controller.placement.host_order import FIRST_BATCH, HostOrder
+from oarlock._controller.placement.host_probe import HostProbe
 from oarlock._controller.placement.reservation import ANSWER_S, Reservation, ask_all
 from oarlock._controller.placement.suspects import blame_of
-from oarlock._io.addresses import unresolved
-from oarlock._io.byte_stream import deadline
-from oarlock._io.handshake import PeerExhausted
-from oarlock._os.limits import exhaustion
-from oarlock._os.locks import interruptible
-from oarlock._os.threads import start_thread
+from oarlock._controller.placement.waiting_line import Place
 from oarlock._protocol.agent import Take
-from oarlock.errors import ChannelError, FleetFull, OarlockError, Refused, ResourceExhausted
+from oarlock.errors import FleetFull, Refused, ResourceExhausted
 
-FIRST_BATCH, _LARGEST_BATCH = 16, 64
-_MAX_PENDING = 256
+_LARGEST_BATCH = 64
+"""For all the searches of a process together."""
 _ENOUGH_SEEN = 256
-"""After this many hosts, a placement that fits is taken even if one on fewer hosts might exist."""
+"""After this many hosts, a placement that fits is taken even if a better might exist, or a host is late."""
+_HOSTS_A_SLOT = 4
+"""The first pass may ask so many more. That finds room in a fleet of 4-slot hosts that is 94% full."""
+_LATER_PASS = 48
+_SPARE_OFFERS = FIRST_BATCH
+"""Connections that stay open between batches, beyond those whose room adds up to what is needed."""
 _QUIET_S = 0.1
 """A batch is over when no answer has come for this long. Its stragglers still count when they answer."""
 _SLOW_S = 1.0
 """How long the next batch is held back while most of this one has not answered."""
+_TURN_POLL_S = 0.005
+"""For each search that is ahead."""
+_HEAD_START_S = 5.0
+"""For a turn, over a search of the next urgency. Urgent ones that keep failing must not take every turn."""
 _MAX_BACKOFF_S = 0.5
 _MAX_PROBLEMS_SHOWN = 8
 _random = random.SystemRandom()  # Forked or seeded controllers must not all choose alike.
-
-
-class HostProbe:
-    """Opens empty reservations in the background. It owns those in `offers`, and closes them at the end."""
-
-    def __init__(self, secret: bytes, timeout_s: float = ANSWER_S, name: str = "") -> None:
-        self._secret, self._timeout_s, self._name = secret, timeout_s, name
-        self._answers: queue.SimpleQueue[tuple[str, Reservation | Exception]] = queue.SimpleQueue()
-        self._lock, self._closed = interruptible(threading.Lock()), False
-        self.pending: set[str] = set()
-        self._unresolved: set[str] = set()
-        self.offers: dict[str, Reservation] = {}
-        self.capacities: dict[str, int] = {}
-        self.agents: dict[str, str] = {}
-        """Who answered to each name."""
-        self.problems: dict[str, Exception] = {}
-
-    def ask(self, host: str) -> None:
-        if host in self.pending or (host in self.offers and self.offers[host].open):
-            return
-        while len(self.pending) >= _MAX_PENDING and self.hear(ANSWER_S):
-            pass
-        self.pending.add(host)
-        try:
-            start_thread("oarlock-probe", self._query, host)  # A thread each, since resolving a name blocks.
-        except ResourceExhausted as error:
-            self._answers.put((host, error))
-
-    def adopt(self, reservation: Reservation) -> None:
-        """Takes over a reservation that is open already, with any slots that it holds."""
-        host = reservation.connector.host
-        if host in self.offers or not reservation.open:
-            ask_all([(reservation, Take(0))])
-            reservation.close()
-        else:
-            self.offers[host], self.capacities[host] = reservation, reservation.capacity
-            self.agents[host] = reservation.connector.agent
-
-    def _check(self) -> None:
-        if self._closed:
-            raise ChannelError("it is no longer needed")
-
-    def _look_up(self, host: str) -> Connector:
-        self._unresolved.add(host)
-        try:
-            (connector := Connector(host, self._secret)).look_up(self._check)
-            return connector
-        finally:
-            self._unresolved.discard(host)
-
-    def silence_of(self, host: str) -> str:
-        return unresolved(host) if host in self._unresolved else f"{host} did not answer"
-
-    def _query(self, host: str) -> None:
-        answer: Reservation | Exception
-        try:
-            connector = self._look_up(host)
-            answer = Reservation(connector, deadline(self._timeout_s, "its answer", self._check), self._name)
-            answer.connector.pin(answer.ends[1])
-        except PeerExhausted as error:
-            answer = ChannelError(f"{host}: {error}")
-        except (OarlockError, OSError, MemoryError) as error:
-            answer = exhaustion(error) or error
-        with self._lock:
-            if not self._closed:
-                self._answers.put((host, answer))
-            elif isinstance(answer, Reservation):
-                answer.close()
-
-    def hear(self, timeout_s: float) -> bool:
-        """Takes in one answer. Returns False if none came in time."""
-        try:
-            host, answer = self._answers.get(timeout=timeout_s)
-        except queue.Empty:
-            return False
-        self.pending.discard(host)
-        if isinstance(answer, Exception):
-            self.problems[host] = answer
-            self.capacities.pop(host, None)
-            return True
-        self.problems.pop(host, None)
-        self.capacities[host], self.agents[host] = answer.capacity, answer.connector.agent
-        if answer.free:
-            self.offers[host] = answer
-        else:
-            answer.close()
-        return True
-
-    def settle(self, hosts: Collection[str], quiet_s: float) -> None:
-        """Blocks until `hosts` have all answered, or nobody has for `quiet_s`."""
-        while self.hear(0 if self.pending.isdisjoint(hosts) else quiet_s):
-            pass
-
-    def give_up_on_pending(self) -> None:
-        """They still count if they answer."""
-        for host in self.pending:
-            self.problems.setdefault(host, ChannelError(self.silence_of(host)))
-
-    def close(self) -> None:
-        with self._lock:
-            self._closed = True
-        self.settle((), 0)
-        try:
-            ask_all((each, Take(0)) for each in self.offers.values() if each.slots)
-        finally:
-            for reservation in self.offers.values():
-                reservation.close()
 
 
 def fewest_hosts(rooms: dict[str, int], slots: int) -> dict[str, int]:
@@ -188,15 +90,26 @@ class SlotSearch:
         left_out: Iterable[str] = (),
         name: str = "",
         shared: Mapping[str, int] | None = None,
+        place: Place | None = None,
     ) -> None:
-        self._hosts, self._slots, self._suspected, self._replacing = hosts, slots, suspected, replacing
-        self._probe, self._shared = HostProbe(secret, name=name), shared or {}
-        self._order, self._beside = list(hosts), list(beside)
+        self._hosts = {host: at for at, host in enumerate(hosts)}
+        self._caps: dict[str, int] = {host: host.slots for host in hosts if isinstance(host, CappedHost)}
+        self._slots, self._suspected, self._replacing = slots, suspected, replacing
+        self._least_share = slots if replacing else 1
+        self._probe, self._shared, self._beside = HostProbe(secret, name=name), shared or {}, list(beside)
         self._left_out = {last_agents.get(host) for host in left_out}
-        if len(hosts) > FIRST_BATCH:
-            # A program that is run again looks at the same hosts first, and so finds the shards they keep.
-            random.Random(ascii((socket.gethostname(), sys.argv, slots, replacing))).shuffle(self._order)
-            self._order[FIRST_BATCH:] = _shuffled(self._order[FIRST_BATCH:])
+        self._place, self._view, self._chance = (
+            place or Place(),
+            self._probe.view,
+            random.Random(_random.random()),
+        )
+        # A program that is run again looks at the same hosts first, and so finds the shards they keep.
+        seed = ascii((socket.gethostname(), sys.argv, slots, replacing))
+        self._order = HostOrder(self._hosts, slots, seed, self._view, self._chance)
+        self._hints = Hints(self._hosts, secret, self._view)
+        self._asked: dict[str, int] = {}
+        """In which order they were first asked."""
+        self._began_at = self._first_turn_at = math.inf
 
     @property
     def _is_too_small(self) -> bool:
@@ -204,12 +117,33 @@ class SlotSearch:
         capacities = self._capacities().values()
         return (max(capacities, default=0) if self._replacing else sum(capacities)) < self._slots
 
-    def _capacities(self) -> dict[str, int]:
+    @property
+    def _unheard(self) -> set[str]:
+        """The hosts that are worth waiting for, since they have yet to answer or fail for the first time."""
+        probe = self._probe
+        heard = probe.problems.keys() | probe.capacities.keys()
+        return probe.pending - heard if len(probe.capacities) < _ENOUGH_SEEN else set()
+
+    @property
+    def _has_another_failed(self) -> bool:
+        """Whether its first pass would only repeat one that ended while it waited for its turn."""
+        failure, hosts = self._view.last_failure, self._hosts.keys()
+        lacking = self._slots - sum(each.slots for each in self._probe.offers.values())
+        return bool(failure and failure.holds_for(self._began_at, lacking, self._place.urgency, hosts))
+
+    @property
+    def _may_stay(self) -> bool:
+        """In line, after it gives up. To replace one host is only a supervisor's first try."""
+        return self._place.may_stay and not self._replacing
+
+    def _listed(self, hosts: Iterable[str]) -> list[str]:
+        return sorted(filter(self._hosts.__contains__, hosts), key=self._hosts.__getitem__)
+
+    def _capacities(self, among: Iterable[str] | None = None) -> dict[str, int]:
         """The most that the search may have of each agent that has answered, under one of its names."""
         probe, names = self._probe, defaultdict(list)
-        for host in self._hosts:
-            if host in probe.capacities:
-                names[probe.agents[host]].append(host)
+        for host in self._listed(probe.capacities if among is None else probe.capacities.keys() & among):
+            names[probe.agents[host]].append(host)
 
         def precedence(host: str) -> tuple[bool, ...]:
             offer = probe.offers.get(host)
@@ -218,58 +152,146 @@ class SlotSearch:
         capacities = {}
         for agent, hosts in names.items():
             used = sum(each.slots for each in self._beside if each.connector.agent == agent)
-            caps = [max(0, host.slots - used) for host in hosts if isinstance(host, CappedHost)]
+            caps = [max(0, self._caps[host] - used) for host in hosts if host in self._caps]
             host = max(hosts, key=precedence)
             capacities[host] = 0 if agent in self._left_out else min([probe.capacities[host], *caps])
         return capacities
 
     def _rooms(self) -> dict[str, int]:
         offers = self._probe.offers
-        return {
-            host: min(most, offers[host].room) for host, most in self._capacities().items() if host in offers
-        }
+        return {host: min(most, offers[host].room) for host, most in self._capacities(offers).items()}
 
     def run(self, overdue: float, held: Iterable[Reservation] = ()) -> list[Reservation]:
-        """Returns reservations in the host list's order. Asks every host at least once before it gives up.
+        """Returns reservations in the host list's order. Makes at least one pass before it gives up.
 
         It may use the slots of `held`, and closes those reservations that it does not return.
         """
-        probe, backoff_s = self._probe, 0.02
+        probe, self._began_at = self._probe, time.monotonic()
         with contextlib.closing(probe):
             for reservation in held:
                 probe.adopt(reservation)
             # What they last said is free may have been held by another of this session's reservations.
-            ask_all((each, Take(each.slots)) for each in probe.offers.values())
-            while True:
-                for seen in self._batches(overdue):
-                    if shares := self._take(seen):
-                        return [probe.offers.pop(host) for host in self._hosts if host in shares]
-                for reservation in probe.offers.values():
-                    reservation.ask(Take(0))
-                self._give_up_if_due(overdue)
-                time.sleep(_random.uniform(0, backoff_s))
-                backoff_s = min(2 * backoff_s, _MAX_BACKOFF_S)
+            ask_all((each, Take(each.slots, self._place.order)) for each in probe.offers.values())
+            try:
+                shares = self._search(overdue)
+            except FleetFull:
+                if not self._replacing:
+                    wanted = self._wanted() if self._may_stay else {}
+                    self._place.stay_at({probe.offers.pop(host): each for host, each in wanted.items()})
+                self._hints.correct()
+                raise
+            self._view.last_failure = None
+            for host in shares:
+                self._view.note(host, probe.offers[host].free, time.monotonic())
+            self._hints.correct()
+            return [probe.offers.pop(host) for host in self._listed(shares)]
 
-    def _batches(self, overdue: float) -> Iterator[int]:
-        """Asks ever more hosts, and whenever answers pause yields how many it has asked."""
-        probe, order, seen, size = self._probe, self._order, 0, FIRST_BATCH
-        while batch := order[seen : seen + size]:
+    def _search(self, overdue: float) -> dict[str, int]:
+        backoff_s = 0.02
+        while True:
+            try:
+                self._await_turn(overdue)
+                for is_last in self._batches(overdue):
+                    if shares := self._take(is_last):
+                        return shares
+                    self._drop_surplus_offers()
+            finally:
+                self._view.end_turn(self)
+            wanted = self._wanted() if self._may_stay or time.monotonic() < overdue else {}
+            for host, offer in self._probe.offers.items():
+                offer.ask(Take(0, self._place.order, wanted.get(host, 0)))
+            self._give_up_if_due(overdue)
+            self._sleep(self._chance.uniform(0, backoff_s), overdue)
+            backoff_s = min(2 * backoff_s, _MAX_BACKOFF_S)
+
+    def _sleep(self, seconds: float, overdue: float) -> None:
+        left_s = overdue - time.monotonic()
+        time.sleep(min(seconds, left_s) if left_s > 0 else seconds)
+        for offer in self._probe.offers.values():
+            offer.poll()
+
+    def _await_turn(self, overdue: float) -> None:
+        due_at = time.monotonic() + self._place.urgency * _HEAD_START_S
+        while ahead := self._view.ask_for_turn(self, due_at, time.monotonic()):
+            if self._asked and sum(self._rooms().values()) < self._slots:
+                self._probe.settle((), 0)
+                self._give_up_if_due(overdue)
+            elif (
+                not self._asked and self._began_at < overdue <= time.monotonic() and self._has_another_failed
+            ):
+                raise FleetFull(
+                    f"{self._slots} slots are needed, but another session of this program has just found "
+                    f"too few free on the {len(self._hosts)} hosts"
+                )
+            self._sleep(min(ahead * _TURN_POLL_S, _MAX_BACKOFF_S), overdue)
+        self._first_turn_at = min(self._first_turn_at, time.monotonic())
+
+    def _wanted(self) -> dict[str, int]:
+        """How many slots each host is to set aside. None, unless slots that come free could be enough."""
+        most = {} if self._is_too_small else self._capacities(self._probe.offers)
+        return {host: min(each, self._slots) for host, each in most.items() if each >= self._least_share}
+
+    def _drop_surplus_offers(self) -> None:
+        """Of full hosts it keeps the latest, since the sessions on any one may never end."""
+        offers, rooms, lacking, spare = self._probe.offers, self._rooms(), self._slots, _SPARE_OFFERS
+
+        def drawbacks(host: str) -> tuple[object, ...]:
+            room = rooms.get(host, 0)
+            return room < self._least_share, self._doubts(host), -room
+
+        for host in sorted(reversed(offers), key=drawbacks):
+            offer, room = offers[host], rooms.get(host, 0)
+            if room and lacking > 0:
+                lacking -= room
+            elif spare and offer.open and not (offer.draining or offer.problem):
+                spare -= 1
+            elif not offer.slots:
+                offers.pop(host).close()
+
+    def _batches(self, overdue: float) -> Iterator[bool]:
+        """One pass. Asks ever more hosts, and whenever answers pause yields whether it has asked its last."""
+        probe, asked, size, began = self._probe, set[str](), FIRST_BATCH, time.monotonic()
+        if self._asked:
+            most, batch, late_at = _LATER_PASS, self._order.batch(size, asked), overdue
+        else:
+            most = _ENOUGH_SEEN + _HOSTS_A_SLOT * self._slots
+            batch = self._listed(self._place.renew()) + self._order.first_batch(time.monotonic())
+            most = FIRST_BATCH if self._has_another_failed else most
+            late_at = max(overdue, self._first_turn_at + ANSWER_S)
+        while True:
+            batch = batch[: max(0, MOST_DIALS - len(self._view.dials))]
             for host in batch:
                 probe.ask(host)
+                self._asked.setdefault(host, len(self._asked))
+            asked.update(batch)
+            is_late = time.monotonic() >= late_at and (len(self._hosts) > _ENOUGH_SEEN or not batch)
+            is_last = is_late or len(asked) >= min(most, len(self._hosts))
             awaited = {host for host in batch if host not in self._suspected}
-            seen, size = seen + len(batch), min(2 * size, _LARGEST_BATCH)
-            patience = min(overdue, time.monotonic() + _SLOW_S)
+            patience = min(overdue if is_last else late_at, time.monotonic() + _SLOW_S)
+            if not (batch or is_last):
+                probe.hear(_QUIET_S)
             while True:
                 probe.settle(awaited, _QUIET_S)
-                yield seen
+                yield is_last
                 # When most are late the network is slow, and more questions would only slow it further.
                 if 2 * len(awaited & probe.pending) <= len(awaited) or time.monotonic() >= patience:
                     break
+            if is_last:
+                break
+            self._view.ask_for_turn(self, -math.inf, time.monotonic())
+            self._hints.ask()
+            if len(self._hosts) <= most:  # Searches that go through the same hosts divide the work.
+                asked.update(host for host in self._hosts if self._view.useless_at.get(host, began) > began)
+            batch = self._order.batch(size := min(2 * size, _LARGEST_BATCH // self._view.looking), asked)
         # A draining host does not give its slots out again, so hear everybody before letting go of them.
-        if probe.pending and any(each.draining for each in probe.offers.values()):
-            probe.settle(set(probe.pending), ANSWER_S)
+        if self._unheard and any(each.draining for each in probe.offers.values()):
+            probe.settle(self._unheard, ANSWER_S)
             probe.give_up_on_pending()
-            yield seen
+            yield True
+        if most > _LATER_PASS and not (self._replacing or self._caps or self._is_too_small):
+            self._view.last_failure = Failure(
+                time.monotonic(), self._slots, self._place.urgency, self._hosts.keys()
+            )
 
     def _doubts(self, host: str) -> tuple[bool, int, int]:
         offer = self._probe.offers[host]
@@ -277,22 +299,20 @@ class SlotSearch:
         others = max(self._shared.get(host, 0), offer.namesakes - own)
         return offer.draining, blame_of(host, self._suspected), others
 
-    def _plan(self, seen: int, preference: list[str]) -> dict[str, int]:
+    def _plan(self, is_last: bool, preference: list[str]) -> dict[str, int]:
         offers = self._probe.offers
         for reservation in offers.values():
             reservation.poll()
         held_first = sorted(preference, key=lambda host: not offers[host].slots)
         rooms = self._rooms()
-        rooms = {host: rooms[host] for host in held_first if rooms.get(host)}
-        if self._replacing:
-            rooms = {host: room for host, room in rooms.items() if room >= self._slots}
+        rooms = {host: rooms[host] for host in held_first if rooms.get(host, 0) >= self._least_share}
         doubts = {host: self._doubts(host) for host in rooms}
         trusted = {host: room for host, room in rooms.items() if not any(doubts[host])}
         if self._replacing in trusted:
             return {self._replacing: self._slots}
         shares = fewest_hosts(trusted, self._slots)
-        if seen >= len(self._hosts):
-            unheard = self._probe.pending - {*self._probe.problems, *self._probe.capacities}
+        if is_last:
+            unheard = self._unheard
             for worst in () if shares or unheard.difference(self._suspected) else sorted({*doubts.values()}):
                 if any((False, blame_of(host, self._suspected)) < worst[:2] for host in unheard):
                     break
@@ -300,23 +320,25 @@ class SlotSearch:
                 if shares := fewest_hosts(allowed, self._slots):
                     break
             return shares
+        if not shares or len(self._asked) >= _ENOUGH_SEEN:
+            return shares
         ideal = math.ceil(self._slots / max([1, *self._capacities().values()]))
-        return shares if len(shares) <= ideal or seen >= _ENOUGH_SEEN else {}
+        return shares if len(shares) <= ideal else {}
 
-    def _take(self, seen: int) -> dict[str, int]:
+    def _take(self, is_last: bool) -> dict[str, int]:
         """Takes the best of the offers. When a rival was quicker, it keeps what it got and plans again."""
         offers = self._probe.offers
-        preference = [host for host in self._order if host in offers]
+        preference = sorted(self._listed(offers), key=lambda host: self._asked.get(host, math.inf))
         for tries_left in reversed(range(len(offers))):
-            if not (shares := self._plan(seen, preference)):
+            if not (shares := self._plan(is_last, preference)):
                 break
             expected = sum(offers[host].namesakes for host in shares)
             involved = [host for host in offers if host in shares or offers[host].slots]
-            ask_all((offers[host], Take(shares.get(host, 0))) for host in involved)
+            ask_all((offers[host], Take(shares.get(host, 0), self._place.order)) for host in involved)
             may_do_better = tries_left and sum(offers[host].namesakes for host in shares) > expected
             if all(offers[host].slots == share for host, share in shares.items()) and not may_do_better:
                 return shares
-            preference = _shuffled(preference)
+            self._chance.shuffle(preference)
         return {}
 
     def _give_up_if_due(self, overdue: float) -> None:
@@ -328,18 +350,25 @@ class SlotSearch:
         capacities = probe.capacities.values()
         # A host that is down, or cannot start workers for now, may come back with any number of slots.
         hopeless = self._is_too_small and len(capacities) + len(refusals) >= len(self._hosts)
-        all_tried = len(capacities) + len(probe.problems) >= len(self._hosts)
-        if not hopeless and time.monotonic() < overdue + (0 if all_tried else 2 * ANSWER_S):
+        unheard, unasked = self._unheard, len(self._hosts) - len(self._asked)
+        # A few late hosts are no more likely to have room than those that were never asked.
+        if len(unheard) > (len(capacities) if unasked else 0):
+            overdue = max(overdue, self._first_turn_at) + 2 * ANSWER_S
+        if not hopeless and time.monotonic() < overdue:
             return
         problems = [str(error) for error in dict.fromkeys([*refusals, *probe.problems.values()])]
         problems += [probe.silence_of(host) for host in probe.pending - {*probe.problems, *probe.capacities}]
         usable = self._capacities()
         named = {probe.agents[host]: host for host in usable}
-        for host in filter(probe.capacities.__contains__, self._hosts):
+        for host in self._listed(probe.capacities):
             if host not in usable:
                 problems.append(f"{host} is the same agent as {named[probe.agents[host]]}")
-            elif isinstance(host, CappedHost) and host.slots <= probe.capacities[host]:
-                problems.append(f"{host} is listed with slots={host.slots}")
+            elif self._caps.get(host, math.inf) <= probe.capacities[host]:
+                problems.append(f"{host} is listed with slots={self._caps[host]}")
+        if set_aside := sum(each.set_aside for each in probe.offers.values()):
+            problems.insert(0, f"{set_aside} more are set aside for sessions that are ahead in line")
+        if unasked:
+            problems.insert(0, f"{unasked} hosts were not asked: a longer placement_timeout_s asks more")
         details = "".join(f"\n  {problem}" for problem in problems[:_MAX_PROBLEMS_SHOWN])
         if len(problems) > _MAX_PROBLEMS_SHOWN:
             details += f"\n  and {len(problems) - _MAX_PROBLEMS_SHOWN} more"
@@ -351,7 +380,3 @@ class SlotSearch:
             f"{self._slots} slots are needed{where}, but {found} on the {len(capacities)} of "
             f"{len(self._hosts)} hosts that answered{details}"
         )
-
-
-def _shuffled(hosts: list[str]) -> list[str]:
-    return random.Random(_random.random()).sample(hosts, len(hosts))

@@ -18,10 +18,14 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from oarlock._controller.placement.connectors import Connector, LocalAgent, LocalConnector, local_secret
+from oarlock._controller.placement.fleet_view import own_view
+from oarlock._controller.placement.hints import Hints
 from oarlock._controller.placement.host_list import CappedHost, HostList, Hosts
-from oarlock._controller.placement.host_selection import HostProbe, SlotSearch
+from oarlock._controller.placement.host_probe import HostProbe
+from oarlock._controller.placement.host_selection import SlotSearch
 from oarlock._controller.placement.reservation import HostUnfit, Renewer, Reservation, ask_all, asked
 from oarlock._controller.placement.suspects import BLAME, Suspects, blame_of
+from oarlock._controller.placement.waiting_line import Place, Urgency
 from oarlock._io.byte_stream import deadline
 from oarlock._io.handshake import join_address, split_address
 from oarlock._io.secret import load_secret
@@ -156,6 +160,8 @@ class SupervisedHosts:
     placed: Sequence[str] = ()
     """The host of each node in the latest placement."""
     searching_since: float = math.inf
+    place: Place = field(default_factory=Place)
+    """In line for slots. It passes from an attempt that finds none to the next."""
 
 
 class FleetPlacement(Placement):
@@ -165,17 +171,30 @@ class FleetPlacement(Placement):
         self._supervised = hosts if isinstance(hosts, SupervisedHosts) else None
         self._host_list = hosts.host_list if isinstance(hosts, SupervisedHosts) else HostList(hosts)
         self._timeout_s, self._name = timeout_s, name
-        self._search = partial(SlotSearch, name=name)
+        self._place = Place()
         super().__init__(workers, load_secret())
         if self._supervised:
             self.suspected = self._supervised.suspected
+
+    @property
+    def _search(self) -> partial[SlotSearch]:
+        return partial(SlotSearch, name=self._name, place=self._place)
+
+    def stop(self, *, keep_slots: bool = True, lets_exit: bool = False, overdue: float = math.inf) -> None:
+        freed = [each for each in self.reservations if each.slots and not keep_slots]
+        super().stop(keep_slots=keep_slots, lets_exit=lets_exit, overdue=overdue)
+        if rooms := {each.connector.host: each.free for each in freed if each.free}:
+            Hints(set(self.hosts), self.secret, own_view()).tell(rooms, overdue - now_s())
 
     def reserve_room_to_move(self) -> list[Reservation]:
         """Holds as many more slots as a restart would give up, for `acquire` to use. Raises `Refused`."""
         hosts = self._host_list.read()
         staying = [each for each in self._held(hosts).values() if not each.draining]
         slots = self._workers - sum(each.slots for each in staying)
-        search = self._search(hosts, self.secret, slots, self.suspected, beside=staying)
+        place = Place()
+        if self._supervised:  # Or it would wait behind the attempt that has just failed.
+            place.order = self._supervised.place.order
+        search = self._search(hosts, self.secret, slots, self.suspected, beside=staying, place=place)
         room = search.run(time.monotonic()) if slots else []
         self.reservations += room
         return room
@@ -185,9 +204,12 @@ class FleetPlacement(Placement):
 
     def _fill(self) -> None:
         overdue = time.monotonic() + self._timeout_s
+        own = Place(Urgency.RECOVERY if self.nodes else Urgency.NEW, self._workers)
+        self._place = self._supervised.place if self._supervised else own
         while True:
             try:
-                return self._fill_by(overdue)
+                self._fill_by(overdue)
+                return self._place.leave()
             except Refused:  # The secret may have been changed while this waited for a host.
                 if any(each.open for each in self.reservations) or load_secret() == self.secret:
                     raise
@@ -294,7 +316,9 @@ class FleetPlacement(Placement):
                 probe.ask(host)
             probe.settle(wanted, _RECLAIM_S)
             self.suspected.update(probe.pending)
-            ask_all((offer, Take(wanted[host].count)) for host, offer in probe.offers.items())
+            ask_all(
+                (offer, Take(wanted[host].count, self._place.order)) for host, offer in probe.offers.items()
+            )
             for host, node in wanted.items():
                 if host in probe.offers and probe.offers[host].slots == node.count:
                     held[node] = probe.offers.pop(host)

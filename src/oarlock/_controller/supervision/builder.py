@@ -19,6 +19,7 @@ from oarlock._controller.placement.host_list import HostList
 from oarlock._controller.placement.placement import FleetPlacement, SupervisedHosts
 from oarlock._controller.placement.reservation import Reservation
 from oarlock._controller.placement.suspects import Suspects
+from oarlock._controller.placement.waiting_line import Place, Urgency
 from oarlock._controller.py_modules import find_sources, kept_archive, read_sources
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.blame import Blame
@@ -31,6 +32,8 @@ _T = TypeVar("_T")
 RETRIED = SessionEnded, FleetFull, ChannelError, ResourceExhausted
 _MAX_REFUSALS = 3
 _LONG_SEARCH_S = 1.0
+_LONGEST_STAY_S = 300.0
+"""In line between attempts. A session that will never fit must not keep slots idle for ever."""
 _log = logging.getLogger("oarlock")
 
 
@@ -67,6 +70,8 @@ class Attempt(Job, Generic[_T]):
     is_spare: bool
     """No replica is missing, or waits to be replaced."""
     is_outage: bool
+    is_recovery: bool
+    """Fewer replicas serve than once did, and than are wanted."""
     can_wait: bool
     """Slots will soon be free, or it is only to better a standby. So it settles for no less than it wants."""
     draining: Session | None
@@ -129,6 +134,22 @@ class Builder(Generic[_T]):
         if hosts := self._hosts:
             hosts.avoid, hosts.is_outage = {}, True
 
+    def has_got_room(self) -> bool:
+        """For any thread. True once, when agents have set aside what the last attempt lacked."""
+        return bool(self._hosts and self._hosts.place.has_got_room())
+
+    def leave_line(self) -> None:
+        """For any thread. Agents stop setting slots aside for the next attempt."""
+        if self._hosts:
+            self._hosts.place.leave()
+
+    def _join_line(self, hosts: SupervisedHosts, attempt: Attempt[_T]) -> None:
+        urgency = Urgency.RECOVERY if attempt.is_recovery else Urgency.NEW
+        urgency = Urgency.STANDBY if attempt.is_spare else urgency
+        if hosts.place.is_left or hosts.place.urgency is not urgency:
+            hosts.place.leave()
+            hosts.place = Place(urgency, self._workers, 0 if attempt.is_spare else _LONGEST_STAY_S)
+
     def report(self, job: Job, endings: Sequence[SessionEnded]) -> None:
         for ending in endings:
             try:
@@ -150,6 +171,8 @@ class Builder(Generic[_T]):
                 attempt.has_room_to_move = True
         except BaseException as error:
             attempt.error = error
+        if self.is_closed:
+            self.leave_line()
         if isinstance(attempt.error, RETRIED) and not self.is_closed and attempt.claim_report():
             try:
                 with attempt.in_users_code():
@@ -161,8 +184,10 @@ class Builder(Generic[_T]):
         if not self._hosts and not self.is_local:
             host_list = HostList(self._options["hosts"])
             self._hosts = self._options["hosts"] = SupervisedHosts(host_list, suspected=self._suspected)
+            self.leave_line()
         if hosts := self._hosts:
             hosts.avoid, hosts.is_outage = attempt.avoid, attempt.is_outage
+            self._join_line(hosts, attempt)
             hosts.may_share = not (attempt.can_wait and attempt.is_spare)
         archive = self._archive
         if not archive or (attempt.version > self._archive_version and self._is_awaited(attempt.version)):

@@ -61,6 +61,7 @@ class Scheduler(Generic[_T]):
         """It has room to leave a draining host, and retires as soon as no update runs on it."""
         self._moving: Retiree | None = None
         """It has done so, and the next attempt is its restart."""
+        self._most_serving = 0
         self.thread: threading.Thread | None = None
         self.pid, self.has_stopped = 0, False
         self.waiters: list[Waiter[_T]] = []
@@ -122,6 +123,7 @@ class Scheduler(Generic[_T]):
                 _log.exception("the supervisor could not review its sessions")
         self._read_inbox(0)
         self.updater.give_up()
+        self._builder.leave_line()
         self._unreported += [ending for ending, _ in self._roster.endings]
         self._unreported += filter(None, (each.session.ending for each in self._roster.standbys))
         if self._unreported:  # They may have cost commands, so they do not wait for their turn.
@@ -192,10 +194,22 @@ class Scheduler(Generic[_T]):
             self._end_sessions()
         if not (roster.serving or roster.standbys):
             self._builder.note_outage()
+        self._mind_the_line()
         for attempt in self._attempts:
             attempt.import_limit_s = self._import_limit_s(attempt)
         if self._is_free():
             self._start_job()
+
+    def _mind_the_line(self) -> None:
+        """Between attempts, only a missing replica keeps its place in line for slots."""
+        roster = self._roster
+        self._most_serving = min(max(self._most_serving, len(roster.serving)), roster.replicas_wanted)
+        if self._attempts:
+            return
+        if self.is_suspended or not roster.vacancies:
+            self._builder.leave_line()
+        elif self._builder.has_got_room():
+            self._backoff.reset()
 
     def _begin_move(self) -> None:
         roster = self._roster
@@ -352,6 +366,7 @@ class Scheduler(Generic[_T]):
                 avoid=roster.hosts_to_avoid(),
                 is_spare=not roster.needs_successor,
                 is_outage=not roster.serving,
+                is_recovery=len(roster.serving) < self._most_serving,
                 wanted_update=self._wanted_update,
                 can_wait=bool(roster.retiring) or not roster.missing,
                 # A set-up that is only slow has the room for a second session, and needs no restart.

@@ -1,0 +1,154 @@
+"""Who gets slots first when too few are free, and what agents pass on about room. With real agents."""
+
+import contextlib
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+import msgspec
+import pytest
+
+import oarlock
+from oarlock._controller.placement import host_selection
+from oarlock._controller.placement.connectors import Connector
+from oarlock._controller.placement.host_probe import HostProbe
+from oarlock._controller.placement.reservation import Reservation, ask_all
+from oarlock._controller.placement.waiting_line import Urgency
+from oarlock._io.byte_stream import deadline
+from oarlock._io.handshake import Hello
+from oarlock._io.secret import load_secret
+from oarlock._protocol.agent import HINTS, Take
+from oarlock.bench.meters import process_tree
+from tests.support.fleet import check_serves, hosts_of, signal_all, silent_hosts, status_of, until
+
+
+@pytest.fixture
+def fleet():
+    with oarlock.local_fleet(2, 2) as started:
+        yield started
+
+
+@pytest.fixture
+def waiting(monkeypatch):
+    """The urgency of each search that an agent has put in line."""
+    urgencies, ask = set(), Reservation.ask
+
+    def ask_and_note(reservation, request):
+        ask(reservation, request)
+        if getattr(request, "wanted", 0):
+            until(lambda: reservation.awaited_fd(float("inf")) is None)
+            urgencies.add(request.order[0])
+
+    monkeypatch.setattr(Reservation, "ask", ask_and_note)
+    return urgencies
+
+
+def test_a_small_session_does_not_overtake_a_large_one_that_waits(fleet, waiting):
+    with ThreadPoolExecutor(1) as pool:
+        with oarlock.Session(1, hosts=(hosts := fleet.hosts[:1])):
+            large = pool.submit(oarlock.Session, 2, hosts=hosts, placement_timeout_s=60)
+            until(lambda: waiting, 30)
+            with pytest.raises(oarlock.FleetFull, match="1 more are set aside for sessions that are ahead"):
+                oarlock.Session(1, hosts=hosts, placement_timeout_s=0.1).close()
+        with large.result() as session:
+            check_serves(session)
+
+
+@pytest.mark.parametrize("then", ["gets room", "closes"])
+def test_a_supervisor_keeps_its_place_between_attempts(then, fleet, waiting, monkeypatch):
+    def fail_for_ever(backoff):
+        backoff._until = float("inf")
+
+    monkeypatch.setattr("oarlock._controller.supervision.backoff.Backoff.fail", fail_for_ever)
+    with (
+        oarlock.Session(1, hosts=(hosts := fleet.hosts[:1])) as small,
+        oarlock.Supervisor(
+            lambda session: session,
+            2,
+            hosts=hosts,
+            placement_timeout_s=0.1,
+            on_failure=(failures := []).append,
+        ) as supervisor,
+    ):
+        until(lambda: not supervisor.serving and failures, 30)
+        with pytest.raises(oarlock.FleetFull, match="set aside"):
+            oarlock.Session(1, hosts=hosts, placement_timeout_s=0.1).close()
+        if then == "gets room":
+            small.close()
+            check_serves(supervisor.current())
+        else:
+            supervisor.close()
+            oarlock.Session(1, hosts=hosts, placement_timeout_s=4).close()  # A place lapses after 6.5 s.
+
+
+def test_a_session_that_the_hosts_could_never_hold_delays_nobody(fleet, waiting):
+    with pytest.raises(oarlock.FleetFull):
+        oarlock.Session(5, hosts=fleet.hosts)
+    assert not waiting
+
+
+@pytest.mark.parametrize("is_supervised", [False, True])
+def test_a_session_that_lost_a_host_goes_before_an_earlier_new_one(is_supervised, fleet, waiting):
+    def set_up(session):
+        return session
+
+    with contextlib.ExitStack() as stack:
+        enter, patient = stack.enter_context, {"hosts": fleet.hosts, "placement_timeout_s": 60}
+        pool, occupant = enter(ThreadPoolExecutor(2)), enter(oarlock.Session(2, hosts=fleet.hosts[:1]))
+        owner = enter(
+            oarlock.Supervisor(set_up, 2, **patient) if is_supervised else oarlock.Session(2, **patient)
+        )
+        struck = owner.current() if is_supervised else owner
+        new = pool.submit(oarlock.Session, 2, **patient)
+        until(lambda: Urgency.NEW in waiting, 30)
+        signal_all(process_tree(fleet.pids[1]), signal.SIGKILL)
+        until(lambda: struck.ending, 30)
+        recovered = pool.submit(owner.current if is_supervised else owner.restart)
+        until(lambda: Urgency.RECOVERY in waiting, 30)
+        occupant.close()
+        assert hosts_of(recovered.result()) == fleet.hosts[:1] * 2 and not new.done()
+        (owner if is_supervised else recovered.result()).close()
+        new.result().close()
+
+
+def test_a_standby_goes_after_a_later_new_session(fleet):
+    hosts, failures, made = fleet.hosts[:1], [], []
+    with contextlib.closing(
+        Reservation(Connector(hosts[0], load_secret()), deadline(60, "the test"))
+    ) as later:
+        ask_all([(later, Take(0, (Urgency.NEW, 0, float("inf")), 1))])
+        with oarlock.Supervisor(
+            made.append, 1, hosts=hosts, standby=1, on_failure=failures.append
+        ) as supervisor:
+            until(lambda: later.poll() or (supervisor.serving and failures), 30)
+            assert len(made) == 1 and "set aside" in str(failures[0])
+            later.close()
+            until(lambda: len(made) == 2, 30)
+
+
+def test_a_search_does_not_wait_for_a_host_that_another_has_just_found_silent(monkeypatch):
+    with silent_hosts(1) as hosts:
+        for answer_s, text in ((0.1, "took more than"), (600, "did not answer")):
+            monkeypatch.setattr(host_selection, "ANSWER_S", 600)
+            monkeypatch.setattr(host_selection, "HostProbe", partial(HostProbe, timeout_s=answer_s))
+            with pytest.raises(oarlock.FleetFull, match=text):
+                host_selection.SlotSearch(hosts, b"secret", 1, ()).run(0)
+
+
+def hints_at(host, body=b"\x80"):
+    return Connector(host, load_secret()).query(Hello("hints", body=body), HINTS, 30)
+
+
+def test_agents_pass_on_which_hosts_a_session_has_freed(fleet, monkeypatch):
+    monkeypatch.setattr("oarlock._controller.placement.hints.LARGE_FLEET", 0)
+    with oarlock.Session(2, hosts=fleet.hosts[:1]):
+        assert hints_at(fleet.hosts[0]) == {}
+    assert until(lambda: hints_at(fleet.hosts[0]), 30) == {fleet.hosts[0]: 2}
+    assert hints_at(fleet.hosts[0], msgspec.msgpack.encode({fleet.hosts[0]: 0})) == {}
+
+
+def test_an_agent_refuses_malformed_hints(fleet):
+    for body in (b"", b"\xc1", *map(msgspec.msgpack.encode, ([1], {"a": -1}, {"a" * 1000: 1}))):
+        with pytest.raises(oarlock.Refused, match="malformed"):
+            hints_at(fleet.hosts[0], body)
+    assert status_of(fleet.hosts[0]).free == 2
