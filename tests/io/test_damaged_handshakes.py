@@ -92,3 +92,19 @@ def test_a_fault_anywhere_in_the_agents_or_the_workers_handshake_fails_only_that
                 sent = dial_a_worker(session, fault, direction, offset)
                 assert sent is None or (fault == "flip" and offset in ignored_offsets(sent)), offset
         assert session.call(np.sum, session.put(np.ones(rig.MB))).get() == rig.MB
+
+
+@pytest.mark.long
+def test_a_link_that_stalls_just_after_a_starts_handshake_does_not_pass_for_slow_imports():
+    stalled = set()
+
+    def swallow(piece, *link):
+        if b"marked" in piece:
+            stalled.add(link)
+        return b"" if link in stalled else piece
+
+    with agent("--slots", "1") as process, Proxy(process.host) as proxy:
+        proxy.filter = swallow
+        with pytest.raises(oarlock.HostLost):
+            oarlock.Session(1, hosts=[proxy.address], env={"WORD": "marked" * 9}, command_timeout_s=60)
+    assert stalled

@@ -66,8 +66,11 @@ class Launcher:
         return (Answer(), partial(self._prepare, name)) if self._vacant(name) else _NOT_RESERVED
 
     def _prepare(self, name: str, stream: ByteStream) -> None:
+        is_asked = False
+
         def hear(frames: list[Frame]) -> None:
-            environment = unpack(frames[-1][3], ENVIRONMENT)
+            nonlocal is_asked
+            environment, is_asked = unpack(frames[-1][3], ENVIRONMENT), True
             if not (reservation := self._vacant(name)):
                 raise ChannelError("the reservation has ended")
             self.reservations.release_template(reservation)
@@ -78,12 +81,14 @@ class Launcher:
                 self._history.note("refused a session whose interpreter does not work here")
             connection.post(pack(outcome))
 
-        def show_life() -> None:
+        def show_life(seen_bytes: int = 0) -> None:
+            """Not while the request is stalled, which the controller would then take for slow imports."""
             if not self._vacant(name):
                 connection.close()
             elif connection.open and not connection.channel.unsent:
-                connection.post(pack(Preparing()))
-                self._loop.after(PING_S, show_life)
+                if (received_bytes := connection.channel.received_bytes) > seen_bytes or is_asked:
+                    connection.post(pack(Preparing()))
+                self._loop.after(PING_S, partial(show_life, received_bytes))
 
         connection = Connection(self._loop, Channel(stream), hear, lambda _: None)
         self._loop.after(PING_S, show_life)
