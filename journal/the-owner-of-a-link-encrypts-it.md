@@ -52,3 +52,23 @@ The price is a second handshake, and that a dialler now waits for the worker's G
 - We ran the suites for promises, transfers, hosts, fleets and the store with TLS on everywhere (`pytest --tls`). They found one hang: the first small message to a script that had finished,
   whose process has no interpreter left to shake hands. Its relay now does that, and leaves the bytes unread. A dial that is under way just as the script ends can still fail, in time.
 - The table of links gained a column that holds a pointer. A test with the old width crashed the interpreter, so the width is now checked.
+
+## What a check found
+
+An independent check, run by a model, used the feature on a machine with two to five runnable processes to a core.
+
+- **No session could start with any `cryptography` but the newest.** Before 4.1, OpenSSL treats a shared key as a resumed session, and a listener that verifies peers refuses that unless its
+  context has a name. Naming the one context only moved the failure to the dialler, which then takes its key for another context's. Each end now has its own. Releases 46 to 51 all work,
+  and the test of installation runs the oldest.
+- **A start hung for 600 s, and then blamed imports,** when its link stalled in one direction just after the handshake. The agent showed life though it had no request. It now does so only
+  while the request arrives, or once it has. Plain links had this too.
+- **`status --stack` failed on stacks of 160 KB.** The relay wrote once and closed. A tunnel's socket had room for that, and so has loopback, but not a new connection between hosts.
+  That answer and a cache's holdings now wait for room.
+- **About 130 strangers' connections a second ended a session,** as in 0.6.0, since a push's dial waited behind them. Each accepted connection read the certificates on a thread, which took 3.4 ms there.
+  One reading now serves all that were in the listener's queue when it began, so none gets older files than before. Side by side, a flood of 500 a second ended the old code's session,
+  and one of 850 did not end the new code's. Its new connections still took seconds. Accepting in batches was not tried, since a session's own burst would reach the bound on handshakes sooner.
+- The link for output now waits for a relay that is still dialling the store. That only matters past 6.5 s, so it is a known issue.
+
+It cut, stalled and flipped each of the 8,268 bytes of a dial to a worker. Every dial failed, but for three flips in a record's version, which TLS ignores, and no descriptor leaked.
+A capture of three hosts showed none of the 11 markers that a plain one did, one for each kind of payload. All 84 chaos runs with TLS passed.
+Half of those with hosts now use it. Their proxy learns a link's route from the dialler, so that faults can strike pushes and shards under TLS too.
