@@ -136,8 +136,13 @@ def test_a_lock_knows_whether_this_thread_holds_it():
 
 
 def test_a_thread_that_threading_did_not_start_is_known():
+    def look():
+        is_foreign = is_foreign_thread()
+        del threading._active[threading.get_ident()]  # Or later tests would find it listed, though dead.
+        seen.put(is_foreign)
+
     seen = queue.Queue()
-    _thread.start_new_thread(lambda: seen.put(is_foreign_thread()), ())
+    _thread.start_new_thread(look, ())
     assert (seen.get(), is_foreign_thread()) == (True, False)
 
 
