@@ -31,7 +31,7 @@ def slow(monkeypatch):
         own = [
             Slow((host,), kinds[host], f"{host} crawls") for host in sorted(replica.hosts) if host in kinds
         ]
-        return Pace(tuple(own), not own, not own)
+        return Pace(tuple(own), not own, 5 * len(own))
 
     monkeypatch.setattr(Replica, "pace", property(pace))
     return kinds

@@ -37,6 +37,8 @@ class Conditions:
     waiting: object = ()
     slow_cores: dict = field(default_factory=dict)
     queuing: object = ()
+    busy: float = 0.8
+    """How much a link that queues has to do, against what it can."""
     losing: object = ()
     late_readers: object = ()
     path: str = ""
@@ -68,7 +70,10 @@ class Trace:
         queue_s = self.noisy(1.5e-3 if waits else 50e-6, 0.5)
         stray = 30 * (is_bulk and self.rng.random() < 0.1)
         lost = self.noisy(0.02 * size / 1448, 0.3) if loses else stray
-        busy, delivery = self.noisy(0.8 if waits else 0.1), self.noisy(60e6 if queues else 2.5e9, 0.5)
+        busy, delivery = (
+            min(self.noisy(now.busy if waits else 0.1), 1),
+            self.noisy(60e6 if queues else 2.5e9, 0.5),
+        )
         return Flow(peer, size, size / 1448, lost, busy, queue_s, queue_s, delivery, self.is_local(ends, now))
 
     def is_local(self, ends, now):
@@ -198,6 +203,13 @@ def test_a_host_with_no_peers_is_compared_with_its_past(symptom, kind):
         trace = Trace(1, seed)
         assert not any(trace.run(15, Conditions()))
         assert trace.run(10, slowed(**{symptom: [0]}))[-1] == {(kind, 0)}, seed
+
+
+def test_a_link_that_holds_up_only_replies_is_named_before_the_workers_feel_it():
+    for seed in SEEDS:
+        trace = Trace(1, seed)
+        trace.run(15, Conditions())
+        assert trace.run(10, Conditions(queuing=[0], busy=2))[-1] == {("link", 0)}, seed
 
 
 THROTTLED = """

@@ -66,7 +66,7 @@ def _carries_no_more(own: Traffic, other: Traffic) -> bool:
 
 
 def _had_room_for(old: Traffic, new: Traffic) -> bool:
-    margin = 1.5 if old.busy > _LOADED else 1
+    margin = 1.5 if old.busy > 0.65 else 1  # Delayed acknowledgements alone can keep a link half busy.
     return _carries_no_more(Traffic(margin * new.sent_bytes_per_s, margin * new.received_bytes_per_s), old)
 
 
@@ -91,7 +91,14 @@ class _Evidence:
     def verdicts(self) -> tuple[Slow, ...]:
         """A starved host's links look slow, and a slow link drops packets. So the order matters."""
         slow = tuple(self._processors()) or tuple(self._links()) or tuple(self._losses())
-        return slow if slow and self.have_steps_slowed() else ()
+        return slow if slow and (self.have_steps_slowed() or self._holds_up_replies(slow[0])) else ()
+
+    def _holds_up_replies(self, slow: Slow) -> bool:
+        """Workers keep their pace until many megabytes of those have piled up."""
+        return slow.kind == "link" and _is_sustained(
+            any(flow.peer == CONTROLLER and flow.busy > _SATURATED for _, flow in each.flows)
+            for each in self._window
+        )
 
     def have_steps_slowed(self) -> bool:
         window = self._window
@@ -296,5 +303,7 @@ class Judge:
         return Pace(
             slow,
             all(fmean(each.taken for each in host) < _TAKEN for host in by_host),
-            all(min(each.ping_queue_s or 0 for each in host) < _QUEUE_S for host in by_host),
+            int(
+                max(min(each.ping_queue_s or 0 for each in host) for host in by_host) / _QUEUE_S
+            ).bit_length(),
         )

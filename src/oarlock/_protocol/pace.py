@@ -56,5 +56,6 @@ class Pace(Struct, tag=True, frozen=True):
 
     slow: tuple[Slow, ...] = ()
     has_spare_cores: bool = False
-    has_clear_links: bool = False
-    """These two speak of every host, and an idle session knows them too."""
+    """On every host. An idle session knows this too, and the next."""
+    congestion: int | None = None
+    """Zero if no host's heartbeats queue, and one more for each doubling of the longest queue."""

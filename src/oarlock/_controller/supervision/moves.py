@@ -44,6 +44,8 @@ class Moves:
             if slow := replica.pace.slow:
                 self._last_verdict_at = now
             if move := replica.move:
+                if Move(slow, now).hosts == move.hosts:  # The kind decides where it may go.
+                    move.slow = slow
                 if slow and not has_tried:
                     move.confirmed_at = now
                 elif now - move.confirmed_at > CALL_OFF_S:
@@ -97,5 +99,7 @@ class Moves:
         if any(node.machine in starved for node in standby.nodes):
             return False
         # A session on one host has no peers to show that not every host is slow, so the standby must.
-        is_better_off = standby.pace.has_spare_cores if starved else standby.pace.has_clear_links
+        old, new = replica.pace.congestion or 0, standby.pace.congestion
+        has_clearer_links = new is not None and new <= max(old - 2, 0)
+        is_better_off = standby.pace.has_spare_cores if starved else has_clearer_links
         return len(replica.nodes) > 1 or is_better_off
