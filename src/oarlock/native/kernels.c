@@ -26,13 +26,6 @@ static inline uint16_t to_f16(float f) {
 static inline float from_bf16(uint32_t b) { return FLOAT(b << 16); }
 static inline uint16_t to_bf16(float f) { return (BITS(f) + 0x7fff + (BITS(f) >> 16 & 1)) >> 16; }
 
-#if defined(__x86_64__) && defined(__GLIBC__) && __GNUC__ >= 12
-#define CLONES __attribute__((target_clones("arch=x86-64-v4", "avx2", "default")))
-#elif defined(__x86_64__) && defined(__GLIBC__)
-#define CLONES __attribute__((target_clones("avx2", "default")))
-#else
-#define CLONES
-#endif
 #define EACH for (size_t i = 0; i < length; i++)
 #define ARRAY(T, name, address) struct __attribute__((packed, may_alias)) { T v; } *name = (void *)(address)
 #define SOURCE(T, name, k) ARRAY(T, name, sources[s + k] + at * sizeof(T))

@@ -8,3 +8,11 @@ bool enter_default_mode(fenv_t *callers);
 /* Returns whether an integer did not fit. */
 bool reduce_sources(uint64_t kernel, char *out, const char **sources, size_t source_count, size_t items);
 size_t item_bytes(uint64_t kernel, bool of_output);
+
+#if defined(__x86_64__) && defined(__GLIBC__) && __GNUC__ >= 12
+#define CLONES __attribute__((target_clones("arch=x86-64-v4", "avx2", "default")))
+#elif defined(__x86_64__) && defined(__GLIBC__)
+#define CLONES __attribute__((target_clones("avx2", "default")))
+#else
+#define CLONES
+#endif

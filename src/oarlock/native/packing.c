@@ -8,15 +8,11 @@
 #include "kernels.h"
 #include "plan.h"
 
-enum { BLOCK = 32, UNSCALED = 0, MOST_BLOCK_BYTES = 6 + BLOCK * sizeof(float) };
-#if defined(__x86_64__) && defined(__GLIBC__)
-#define CLONES __attribute__((target_clones("avx512f", "avx2", "default")))
-#else
-#define CLONES
-#endif
+enum { BLOCK = 32, RUN = 64, UNSCALED = 0, MOST_BLOCK_BYTES = 6 + BLOCK * sizeof(float) };
 #define EACH for (uint32_t i = 0; i < BLOCK; i++)
 
-typedef union {
+/* It is read in place, with no alignment. Copying a block first would stall every wide load from the copy. */
+typedef union __attribute__((packed, may_alias)) {
     float numbers[BLOCK];
     uint32_t bits[BLOCK];
 } Block;
@@ -30,38 +26,57 @@ typedef struct {
     Region wide, packed;
 } Regions;
 
-static inline float power_of_two(uint32_t exponent) { return (Block){.bits = {exponent << 23}}.numbers[0]; }
+static inline float power_of_two(uint32_t exponent) {
+    float power;
+    return memcpy(&power, &(uint32_t){exponent << 23}, sizeof power), power;
+}
 
-CLONES static char *pack(const char *from, size_t size, char *to) {
-    for (size_t at = 0; at < size; at += sizeof(Block)) {
-        Block in, back;
-        uint32_t integers[BLOCK], largest = 0, differences = 0, used = 1 << 16;
-        if (size - at >= sizeof in) memcpy(&in, from + at, sizeof in);
-        else memcpy(memset(&in, 0, sizeof in), from + at, size - at);
-        EACH largest = MAX(largest, in.bits[i] << 1);
-        uint32_t exponent = largest >> 24;
-        bool scaled = exponent > 30 && exponent < 255;
-        if (scaled) {
-            float scale = power_of_two(284 - exponent), unit = power_of_two(exponent - 30);
-            EACH integers[i] = (int32_t)(in.numbers[i] * scale),
-                 back.numbers[i] = (int32_t)integers[i] * unit;
-            /* The compiler may skip the integer, and so keep a negative zero that the integer has lost. */
-            EACH differences |= (back.bits[i] ^ in.bits[i]) | (in.bits[i] == 1u << 31);
+CLONES static char *pack_blocks(const Block *restrict in, size_t count, char *restrict to) {
+    for (const Block *end = in + count; in < end;) {
+        /* In a pass of their own, so that no block waits for its exponent. */
+        uint32_t exponents[RUN], run = MIN(RUN, end - in);
+        for (uint32_t block = 0; block < run; block++) {
+            uint32_t largest = 0;
+            EACH largest = MAX(largest, in[block].bits[i] << 1);
+            exponents[block] = largest >> 24;
         }
-        if (!scaled || differences) exponent = UNSCALED, memcpy(integers, &in, sizeof in);
-        Packed *out = (Packed *)to;
-        EACH used |= integers[i], out->upper[i] = integers[i] >> 16;
-        uint32_t width = 16 - __builtin_ctz(used), mask = 0, pending = 0, bit = 0;
-        out->exponent = exponent, out->width = width, to += sizeof(Packed);
-        if (!width) continue;
-        EACH mask |= (uint32_t)((integers[i] & 0xFFFF) != 0) << i;
-        for (memcpy(to, &mask, 4), to += 4; mask; mask &= mask - 1) {
-            pending |= (integers[__builtin_ctz(mask)] & 0xFFFF) >> (16 - width) << bit, bit += width;
-            memcpy(to, &pending, 4), to += bit / 8, pending >>= bit & ~7, bit %= 8;
+        for (uint32_t block = 0; block < run; block++, in++) {
+            uint32_t integers[BLOCK], exponent = exponents[block], differences = 0, used = 1 << 16;
+            bool scaled = exponent > 30 && exponent < 255;
+            if (scaled) {
+                Block back;
+                float scale = power_of_two(284 - exponent), unit = power_of_two(exponent - 30);
+                EACH integers[i] = (int32_t)(in->numbers[i] * scale),
+                     back.numbers[i] = (int32_t)integers[i] * unit;
+                /* The compiler may skip the integer, and so keep a negative zero that the integer has lost.
+                 */
+                EACH differences |= (back.bits[i] ^ in->bits[i]) | (in->bits[i] == 1u << 31);
+            }
+            if (!scaled || differences) {
+                exponent = UNSCALED;
+                EACH integers[i] = in->bits[i];
+            }
+            Packed *out = (Packed *)to;
+            EACH used |= integers[i], out->upper[i] = integers[i] >> 16;
+            uint32_t width = 16 - __builtin_ctz(used), mask = 0, pending = 0, bit = 0;
+            out->exponent = exponent, out->width = width, to += sizeof(Packed);
+            if (!width) continue;
+            EACH mask |= (uint32_t)((integers[i] & 0xFFFF) != 0) << i;
+            for (memcpy(to, &mask, 4), to += 4; mask; mask &= mask - 1) {
+                pending |= (integers[__builtin_ctz(mask)] & 0xFFFF) >> (16 - width) << bit, bit += width;
+                memcpy(to, &pending, 4), to += bit / 8, pending >>= bit & ~7, bit %= 8;
+            }
+            to += bit > 0;
         }
-        to += bit > 0;
     }
     return to;
+}
+
+static char *pack(const char *from, size_t size, char *to) {
+    Block last = {0};
+    size_t rest = size % sizeof last;
+    to = pack_blocks((const Block *)from, size / sizeof last, to);
+    return rest ? pack_blocks(memcpy(&last, from + size - rest, rest), 1, to) : to;
 }
 
 CLONES static void unpack(const char *from, char *to, size_t size) {
