@@ -24,11 +24,13 @@ PATIENT = 1, 2, 5
 """The outcomes that only say that a time slice is over."""
 
 
-def random_spec(random):
+def random_spec(random, many_hosts):
     """No address is dialled. One that is not loopback only makes the planner expect a real network."""
     address, counts = (
         random.choice(["127.0.0.1:1", "192.0.2.1:1"]),
-        random.integers(1, 8, random.integers(1, 5)),
+        random.integers(random.integers(2, 7), 8, random.integers(5, 9))
+        if many_hosts
+        else random.integers(1, 8, random.integers(1, 5)),
     )
     firsts = itertools.accumulate(counts.tolist(), initial=0)
     nodes = [
@@ -60,9 +62,10 @@ def report(outcome, culprit, detail):
 
 
 @pytest.mark.parametrize("seed", seeds(40))
-def test_every_member_gets_the_bits_of_a_plain_sum_whoever_leads(seed):
+@pytest.mark.parametrize("many_hosts", [False, True])
+def test_every_member_gets_the_bits_of_a_plain_sum_whoever_leads(seed, many_hosts):
     random = np.random.default_rng(seed)
-    spec = random_spec(random)
+    spec = random_spec(random, many_hosts)
     ranks = tuple(np.flatnonzero(random.random(spec.size) < random.choice([0.6, 1])).tolist()) or (0,)
     topologies = {rank: Topology(spec, ranks, rank) for rank in ranks}
     groups, hosts = dict(node_groups(topologies[ranks[0]].nodes)), topologies[ranks[0]].hosts

@@ -6,6 +6,7 @@ and then by host. A host's partial result stays wide, so there is one rounding.
 A large array is cut into chunks, which follow each other in a pipeline. A chunk is cut into stripes, and the
 i-th leader on every host takes the i-th stripe between hosts. Those leaders either all send it to all, in one
 hop, or cut it into parts that each have an owner, which takes two hops but fewer bytes and frames.
+Among many hosts, an array that is not large goes as host_pairs.py plans.
 """
 
 from __future__ import annotations
@@ -14,6 +15,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from oarlock._collectives.host_pairs import pairwise_steps
 from oarlock._collectives.inter_node import reduce_at_owners, reduce_on_host, share_from_owners, share_on_host
 from oarlock._collectives.kernels import WIDE_IN, WIDE_OUT, kernel_for
 from oarlock._collectives.plan import Planner, pipeline
@@ -40,12 +42,14 @@ class _Costs(NamedTuple):
     """Chunks that begin a hop before the first has to end it, so that a link does not drain between them."""
 
 
-_NETWORK = _Costs(160 << 10, 2 << 10, 16 << 10, 32 << 10, packs=True, chunk_bytes=4 << 20, lag=2)
+_NETWORK = _Costs(160 << 10, 2 << 10, 2 << 10, 32 << 10, packs=True, chunk_bytes=4 << 20, lag=2)
 _ONE_MACHINE = _Costs(32 << 10, 32 << 10, 8 << 10, 32 << 10, packs=False, chunk_bytes=2 << 20, lag=0)
 """journal/between-hosts.md has the measurements behind both."""
 _PACKED_BYTES = 2.34
 """What an element of a partial sum packs into, on the activations of language models."""
 _STAGES = 3
+_MANY_HOSTS = 5
+"""journal/one-frame-for-each-pair-of-hosts.md has the measurements."""
 
 
 def allreduce_steps(planner: Planner, op: str, dtype: np.dtype, items: int) -> list[Step]:
@@ -87,6 +91,8 @@ class _Allreduce:
 
     def steps(self, source: Region, result: Region) -> list[Step]:
         items = source.size // self._in_bytes
+        if self._goes_by_pairs(items):
+            return pairwise_steps(self._planner, self._kernel, source, result, self._packed)
         in_flight = self._costs.lag * (_STAGES - 1) + 1
         most = self._costs.chunk_bytes // self._link_bytes
         stages = (
@@ -99,6 +105,17 @@ class _Allreduce:
             for number, (start, stop) in enumerate(chunks(items, most))
         )
         return pipeline(stages, self._costs.lag)
+
+    def _goes_by_pairs(self, items: int) -> bool:
+        """Whether stripes would make many small frames, which leaders that share memory can avoid."""
+        topology, costs, leaders = self._planner.topology, self._costs, min(map(len, self._hosts))
+        return (
+            len(self._hosts) >= _MANY_HOSTS
+            and leaders > 1
+            and topology.nodes is topology.hosts
+            and items * self._link_bytes
+            <= min(costs.chunk_bytes, costs.part_bytes * len(self._hosts) * leaders)
+        )
 
     def _chunk(self, source: Region, result: Region, slot: int, pipelined: bool) -> list[list[Step]]:
         if not self._two_levels:

@@ -42,13 +42,14 @@ def reduce_at_owners(
         theirs = {peer: planner.scratch((use, index, peer), own.size) for peer in _others(ranks, rank)}
         receives += theirs.items()
         reductions.append(local_step(kernel, tuple(theirs.get(peer, own) for peer in ranks), result))
-    start, wait = (
-        _exchange_packed(planner, sends, receives, use) if packed else planner.exchange(sends, receives)
-    )
+    start, wait = exchange_partials(planner, sends, receives, use, packed)
     return start, wait + reductions
 
 
-def _exchange_packed(planner: Planner, sends: Frames, receives: Frames, use: Hashable) -> Half:
+def exchange_partials(planner: Planner, sends: Frames, receives: Frames, use: Hashable, packed: bool) -> Half:
+    if not packed:
+        return planner.exchange(sends, receives)
+
     def room(frames: Frames, way: str) -> dict[Region, Region]:
         regions = enumerate(dict.fromkeys(region for _, region in frames))
         return {region: planner.scratch((use, way, i), packed_room(region.size)) for i, region in regions}

@@ -8,9 +8,10 @@ so a collective ends with one, even if it has nothing to move. Elements are alwa
 from __future__ import annotations
 
 import itertools
+from collections import Counter
 from collections.abc import Callable, Sequence
 
-from oarlock._collectives.regions import EMPTY, Region, chunks, split
+from oarlock._collectives.regions import Region, chunks, split
 from oarlock._collectives.topology import Teams
 from oarlock._native import MEMBER_BYTES, Rounds, Step, item_bytes
 from oarlock._os.pages import Pages
@@ -96,15 +97,33 @@ class NodeGroup:
     def allgather(self, parts: Sequence[Region], teams: Teams | None = None) -> list[Step]:
         """The i-th leader has part i, if there is one. Afterwards every member has them all."""
         teams = teams or Teams(self.ranks)
-        longest, steps = max((part.size for part in parts), default=0), list[Step]()
-        stride = min(longest, SLOT_BYTES)
-        for at in range(0, longest or 1, SLOT_BYTES):
-            pieces = {
-                owner: _slice(part, at, stride) for owner, part in zip(teams.leaders, parts, strict=False)
-            }
-            steps.append(self.post([pieces.pop(self.index, EMPTY)], stride))
-            reads = [(owner, 0, piece) for owner, piece in pieces.items()]
-            steps.append(self.collect(reads, stride, teams.waker(self.index)))
+        return self.share(parts, teams.leaders[: len(parts)], range(len(parts)), teams)
+
+    def share(
+        self,
+        parts: Sequence[Region],
+        owners: Sequence[int],
+        wanted: Sequence[int] | None,
+        teams: Teams | None = None,
+    ) -> list[Step]:
+        """Each part's owner posts it, and this member copies those that are `wanted`, by index.
+
+        With None it only posts, so some other step must follow. With `teams`, no member may pass None.
+        """
+        counts, pieces, steps = Counter[int](), list[int](), list[Step]()
+        for owner in owners:
+            pieces.append(counts[owner])
+            counts[owner] += 1
+        longest = max((part.size for part in parts), default=0)
+        room_bytes = SLOT_BYTES // max(counts.values(), default=1) & -64
+        stride = min(longest, room_bytes)
+        own = [part for part, owner in zip(parts, owners, strict=True) if owner == self.index]
+        others = [index for index in wanted or () if owners[index] != self.index]
+        for at in range(0, longest or 1, room_bytes):
+            steps.append(self.post([_slice(part, at, stride) for part in own], stride))
+            if wanted is not None:
+                reads = [(owners[i], pieces[i], _slice(parts[i], at, stride)) for i in others]
+                steps.append(self.collect(reads, stride, teams.waker(self.index) if teams else None))
         return steps
 
     def allreduce(self, kernel: int, source: Region, result: Region, teams: Teams) -> list[Step]:
