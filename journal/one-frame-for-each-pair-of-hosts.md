@@ -1,0 +1,50 @@
+# One frame for each pair of hosts, and finer stripes
+
+## The problem
+
+With TLS in the workers, 64 workers on 8 hosts of 4 cores still fell far behind `serve`. A clock after each step of the plan showed why. An 8 KiB sum took 429 µs, of which one leader spent
+171 sending seven frames and 172 reading seven, while three leaders idled. A frame costs about 16 µs in the kernel and 2 in TLS whatever its size, and about as much again at its reader.
+
+## The method
+
+One session went through every variant in turn, 64 chained sums at a time, with every result checked, on hosts in network namespaces of one 32-core Zen 3 machine. Figures are median µs a sum, with TLS,
+of 5 to 21 turns. Each layout is one session, and repeats of one variant differ by up to a tenth.
+
+## What we tried
+
+| Hosts × cores | Plan | 8 KiB | 32 | 64 | 256 |
+|---|---|---|---|---|---|
+| 2 × 8 | Before: a stripe for each 16 KiB of partial sums and other host | 87 | 107 | 129 | 305 |
+| | **A stripe for each 2 KiB** | 71 | 100 | 130 | 313 |
+| 2 × 2 | Before | 109 | 149 | 202 | 588 |
+| | **2 KiB** | 109 | 150 | 215 | 595 |
+| 3 × 8 | Before | 125 | 197 | 216 | 506 |
+| | **2 KiB** | 110 | 136 | 183 | 473 |
+| | Pairs | 113 | 177 | 261 | 749 |
+| 4 × 8 | Before | 179 | 411 | 438 | 714 |
+| | **2 KiB** | 167 | 194 | 236 | 656 |
+| | Pairs | 130 | 180 | 259 | 733 |
+| | Pairs in one hop | 127 | 282 | 488 | 2,415 |
+| 6 × 4 | Before | 346 | 744 | 764 | 1,123 |
+| | 2 KiB | 346 | 374 | 479 | 1,061 |
+| | **Pairs** | 232 | 287 | 383 | 987 |
+| 8 × 4 | Before | 542 | 856 | 878 | 1,759 |
+| | Pairs, where every leader reduces the host's whole part | 235 | 367 | 501 | 1,444 |
+| | **Pairs** | 271 | 365 | 412 | 1,276 |
+| 8 × 2 | Before | 548 | 692 | 879 | 1,934 |
+| | **Pairs** | 372 | 503 | 594 | 1,595 |
+
+In *pairs*, each host owns one part of the array, and its leaders divide the other hosts among them. It needs four rounds in shared memory where stripes need two, and no new native step.
+It is level with stripes at four hosts and ahead at six, so it starts at five. One hop gained nothing over two even at 8 KiB, since every member then reduces everything, so only two hops were kept.
+
+## What gained nothing
+
+| Change | Result |
+|---|---|
+| Letting a follower post three rounds ahead, and not two | 8 × 4: 235, 367, 501, 1,444 against 249, 331, 497, 1,359 |
+| Followers that sleep in teams of two | 272, 391, 491, 1,189 against 271, 365, 412, 1,276 |
+| Not packing | 267, 355 and 1,460 against 255, 343 and 1,431, at 8, 32 and 256 KiB |
+
+## What we do not know
+
+These links have almost no delay. Small sums among many hosts used to take one hop and now take two, which by these figures loses where a hop takes over about 0.1 to 0.3 ms. The planner does not yet ask the link.
