@@ -35,6 +35,6 @@ sanitize: install
 		ASAN_OPTIONS=detect_leaks=0:allocator_may_return_null=1 PYTHONMALLOC=malloc PYTHONPATH=$(CURDIR)/build/sanitize/lib \
 		$(BIN)/pytest -q -n auto -k 'not 512_mb and not 200_000' tests/collectives tests/commands tests/io/test_frames.py \
 		tests/io/test_tls.py tests/io/test_tls_streams.py tests/io/test_tls_takeover.py tests/io/test_damaged_handshakes.py \
-		tests/transfer/test_chunks.py
+		tests/transfer/test_chunks.py tests/codec/test_repeats.py
 
 include $(wildcard */rules.mk)

@@ -255,3 +255,13 @@ def test_a_dropped_class_frees_a_ref_that_it_got_later(session):
     watched = weakref.ref(script["A"].weights)
     session.call(id, script.pop("A")).get()
     until(lambda: (gc.collect(), watched())[1] is None)
+
+
+@pytest.mark.parametrize("large", [[*range(4000)], [*map(Point, range(40))]], ids=["tokens", "requests"])
+def test_calls_too_large_for_a_start_leave_none_for_later_calls_to_try(session, large):
+    script = run("f = lambda batch: len(batch)")
+    for _ in range(2 * repeats.FIRST_TRY):
+        assert session.call(script["f"], large).get() == len(large)
+    assert not session._queue.encoder._sent.repeats[id(script["f"].__code__)].starts
+    assert warm(lambda: session.call(script["f"], large[:2])) == 2
+    assert session.call(script["f"], large).get() == len(large)

@@ -144,5 +144,7 @@ def note_whole_call(sent: Definitions, whole: CallPickler, function: FunctionTyp
         own.due = own.patience = min(4 * own.patience, _RAREST_TRY)
         starts = own.starts
         with contextlib.suppress(Exception):
-            starts = [Start(sent, whole, function, arguments), *starts]
+            start, (args, kwargs) = Start(sent, whole, function, arguments), arguments
+            if start.complete(function, args, kwargs, []):  # Or calls like this one would try it in vain.
+                starts = [start, *starts]
         own.starts = [each for each in starts if each.is_current()][:_MOST_STARTS]

@@ -126,6 +126,7 @@ static bool put_items(Writer *w, PyObject *value) {
         }
         return fits && put_code(w, DICT);
     }
+    fits &= Py_SIZE(value) <= MOST_BYTES / 5; /* Most items take five bytes or more, so give up at once. */
     for (Py_ssize_t i = 0; fits && i < Py_SIZE(value); i++)
         fits = put_value(w, PySequence_Fast_ITEMS(value)[i]);
     return fits && put_code(w, PyList_CheckExact(value) ? LIST : TUPLE);
