@@ -11,7 +11,7 @@ enum { COUNT = sizeof(Arguments) / sizeof(PyObject *), MOST_FREED = 64 };
 
 static PyObject *_asyncio_name, *_get_running_loop_name, *_uncounted_name, *append_name, *batching_name,
     *callers_issuer_name, *doubted_at_s_name, *extend_name, *issue_name, *issuer_name, *issuing_after_name,
-    *last_uses_name, *mask_name, *number_name, *numbers_name, *popleft_name, *prefetch_name,
+    *last_uses_name, *mask_name, *needs_line_name, *number_name, *numbers_name, *popleft_name, *prefetch_name,
     *prefetching_name, *shared_name, *start_batching_name, *write_name, *post_keyword, *zero;
 
 /* These two take over a call's result. For the first, a failure counts as true. */
@@ -114,6 +114,8 @@ static PyObject *try_to_issue(const Arguments *a, PyObject *post) {
     if (!write || (PyObject_Length(a->freed) && !free_results(a, write))) return NULL;
     Owned *issuer = callers_issuer(a);
     if (!issuer || is_true(PyObject_GetAttr(a->issuers, doubted_at_s_name))) return NULL;
+    Owned *needs_line = PyObject_GetAttr(a->sequencer, needs_line_name);
+    if (!needs_line || (needs_line != Py_None && is_true(PyObject_CallNoArgs(needs_line)))) return NULL;
     Owned *mask = PyObject_GetAttr(a->ranks, mask_name);
     if (!mask) return NULL;
     bool is_subset = PyObject_IsTrue(mask);
@@ -151,8 +153,9 @@ ON_IMPORT(module) {
     return INTERN(_asyncio) || INTERN(_get_running_loop) || INTERN(_uncounted) || INTERN(append) ||
            INTERN(batching) || INTERN(callers_issuer) || INTERN(doubted_at_s) || INTERN(extend) ||
            INTERN(issue) || INTERN(issuer) || INTERN(issuing_after) || INTERN(last_uses) || INTERN(mask) ||
-           INTERN(number) || INTERN(numbers) || INTERN(popleft) || INTERN(prefetch) || INTERN(prefetching) ||
-           INTERN(shared) || INTERN(start_batching) || INTERN(write) || !(zero = PyLong_FromLong(0)) ||
+           INTERN(needs_line) || INTERN(number) || INTERN(numbers) || INTERN(popleft) || INTERN(prefetch) ||
+           INTERN(prefetching) || INTERN(shared) || INTERN(start_batching) || INTERN(write) ||
+           !(zero = PyLong_FromLong(0)) ||
            !(post_keyword = Py_BuildValue("(N)", PyUnicode_InternFromString("post"))) ||
            PyModule_AddFunctions(module, functions);
 }

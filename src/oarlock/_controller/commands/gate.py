@@ -30,6 +30,7 @@ from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.refs import Ref
 from oarlock._controller.commands.results import Request
 from oarlock._controller.commands.sequencer import Look, Sequencer
+from oarlock._controller.commands.steps import inside
 from oarlock._controller.commands.tickets import ticket
 from oarlock._protocol import commands
 from oarlock._protocol.commands import DEFINE, INLINE_BYTES, SEND
@@ -274,6 +275,11 @@ class Gate:
         """The latest `exclusive` block that has had a command on this stream."""
         self.sequencer.in_turn = partial(admission.after_waiting, self.line)
         self.line.numbering, self.sequencer.set_limit = self.sequencer.numbering, self.set_limit
+        self.sequencer.needs_line = self.needs_line
+
+    def needs_line(self) -> bool:
+        """Whether a call does even under the limit: to follow a chore, or to share its step's fate."""
+        return bool(self.line.chores or (inside.get() and self.sequencer.issuers.steps.callers_steps()))
 
     def set_limit(self, limit: int) -> None:
         """Under the limit, the commonest calls skip the line. So it is raised only if they pass nothing."""

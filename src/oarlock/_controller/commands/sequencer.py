@@ -121,6 +121,7 @@ class Sequencer:
         self.in_turn: Callable[[Callable[[], object]], object] = operator.call
         """Runs a quick action behind any commands that wait in the controller. It never blocks."""
         self.set_limit: Callable[[int], None] | None = None  # `Gate.set_limit`, once the stream has a line.
+        self.needs_line: Callable[[], bool] | None = None  # Likewise `Gate.needs_line`.
         self._barrier: dict[int, int] = {}
         self._checkpointed = self._repaid = self._last_sync = self.revoked_in = 0
         self._checkpoints: deque[tuple[int, int]] = deque()
@@ -161,8 +162,9 @@ class Sequencer:
         """Returns the command's number. Blocks until it may be issued, or raises `WouldBlock` at `expiry_s`.
 
         Raises `SessionEnded`, or what `look` does. `post` takes the place of `numbering.post`, and may raise.
+        Most calls never come here. So each condition must be in `special`, or be read by native/issuing.c.
         """
-        if self.set_limit and kind <= CALL and not from_line.get():
+        if self.needs_line and kind <= CALL and not from_line.get():
             raise MustJoinLine
         if self._postponed and kind != FETCH and kind in _USERS_KINDS:
             self._exclusive.issue_postponed(self._stream)

@@ -1,0 +1,89 @@
+"""The commonest calls are issued by native code, and follow the same rules as all others."""
+
+import ast
+import inspect
+import re
+import textwrap
+from pathlib import Path
+
+import pytest
+
+import oarlock
+from oarlock._controller.commands import sequencer
+from tests.support.work import Log
+
+NATIVE_SOURCE = Path(__file__).parents[2] / "src/oarlock/native/issuing.c"
+
+
+@pytest.fixture
+def waiting(local, gate):
+    """The ref of a command that waits on another stream, which has a depth."""
+    stream = local.stream(depth=1)
+    stream.send(gate.wait)
+    yield stream.call(abs, -1)
+    gate.open()
+
+
+def warm(session):
+    """Returns a log. Only a function that has been called before is issued natively."""
+    session.on(0).send(oarlock.send, "warm", 1)
+    session.send(Log.add, log := session.call(Log), session.on(1).call(oarlock.recv, 0).get())
+    return log
+
+
+def test_each_condition_of_issue_is_one_that_the_native_code_sees(local):
+    own, read_natively = local._sequencer, re.findall(r"INTERN\((\w+)\)", NATIVE_SOURCE.read_text())
+    special = own.issue_call.args[1]
+
+    def is_seen(node):
+        if isinstance(node, ast.BoolOp) and isinstance(node.op, ast.And):
+            return is_seen(next((each for each in node.values if "kind" not in ast.unparse(each)), None))
+        if isinstance(node, ast.Attribute) and node.attr != "get":
+            if node.attr in (*read_natively, "post"):
+                return True
+            value = vars(own).get(node.attr, node)
+        elif isinstance(node, ast.Name) and node.id in vars(sequencer) and not node.id.isupper():
+            value = vars(sequencer)[node.id]
+        else:
+            return not node or all(map(is_seen, ast.iter_child_nodes(node)))
+        return any(value is each for each in (*special, own.freed))
+
+    tree = ast.parse(textwrap.dedent(inspect.getsource(own.issue)))
+    conditions = [node.test for node in ast.walk(tree) if hasattr(node, "test")]
+    unseen = [ast.unparse(each) for each in conditions if not is_seen(each)]
+    assert conditions and not unseen, "most calls would skip these: add each to `special`, or to issuing.c"
+
+
+def test_a_step_that_has_begun_on_a_stream_with_no_depth_is_not_withdrawn(local, waiting, gate):
+    log = warm(local)
+    with local.step():
+        local.call(Log.add, log, "first").get()
+        with local.deadline(0):
+            local.call(Log.add, log, waiting)
+    with local.deadline(0), pytest.raises(oarlock.Expired):  # Deadlines pass in order, so the step's has.
+        local.stream().call(abs, waiting).get()
+    gate.open()
+    assert local.call(Log.read, log).gather() == [["warm", "first", 1]] * 4
+
+
+def test_the_rest_of_a_withdrawn_step_does_not_run_on_a_stream_with_no_depth(local, waiting):
+    log = warm(local)
+    with local.step(), local.deadline(0):
+        with pytest.raises(oarlock.Expired):
+            local.call(Log.add, log, waiting).get()
+        log.get()
+        local.send(Log.add, log, "rest")
+    assert local.call(Log.read, log).gather() == [["warm"]] * 4
+
+
+def test_no_call_passes_the_refusal_that_follows_a_stage_withdrawn_at_its_call(local, waiting):
+    assert waiting.fetch().cancel()
+    _log = warm(local)  # The call that freed it would not be issued natively.
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(local._queue.gate.admission, "_wake_all", bool)  # As if the line's thread were late.
+        withdrawn = local.on(0).call(oarlock.send, waiting, 1)
+        later = local.on(1).call(oarlock.recv, 0), local.on(0).call(oarlock.send, "another request's", 1)
+    assert withdrawn.command == 0
+    for ref in later:
+        with pytest.raises(oarlock.CommandError, match="MessageRefused"):
+            ref.get()
