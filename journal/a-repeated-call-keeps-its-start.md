@@ -58,3 +58,31 @@ On the worker, `list[tuple[Any, ...]]()` built a generic alias for each pickled 
 `tests/codec/test_repeats.py` makes each change after a start is in use. We removed eight safeguards in turn, and tests failed for seven. The eighth, the identity of `Variables.plan`, overlaps the marks.
 We also ran the codec's 389 other tests, and 25 with PyTorch's classes, on a build that tried to make a start at every call and sent that in place of the whole pickle. It did so 2,336 times,
 always with the same marks, and no outcome changed.
+
+## An independent check
+
+A model that had not written this code looked for stale values, and found none. Its seeded driver warmed calls, and then changed globals, cells, defaults, classes and aliases at random. Of 245,472 calls, 85,748 used a start.
+It fetched an answer before and after each round of changes, and all matched both a local call and b664555. In 61,315 more calls, workers' objects saw the same variables as with b664555.
+Neither memory blocks nor reference counts grew over thousands of calls in each of 17 forms.
+
+It did find that **large batches had become slower**. A call with 40 objects or 4,000 tokens does not fit the native writer, so it counted as whole, and each try added another start that it could not use.
+In the end every call was written four times in vain. Now a start is kept only if it can complete the call that made it, and the writer refuses a long list at once.
+
+The changelog's figures had not been measured side by side, so here they are. This is the calling thread's CPU time for a `send`, in µs, on 2 workers: the median and range of five turns each on a busy machine.
+
+| Form | 0.6.0 | Now | Ratio | Before that fix |
+|---|---|---|---|---|
+| A module's function | 4.6 (3.8-7.5) | 4.4 (3.2-5.0) | 0.96 | 0.89 |
+| A script's function | 5.5 (4.1-5.8) | 4.5 (3.4-5.2) | 0.82 | 0.87 |
+| A closure | 17.3 (12.8-22.6) | 8.2 (5.6-8.5) | 0.47 | 0.48 |
+| With a dataclass | 21.6 (19.9-22.4) | 9.5 (5.7-10.2) | 0.44 | 0.46 |
+| With an enum | 19.9 (14.3-21.8) | 7.8 (5.3-9.3) | 0.39 | 0.42 |
+| A method | 20.6 (13.9-20.8) | 12.6 (8.6-13.2) | 0.61 | 0.59 |
+| A method, for one rank | 80 (57-86) | 101 (73-107) | 1.27 | 1.36 |
+| A method with an array | 41 (27-47) | 57 (39-61) | 1.37 | 1.30 |
+| A decorated method | 25 (23-26) | 29 (25-38) | 1.16 | 1.15 |
+| A method of a class with mutable data | 25 (24-28) | 34 (32-42) | 1.38 | 1.26 |
+| A global that changes for each call | 15.8 (14.6-18.3) | 17.4 (14.4-19.7) | 1.10 | 1.02 |
+| 40 dataclasses | 84 (59-97) | 96 (75-105) | 1.14 | **1.68** |
+| 4,000 tokens | 102 (64-117) | 112 (86-113) | 1.10 | **2.57** |
+| A large global, and one dict passed twice | 57 (37-73) | 57 (49-66) | 1.01 | **1.80** |

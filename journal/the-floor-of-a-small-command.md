@@ -56,3 +56,19 @@ To see what a `send` wholly in C could give, we called only the first three, wit
 | A look every millisecond, or for each batch | The commands in between would run in the wrong folder. |
 
 Only a narrower promise would remove the call. At 20,000 commands a second it takes 2% of one core, so we kept the promise.
+
+## A rule that the native path skipped
+
+An independent check, run by a model, found that one request could get another's value. `Sequencer.issue` sends calls to their stream's line once the session has a depth anywhere, and `issuing.c` did not see that condition.
+A lowered `numbering.limit` was meant to stand for it. But the limit is the stream's, and misses two things on a stream with no depth:
+
+- **The caller's step.** Its plain commands were never counted as part of it, so a command that needed a waiting result was withdrawn alone. A `send` stayed, and every later `recv` got the value before its own:
+  1,132 wrong answers in 1,800 steps, and none now.
+- **A command that is withdrawn at its own call** leaves no entry, so the limit stayed up. The next calls passed its refusal of messages, in five runs of five.
+
+The native code now asks `Gate.needs_line`. In a session with a depth, a plain `send` inside a step costs 54 µs of CPU time (52-59) in place of 7.6. Outside steps it went from 9.4 to 10.5, and with no depth from 4.8 to 4.9.
+Sending every call of such a session to its line would be simpler, but floods of small commands would pay the 54 too.
+
+A comment had not prevented this. So a test now reads each condition in `Sequencer.issue`, and fails unless the native code sees what it depends on. It fails on the old code.
+
+Nothing else differed from b664555 in 60 seeded programs of warm pipelines, failures, steps, blocks, threads, tasks and changes of directory.
