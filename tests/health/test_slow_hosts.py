@@ -9,12 +9,14 @@ import random
 import subprocess
 import sys
 from dataclasses import dataclass, field
+from types import SimpleNamespace
 
 import pytest
 
 from benchmarks.rack import Rack
-from oarlock._health.pace_history import PaceHistory
+from oarlock._health.pace_history import HostSecond, PaceHistory, Second
 from oarlock._health.slow_hosts import Judge
+from oarlock._host.pace_meter import PaceMeter
 from oarlock._protocol.health import ControllerReport, HostReport, StreamReport, WorkerReport
 from oarlock._protocol.pace import CONTROLLER, Flow, HostPace
 from oarlock._protocol.spec import Node
@@ -210,6 +212,22 @@ def test_a_link_that_holds_up_only_replies_is_named_before_the_workers_feel_it()
         trace = Trace(1, seed)
         trace.run(15, Conditions())
         assert trace.run(10, Conditions(queuing=[0], busy=2))[-1] == {("link", 0)}, seed
+
+
+@pytest.mark.parametrize(("taken", "ping_s"), [(0.98, 5e-3), (0.05, 30e-6)])
+def test_a_new_session_is_better_off_only_once_that_has_been_measured(taken, ping_s):
+    judge = Judge([Node("0", "", 0, 1)])
+    unmeasured, measured = HostSecond(), HostSecond(taken=taken, ping_queue_s=ping_s)
+    paces = [judge.judge(Second({0: host}, 0, 0)) for host in [unmeasured] * 2 + [measured] * 5]
+    assert any(each.has_spare_cores for each in paces) == (taken < 0.5)
+    assert any(each.congestion == 0 for each in paces) == (ping_s < 1e-4)
+
+
+def test_a_child_that_ends_between_two_samples_is_the_sessions_own_work():
+    meter = PaceMeter(SimpleNamespace(rows=[]), None, 0)
+    meter._newly_used_s()
+    subprocess.run([sys.executable, "-Sc", "import time\nwhile time.process_time() < 0.3: pass"], check=True)
+    assert meter._newly_used_s() > 0.25
 
 
 THROTTLED = """

@@ -24,6 +24,8 @@ from oarlock._protocol.spec import Node
 WINDOW, _SUSTAINED = 8, 6
 """A symptom must show in so many of the last seconds."""
 _PAST, _LEAST_PAST = 60, 3
+_FIRST_FIGURES = 3
+"""A new generation's hosts have been measured within so many seconds. Until then they look idle."""
 _LOSS_WINDOW = 20
 """Links to the controller may need so many seconds to show which end of a link loses packets."""
 _ACTIVE, _LOADED, _SATURATED = 0.02, 0.5, 0.9
@@ -299,11 +301,12 @@ class Judge:
         is_usual = self._since_symptom >= WINDOW or is_harmless
         if len(window) == WINDOW and window[0].awake > _ACTIVE and is_usual:
             self._past.append(window[0]._replace(flows=()))
-        by_host = [[each.hosts[first] for each in window[-3:]] for first in self._nodes]
+        if len(window) < _FIRST_FIGURES:
+            return Pace()
+        by_host = [[each.hosts[first] for each in window[-_FIRST_FIGURES:]] for first in self._nodes]
+        pings_s = ([each.ping_queue_s for each in host if each.ping_queue_s is not None] for host in by_host)
         return Pace(
             slow,
-            all(fmean(each.taken for each in host) < _TAKEN for host in by_host),
-            int(
-                max(min(each.ping_queue_s or 0 for each in host) for host in by_host) / _QUEUE_S
-            ).bit_length(),
+            all(each.taken < _TAKEN for host in by_host for each in host),
+            int(max(min(own, default=0) for own in pings_s) / _QUEUE_S).bit_length(),
         )

@@ -9,6 +9,7 @@ from oarlock._health.link_meter import LinkMeter, by_peer
 from oarlock._health.status_table import MOVED_NS, PID, STREAMS, THREAD, Row, StatusTable
 from oarlock._host.containment import descendants
 from oarlock._host.cpu_load import CpuLoad
+from oarlock._host.processes import reaped_cpu_ns
 from oarlock._os.marks import cpu_ns
 from oarlock._os.thread_sleeps import core_times_s
 from oarlock._protocol.pace import HostPace
@@ -58,5 +59,5 @@ class PaceMeter:
         before, self._used_ns = self._used_ns, {}
         for pid in {os.getpid(), *self._family, *(row.words[PID] for row in self._table.rows)} - {0}:
             with contextlib.suppress(OSError):
-                self._used_ns[pid] = cpu_ns(pid)
+                self._used_ns[pid] = cpu_ns(pid) + reaped_cpu_ns(pid)
         return sum(max(used_ns - before.get(pid, used_ns), 0) for pid, used_ns in self._used_ns.items()) / 1e9

@@ -83,12 +83,21 @@ def fork(name: str, keep: Iterable[int], main: Callable[[], object], *, guardian
         os._exit(status)
 
 
+def _stat(pid: int) -> list[bytes]:
+    with open(f"/proc/{pid}/stat", "rb") as file:
+        return file.read().rpartition(b")")[2].split()
+
+
 def is_stopped(pid: int) -> bool:
     try:
-        with open(f"/proc/{pid}/stat", "rb") as file:
-            return file.read().rpartition(b")")[2].split()[0] == b"T"
+        return _stat(pid)[0] == b"T"
     except OSError:
         return False
+
+
+def reaped_cpu_ns(pid: int) -> int:
+    """The processor time of the children that it has waited for. Raises `OSError` if it is gone."""
+    return sum(map(int, _stat(pid)[13:15])) * 10**9 // os.sysconf("SC_CLK_TCK")
 
 
 def on_child_exit(loop: Loop, action: Callable[[int, int], None]) -> None:
