@@ -72,6 +72,21 @@ def test_with_no_room_a_session_stays_and_then_serves_until_its_successor_is_set
     assert not failures
 
 
+@pytest.mark.parametrize("standby", [0, 1])
+def test_a_host_that_was_slow_beats_one_that_is_when_no_other_has_room(slow, monkeypatch, standby):
+    monkeypatch.setattr(moves, "FIRST_WAIT_S", 0)
+    with (
+        rig.fleet_of(*[1] * 4) as hosts,
+        oarlock.Supervisor(Model, 2, hosts=hosts, standby=standby) as supervisor,
+    ):
+        for _ in range(2):
+            with supervisor.use() as old:
+                slow[victim := hosts_of(old.session)[0]] = "link"
+            until(lambda old=old: old.session.ending, 60)
+            assert victim not in hosts_of(serving(supervisor).session)
+            slow.clear()
+
+
 def test_a_session_that_is_no_better_off_is_given_back(slow, monkeypatch, caplog):
     def set_up(session):
         sessions.append(session)

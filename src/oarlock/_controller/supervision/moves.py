@@ -65,7 +65,7 @@ class Moves:
         return not is_hopeless or any(self._is_refuge(each, replica, slow) for each in standbys)
 
     def _begin(self, replica: Replica[Any], move: Move) -> None:
-        replica.move, now = move, move.confirmed_at
+        replica.move, now, self._tries = move, move.confirmed_at, 0
         if not move.hosts <= self.avoided.keys():  # Otherwise it only follows another replica.
             self._next_at, self._wait_s = now + self._wait_s, min(2 * self._wait_s, LONGEST_WAIT_S)
         others = [each for each in self.avoided.items() if each[0] not in move.hosts]
@@ -85,6 +85,8 @@ class Moves:
         """For a session that can wait. A shared host beats a slow one, so every other try allows it."""
         blamed = [host for each in serving if each.move for host in each.move.hosts]
         self._tries = self._tries + 1 if blamed else 0
+        if self._tries > 2:  # No other has room, and a host that was slow beats one that is.
+            self.avoided = {host: until for host, until in self.avoided.items() if host in blamed}
         may_share = blamed and self._tries % 2 == 0
         return {**({} if may_share else shared), **dict.fromkeys([*self.avoided, *blamed], 1)}
 
