@@ -56,7 +56,9 @@ def url_of(listener: socket.socket) -> str:
 
 async def read_body(request: web.Request) -> bytes:
     try:
-        return await asyncio.wait_for(request.read(), BODY_TIMEOUT_S)
+        # Python 3.11's `wait_for` can swallow a cancellation, the only sign that the client has left.
+        async with asyncio.timeout(BODY_TIMEOUT_S):
+            return await request.read()
     except TimeoutError as error:
         raise web.HTTPRequestTimeout(text=f"the body did not arrive within {BODY_TIMEOUT_S} s\n") from error
 

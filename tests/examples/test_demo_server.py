@@ -13,6 +13,7 @@ import urllib.parse
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
+from types import SimpleNamespace
 
 import pytest
 
@@ -104,6 +105,18 @@ def test_a_client_that_leaves_frees_its_cache_and_its_place(served):
     until(lambda: served.caches() == {0})
     assert served.steps < 3 * 40
     assert served.post(prompt=PROMPT).read().decode() == continuation(PROMPT)
+
+
+def test_a_client_that_leaves_just_as_its_body_arrives_still_cancels_its_handler():
+    async def leave_after(turns):
+        reading = asyncio.create_task(hosting.read_body(SimpleNamespace(read=lambda: asyncio.sleep(0, b""))))
+        for _ in range(turns):
+            await asyncio.sleep(0)
+        was_in_time = reading.cancel()
+        await asyncio.wait([reading])
+        return was_in_time, reading.cancelled()
+
+    assert {asyncio.run(leave_after(turns)) for turns in range(10)} == {(True, True), (False, False)}
 
 
 def test_bad_input_gets_a_clear_error_and_takes_no_place(served, monkeypatch):
