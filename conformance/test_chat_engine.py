@@ -8,6 +8,7 @@ import os
 import random
 import shutil
 import signal
+import threading
 from collections import Counter
 from functools import partial
 
@@ -281,6 +282,14 @@ def test_new_weights_come_between_texts_and_outlast_a_restart_and_the_old_files(
             assert await collect(engine, *TEXTS[SHORT]) == expected[SHORT]
 
     asyncio.run(main())
+
+
+def test_a_text_that_waits_too_long_for_a_replica_finds_the_server_full():
+    may_set_up = threading.Event()
+    with oarlock.Supervisor(lambda _: may_set_up.wait(200), 1) as supervisor:
+        with pytest.raises(Full, match="no workers are ready"):
+            asyncio.run(read(Engine(supervisor, 0.05, ()).generate(*TEXTS[SHORT], Sampling())))
+        may_set_up.set()
 
 
 def test_a_restart_runs_no_other_weights_or_configuration_than_the_other_replicas_have(llama, tmp_path):

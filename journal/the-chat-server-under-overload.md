@@ -46,3 +46,15 @@ With the client's default retries, the last design's five runs gave 0%, 23%, 35%
 
 `use` counts blocks and not pages, so a replica with a few huge texts can refuse a request that another has room for. With one replica, an update takes no new request until the
 open answers have ended.
+
+## An independent check, run by a model
+
+It drove two and three replicas under TLS with the `openai` client, through overload, kills, pauses, cut links, drains and rolling updates. Every whole answer equalled that of a quiet run:
+344 of SmolLM2, and over 15,000 of a small random model.
+
+- **A client that left just as its body arrived was answered all the same.** In Python 3.11, `wait_for` returns a result that is ready and drops the cancellation. Of 1,000 clients that left
+  within 2 ms, 64 got whole answers of 300 tokens, which filled the server, and 653 left a traceback. It is the likely reason that the test of a client that leaves failed after minutes in 2 of 10 runs.
+  With `asyncio.timeout`, all 1,000 count as abandoned, with no token and no traceback.
+- **A request that waited too long for a replica counted as `failed`,** though the manual said `full`. An update of a single replica causes that, so the code changed.
+
+At a load of over 100 on 32 cores, one run of the overload benchmark gave 157% without retries and 2% with them, while capacity fell from 2.4 to 1.4 answers a second. That confirms nothing.

@@ -57,7 +57,8 @@ class Engine:
                     checkpoint = replica.workers.checkpoint
                     await self._try_on(replica, text)
             except (oarlock.OarlockError, OSError, ValueError) as error:
-                raise Unavailable(f"no workers are ready: {error}") from error
+                refusal = Full if text.is_new and isinstance(error, TimeoutError) else Unavailable
+                raise refusal(f"no workers are ready: {error}") from error
             await self._wait_if_displaced(text)
 
     async def _try_on(self, replica: Replica, text: Text) -> None:
