@@ -56,12 +56,25 @@ def error_is_swallowed(real, supervisor, fn):
         real(supervisor, fn)
 
 
+def error_reaches_a_request(real, supervisor, fn):
+    def use_once(error, key):
+        vars(supervisor).pop("use", None)
+        raise error
+
+    try:
+        real(supervisor, fn)
+    except oarlock.CommandError as error:
+        supervisor.use = partial(use_once, error)
+        raise
+
+
 BUGS = {
     update_reaches_one_replica: "old_weights",
     later_sessions_lack_the_update: "old_weights",
     failed_update_stays: "failed_weights",
     half_of_an_update_is_lost: "whole_weights",
     error_is_swallowed: "unreported",
+    error_reaches_a_request: "alarms",
 }
 """Each takes the place of `Supervisor.update`, and that check must catch it."""
 

@@ -64,10 +64,11 @@ class UpdateConductor(Conductor):
         """`awaited` is the update's version, or None if it is being run again, on a new session."""
         points = ("update", "awaited-update") if awaited else ("update",)
         due = [each for each in self.pending(*points) if each["count"] < self.heard["half_updated"]]
+        half_way = dict(version=awaited, epoch=epoch)
         for fault in due:
             if fault["after_s"]:
                 asyncio.get_running_loop().call_later(fault["after_s"], self.strike, fault, epoch)
-            elif self.strike(fault | dict(version=awaited), epoch) and fault["kind"] == "raise":
+            elif self.strike(fault | half_way, epoch) and fault["kind"] == "raise":
                 return "raise"
 
     def strike(self, fault, epoch):

@@ -10,3 +10,7 @@ and loads the other. Each run ends by killing every session, since only a succes
 - The first check let a request fail only with its session. But a fault had made the latest update raise as it was run again on the only session, and `use` raises that, as it does an error of `set_up`.
 - A test expected its kill and its error to fail an update. Once in 20 runs, no update failed. Recording where each fault struck showed the same once in 18 more, with both in such a repeat.
   The test now strikes only an update that is awaited, and every run checks that such an update raises.
+
+An independent check, run by a model, found the first change too wide. Any earlier error in an update excused any waiting request's `CommandError`, for the rest of the run.
+A planted bug that gives an awaited update's error to a request passed. Now the error must have struck a set-up, no newer session may have answered since, and no session may have
+answered both before and after the request. A killed host must fail its update too. 48 seeds, chosen for such faults, pass. The second change is stricter than what it replaced.

@@ -38,19 +38,26 @@ def failed_weights(history):
 
 
 def unreported(history):
-    """An update raises if its command does, or if a worker is killed with half of it."""
+    """An update raises if its command does, or if a worker or its host is killed with half of it."""
     succeeded = {each["version"] for each in history.supervisor.calls("update") if each["ok"]}
     for each in history.faults:
-        is_hit = each["kind"] in ("raise", "kill") and (each["role"], each["target"]) == ("serving", "worker")
-        if is_hit and each.get("version") in succeeded:
+        is_hit = each["kind"] in ("raise", "kill") and each["target"] in ("worker", "host")
+        if is_hit and each["role"] == "serving" and each.get("version") in succeeded:
             yield f"update {each['version']} returned despite a {each['kind']} half way"
 
 
-def alarms(history):
-    """Nothing fails before a fatal fault, and a request fails only with its session.
+def _waited_for_a_failed_set_up(history, call):
+    """A set-up ends with the latest update. Its error goes to those who wait for it while nothing serves."""
+    earlier = {each["epoch"] for each in _answers(history) if each["end"] < call["begin"]}
+    later = {each["epoch"] for each in _answers(history) if each["begin"] > call["end"]}
+    if "epoch" in call or call["error"]["type"] != "CommandError" or earlier & later:
+        return False
+    in_set_ups = (each for each in history.faults if each["kind"] == "raise" and not each["version"])
+    return any(each["t"] < call["end"] and each["epoch"] > max(earlier, default=-1) for each in in_set_ups)
 
-    Or it waits for a session on which the latest update raises as it is run again, and gets that error.
-    """
+
+def alarms(history):
+    """Nothing fails before a fatal fault, and a request fails only with its session, or with its set-up."""
     fatal = [each for each in history.faults if each["expect"] == "ends"] + history.supervisor.events(
         "all-lost"
     )
@@ -59,9 +66,7 @@ def alarms(history):
     for call in history.supervisor.failures():
         is_excused = any(each["t"] < call["end"] for each in fatal)
         if call["call"] == "request" and not call["error"]["ending"]:
-            is_waiting = "epoch" not in call and call["error"]["type"] == "CommandError"
-            raised = (each["t"] for each in history.faults if each["kind"] == "raise")
-            is_excused = is_waiting and any(at < call["end"] for at in raised)
+            is_excused = _waited_for_a_failed_set_up(history, call)
         if not is_excused:
             yield f"{call['call']} raised {call['error']}"
 

@@ -24,6 +24,7 @@ def test_no_old_weights_serve_after_updates_that_meet_faults(tmp_path):
 
 def test_each_planted_bug_of_updates_is_caught_by_its_check(tmp_path):
     plans = [updates.blank(standby=0, bug=bug.__name__) for bug in update_client.BUGS]
-    plan.add_fault(plans[-1], "raise", "worker", "ends", point="awaited-update", count=0, after_s=0)
+    for drawn in plans[-2:]:
+        plan.add_fault(drawn, "raise", "worker", "ends", point="awaited-update", count=0, after_s=0)
     for (bug, check), verdict in zip(update_client.BUGS.items(), run_all(plans, tmp_path), strict=True):
         assert check in verdict["violations"], (bug.__name__, verdict["violations"])
