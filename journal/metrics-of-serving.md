@@ -51,3 +51,11 @@ Tried with Prometheus 2.42, scraping six agents on loopback every 15 s, under tw
 | 1,000, 1 | 44,000 | 671 ms |
 
 An agent prints on its one loop, which is why it keeps only 32 names that have no session. The first `oarlock.metrics()` took 78 ms, for its import.
+
+## An independent check, run by a model
+
+Prometheus scraped the chat server and its agents through overload, a kill and a frozen host. Both counted 6,667 commands, 86 withdrawals and 2 switches.
+150 deliberate endings showed no fault at any agent. Eight of the nine rules fired for real trouble. The kernel could not be made to drop packets, so the ninth got simulated samples.
+
+- **`OarlockLinkIsSlow` hardly ever fired for loss.** It needed a loss in each one-second sample for five minutes. With 3% of 40 packets a second lost for 6 hours, it fired for 2 minutes.
+  On five-minute averages it fires for 350. It now waits ten minutes, so that one bad second, which stays in the average for five, raises no alarm.

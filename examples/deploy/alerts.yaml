@@ -61,9 +61,14 @@ groups:
         annotations:
           summary: 'The agent on {{ $labels.instance }} does not answer, or cannot start workers.'
       # TCP's round trip includes delayed acknowledgements, so a healthy link can show tens of milliseconds.
+      # A sample covers one second, in which even a bad link may lose nothing.
       - alert: OarlockLinkIsSlow
-        expr: max by (instance, peer) (oarlock_link_round_trip_seconds > 0.1 or oarlock_link_loss_ratio > 0.01)
-        for: 5m
+        expr: >-
+          max by (instance, peer) (
+            avg_over_time(oarlock_link_round_trip_seconds[5m]) > 0.1
+            or avg_over_time(oarlock_link_loss_ratio[5m]) > 0.01
+          )
+        for: 10m
         labels: {severity: warning}
         annotations:
           summary: 'The link from {{ $labels.instance }} to {{ $labels.peer }} is slow, or loses packets.'

@@ -105,12 +105,16 @@ tests:
             exp_annotations: {summary: 'The agent on h1 does not answer, or cannot start workers.'}
   - interval: 1m
     input_series:
-      - {series: 'oarlock_link_round_trip_seconds{instance="h1", peer="h2"}', values: 0.2x6}
-      - {series: 'oarlock_link_round_trip_seconds{instance="h1", peer="h3"}', values: 0.001x6}
+      - {series: 'oarlock_link_round_trip_seconds{instance="h1", peer="h2"}', values: 0.2x11}
+      - {series: 'oarlock_link_round_trip_seconds{instance="h1", peer="h3"}', values: 0.001x11}
+      - {series: 'oarlock_link_loss_ratio{instance="h1", peer="h3"}', values: 0 1 0x9}
+      - {series: 'oarlock_link_loss_ratio{instance="h1", peer="h4"}', values: 0.1 0 0 0.1 stale 0 0.1 0 0 0.1 0 0}
     alert_rule_test:
-      - {alertname: OarlockLinkIsSlow, eval_time: 4m}
+      - {alertname: OarlockLinkIsSlow, eval_time: 6m}
       - alertname: OarlockLinkIsSlow
-        eval_time: 6m
+        eval_time: 11m
         exp_alerts:
           - exp_labels: {severity: warning, instance: h1, peer: h2}
             exp_annotations: {summary: 'The link from h1 to h2 is slow, or loses packets.'}
+          - exp_labels: {severity: warning, instance: h1, peer: h4}
+            exp_annotations: {summary: 'The link from h1 to h4 is slow, or loses packets.'}
