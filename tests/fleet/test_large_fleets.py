@@ -159,6 +159,35 @@ def test_small_sessions_do_not_starve_a_large_one(monkeypatch):
     assert wait_among_small_sessions(SimulatedFleet(monkeypatch, 6, hosts=80), 128, 30) < 10
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_a_recovery_goes_before_new_sessions_whichever_host_comes_free(seed, monkeypatch):
+    def start(urgency):
+        with contextlib.suppress(oarlock.FleetFull):
+            fleet.placement(4, urgency).acquire()
+            placed.append(urgency)
+
+    fleet, placed = SimulatedFleet(monkeypatch, seed, hosts=200), []
+    fill(fleet)
+    for at, urgency in enumerate([Urgency.NEW] * 5 + [Urgency.RECOVERY]):
+        fleet.start(Controller(str(at)), start, urgency)
+    fleet.start(Controller(), setattr, fleet.chance.choice([*fleet.hosts.values()]), "occupied", 0, delay_s=2)
+    fleet.run()
+    assert placed == [Urgency.RECOVERY]
+
+
+def test_many_recoveries_in_a_full_fleet_keep_few_connections(monkeypatch):
+    def recover():
+        with pytest.raises(oarlock.FleetFull):
+            fleet.placement(8, Urgency.RECOVERY).acquire()
+
+    fleet, controller = SimulatedFleet(monkeypatch, 8), Controller()
+    fill(fleet)
+    for _ in range(40):
+        fleet.start(controller, recover)
+    fleet.run()
+    assert controller.most_connections <= 2 * MOST_DIALS + 20 * 40
+
+
 def test_a_seed_decides_the_whole_run(monkeypatch):
     def run():
         fleet = SimulatedFleet(monkeypatch, 7, hosts=200)

@@ -11,15 +11,16 @@ import pytest
 import oarlock
 from oarlock._controller.placement import host_selection
 from oarlock._controller.placement.connectors import Connector
+from oarlock._controller.placement.fleet_view import FleetView
 from oarlock._controller.placement.host_probe import HostProbe
-from oarlock._controller.placement.reservation import Reservation, ask_all
+from oarlock._controller.placement.reservation import Renewer, Reservation, ask_all
 from oarlock._controller.placement.waiting_line import Urgency
 from oarlock._io.byte_stream import deadline
 from oarlock._io.handshake import Hello
 from oarlock._io.secret import load_secret
 from oarlock._protocol.agent import HINTS, Take
 from oarlock.bench.meters import process_tree
-from tests.support.fleet import check_serves, hosts_of, signal_all, silent_hosts, status_of, until
+from tests.support.fleet import check_serves, cli, hosts_of, signal_all, silent_hosts, status_of, until
 
 
 @pytest.fixture
@@ -54,6 +55,20 @@ def test_a_small_session_does_not_overtake_a_large_one_that_waits(fleet, waiting
             check_serves(session)
 
 
+@pytest.mark.parametrize("waits_for", ["its next pass", "a turn"])
+def test_the_first_in_line_takes_its_slots_as_soon_as_they_are_free(waits_for, fleet, waiting, monkeypatch):
+    sleep = host_selection.SlotSearch._sleep
+    with ThreadPoolExecutor(1) as pool, monkeypatch.context() as patch:
+        with oarlock.Session(2, hosts=(hosts := fleet.hosts[:1])):
+            if waits_for == "a turn":
+                patch.setattr(FleetView, "ask_for_turn", lambda *_: len(waiting))
+            else:
+                patch.setattr(host_selection.SlotSearch, "_sleep", lambda search, *_: sleep(search, 60, 0))
+            first = pool.submit(oarlock.Session, 2, hosts=hosts, placement_timeout_s=60)
+            until(lambda: waiting, 30)
+        first.result(50).close()
+
+
 @pytest.mark.parametrize("then", ["gets room", "closes"])
 def test_a_supervisor_keeps_its_place_between_attempts(then, fleet, waiting, monkeypatch):
     def fail_for_ever(backoff):
@@ -79,6 +94,26 @@ def test_a_supervisor_keeps_its_place_between_attempts(then, fleet, waiting, mon
         else:
             supervisor.close()
             oarlock.Session(1, hosts=hosts, placement_timeout_s=4).close()  # A place lapses after 6.5 s.
+
+
+@pytest.mark.parametrize("reason", ["replace", "drain"])
+def test_a_service_can_move_while_a_new_session_waits_for_its_slots(reason, fleet):
+    with (
+        oarlock.Supervisor(lambda session: session, 2, hosts=fleet.hosts, patience_s=30) as supervisor,
+        contextlib.ExitStack() as stack,
+    ):
+        first = supervisor.current()
+        for host in fleet.hosts:
+            earlier = Reservation(Connector(host, load_secret()), deadline(60, "the test"))
+            stack.callback(earlier.close)
+            stack.callback(Renewer([earlier]).stop)
+            ask_all([(earlier, Take(0, (Urgency.NEW, 0, 0), 2))])
+        if reason == "replace":
+            supervisor.replace()
+        else:
+            assert cli("drain", hosts_of(first)[0]).returncode == 0
+        until(lambda: supervisor.current() is not first, 30)
+        check_serves(supervisor.current())
 
 
 def test_a_session_that_the_hosts_could_never_hold_delays_nobody(fleet, waiting):

@@ -136,6 +136,7 @@ class SimulatedFleet:
             "own_view": lambda: self.controller.view,
             "start_thread": self._dial,
             "ask_all": self._ask_all,
+            "await_room": lambda _reservations, timeout_s, _suffices: self.sleep(timeout_s),
             "load_secret": bytes,
             "Connector": partial(_Connector, self),
             "Renewer": lambda _: None,

@@ -11,13 +11,17 @@ import os
 import threading
 from collections.abc import Container, Mapping, Set
 from typing import NamedTuple
+from weakref import WeakSet
 
+from oarlock._controller.placement.reservation import Reservation
 from oarlock._os.locks import interruptible
 
 MOST_LOOKING = 4
 """Searches that ask hosts at one time. More only share the GIL, and compete for the same offers."""
 MOST_DIALS = 256
 """Connections that are being opened. A silent host keeps one for seconds."""
+MOST_WATCHED = 256
+"""Connections to further full hosts, which recoveries keep to be first in line wherever slots come free."""
 _TURN_LAPSES_S = 5.0
 _TRUSTED_S = 10.0
 """For this long, a host that had no room or did not answer is asked last, whatever a hint says."""
@@ -56,6 +60,7 @@ class FleetView:
         self._silent: set[str] = set()
         self._news: dict[str, int] = {}
         self._turns: dict[object, _Turn] = {}
+        self._watched = WeakSet[Reservation]()
         self._lock = interruptible(threading.RLock())
 
     def note(self, host: str, free: int, now: float, *, is_silent: bool = False) -> None:
@@ -86,6 +91,15 @@ class FleetView:
         return {
             str(host): self._news.pop(host, free) for host, free in self._news.copy().items() if host in hosts
         }
+
+    def may_watch(self, offer: Reservation) -> bool:
+        """If so, it counts against `MOST_WATCHED` for as long as it is open and empty."""
+        with self._lock:
+            if len(self._watched) >= MOST_WATCHED and offer not in self._watched:
+                self._watched = WeakSet(each for each in self._watched if each.open and not each.slots)
+            if len(self._watched) < MOST_WATCHED:
+                self._watched.add(offer)
+            return offer in self._watched
 
     def ask_for_turn(self, search: object, due_at: float, now: float) -> int:
         """Returns how many searches it must wait for. Ask again to stay in the queue, or to keep the turn."""

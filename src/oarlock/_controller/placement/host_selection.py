@@ -17,6 +17,7 @@ import sys
 import time
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping
+from itertools import chain
 
 from oarlock._controller.placement.connectors import last_agents
 from oarlock._controller.placement.fleet_view import MOST_DIALS, Failure
@@ -24,9 +25,9 @@ from oarlock._controller.placement.hints import Hints
 from oarlock._controller.placement.host_list import CappedHost
 from oarlock._controller.placement.host_order import FIRST_BATCH, HostOrder
 from oarlock._controller.placement.host_probe import HostProbe
-from oarlock._controller.placement.reservation import ANSWER_S, Reservation, ask_all
+from oarlock._controller.placement.reservation import ANSWER_S, Reservation, ask_all, await_room
 from oarlock._controller.placement.suspects import blame_of
-from oarlock._controller.placement.waiting_line import Place
+from oarlock._controller.placement.waiting_line import Place, Urgency
 from oarlock._protocol.agent import Take
 from oarlock.errors import FleetFull, Refused, ResourceExhausted
 
@@ -161,6 +162,9 @@ class SlotSearch:
         offers = self._probe.offers
         return {host: min(most, offers[host].room) for host, most in self._capacities(offers).items()}
 
+    def _has_room(self) -> bool:
+        return sum(room for room in self._rooms().values() if room >= self._least_share) >= self._slots
+
     def run(self, overdue: float, held: Iterable[Reservation] = ()) -> list[Reservation]:
         """Returns reservations in the host list's order. Makes at least one pass before it gives up.
 
@@ -190,8 +194,7 @@ class SlotSearch:
         backoff_s = 0.02
         while True:
             try:
-                self._await_turn(overdue)
-                for is_last in self._batches(overdue):
+                for is_last in chain(self._await_turn(overdue), self._batches(overdue)):
                     if shares := self._take(is_last):
                         return shares
                     self._drop_surplus_offers()
@@ -206,13 +209,19 @@ class SlotSearch:
 
     def _sleep(self, seconds: float, overdue: float) -> None:
         left_s = overdue - time.monotonic()
-        time.sleep(min(seconds, left_s) if left_s > 0 else seconds)
+        seconds = min(seconds, left_s) if left_s > 0 else seconds
+        await_room(self._probe.offers.values(), seconds, self._has_room)
         for offer in self._probe.offers.values():
             offer.poll()
 
-    def _await_turn(self, overdue: float) -> None:
+    def _await_turn(self, overdue: float) -> Iterator[bool]:
+        """Yields whenever it has room already. That needs no turn, and all who are further back wait."""
         due_at = time.monotonic() + self._place.urgency * _HEAD_START_S
-        while ahead := self._view.ask_for_turn(self, due_at, time.monotonic()):
+        while True:
+            if self._asked and self._has_room():
+                yield True
+            if not (ahead := self._view.ask_for_turn(self, due_at, time.monotonic())):
+                break
             if self._asked and sum(self._rooms().values()) < self._slots:
                 self._probe.settle((), 0)
                 self._give_up_if_due(overdue)
@@ -234,6 +243,7 @@ class SlotSearch:
     def _drop_surplus_offers(self) -> None:
         """Of full hosts it keeps the latest, since the sessions on any one may never end."""
         offers, rooms, lacking, spare = self._probe.offers, self._rooms(), self._slots, _SPARE_OFFERS
+        is_recovery = self._place.urgency is Urgency.RECOVERY
 
         def drawbacks(host: str) -> tuple[object, ...]:
             room = rooms.get(host, 0)
@@ -241,11 +251,12 @@ class SlotSearch:
 
         for host in sorted(reversed(offers), key=drawbacks):
             offer, room = offers[host], rooms.get(host, 0)
+            may_free = offer.open and not (offer.draining or offer.problem)
             if room and lacking > 0:
                 lacking -= room
-            elif spare and offer.open and not (offer.draining or offer.problem):
+            elif spare and may_free:
                 spare -= 1
-            elif not offer.slots:
+            elif not (offer.slots or (is_recovery and may_free and self._view.may_watch(offer))):
                 offers.pop(host).close()
 
     def _batches(self, overdue: float) -> Iterator[bool]:

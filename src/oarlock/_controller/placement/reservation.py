@@ -143,6 +143,22 @@ def ask_all(requests: Iterable[tuple[Reservation, Take | Stop]], overdue: float 
         poller.poll(SLICE_S * 1000)
 
 
+def await_room(reservations: Iterable[Reservation], timeout_s: float, suffices: Callable[[], bool]) -> None:
+    """Sleeps, but only until an agent says that more is free, and that `suffices`."""
+    overdue, poller = now_s() + timeout_s, select.poll()
+    by_fd = {each._channel.stream.read_fd: each for each in reservations if each.open}
+    for fd in by_fd:
+        poller.register(fd, select.POLLIN)
+    while (left_s := overdue - now_s()) > 0:
+        for fd, _ in poller.poll(left_s * 1000):
+            reservation, free = by_fd[fd], by_fd[fd].free
+            reservation.poll()
+            if not reservation.open:
+                poller.unregister(fd)
+            elif reservation.free > free and suffices():
+                return
+
+
 @contextlib.contextmanager
 def renewing_without_the_gil(reservations: Iterable[Reservation]) -> Iterator[None]:
     """For a close, when no other heartbeat is left. If it cannot have a thread, the `Renewer` must do."""

@@ -71,7 +71,7 @@ class Attempt(Job, Generic[_T]):
     """No replica is missing, or waits to be replaced."""
     is_outage: bool
     is_recovery: bool
-    """Fewer replicas serve than once did, and than are wanted."""
+    """It stands in for a replica that was lost or is to leave, so the service does not grow."""
     can_wait: bool
     """Slots will soon be free, or it is only to better a standby. So it settles for no less than it wants."""
     draining: Session | None
@@ -144,8 +144,8 @@ class Builder(Generic[_T]):
             self._hosts.place.leave()
 
     def _join_line(self, hosts: SupervisedHosts, attempt: Attempt[_T]) -> None:
-        urgency = Urgency.RECOVERY if attempt.is_recovery else Urgency.NEW
-        urgency = Urgency.STANDBY if attempt.is_spare else urgency
+        urgency = Urgency.STANDBY if attempt.is_spare else Urgency.NEW
+        urgency = Urgency.RECOVERY if attempt.is_recovery else urgency
         if hosts.place.is_left or hosts.place.urgency is not urgency:
             hosts.place.leave()
             hosts.place = Place(urgency, self._workers, 0 if attempt.is_spare else _LONGEST_STAY_S)

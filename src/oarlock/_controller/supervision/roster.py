@@ -214,6 +214,11 @@ class Roster(Generic[_T]):
         return next((each for each in self.serving if each.move), None)
 
     @property
+    def is_replacing_one(self) -> bool:
+        """Whether the next session takes over from a replica, which then gives its slots back."""
+        return not self.vacancies and bool(self.needs_successor or self._slow)
+
+    @property
     def _has_extra_standby(self) -> bool:
         return len(self.standbys) > self._standbys_wanted + self._successors_wanted
 

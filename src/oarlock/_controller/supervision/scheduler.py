@@ -366,7 +366,7 @@ class Scheduler(Generic[_T]):
                 avoid=roster.hosts_to_avoid(),
                 is_spare=not roster.needs_successor,
                 is_outage=not roster.serving,
-                is_recovery=len(roster.serving) < self._most_serving,
+                is_recovery=len(roster.serving) < self._most_serving or roster.is_replacing_one,
                 wanted_update=self._wanted_update,
                 can_wait=bool(roster.retiring) or not roster.missing,
                 # A set-up that is only slow has the room for a second session, and needs no restart.
