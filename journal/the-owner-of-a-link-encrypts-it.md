@@ -72,3 +72,7 @@ An independent check, run by a model, used the feature on a machine with two to 
 It cut, stalled and flipped each of the 8,268 bytes of a dial to a worker. Every dial failed, but for three flips in a record's version, which TLS ignores, and no descriptor leaked.
 A capture of three hosts showed none of the 11 markers that a plain one did, one for each kind of payload. All 84 chaos runs with TLS passed.
 Half of those with hosts now use it. Their proxy learns a link's route from the dialler, so that faults can strike pushes and shards under TLS too.
+
+## On real hosts
+
+Hosts in namespaces share a kernel, so a send delivers its own packet, and nothing waits for an interrupt. The question for two real hosts and a controller: does the gain over 0.6.0 survive a real network's wake-ups and delay?
