@@ -37,6 +37,9 @@ of 5 to 21 turns. Each layout is one session, and repeats of one variant differ 
 In *pairs*, each host owns one part of the array, and its leaders divide the other hosts among them. It needs four rounds in shared memory where stripes need two, and no new native step.
 It is level with stripes at four hosts and ahead at six, so it starts at five. One hop gained nothing over two even at 8 KiB, since every member then reduces everything, so only two hops were kept.
 
+Stripes of 2 KiB had a price on two real hosts, whose network spends processor time on each packet. 32 steps on 16 streams took 1,894 ms, against 1,702 with 16 KiB and 1,744 with 8, as medians of 7 turns.
+In another session on 2 × 8, 8 KiB gave 68, 79 and 96 µs for sums of 8, 16 and 32 KiB, where 2 KiB gave 67, 79 and 98, and 16 KiB 78, 87 and 99. So no stripe is under 8 KiB. We did not time three or four hosts again with that floor.
+
 ## What gained nothing
 
 | Change | Result |

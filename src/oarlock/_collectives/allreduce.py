@@ -48,7 +48,7 @@ _ONE_MACHINE = _Costs(32 << 10, 32 << 10, 8 << 10, 32 << 10, packs=False, chunk_
 _PACKED_BYTES = 2.34
 """What an element of a partial sum packs into, on the activations of language models."""
 _STAGES = 3
-_MANY_HOSTS = 5
+_MANY_HOSTS, _LEAST_STRIPE_BYTES = 5, 8 << 10
 """journal/one-frame-for-each-pair-of-hosts.md has the measurements."""
 
 
@@ -121,7 +121,7 @@ class _Allreduce:
         if not self._two_levels:
             return self._between_hosts(source, result, slot, pipelined, 1)
         planner, items = self._planner, source.size // self._in_bytes
-        least_bytes = self._costs.stripe_bytes * (len(self._hosts) - 1)
+        least_bytes = max(_LEAST_STRIPE_BYTES, self._costs.stripe_bytes * (len(self._hosts) - 1))
         if planner.topology.nodes is not planner.topology.hosts:
             least_bytes = max(least_bytes, _ONE_MACHINE.frame_bytes)  # A stripe costs frames on its host too.
         worth = items * self._link_bytes // least_bytes
