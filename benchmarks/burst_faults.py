@@ -155,6 +155,7 @@ def _figures(record: list[Request], capacity: float, begin: float, end: float) -
     in_burst = [each for each in record if each.wait_s <= LIMIT_S and begin <= each.due and each.ended <= end]
     halves = Counter(each.ended > peak for each in in_burst)
     misses = [each.due for each in record if each.wait_s > LIMIT_S]
+    raised = {at for at, own in seconds.items() if _p99_ms(own) > 2 * quiet_ms}
     return {
         "capacity_per_s": round(capacity),
         "outcomes": Counter(
@@ -165,9 +166,8 @@ def _figures(record: list[Request], capacity: float, begin: float, end: float) -
         "missed_after_burst": [sum(due >= end for due in misses), sum(each.due >= end for each in record)],
         "last_miss_after_s": round(max(misses, default=peak) - peak, 1),
         "quiet_p99_ms": quiet_ms,
-        "within_twice_quiet_p99_after_s": max(
-            (at + 1 for at, own in seconds.items() if _p99_ms(own) > 2 * quiet_ms), default=0
-        ),
+        "quiet_again_after_s": next(at for at in count() if raised.isdisjoint(range(at, at + 5))),
+        "seconds_over_twice_quiet_p99": sorted(raised),
         "last_5_s_p99_ms": _p99_ms([each for each in record if each.due > record[-1].due - 5]),
         "p99_of_each_second_ms": [_p99_ms(own) for at, own in sorted(seconds.items()) if at >= 0],
     }

@@ -73,3 +73,26 @@ The successor is built as one is for a crowded replica, and only on other hosts.
 - A host that is slowed by stopping and continuing its processes, by its disk or by its memory. None of those waits for a core.
 - A fault that is there from the start, unless workers spend half their time in commands, or for a slow link nearly all. There is no past to show that steps have slowed.
 - Added delay with no queue or loss on a link that carries little.
+- A slow link while the session mostly waits for pushes, as with an `update` every second. Idle workers show no slowed steps.
+
+## An independent check, run by a model
+
+It drove supervisors on the rack with TLS, on a machine whose load average was 60 to 290. Pipelines with unequal stages, pushes, large replies, garbage collection, threads, pauses and updates
+led to no verdict against a link, and nor did slow or lossy links on every host. Some hosts were called starved while other programs did crowd their cores. Real quotas were not tried. It found three flaws.
+
+- **A session on one host kept moving when every host was starved:** twice in 30 s. A new session's first second has no sample, which read as idle cores (0, and then 0.98 taken).
+  A session now claims nothing for three seconds, and needs spare cores in all of the last three. The same run then stayed. Such a move with no standby comes 2 s later.
+- **In a small fleet, one move blocked the next for ten minutes.** The new standby fitted only on the avoided host, so it could never take over, and no other session could be set up.
+  After two searches in vain, earlier verdicts are now forgotten. If that host is still slow, going back waits for the doubling delay. That risk seemed smaller than staying on a host that is known to be slow.
+- **A worker's short-lived children counted as other programs.** Eight to a command gave a share of 0.13, and a move. The time of reaped children now counts as the session's own, which gave 0.7 to 1.
+
+Under the heaviest load, a replica's slow link was missed in several runs. In the two records that we read, both hosts were too starved to fill it.
+
+### Three faults in a burst
+
+`benchmarks/burst_faults.py` is the record check, and docs/benchmarks.md has its figures. A lost session cannot be asked what it ran, so each answer carries every worker's ledger.
+We expected routing to hide the slow link, by sparing that replica until it looked lightly loaded. On a quiet machine it was left in five runs of five, after 7.5 to 8.6 s.
+Until then, routing and a depth of 2 kept p99 under 200 ms once the burst was over, if a standby had replaced one of the lost replicas.
+
+The time back to the quiet p99 was first the end of the last second with over twice that p99. It gave 9, 9 and 22 s with a standby, and 20 s with no fault at all: a second has about 120 requests, so two slow ones decide it.
+It is now the start of five good seconds, worked out from the same runs' p99 of each second. The benchmark also lists every second that was over.
