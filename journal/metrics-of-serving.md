@@ -59,3 +59,4 @@ Prometheus scraped the chat server and its agents through overload, a kill and a
 
 - **`OarlockLinkIsSlow` hardly ever fired for loss.** It needed a loss in each one-second sample for five minutes. With 3% of 40 packets a second lost for 6 hours, it fired for 2 minutes.
   On five-minute averages it fires for 350. It now waits ten minutes, so that one bad second, which stays in the average for five, raises no alarm.
+- **The replica on which an update raised counted as `ended`,** 10 times of 10, since the update closes it. So bad weights counted towards `OarlockKeepsSwitching`. It is now a `failed_update`.

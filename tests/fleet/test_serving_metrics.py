@@ -172,6 +172,19 @@ def test_leaving_a_drained_host_is_a_switch(service):
             cli("drain", "--undo", host).check_returncode()
 
 
+@pytest.mark.parametrize(
+    ("command", "reason"),
+    [((divmod, 1, 0), "failed_update"), ((os._exit, 1), "ended")],
+    ids=["error", "exit"],
+)
+def test_an_update_that_fails_counts_as_a_fault_only_if_it_loses_a_worker(service, command, reason):
+    with oarlock.Supervisor(lambda session: session, 1, **service.options) as supervisor:
+        with pytest.raises(oarlock.OarlockError):
+            supervisor.update(lambda session: session.send(*command))
+        service.becomes("switches_total", 1)
+        assert service.shown("switches_total", reason=reason) == [1, 1]
+
+
 def test_a_local_supervisor_shows_that_it_has_no_replica_yet():
     name = secrets.token_hex(4)
     with oarlock.Supervisor(lambda _: oarlock.metrics(), 1, name=name) as supervisor:

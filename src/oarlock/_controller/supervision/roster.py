@@ -157,8 +157,10 @@ class Roster(Generic[_T]):
         return ending is not None
 
     def _why_it_leaves(self, replica: Replica[_T]) -> Switch:
+        cause = replica.session._generation.cause
         reasons: dict[Switch, object] = {
-            "ended": replica.session._generation.cause,
+            # An update that fails closes the session itself.
+            "ended": cause and not (replica.is_updating and cause.kind == SessionClosed.__name__),
             "replaced": self._is_outdated(replica),
             "draining": replica.is_draining,
             "silent": replica.session._is_suspect(),
