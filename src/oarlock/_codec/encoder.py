@@ -95,7 +95,7 @@ class Encoder:
                     start.is_current()
                     and (whole := start.complete(fn, args, kwargs, refs))
                     and len(whole) <= limit_bytes
-                    and (not start.brought or self._known.has(start.brought))
+                    and (not start.brought or self._is_known(start.brought))
                 ):
                     return PICKLE, whole, refs, start, start.brought
         if not (is_function and fn.__module__ == "__main__") and (name := name_of(fn)):
@@ -134,11 +134,17 @@ class Encoder:
             pickler.reset()
             self._idle.append(pickler)
 
+    def _is_known(self, brought: Brought) -> bool:
+        called = self._known.called
+        return self._known.has(brought) and not (called and called.differences(brought.marks))
+
     def _goes_ahead(self, brought: Brought, first: Any) -> bool:
         """A new constant does, so that no other stream, even a later one, has to wait for the command's end.
 
-        An only stream does not pay for that again and again.
+        An only stream does not pay for that again and again, unless the command may be withdrawn.
         """
+        if called := self._known.called:
+            return bool(called.differences(brought.marks) or self._known.differences(brought.marks))
         if self._known.has(brought) or (first.last.changes > 1 and not self._known.has_streams):
             return False
         return bool(self._known.differences(brought.marks))

@@ -73,6 +73,8 @@ class Known:
     def __init__(self) -> None:
         self._tables = weakref.WeakKeyDictionary[Any, dict[str, Any]]()
         self.has_streams, self._version = False, 0
+        self.called: Known | None = None
+        """Once commands can wait in the controller, the same with their marks too."""
         self.unconfirmed: dict[tuple[int, str], dict[str, Any]] = {}
         """The tables with changes that workers may yet fail to load, by their ids and the names."""
 

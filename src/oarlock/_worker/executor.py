@@ -53,6 +53,8 @@ _EAGER_COMMANDS = 4
 
 _unloaded: set[int] = set()
 """The keys in `failed` that are of values from the controller, which this worker could not load."""
+_withdrawn: set[int] = set()
+"""Those that are of commands which needed a withdrawn result, directly or not."""
 _frees = Counter[int]()
 """How many streams have freed each result that several used."""
 _frees_lock = threading.Lock()
@@ -190,6 +192,8 @@ class Executor:
             held[key] = result = self._evaluate(detail & ~(PREFETCH | PUT), payload)
         except BaseException as error:
             failed[key] = (self._report_value if detail & PUT else self._report_call)(number, error)
+            if _is_for_a_withdrawal(error):
+                _withdrawn.add(key)
             return
         if detail & PREFETCH:
             self._eager_until = number + _EAGER_COMMANDS
@@ -238,6 +242,7 @@ class Executor:
             if key in failed:
                 del failed[key]
                 _unloaded.discard(key)
+                _withdrawn.discard(key)
                 self._replier.release(key)
 
     def _fetch(self, detail: int, number: int, payload: Payload) -> None:
@@ -325,12 +330,18 @@ class Executor:
     def _report_call(self, number: int, error: BaseException) -> Raised:
         raised = self._report(number, error)
         is_unloaded = number != self._health.called_in and _is_for_want_of_a_load(error)
-        self._outcomes.note_failure(raised, is_unloaded)
+        self._outcomes.note_failure(raised, is_unloaded, _is_for_a_withdrawal(error))
         return raised
 
     def _report_unnamed(self, number: int, error: BaseException) -> None:
         self._report_call(number, error)
         self._replier.release(self._first_key + number)
+
+
+def _is_for_a_withdrawal(error: BaseException) -> bool:
+    if isinstance(error, InputFailed):
+        return error.key in _withdrawn
+    return isinstance(error, commands.InputWithdrawn)
 
 
 def _is_for_want_of_a_load(error: BaseException) -> bool:

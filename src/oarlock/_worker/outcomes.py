@@ -30,8 +30,10 @@ class Outcomes:
         health.on_refusal = self._blame
         health.misses.add_stream(health.stream, health.words)
 
-    def note_failure(self, raised: Raised, is_load: bool) -> None:
+    def note_failure(self, raised: Raised, is_load: bool, is_withdrawal: bool) -> None:
         health, self._failed_in = self._health, self._health.command
+        if is_withdrawal and not self.block:  # Like the withdrawn command, it has run on no worker.
+            return
         health.ledger.add(key_of(health.stream, health.command), raised.root, mask_of(health.targets))
         if is_load or self.block:
             miss = self._miss(

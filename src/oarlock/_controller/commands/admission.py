@@ -29,6 +29,7 @@ from oarlock._protocol.timing import PING_S
 from oarlock.errors import Cause, Expired, SessionEnded, WorkerStuck
 
 _FULL_LOOK_S = 0.002
+_LATELY_S = 3.0
 WAITS = object()
 """What `submit` returns for an entry that its caller has not numbered."""
 
@@ -70,7 +71,8 @@ class Admission:
         """Those of the entry that went last."""
         self._movers: dict[Line, _Sleeper] = {}
         self._awaited: set[Running] = set()
-        self._clock = _Sleeper(generation, self._keep_deadlines)
+        self._reported: dict[Line, contextlib.ExitStack] = {}
+        self._clock = _Sleeper(generation, self._tick)
 
     def line_of(self, stream: int) -> Line:
         """Makes those that are missing, which have no depth yet."""
@@ -148,7 +150,7 @@ class Admission:
         """Returns whether the caller is to number it."""
         generation, exclusive, own = self._generation, self._exclusive, ticket.get()
         self.refuse_if_unsafe()
-        expiry_s, has_waited = expiry_s if may_block.get() else 0, bool(own)
+        expiry_s = expiry_s if may_block.get() else 0
 
         def check() -> None:
             generation.check()
@@ -167,15 +169,16 @@ class Admission:
                     continue
                 entry.unit = unit = join_unit() if join_unit else None
                 is_full = entry.line.is_full_for(unit)
-                if unit and (has_waited or is_full) and unit.expiry_s <= time.monotonic():
-                    self._lines.withdraw(unit, _expired(unit))
+                if unit:
+                    unit.has_waited |= is_full
+                    if unit.has_waited and unit.expiry_s <= time.monotonic():
+                        self._lines.withdraw(unit, _expired(unit))
                 if not is_full or entry.reason:
                     return self._add(entry)
             if expiry_s <= time.monotonic():
                 break
             check_and_look()
             time.sleep(_FULL_LOOK_S)
-            has_waited = True
         raise WouldBlock
 
     def _add(self, entry: Entry) -> bool:
@@ -236,9 +239,14 @@ class Admission:
                 entry.line.remove(entry)
                 self._wake_all()
 
-    def after_waiting(self, line: Line, action: Callable[[], object], key: object = None) -> None:
-        """Has a quick `action` run once all that is now in `line` has gone. Takes no lock."""
-        line.chores[key or object()] = self._lines.serial, action
+    def has_waiting(self, stream: int) -> bool:
+        return stream < len(self._lines.all) and bool(self._lines.all[stream].commands)
+
+    def after_waiting(
+        self, line: Line, action: Callable[[], object], serial: int = 0, key: object = None
+    ) -> None:
+        """Has a quick `action` run once what is now in `line`, up to `serial`, has gone. Takes no lock."""
+        line.chores[key or object()] = serial or self._lines.serial, action
         line.numbering.limit = -1
         self._movers[line].wake()
 
@@ -255,7 +263,7 @@ class Admission:
 
         try:
             for line in list(ahead):
-                self.after_waiting(line, partial(note_passed, line), key)
+                self.after_waiting(line, partial(note_passed, line), key=key)
             yield ahead
         finally:
             for line in lines:
@@ -286,6 +294,29 @@ class Admission:
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(LOOK_S):
                         await passed.wait()
+
+    def _tick(self) -> float:
+        with self.lock:
+            for stream, line in enumerate(self._lines.all):
+                self._tell_monitor(stream, line)
+        return self._keep_deadlines()
+
+    def _tell_monitor(self, stream: int, line: Line) -> None:
+        """Of the waits that workers would have reported, had they got the commands.
+
+        A rank that hangs would have all work withdrawn until the command timeout. But a long command is no
+        fault while others merely wait, so the queue counts as full only while withdrawals go on.
+        """
+        health, first = self._generation.health, line.first()
+        if first and first.unit and any(each.is_waiting for each in first.inputs):
+            health.note_push(stream, first.unit.ranks)
+        since_s = time.monotonic() - _LATELY_S
+        line.withdrawn_at_s = {ranks: at_s for ranks, at_s in line.withdrawn_at_s.items() if at_s > since_s}
+        if line.withdrawn_at_s and line not in self._reported:
+            self._reported[line] = report = contextlib.ExitStack()
+            report.enter_context(health.blocked(stream, lambda: [*set().union(*line.withdrawn_at_s)]))
+        elif not line.withdrawn_at_s and line in self._reported:
+            self._reported.pop(line).close()
 
     def _keep_deadlines(self) -> float:
         with self.lock:

@@ -359,7 +359,7 @@ class Fetches:
         for command, ranks in request.needs:  # Folded errors have no keys left to be cleared by.
             has_folded = self._failures.may_be_folded(ranks.first_key + 1)
             if has_folded and not request.error and not self._failures.is_anothers:
-                self._sequencers()[ranks.stream].told.add(told_key(ranks.first_key + command, Told.ALL_SEEN))
+                self._tell(self._sequencers()[ranks.stream], [ranks.first_key + command], Told.ALL_SEEN)
         return not request.error
 
     def drain(self, sequencers: Sequence[Sequencer]) -> None:
@@ -402,7 +402,15 @@ class Fetches:
     def _tell_workers(self, keys: list[int], what: Told) -> None:
         """Ahead of every stream's next command, since any may have needed a failed command's result."""
         for sequencer in self._sequencers():
-            sequencer.told.update([told_key(key, what) for key in keys])
+            self._tell(sequencer, keys, what)
+
+    def _tell(self, sequencer: Sequencer, keys: list[int], what: Told) -> None:
+        """Commands that wait in the controller were issued before the program saw the error."""
+        tell = partial(sequencer.told.update, [told_key(key, what) for key in keys])
+        if what != Told.SETTLED and self.admission and self.admission.has_waiting(sequencer.everyone.stream):
+            sequencer.in_turn(tell)
+        else:
+            tell()
 
     def _deliver_ripe_errors(self) -> None:
         """To those who wait for them, and then the rest to `on_error`."""

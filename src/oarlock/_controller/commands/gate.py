@@ -12,7 +12,6 @@ from __future__ import annotations
 import contextlib
 import itertools
 import marshal
-import math
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import CancelledError
@@ -39,6 +38,10 @@ CommandQueue: TypeAlias = Any
 """That of queue.py, which imports this module."""
 _CANCELLED = Reason(CancelledError, "a command was cancelled while it waited, so it ran on no worker")
 _MANY_ISSUERS = 1024
+
+
+class _MustPush(Exception):
+    """A call whose arguments were left behind cannot be withdrawn after all."""
 
 
 class Staged(NamedTuple):
@@ -150,6 +153,8 @@ class _Command(Entry):
             self.gate.sequencer.discard_now(self.staged.transfer)
         if self.unit and not self.unit.is_step:
             self.gate.revoke_for(self)
+        if self.unit and len(self.unit.ranks) > 1 and not self.unit.lost_input:
+            self.line.withdrawn_at_s[self.unit.ranks] = time.monotonic()
         self.issue = self.remainder or bool
         return bool(self.remainder)
 
@@ -298,6 +303,10 @@ class Gate:
         queue, payload = self.queue, prepared.payload
         if isinstance(payload, Serialized):
             if payload.size_bytes > INLINE_BYTES:
+                # Pushing what is too late to run would make the calls behind it late too.
+                if prepared.kind == commands.CALL and self._waited_s() > self._timeout_s():
+                    with contextlib.suppress(_MustPush):
+                        return self.submit(prepared._replace(payload=b""))
                 with queue.transfer() as transfer:
                     staged = Staged(transfer, queue.stage(transfer, payload, prepared.ranks))
                     detail, name = prepared.detail | commands.STAGED, marshal.dumps(transfer)
@@ -329,7 +338,8 @@ class Gate:
         if is_in_block is None:
             exclusive = self.queue.streams.exclusive
             is_in_block = bool(exclusive.blocks and exclusive.callers_block)
-        return self._submit(entry, partial(self._join_unit, entry, kind != SEND, is_in_block), kind != SEND)
+        join_unit = partial(self._join_unit, entry, kind != SEND, is_in_block, not payload)
+        return self._submit(entry, join_unit, kind != SEND)
 
     def _submit(
         self, entry: Entry, join_unit: Callable[[], Unit] | None = None, has_ref: bool = False
@@ -350,7 +360,7 @@ class Gate:
                 ref.adopt(numbered)
         return ref
 
-    def _join_unit(self, entry: _Command, has_result: bool, is_in_block: bool) -> Unit:
+    def _join_unit(self, entry: _Command, has_result: bool, is_in_block: bool, is_empty: bool) -> Unit:
         steps, is_kept = self.sequencer.issuers.steps.callers_steps(), is_in_block or bool(entry.change)
         unit: Unit | None = next((step.unit for step in steps if step.unit), None)
         if not unit or (is_kept and unit.reason):
@@ -361,10 +371,25 @@ class Gate:
             step.unit = step.unit or unit
         unit.is_kept |= is_kept
         unit.has_result |= has_result
-        timeout_s = callers_timeout_s(self.queue.scope, self.queue.streams.scope)
-        if timeout_s != math.inf and entry.called_s + timeout_s < unit.expiry_s:
-            unit.expiry_s, unit.timeout_s = entry.called_s + timeout_s, timeout_s
+        unit.ranks = unit.ranks | entry.ranks.members if unit.ranks else entry.ranks.members
+        timeout_s, waited_s = self._timeout_s(), self._waited_s()
+        unit.has_waited |= waited_s > 0
+        expiry_s = entry.called_s - sum([step.waited_s for step in steps]) + timeout_s
+        if expiry_s < unit.expiry_s:
+            unit.expiry_s, unit.timeout_s = expiry_s, timeout_s
+        if is_empty and not (unit.reason or (unit.may_be_withdrawn and waited_s > timeout_s)):
+            raise _MustPush
         return unit
+
+    def _timeout_s(self) -> float:
+        return callers_timeout_s(self.queue.scope, self.queue.streams.scope)
+
+    def _waited_s(self) -> float:
+        """What the caller has spent of its deadline: for its step's turn, and among the `aio` calls."""
+        if not self.line.depth:
+            return 0
+        own, steps = ticket.get(), self.sequencer.issuers.steps.callers_steps()
+        return sum([step.waited_s for step in steps], time.monotonic() - own.called_s if own else 0)
 
     def _issue(self, prepared: Prepared) -> Any:
         for ref in prepared.refs:
@@ -392,6 +417,11 @@ class Gate:
         if not request.needs[0][0]:
             request.needs = ()
         request.in_line = _Unasked(self, ref)
+
+    @staticmethod
+    def raise_if_withdrawn(ref: Ref) -> None:
+        if isinstance(ref, AliasedRef) and (reason := ref.entry.reason):
+            raise reason.kind(reason.text)
 
     def abandon(self, ref: Ref) -> None:
         """For an await that was cancelled before its fetch had joined the line."""

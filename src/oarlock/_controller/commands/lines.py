@@ -39,7 +39,10 @@ class Unit:
         self.is_step = is_step
         self.entries: dict[Entry, None] = {}
         """Those that wait."""
-        self.is_admitted = self.is_kept = self.has_result = False
+        self.is_admitted = self.is_kept = self.has_result = self.has_waited = False
+        self.ranks = frozenset[int]()
+        self.serial = 0
+        """That of its latest entry."""
         self.expiry_s = self.timeout_s = math.inf
         self.reason: Reason | None = None
         self.lost_input: Reason | None = None
@@ -112,6 +115,8 @@ class Line:
         self.running = OrderedDict[Unit, Running]()
         self.chores: dict[object, tuple[int, Callable[[], object]]] = {}
         """Quick actions, each due once the entries up to a serial have gone. Adding one needs no lock."""
+        self.withdrawn_at_s: dict[frozenset[int], float] = {}
+        """For the ranks of each unit that had several and was lately withdrawn, when it was."""
         self.owed_until = 0
         """The serial of the last entry of an admitted unit. Those ahead of it cannot wait for room, since the
         unit's first stages may be waiting for its last."""
@@ -200,6 +205,7 @@ class Lines:
         line.size_bytes += entry.size_bytes
         if unit:
             unit.entries[entry] = line.commands[entry] = None
+            unit.serial = entry.serial
             if unit.is_admitted:
                 line.owed_until = entry.serial
             elif unit.reason:

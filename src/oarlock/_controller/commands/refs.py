@@ -168,6 +168,8 @@ class AsyncRef:
         ref, fetches, bridge = self._ref, self._ref.queue.fetches, self._ref.queue.bridge
         _, wasted, earlier = (given_up := ref._given_up or {}).get(rank, _NONE)
         issued: list[tuple[Request, Fetch]] = []
+        if ref.queue.gate:  # Not behind the `aio` calls that came meanwhile.
+            ref.queue.gate.raise_if_withdrawn(ref)
 
         def ask_once() -> Fetch:
             if not issued:

@@ -118,7 +118,7 @@ class Sequencer:
         """The latest command that had that bit."""
         self.passed = [0] * commands.MAX_STREAMS
         """For each other stream, a command that comes before this one's next, on every worker."""
-        self.in_turn: Callable[[Callable[[], object]], object] = operator.call
+        self.in_turn: Callable[..., object] = operator.call
         """Runs a quick action behind any commands that wait in the controller. It never blocks."""
         self.set_limit: Callable[[int], None] | None = None  # `Gate.set_limit`, once the stream has a line.
         self.needs_line: Callable[[], bool] | None = None  # Likewise `Gate.needs_line`.
@@ -245,9 +245,9 @@ class Sequencer:
         self._generation.refuse_if_forked()
         self.in_turn(lambda: self._force(commands.END_TRACE, 0, b"", None))
 
-    def revoke(self) -> None:
+    def revoke(self, *serial: int) -> None:
         """Has the workers refuse messages, as after a failure. Like `end_trace`, it never waits."""
-        self.in_turn(self.revoke_now)
+        self.in_turn(self.revoke_now, *serial)
 
     def revoke_now(self, is_users: bool = True) -> int:
         """Only once between two of the user's commands, however many steps have been withdrawn there."""

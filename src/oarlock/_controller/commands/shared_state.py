@@ -150,7 +150,8 @@ class SharedState:
 
         `submit` is told whether the caller is in a block of its own.
         """
-        called, name = self._called, ""
+        called = self.known.called = self._called
+        name = ""
         is_in_block = bool(self._exclusive.blocks and self._exclusive.callers_block)
         with self._exclusive.lock:
             is_new = not called.has(Brought(brought.marks))

@@ -25,6 +25,8 @@ from oarlock._os.locks import interruptible
 CommandQueue: TypeAlias = Any
 """That of queue.py, which imports this module."""
 _LOOK_S, _FIRST_POLL_S, _POLL_S = 0.1, 0.00002, 0.001
+_RARE_LOOK_S = 5.0
+"""For tasks that are not next. Thousands that each looked often would leave their loop no time for steps."""
 _PATIENCE_IN_EXCLUSIVE_S = 1.0
 inside: ContextVar[tuple[Step, ...]] = ContextVar("oarlock_steps", default=())
 
@@ -58,11 +60,12 @@ class Steps(Turns):
     def half_issued(self) -> list[Step]:
         return [each for each in list(self._begun) if each.is_open()]
 
-    def revoke_if_broken(self, revoke: Callable[[], None]) -> None:
+    def revoke_if_broken(self, revoke: Callable[..., None]) -> None:
         """Hold `lock`."""
         for step in [each for each in list(self._begun) if not each.is_open()]:
             if step.has_raised():
-                revoke()
+                # Right behind the step, whose receives may hold the room that later commands wait for.
+                revoke(*[step.unit.serial] if step.unit else ())
             self._begun.discard(step)
 
     def callers_steps(self) -> list[Step]:
@@ -82,7 +85,7 @@ class Step(Turns):
         self._queue: CommandQueue | None = queue
         """Only until it is entered, since contexts keep a block for longer than its session."""
         self._ahead: Step | None = None
-        self.thread = 0
+        self.thread, self.waited_s = 0, 0.0
         self.unit: Unit | None = None
         self._ending = SimpleQueue[object]()
         """Gets the type of the exception that ends the block, or None. From then on it is never empty."""
@@ -92,6 +95,8 @@ class Step(Turns):
         self._waiting.acquire()
         self._closed: Future[None] | None = None
         """For tasks to await, if this is a task's."""
+        self._has_waited: Future[None] | None = None
+        """Likewise, if it has had to wait for its turn."""
 
     def __enter__(self) -> None:
         queue = self._take_queue()
@@ -113,17 +118,23 @@ class Step(Turns):
     async def __aenter__(self) -> None:
         import asyncio  # Slow to import, and already loaded wherever something is awaited.
 
-        queue, self._closed = self._take_queue(), Future()
-        self._closed.set_running_or_notify_cancel()  # So that no waiter can cancel it.
+        queue, self._closed = self._take_queue(), _event()
         try:
             for ahead in self._await_turn(queue, blocks_thread=False):
-                if ahead and ahead._closed:
+                self._has_waited = self._has_waited or _event()
+                turn = ahead._has_waited if ahead else None
+                if turn and not (turn.done() or queue.streams.exclusive.callers_block):
+                    await asyncio.wait([asyncio.wrap_future(turn)], timeout=_RARE_LOOK_S)
+                elif ahead and ahead._closed:
                     await asyncio.wait([asyncio.wrap_future(ahead._closed)], timeout=_LOOK_S)
                 else:
                     await asyncio.sleep(_POLL_S)
         except BaseException:
             await self.__aexit__()
             raise
+        finally:
+            if self._has_waited:
+                self._has_waited.set_result(None)
 
     async def __aexit__(self, kind: object = None, *_: object) -> None:
         assert self._closed
@@ -164,6 +175,7 @@ class Step(Turns):
                     "call `step()` or `recover()` outside that block"
                 )
             yield ahead
+            self.waited_s = time.monotonic() - began_s
             streams.generation.check()
         with self.steps.lock:
             self.steps.revoke_if_broken(queue.sequencer.revoke)
@@ -175,6 +187,12 @@ class Step(Turns):
     def _nearest_ahead(self) -> Step | None:
         with self.steps.lock:
             return next(_open_from(self._ahead), None)
+
+
+def _event() -> Future[None]:
+    event = Future[None]()
+    event.set_running_or_notify_cancel()  # So that no waiter can cancel it.
+    return event
 
 
 def is_in_step() -> bool:

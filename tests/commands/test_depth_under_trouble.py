@@ -1,0 +1,189 @@
+"""A stream with a depth keeps the promises of one without, through errors, hangs and clients that leave."""
+
+import asyncio
+import contextlib
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import oarlock
+from oarlock._controller.commands import steps
+from oarlock._controller.transfer.push import Pusher
+from tests.support.processes import until
+from tests.support.work import Gate, block_forever, fail_on
+
+
+def add_up():
+    return oarlock.allreduce(1).item()
+
+
+def test_a_sum_that_waited_while_the_program_got_a_partial_error_is_refused(gate):
+    with oarlock.Session(2, depth=1) as session:
+        failed = session.call(fail_on, [1]).fetch()
+        session.send(gate.wait)
+        before = session.call(add_up).fetch()
+        assert failed.exception(60)
+        after = session.call(add_up).fetch()
+        gate.open()
+        with pytest.raises(oarlock.CommandError, match="CollectiveRefused"):
+            before.result(60)
+        assert after.result(60) == 2
+
+
+def test_commands_that_fail_for_want_of_a_withdrawn_result_refuse_no_sum(gate):
+    with oarlock.Session(2, on_error=id) as session:
+        session.on(1).send(int)
+        (stream := session.stream(depth=1)).send(gate.wait)
+        withdrawn = stream.call(int)
+        assert withdrawn.fetch().cancel()
+        gate.open()
+        with session.step():
+            session.send(int)
+            session.on(0).send(id, session.on(0).call(id, withdrawn))
+        assert session.call(add_up).get() == 2
+        with pytest.raises(oarlock.CommandError, match="was withdrawn"):
+            session.sync()
+
+
+def test_a_broken_step_gives_up_its_room_though_another_threads_command_waits():
+    with oarlock.Session(2, depth=1) as session:
+        with pytest.raises(KeyError), ThreadPoolExecutor(1) as pool, session.step():
+            received = session.on(1).call(oarlock.recv, 0).fetch()
+            other = pool.submit(session.call, abs, -1).result()
+            raise KeyError
+        session.recover()
+        assert isinstance(received.exception().exception, oarlock.MessageRefused) and other.get() == 1
+
+
+@pytest.mark.parametrize("count", [1, 1_000_000])
+def test_a_step_that_spent_its_deadline_waiting_for_its_turn_is_neither_pushed_nor_run(monkeypatch, count):
+    async def request():
+        async with session.step(), session.deadline(0.01):
+            ref = await session.aio.call(len, np.ones(count))
+        return await ref.aio.get()
+
+    async def main():
+        late = asyncio.create_task(request())
+        async with session.step():
+            await asyncio.sleep(0)
+            await asyncio.sleep(0.02)
+        with pytest.raises(oarlock.Expired):
+            await late
+
+    monkeypatch.setattr(Pusher, "push", None)
+    with oarlock.Session(1, depth=1) as session:
+        asyncio.run(main())
+
+
+def test_a_late_call_of_an_admitted_step_is_still_pushed():
+    async def request():
+        async with session.step():
+            await session.aio.send(int)
+            with session.deadline(0):
+                return await session.aio.call(len, np.ones(1_000_000))
+
+    async def main():
+        late = asyncio.create_task(request())
+        async with session.step():
+            await asyncio.sleep(0)
+        return await late
+
+    with oarlock.Session(1, depth=1) as session:
+        assert asyncio.run(main()).get() == 1_000_000
+
+
+def test_of_a_crowd_of_tasks_that_wait_for_a_step_only_the_next_keeps_the_loop_busy(monkeypatch):
+    looks, nearest_ahead = [], steps.Step._nearest_ahead
+    monkeypatch.setattr(steps.Step, "_nearest_ahead", lambda step: looks.append(step) or nearest_ahead(step))
+    monkeypatch.setattr(steps, "_RARE_LOOK_S", None, raising=False)
+
+    async def request():
+        async with session.step():
+            await asyncio.Event().wait()
+
+    async def main():
+        holder, *crowd = [asyncio.create_task(request()) for _ in range(50)]
+        async with session.step():
+            await asyncio.sleep(0)
+            looks.clear()
+            while len(looks) < 3:
+                await asyncio.sleep(0.01)
+            assert len(set(looks)) == 1
+        while len(set(looks)) < 2:
+            await asyncio.sleep(0.01)
+        session.close()
+        errors = await asyncio.gather(*crowd, return_exceptions=True)
+        assert {type(each) for each in errors} == {oarlock.SessionClosed} and not holder.done()
+
+    with oarlock.Session(1) as session:
+        asyncio.run(main())
+
+
+def test_a_withdrawn_command_brings_a_constant_that_keeps_changing_or_changes_back(tmp_path):
+    offset = 0
+
+    class Model:
+        def read(self):
+            return offset
+
+    def read(model):
+        return Model.read(model)
+
+    with oarlock.Session(2, depth=1) as session:
+        model = session.call(Model)
+        for turn, (runs, withdrawn) in enumerate([(1, 0), (2, 3), (4, 5)]):
+            for _ in range(40 * (turn == 0)):  # A call that is often made is encoded in another way.
+                session.send(read, model)
+            session.sync()
+            session.send((gate := Gate(tmp_path / str(turn))).wait)
+            offset = runs
+            session.send(Model.read, model)
+            offset = withdrawn
+            assert session.call(read, model).fetch().cancel()
+            gate.open()
+            assert session.call(lambda model: model.read(), model).gather() == [withdrawn] * 2
+
+
+def test_a_stage_that_hangs_while_its_pipelines_steps_expire_is_stuck():
+    def request():
+        with session.step(), session.deadline(0):
+            session.on(0).call(int)
+            session.on(1).call(int)
+
+    with oarlock.Session(2, depth=1, stall_timeout_s=1) as session:
+        session.on(1).send(block_forever)
+        with pytest.raises(oarlock.WorkerStuck, match="commands queued up") as caught:
+            until(request)
+        assert caught.value.rank == 1
+
+
+def test_long_work_lasts_through_its_own_ranks_expiries_and_holds_up_a_stage_on_another_stream(gate):
+    with oarlock.Session(2) as session:
+        (stream := session.stream(depth=1)).on(0).send(gate.wait)
+        value = stream.on(0).call(abs, -5)
+        with session.step():
+            received = session.on(1).call(oarlock.recv, 0)
+            session.on(0).send(oarlock.send, value, 1)
+        past_the_stall_limit_s = time.monotonic() + 8.5
+        while time.monotonic() < past_the_stall_limit_s:
+            with stream.step(), stream.deadline(0.1):
+                late = stream.on(0).call(int)
+            assert isinstance(late.fetch().exception(), oarlock.Expired)
+        gate.open()
+        assert received.get() == 5
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="each get joins the line anew")
+def test_polls_that_a_line_keeps_late_are_reported(gate):
+    with oarlock.Session(1, depth=1) as session, contextlib.ExitStack() as stack:
+        stack.callback(gate.open)
+        (finished := session.call(int)).get()
+        session.send(gate.wait)
+        with pytest.raises(RuntimeError, match="late"):
+            for _ in range(25):
+                ahead = session.call(int).fetch()
+                with contextlib.suppress(TimeoutError):
+                    finished.get(timeout_s=0.001)
+                ahead.cancel()
