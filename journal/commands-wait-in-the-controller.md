@@ -59,3 +59,25 @@ Every range overlaps, but all seven medians are higher, by 3 to 13%, so a small 
 - The new tests passed while three things were broken on streams beside a depth. Running the older tests with lines forced on showed them: `recover()` calls no longer shared a command, a full window
   no longer held an `aio` caller back, and a loop that brought a new constant ran alone, so that nothing could stop it.
 - The limit alone did not make the quick path safe. It knows nothing of a step that is withdrawn after its first quick call, or of a revocation that a call leaves as it is withdrawn at once.
+
+## An independent check, run by a model
+
+A supervised asyncio service ran overloaded, with pipelines, bad requests, clients that left, updates, replicas, kills and pauses, also between hosts under TLS. Each worker wrote down what it ran.
+In over 100,000 requests no withdrawn step ran, and none ran out of order. Memory stayed flat, and DDP's weights matched the steps that had been answered. These holes showed, on a busy machine.
+
+| Hole | Evidence | Mend |
+|---|---|---|
+| Every task that waited for a step's turn looked ten times a second. A thousand left the loop no time to issue steps, so the crowd only grew. | One `exclusive` block of 4 s, at 400 requests a second: 4,509 of 6,400 were unanswered 12 s later, and `backlog()` was empty in a like run. | Only the next task looks often. The others sleep until the one ahead has its turn. With the next mend, none was unanswered, and none that came 2 s after the block was late. |
+| That wait did not count towards the deadline, so a queue could hide there. | Requests of 4 MiB at twice capacity, with a deadline of 1 s: none expired, 45 of 240 were answered in 1.3 s, and the slowest took 6.5 s. | It counts: 133, and 1.2 s. What is too late is not pushed, and an await of a withdrawn result raises without queueing. Those two were not measured alone. |
+| Word that the program had seen a partial error passed the line. | Of six sums issued before half a swap's error was got, five returned the mixture. With no depth all are refused. | That word takes its place in the line. |
+| A hung stage left the others idle, with no command in which to wait for it. | Found in 8 s with no depth, and not in 20 s with one. Only `command_timeout_s` was left. | The monitor hears of a full queue while units for several ranks keep being withdrawn. |
+| A `send` or a later stage that needed a withdrawn result counted as half a swap. | The next sum ended the generation. | It is not entered in the ledger, except inside `exclusive`. |
+| A broken step's revocation waited behind another thread's command, which waited for the step's room. | `WorkerStuck` | It goes right behind the step. |
+| A stage that waited for another stream's line looked like a `send` that would never come. | `WorkerStuck` behind a healthy backlog of 9 s | That wait counts as a push does. |
+| A withdrawn command lost a constant that changed back, or on each call. | 3 wrong answers in about 19,000 random calls | The encoder compares with the waiting commands' marks too. |
+
+The first design chose not to tell the monitor, so that a long command on one rank is not called stuck. That still holds while commands merely wait, after one mass cancellation, and where each rank
+serves alone. But a service that has dropped every request for 7 s is better replaced.
+
+An async step at depth 2 took 112 and 113 µs of the caller's CPU afterwards, against 90 to 104 before. Still open: requests of 4 MiB outside any step have their fetches queue behind
+other tasks' pushes, so only 41 of 240 were answered in 1.3 s, and the slowest in 1.7 s.
