@@ -20,3 +20,9 @@ there is a FREE, and either few frames wait or some have waited since the last l
 The first version freed a shared value too early. The native path that issues frees looked for the bare key among the last uses, but a shared one travels with its count. A test of every kind of use on two streams found that.
 
 A value's finalizer can now run before queued commands that were not passed it, and at a different command on each rank. The changelog has the step for programs that relied on the old order.
+
+## Reading ahead made a late session later
+
+A stream first counted as slow below 2,000 commands between two looks, and `serve` runs about 1,000. So once 64 workers on 32 cores fell behind, each began to decode every small command in Python, and they never caught up.
+The median step waited 753 to 980 ms, against 62 to 91 in 0.6.0, although steps back to back were as fast. The interpreter's share of the machine had gone from 12% to 20%.
+The limit is now 150, and an excess is remembered for ten looks, so that one long step does not hide the flood around it. In three alternating runs the median was then 52 to 66 ms, against 58 to 91.

@@ -20,8 +20,9 @@ from oarlock._protocol import commands
 from oarlock._protocol.commands import CALL, FETCH, FREE, SEND, STAGED, held
 
 _LOOK_S = 0.05
-_QUICK_COMMANDS = 2000
-"""A stream that runs this many between two looks would spend longer on reading ahead than on its commands."""
+_QUICK_COMMANDS, _REMEMBERED_LOOKS = 150, 10
+"""A stream that runs more than this between looks would spend over a hundredth of its time on reading ahead,
+and so fall further behind. One long command among the quick ones does not make it slow."""
 _MOST_FRAMES = 10_000
 """Taken in one look."""
 _FEW_FRAMES = 32
@@ -42,6 +43,8 @@ class EarlyFrees:
         }
         self._looked_in = self._arrived = self._searched = self._read = 0
         """The last commands that had run and arrived at a look, were searched for frees, and were read."""
+        self._excess = 0
+        """How many more commands it has lately run than a slow stream would have."""
         self._last_uses: dict[int, int] = {}
         self._due: list[tuple[int, int, int, Freed]] = []
         """A heap of the last use, the FREE's number, the key and what the FREE says."""
@@ -56,8 +59,9 @@ class EarlyFrees:
 
     def look(self, finished: int, frames: list[Frame]) -> float:
         """Adds to `frames`, whose last is the next to run. Returns when to look again."""
-        is_slow, self._looked_in = finished - self._looked_in < _QUICK_COMMANDS, finished
-        if is_slow:
+        excess = self._excess + finished - self._looked_in - _QUICK_COMMANDS
+        self._excess, self._looked_in = min(max(excess, 0), _QUICK_COMMANDS * _REMEMBERED_LOOKS), finished
+        if not self._excess:
             arrived: list[Frame] = []
             while len(arrived) < _MOST_FRAMES and (more := self._receive()):
                 arrived += more
