@@ -8,13 +8,8 @@ from cases import CASES, Line
 from systems import BASELINE, BASELINE_PLAIN, OARLOCK, OURS, PLAIN
 
 START, END = "<!-- results:start -->", "<!-- results:end -->"
+_HEADLINE = ["", "p99, ms", "p50, ms", "Steps a second, back to back", "Cores used"]
 _HEADER = ["Work", "Oarlock", "Best peer", "Times better", "Target"]
-_HEADLINES = {
-    "serve": ("p99_ms", "cpu_cores"),
-    "sums-8": ("32 KiB",),
-    "commands-8": ("sends_per_s", "round_trip_us"),
-}
-"""The figures that the README shows."""
 
 
 def values(runs, line):
@@ -112,10 +107,10 @@ def _ratio(over, under, line):
     return _median_and_spread([a / b for a, b in pairs])
 
 
-def side_by_side(name, runs):
+def side_by_side(name, runs, header=None):
     """Every system's figures in one case, and then one's divided by another's, round by round."""
     lines = CASES[name].lines
-    rows = [[f"`{name}`", *(line.metric for line in lines)]]
+    rows = [header or [f"`{name}`", *(line.metric for line in lines)]]
     for system, found in runs.items():
         label = system + ", TLS" * (system in (OARLOCK, BASELINE))
         if failed := sum(run.get("failed_steps", 0) for run in found):
@@ -132,14 +127,8 @@ def side_by_side(name, runs):
 
 
 def headline_table(results):
-    chosen = [
-        each
-        for name, metrics in _HEADLINES.items()
-        if name in results
-        for each in outcomes({name: results[name]})
-        if each.line.metric in metrics
-    ]
-    return "\n".join(_markdown([_HEADER[:3], *(_cells(each)[:3] for each in chosen)]))
+    """For the README: the main job as users run it."""
+    return "\n".join(side_by_side("rack", results["rack"]["runs"], _HEADLINE))
 
 
 def table(results, only_targets=False):

@@ -73,6 +73,41 @@ It cut, stalled and flipped each of the 8,268 bytes of a dial to a worker. Every
 A capture of three hosts showed none of the 11 markers that a plain one did, one for each kind of payload. All 84 chaos runs with TLS passed.
 Half of those with hosts now use it. Their proxy learns a link's route from the dialler, so that faults can strike pushes and shards under TLS too.
 
+## What it gained
+
+Three alternating rounds against 0.6.0, with TLS, on Zen 3 cores in namespaces. They include [finer stripes and pairs of hosts](one-frame-for-each-pair-of-hosts.md) and [faster packing](where-a-slow-step-goes.md).
+
+| Hosts × cores | Steps | p99, ms: before | After | Steps a second: before | After | Cores: before | After |
+|---|---|---|---|---|---|---|---|
+| 2 × 8 | 250 | 76-101 | 31-35 | 33-41 | 85-96 | 12.5 | 5.8 |
+| 2 × 2 | 125 | 111-217 | 47-54 | 32-34 | 61-62 | 4.0 | 2.4 |
+| 8 × 4 | 100 | Fails | Falls behind | 7.8-8.6 | 26-33 | 31 | 31 |
+
+With this change alone, two runs on 2 × 8 gave 33 and 37 ms, and 89 and 83 steps, on another machine.
+
+We expected the newer OpenSSL to be three times as fast. **On Zen 3 it is no faster,** since it has no AES-GCM for 256-bit vectors: a profile shows `aesni_ctr32_ghash_6x`, and both versions ran at 3.0 to 3.6 GB/s.
+One thread that writes a frame to loopback and reads it back, from Python, takes these µs:
+
+| Bytes | Zen 3: plain | TLS | With AVX-512, on a busy machine: plain | TLS |
+|---|---|---|---|---|
+| 64 | 12 | 14 | 14 | 17 |
+| 32,768 | 15 | 41 | 16 | 31 |
+| 131,000 | 32 | 129 | 29 | 70 |
+
+Both ends of a handshake together take 1.7 ms with certificates, and 0.9 ms with a key.
+
 ## On real hosts
 
 Hosts in namespaces share a kernel, so a send delivers its own packet, and nothing waits for an interrupt. The question for two real hosts and a controller: does the gain over 0.6.0 survive a real network's wake-ups and delay?
+
+Only in part. We had two 8-core virtual machines about 2 ms apart, whose network runs in software on their own cores, and drifts by a factor of two. Three alternating rounds, of 40 steps on one stream and 300 on sixteen:
+
+| | 0.6.0, TLS | Now, TLS | Now, plain | 0.6.0, plain |
+|---|---|---|---|---|
+| One stream: p50, ms | 172, 144, 129 | 123, 106, 107 | 156, 86, 91 | 102, 85, 82 |
+| Sixteen: steps a second | 16, 21, 14 | 16, 20, 12 | 15, 20, 11 | 15, 20, 17 |
+| Sixteen: p50, s | 2.3, 1.5, 2.5 | 2.8, 3.4, 4.2 | 3.4, 2.2, 4.3 | 2.7, 1.2, 3.9 |
+| Sixteen: cores | 8.7, 8.8, 8.6 | 6.7, 6.7, 6.6 | 5.9, 6.3, 5.4 | 5.4, 5.8, 4.8 |
+
+A lone step is a quarter quicker, and two cores are saved. But the link bounds the rate, none of the four holds the load, and the new code was the slower there, with TLS or without.
+These runs had stripes of 2 KiB, which cost a tenth when we tried them alone, and are now 8 KiB. We did not repeat the table, so some of that loss may remain.

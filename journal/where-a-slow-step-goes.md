@@ -1,0 +1,49 @@
+# Where a slow step goes
+
+## The problem
+
+With TLS in the workers, `serve`'s median on 2 hosts of 8 cores is 1.3 times Intel MPI's, and its p99 1.6 times. We guessed at rare events: a relay on a worker's core, BBR's probes, or slow wake-ups.
+
+## The timeline
+
+Every rank read the clock before a step and after each of its sums. The guess was wrong: **the slowest steps are simply the largest.** Medians in ms, from 400 steps:
+
+| Batch | Wait | To the first worker | To the last | First sum | The other 63 | 63 times their median | Reply |
+|---|---|---|---|---|---|---|---|
+| 1 or 2 | 8.5 | 0.6 | 0.3 | 0.3 | 6.5 | 5.6 | 0.9 |
+| 24 to 32 | 28.1 | 0.9 | 0.6 | 0.8 | 23.8 | 22.0 | 1.4 |
+
+The five slowest had batches of 22 to 30. A clock after each step of the plan then gave these µs for a sum of 256 KiB, on Zen 3:
+
+| Post | Wait | Check and fold | Pack | Encrypt | Send | Wait | Read | Decrypt | Unpack and add | Post | Wait | Collect | Whole |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 29 | 13 | 43 | 16 | 21 | 18 | 8 | 9 | 18 | 12 | 3 | 45 | 24 | 291 |
+
+So 64 such sums take 19 ms, which is Intel's whole p99 on that processor. Three passes through memory take 96 µs, the cipher 39 and the kernel 27. With nothing else, and 2.9 ms for the command and its reply,
+a step would take 13 ms. That is this design's roofline here. Waiting for the slowest of 16 cores adds 66 µs a sum, and is the largest part that is not work.
+
+## What we tried
+
+One session took the variants in turn. µs a sum:
+
+| | 8 KiB | 256 KiB |
+|---|---|---|
+| As it was, but with Reno | 78 | 291 |
+| BBR | 75 | 280 |
+| No packing | 77 | 335 |
+| Two hops | 103 | 304 |
+| Ordinary stores into slots | 72 | 377 |
+| Spinning on the read, and not on `poll` | 67 | 286 |
+| In a second session, with finer stripes | 71 | 313 |
+| … spinning on the read | 66 | 309 |
+| … folding before the checksum, in strips of 2, 8 or 32 KiB | 69 to 70 | 308 to 317 |
+
+None was kept. Spinning on the read gained nothing at other sizes, and as tried it never sleeps.
+
+**Packing was the one clear waste.** It copied each block to the stack and then read it with wider loads, and each block waited for its own exponent. Alone, 4,096 of the benchmark's sums took 4.5 µs with AVX2.
+Reading in place made that 2.0, and finding the exponents in a pass of their own 1.4. Sums of random activations went from 5.7 to 3.0. With AVX-512, compiling for all of `x86-64-v4` took packing from 1.3 to 0.85,
+and unpacking from 1.7 to 0.45. In the sum above, packing went from 16 µs to 8. The bytes are the same.
+
+## Not yet tried
+
+Checking, folding and packing in one pass; collecting from whoever is ready; and sending half a stripe while the other half is folded.
