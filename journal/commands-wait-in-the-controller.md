@@ -81,3 +81,31 @@ serves alone. But a service that has dropped every request for 7 s is better rep
 
 An async step at depth 2 took 112 and 113 µs of the caller's CPU afterwards, against 90 to 104 before. Still open: requests of 4 MiB outside any step have their fetches queue behind
 other tasks' pushes, so only 41 of 240 were answered in 1.3 s, and the slowest in 1.7 s.
+
+## A withdrawn command's mutable variables
+
+A withdrawn command left its changes to classes, but none of its variables if any was mutable. An existing object then read `(1, 0, 0)` for a class's attribute, a dict and a constant that the program had set to 1 together.
+In random calls on up to three streams, 417 of 1,507 answers were wrong, and now none of 1,532. The rule is that later commands see the same shared state, whether or not a command is withdrawn.
+
+| Option | Why not |
+|---|---|
+| Never withdraw such a command | One global dict would turn off every deadline. |
+| Refuse later commands until one names the class again | A client that leaves would fail other requests. |
+| Have workers unpickle the command, and skip its function | It would push and load arguments that are too late, and run their hooks. |
+| **Pickle the variables again at the call, and issue those in its place** | Chosen, and the only one built. Commands for some ranks already did the first half. A repeated call keeps that pickle. |
+
+An expired call gets into a full line, so what it leaves would have had no bound. Of withdrawn entries that nothing else follows, only the last to store each set of variables now stays.
+
+The caller's CPU time for a `send` of a method that reads a global dict, in µs, with 2 workers on a busy machine. Each has the range of three alternating runs.
+
+| The dict holds | No depth, before | After | A depth, before | After |
+|---|---|---|---|---|
+| Numbers | 11-12 | 10-13 | 102-111 | 103-120 |
+| An array of 8 kB | 53-65 | 47-56 | 112-163 | 173-221 |
+| An array of 4 MiB | 1,033-1,313 | 931-1,025 | 3,794-4,047 | 4,080-4,948 |
+
+## What began before the first depth
+
+A step's commands form a unit only once its stream has a line. In a step that was open at that moment, a `send` ran and its `recv` was withdrawn as if it were the whole step, so the next step got its value.
+An `aio` call that was captured before then likewise has no second pickle. Neither is now withdrawn. If one needs a withdrawn result, it fails on the workers, which refuses messages until `recover()`.
+A step notes this as it begins. Marking the open steps as the lines are made would race with their threads.

@@ -146,6 +146,107 @@ def test_a_withdrawn_command_brings_a_constant_that_keeps_changing_or_changes_ba
             assert session.call(lambda model: model.read(), model).gather() == [withdrawn] * 2
 
 
+@pytest.mark.parametrize("size", [1, 300_000])
+@pytest.mark.parametrize("ranks", [[0, 1], [0]])
+def test_a_withdrawn_command_brings_a_mutable_variable_and_the_constants_beside_it(tmp_path, size, ranks):
+    table, offset = {"version": 0, "weights": [0.5] * size}, 0
+
+    class Model:
+        scale = 0
+
+        def read(self):
+            return self.scale, table["version"], offset
+
+    def spoil(model):
+        Model.read = None
+
+    with oarlock.Session(2, depth=1) as session:
+        model, reader = session.call(Model), session
+        for turn in (1, 2, 3):
+            reader = session.stream() if turn == 2 else reader
+            session.sync()
+            session.send((gate := Gate(tmp_path / str(turn))).wait)
+            Model.scale = table["version"] = offset = turn
+            with session.deadline(0 if turn == 3 else 600), session.step():
+                future = session.on(ranks).call(spoil, model).fetch()
+            assert isinstance(future.exception(60), oarlock.Expired) if turn == 3 else future.cancel()
+            gate.open()
+            assert reader.call(lambda model: model.read(), model).gather(60) == [(turn, turn, turn)] * 2
+
+
+def test_commands_that_are_withdrawn_in_a_row_leave_one_copy_of_each_variable(gate):
+    first, second = [0], [0]
+
+    class First:
+        def read(self):
+            return first[0]
+
+    class Second:
+        def read(self):
+            return second[0]
+
+    def read(objects, *_):
+        return [each.read() for each in objects]
+
+    with oarlock.Session(2, depth=1) as session:
+        objects, reads = session.put([First(), Second()]), []
+        session.sync()
+        session.send(gate.wait)
+        session.send(int)  # It waits, and so does all that follows.
+        for first[0], second[0] in [(1, 2), (3, 4)]:
+            with session.deadline(0):
+                for cls in [First, Second] * 100:  # A call that is often made is encoded in another way.
+                    session.call(read, objects, cls)
+            until(lambda: session.backlog().expired == 200 * (len(reads) + 1))
+            reads.append(session.call(read, objects))
+        assert len(session._queue.gate.line.entries) < 10
+        gate.open()
+        assert [each.gather(60) for each in reads] == [[[1, 2]] * 2, [[3, 4]] * 2]
+
+
+def test_a_call_that_was_captured_before_the_first_depth_brings_its_variables(gate):
+    table = [0]
+
+    class Model:
+        def read(self):
+            return table[0]
+
+    with oarlock.Session(2, on_error=id) as session:
+        model, table[0] = session.call(Model), 1
+        captured = session._queue.capture(session._ranks, id, (Model,), {})  # As a waiting `aio` call is.
+        (stream := session.stream(depth=1)).on(0).send(gate.wait)
+        with session.step():
+            needy = session.on(0).call(id, waiting := stream.on(0).call(int))
+            session.send(captured)
+        assert waiting.fetch().cancel()
+        gate.open()
+        assert session.call(lambda model: model.read(), model).gather(60) == [1, 1]
+        with pytest.raises(oarlock.CommandError, match="withdrawn"):
+            needy.get()
+
+
+def test_a_step_that_is_open_at_the_first_depth_is_not_half_withdrawn(gate):
+    with oarlock.Session(2, on_error=id) as session:
+        with session.step():
+            session.on(0).call(oarlock.send, "first", 1).get()
+            (stream := session.stream(depth=1)).send(gate.wait)
+            last_stage = session.on(1).call(lambda _: oarlock.recv(0), waiting := stream.call(int))
+        assert waiting.fetch().cancel()
+        gate.open()
+
+        def next_step():
+            with session.step():
+                session.on(0).send(oarlock.send, "second", 1)
+                return session.on(1).call(oarlock.recv, 0)
+
+        with pytest.raises(oarlock.CommandError, match="recover"):
+            assert next_step().get(timeout_s=60) == "second"
+        with pytest.raises(oarlock.CommandError, match="withdrawn"):
+            last_stage.get()
+        session.recover()
+        assert next_step().get(timeout_s=60) == "second"
+
+
 def test_a_stage_that_hangs_while_its_pipelines_steps_expire_is_stuck():
     def request():
         with session.step(), session.deadline(0):

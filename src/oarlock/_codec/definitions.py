@@ -121,6 +121,8 @@ class Payload(Serialized):
 
     on_issued: Callable[[], object] = bool
     brought: Brought | None = None
+    stores: object = None
+    """Equal for those that store the same variables."""
 
 
 Define = Callable[[Payload], None]

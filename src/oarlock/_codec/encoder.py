@@ -20,7 +20,7 @@ from oarlock._codec import classes, methods
 from oarlock._codec.arrays import bundled
 from oarlock._codec.call_pickler import PREFIX, CallPickler
 from oarlock._codec.decoder import BLOCK, FLAT, PICKLE, POSITIONAL
-from oarlock._codec.definitions import ClassUsers, Define, Definitions, Payload
+from oarlock._codec.definitions import ClassUsers, Define, Definitions, Payload, SentClass
 from oarlock._codec.flat import flatten, with_tail
 from oarlock._codec.marks import Brought, Known
 from oarlock._codec.names import BY_VALUE_MODULES, head_of, known_names, name_of
@@ -128,7 +128,9 @@ class Encoder:
                     brought = (brought or Brought({}))._replace(ahead=ahead)
                 self._sent.note_users(named, ranks)
             if may_repeat and form == PICKLE:
-                note_whole_call(self._sent, pickler, fn, (args, kwargs))
+                note_whole_call(self._sent, pickler, fn, (args, kwargs), self._with_remainder)
+            if brought and brought.mutable:
+                brought = self._with_remainder(pickler, brought)
             return form, payload, handles, pins, brought
         finally:
             pickler.reset()
@@ -136,7 +138,15 @@ class Encoder:
 
     def _is_known(self, brought: Brought) -> bool:
         called = self._known.called
-        return self._known.has(brought) and not (called and called.differences(brought.marks))
+        if called and (called.differences(brought.marks) or (brought.mutable and not brought.remainder)):
+            return False
+        return self._known.has(brought)
+
+    def _with_remainder(self, pickler: CallPickler, brought: Brought) -> Brought:
+        """Later commands must see the same variables, whether or not this one is withdrawn."""
+        if brought.ahead or not (brought.mutable and self._known.called):
+            return brought
+        return brought._replace(remainder=self._definition(pickler, brought, pickler.classes, True))
 
     def _goes_ahead(self, brought: Brought, first: Any) -> bool:
         """A new constant does, so that no other stream, even a later one, has to wait for the command's end.
@@ -193,16 +203,25 @@ class Encoder:
 
     def _variables(self, pickler: CallPickler, brought: Brought | None, is_final: bool) -> Payload | None:
         """A definition that gives all workers the variables which `pickler` has just captured."""
-        has_variables = {sent: bool(pickler.captures.get(sent.version)) for sent in pickler.classes}
-        due = [sent for sent, has in has_variables.items() if has or pickler.also or not sent.is_confirmed]
+        captures, also = pickler.captures, pickler.also
+        due = [
+            sent for sent in pickler.classes if captures.get(sent.version) or also or not sent.is_confirmed
+        ]
         if not due:
             return None
-        block, handles = pickler.variables_alone(due)
-        variables = {sent.uid: has_variables[sent] for sent in due}, block, is_final
-        about = [each for sent in due for each in sent.family]
-        payload = self._sent.payload(variables=variables, handles=handles, about=about)
-        payload.brought = brought
+        payload = self._definition(pickler, brought, due, is_final)
         for sent in due if is_final else ():
             # A change that nobody could load is tried again, and then all the class's users must try.
             sent.is_confirmed = not any(each.has_changed for each in sent.family)
+        return payload
+
+    def _definition(
+        self, pickler: CallPickler, brought: Brought | None, due: list[SentClass], is_final: bool
+    ) -> Payload:
+        has_variables = {sent.uid: bool(pickler.captures.get(sent.version)) for sent in due}
+        block, handles = pickler.variables_alone(due)
+        about = [each for sent in due for each in sent.family]
+        payload = self._sent.payload(variables=(has_variables, block, is_final), handles=handles, about=about)
+        of_functions = pickler.also and [(others, *values) for others, values in pickler.also[0]]
+        payload.brought, payload.stores = brought, ([sent.version for sent in due], of_functions, is_final)
         return payload

@@ -65,6 +65,8 @@ class Brought(NamedTuple):
     """The variables that a changed class's definition gives some value, where they have none."""
     checked: list[int] | None = None
     """Holds the latest version of `Known` that had all the marks."""
+    remainder: Any = None
+    """A definition like `ahead`, which goes only in place of a command that is withdrawn."""
 
 
 class Known:

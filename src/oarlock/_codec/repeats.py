@@ -11,6 +11,7 @@ import contextlib
 import operator
 import pickle
 from abc import get_cache_token
+from collections.abc import Callable
 from functools import partial
 from types import FunctionType
 from typing import Any, NoReturn
@@ -29,6 +30,8 @@ FIRST_TRY, _RAREST_TRY = 16, 1024
 _MOST_FUNCTIONS, _MOST_STARTS = 256, 4
 _CALL_AND_DROP, _END = pickle.TUPLE2 + pickle.REDUCE + pickle.POP, pickle.TUPLE3 + pickle.STOP
 _contents = operator.attrgetter("cell_contents")
+Finish = Callable[[CallPickler, Brought], Brought]
+"""Adds what a withdrawal needs. It may use the pickler again."""
 
 
 class _AlreadySent(Definitions):
@@ -61,7 +64,9 @@ class CopyPickler(CallPickler):
 class Start:
     """`whole` has just pickled the call. Raises `Unfit`, or anything if another thread changes the code."""
 
-    def __init__(self, sent: Definitions, whole: CallPickler, function: FunctionType, arguments: Any) -> None:
+    def __init__(
+        self, sent: Definitions, whole: CallPickler, function: FunctionType, arguments: Any, finish: Finish
+    ) -> None:
         closure = function.__closure__ if function in whole.functions else None
         named = named_in((arguments, *map(functions.contents_of, closure or ())))
         self._abc_token, facts = get_cache_token(), Facts(sent)
@@ -77,6 +82,7 @@ class Start:
         )
         self._all_hold = partial(all_hold, (*facts.guards,), (*facts.facts,), MISSING)
         self._prepare(pickler, facts, function, named)
+        self.brought = self.brought and finish(pickler, self.brought)
 
     def _prepare(self, pickler: CallPickler, facts: Facts, function: FunctionType, named: list[Any]) -> None:
         memo, bits = pickled(pickler), {id(each): 1 << at for at, each in enumerate(named)}
@@ -133,7 +139,9 @@ class Repeats:
         self.due = self.patience = FIRST_TRY
 
 
-def note_whole_call(sent: Definitions, whole: CallPickler, function: FunctionType, arguments: Any) -> None:
+def note_whole_call(
+    sent: Definitions, whole: CallPickler, function: FunctionType, arguments: Any, finish: Finish
+) -> None:
     """Keeps a start now and then, and ever more rarely, since the variables may change for each call."""
     if not (own := sent.repeats.get(key := id(function.__code__))):
         if len(sent.repeats) >= _MOST_FUNCTIONS:
@@ -144,7 +152,7 @@ def note_whole_call(sent: Definitions, whole: CallPickler, function: FunctionTyp
         own.due = own.patience = min(4 * own.patience, _RAREST_TRY)
         starts = own.starts
         with contextlib.suppress(Exception):
-            start, (args, kwargs) = Start(sent, whole, function, arguments), arguments
+            start, (args, kwargs) = Start(sent, whole, function, arguments, finish), arguments
             if start.complete(function, args, kwargs, []):  # Or calls like this one would try it in vain.
                 starts = [start, *starts]
         own.starts = [each for each in starts if each.is_current()][:_MOST_STARTS]

@@ -62,6 +62,8 @@ class Prepared(NamedTuple):
     pins: object
     brought: Brought | None = None
     staged: Staged | None = None
+    is_kept: bool = False
+    """Whether it was encoded before the session's first depth, and so has no remainder."""
 
     def issue(self, queue: CommandQueue) -> Any:
         """Returns the ref, if it has a result."""
@@ -103,7 +105,7 @@ class _Command(Entry):
     """Its result, if it was numbered before its caller had made `ref`."""
     staged: Staged | None = None
     remainder: Callable[[], object] | None = None
-    """Issues the change to a class that it brings."""
+    """Stores the variables that it brings, if it is withdrawn."""
 
     def __init__(self, gate: Gate, ranks: Ranks, issue: Callable[[], Ref | None]) -> None:
         super().__init__(gate.line, partial(self._issue, issue))
@@ -321,24 +323,25 @@ class Gate:
         )
 
     def _enter(self, prepared: Prepared, is_in_block: bool | None = None) -> Any:
-        kind, _, payload, ranks, refs, _, pins, brought, staged = prepared
+        kind, _, payload, ranks, refs, _, pins, brought, staged, is_kept = prepared
         issue = partial(self._issue, prepared)
         entry = Entry(self.line, issue) if kind == DEFINE else _Command(self, ranks, issue)
         assert isinstance(payload, bytes)
         entry.size_bytes = len(payload) + (max(staged.bytes_by_rank.values(), default=0) if staged else 0)
-        if ahead := brought and brought.ahead:
-            refs, entry.size_bytes = [*refs, *ahead.handles], entry.size_bytes + ahead.size_bytes
+        if variables := brought and (brought.ahead or brought.remainder):
+            refs, entry.size_bytes = [*refs, *variables.handles], entry.size_bytes + variables.size_bytes
         if refs:
             entry.inputs = [ref.entry for ref in refs if isinstance(ref, AliasedRef) and not ref.command]
         if not isinstance(entry, _Command):
             return self._submit(entry)
         entry.staged = staged
-        if brought and ahead and not brought.mutable:
-            entry.remainder = lambda: (self.queue.issue_definitions([ahead]), pins)
+        if variables:
+            entry.remainder = lambda: (self.queue.issue_definitions([variables]), pins)
+            entry.stores = variables.stores
         if is_in_block is None:
             exclusive = self.queue.streams.exclusive
             is_in_block = bool(exclusive.blocks and exclusive.callers_block)
-        join_unit = partial(self._join_unit, entry, kind != SEND, is_in_block, not payload)
+        join_unit = partial(self._join_unit, entry, kind != SEND, is_kept or is_in_block, not payload)
         return self._submit(entry, join_unit, kind != SEND)
 
     def _submit(
@@ -360,8 +363,9 @@ class Gate:
                 ref.adopt(numbered)
         return ref
 
-    def _join_unit(self, entry: _Command, has_result: bool, is_in_block: bool, is_empty: bool) -> Unit:
-        steps, is_kept = self.sequencer.issuers.steps.callers_steps(), is_in_block or bool(entry.change)
+    def _join_unit(self, entry: _Command, has_result: bool, is_kept: bool, is_empty: bool) -> Unit:
+        steps = self.sequencer.issuers.steps.callers_steps()
+        is_kept = is_kept or bool(entry.change) or any([step.is_kept for step in steps])
         unit: Unit | None = next((step.unit for step in steps if step.unit), None)
         if not unit or (is_kept and unit.reason):
             if entry.change and self._change[0] != entry.change:

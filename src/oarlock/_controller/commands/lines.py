@@ -16,6 +16,7 @@ import math
 from collections import OrderedDict, deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import CancelledError
+from itertools import takewhile
 from typing import Any, NamedTuple
 
 from oarlock._controller.commands.ranks import Ranks
@@ -65,6 +66,8 @@ class Entry:
     is_begun = is_attended = False
     """Whether somebody has set about numbering it, and whether that one is still there."""
     is_callers = False
+    stores: object = None
+    """Tells which variables it stores even if it is withdrawn."""
 
     def __init__(self, line: Line, issue: Callable[[], Any]) -> None:
         self.line, self.issue = line, issue
@@ -125,6 +128,9 @@ class Line:
         for entry in self.entries:
             return entry
         return None
+
+    def last_kept_serial(self) -> int:
+        return next((each.serial for each in reversed(self.entries) if not each.reason), 0)
 
     def oldest_call_s(self) -> float:
         """It needs no lock."""
@@ -281,4 +287,17 @@ class Lines:
                     entry.issue = bool
                     entry.line.remove(entry)
             del self._withdrawn[0]
+        if had_any:
+            self._remove_overwritten()
         return had_any
+
+    def _remove_overwritten(self) -> None:
+        """Of the withdrawn entries that nothing else follows. A full line does not hold those back."""
+        read_in = max(line.last_kept_serial() for line in self.all)
+        for line in self.all:
+            later = []
+            for each in list(takewhile(lambda each: each.serial > read_in, reversed(line.entries))):
+                if each.stores in later and not each.is_begun:
+                    line.remove(each)
+                else:
+                    later.append(each.stores)

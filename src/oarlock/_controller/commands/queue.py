@@ -19,7 +19,7 @@ from typing import Any, NamedTuple
 from oarlock._codec.decoder import POSITIONAL
 from oarlock._codec.definitions import ClassUsers, Payload
 from oarlock._codec.encoder import Encoded, Encoder
-from oarlock._codec.marks import Brought
+from oarlock._codec.marks import Brought, Known
 from oarlock._codec.values import Serialized
 from oarlock._collectives.links import is_far
 from oarlock._controller.commands.admission import Admission
@@ -55,6 +55,7 @@ class Captured(NamedTuple):
     encoded: Encoded
     definitions: list[Payload]
     """They must go just ahead of it, and not ahead of earlier calls."""
+    gate: Gate | None
 
 
 _capturing: ContextVar[list[Payload] | None] = ContextVar("oarlock_capturing", default=None)
@@ -116,7 +117,7 @@ class Streams:
     def _admission(self) -> Admission:
         """From now on every stream has a line, since any may need the result of a waiting command."""
         admission = self.fetches.admission or Admission(self.generation, self.exclusive)
-        self.fetches.admission = admission
+        self.fetches.admission, self.shared.known.called = admission, self.shared.known.called or Known()
         for queue in self.queues:
             queue.gate = queue.gate or Gate(queue, admission)
         return admission
@@ -169,6 +170,7 @@ class CommandQueue:
         if self.log_levels not in up_to_date:
             self._send_log_levels()
         self.send_place()
+        had_gate = self.gate
         try:  # Not `naming_limits`, which would cost every command a microsecond.
             # The code that the payload names stays defined for as long as `_pins` lives.
             form, payload, refs, _pins, brought = (
@@ -181,8 +183,9 @@ class CommandQueue:
             if self.gate and not from_line.get():
                 self.check(refs, ranks)
                 admit = partial(self.admit, refs, ranks)
+                is_kept = not (fn.gate if type(fn) is Captured else had_gate)
                 return self.gate.submit(
-                    Prepared(kind, form | bits, payload, ranks, refs, admit, _pins, brought)
+                    Prepared(kind, form | bits, payload, ranks, refs, admit, _pins, brought, None, is_kept)
                 )
             remote = self.admit(refs, ranks) if refs else None
             try:
@@ -235,6 +238,7 @@ class CommandQueue:
         self, ranks: Ranks, fn: Any, args: tuple[Any, ...], kwargs: dict[str, Any], is_value: bool = False
     ) -> Captured:
         """For a later `command`. Copies all but the bytes of large arrays."""
+        gate = self.gate
         with self.postponing() as definitions:
             form, payload, refs, pins, brought = self.encoder.encode(
                 fn, args, kwargs, ranks.members, INLINE_BYTES, is_value
@@ -243,7 +247,7 @@ class CommandQueue:
                 payload = b"".join(payload)
             elif isinstance(payload, Serialized):
                 payload.copy_small_arrays(INLINE_BYTES)
-        return Captured((form, payload, refs, pins, brought), definitions)
+        return Captured((form, payload, refs, pins, brought), definitions, gate)
 
     @contextlib.contextmanager
     def postponing(self) -> Iterator[list[Payload]]:

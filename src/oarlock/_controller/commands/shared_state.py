@@ -58,8 +58,7 @@ class SharedState:
         self._generation = generation
         self._exclusive, self._busy, self._sequencers = exclusive, busy, sequencers
         self._results, self._done = generation.results, generation.results.done
-        self.known, self._called = Known(), Known()
-        """The second has the marks of waiting commands too."""
+        self.known = Known()
         self._changes: dict[int, tuple[float, str]] = {}
         """By stream, its latest change that may be unfinished, and what that changes."""
         self._misses = 0
@@ -150,8 +149,8 @@ class SharedState:
 
         `submit` is told whether the caller is in a block of its own.
         """
-        called = self.known.called = self._called
-        name = ""
+        called, name = self.known.called, ""
+        assert called
         is_in_block = bool(self._exclusive.blocks and self._exclusive.callers_block)
         with self._exclusive.lock:
             is_new = not called.has(Brought(brought.marks))

@@ -87,6 +87,8 @@ class Step(Turns):
         self._ahead: Step | None = None
         self.thread, self.waited_s = 0, 0.0
         self.unit: Unit | None = None
+        self.is_kept = False
+        """Whether it began before the session's first depth, and so may have commands that no line saw."""
         self._ending = SimpleQueue[object]()
         """Gets the type of the exception that ends the block, or None. From then on it is never empty."""
         self._ended_by: list[object] = []
@@ -179,7 +181,7 @@ class Step(Turns):
             streams.generation.check()
         with self.steps.lock:
             self.steps.revoke_if_broken(queue.sequencer.revoke)
-        self._ahead = None
+        self._ahead, self.is_kept = None, not queue.gate
         self._waiting.release()
         queue.sequencer.issuers.note_between_steps(calling_task())
         inside.set((*(each for each in inside.get() if each.is_open()), self))
