@@ -4,6 +4,7 @@
 - `recover`: one client streams an answer while a worker is killed, without a standby and with one.
 - `overload`: finds how many requests a second the server can answer, and then offers it twice as many.
 - `mixed`: times short prompts alone, and beside eight long ones.
+- `resume`: four long chats run undisturbed, lose a worker, and lose a host. It runs only with `--rack`.
 
 Requests are greedy, and never retried unless a run says so. Equal requests must get equal answers.
 """
@@ -17,15 +18,23 @@ import signal
 import statistics
 import subprocess
 import sys
+import tempfile
 import time
+import zlib
 from collections import Counter
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
 import openai
+from rack import INTERFACE, Rack
 
+ROOT = Path(__file__).resolve().parents[1]
+RACK = Rack(hosts=7, cores=4, slots=1, agents="tls")
+"""For three workers, their standby, and a host to spare."""
 CLIENTS = 32
 PATIENT = "--max-wait", "600"
 """For runs in which no request may be refused."""
@@ -39,14 +48,14 @@ class Server:
     def __init__(self, *options: str) -> None:
         self._process = subprocess.Popen(
             [sys.executable, "-m", "examples.chat", "--port", "0", *options],
-            cwd=Path(__file__).parents[1],
+            cwd=ROOT,
             env={**os.environ, "GLOO_SOCKET_IFNAME": "lo"},
             stderr=subprocess.PIPE,
             text=True,
         )
-        self._url = ""
+        self._url, self._updates = "", 0
         self._sessions: list[list[int]] = []
-        """The workers' process ids, for the session that serves and then for each standby."""
+        """The workers' process ids, for each session that has met no fault."""
         self._log = ThreadPoolExecutor(1).submit(self._read_log)
 
     def _read_log(self) -> str:
@@ -57,16 +66,32 @@ class Server:
                 self._sessions.append([int(pid) for pid in line.split()[2:]])
             elif line.startswith("Serving on"):
                 self._url = line.split()[-1]
+            elif line.startswith("The weights were updated"):
+                self._updates += 1
         return "".join(lines)
 
-    async def ready(self, sessions: int = 1) -> None:
-        while not self._url or len(self._sessions) < sessions:
+    async def ready(self, sessions: int = 1, updates: int = 0) -> None:
+        while not self._url or len(self._sessions) < sessions or self._updates < updates:
             if self._log.done():
                 sys.exit(f"The server stopped:\n{self._log.result()}")
             await asyncio.sleep(0.05)
 
-    def kill_a_worker(self) -> float:
-        os.kill(random.choice(self._sessions.pop(0)), signal.SIGKILL)
+    async def forget_pages(self) -> None:
+        """Saved pages do not outlast an update of the weights."""
+        updates = self._updates + 1
+        self._process.send_signal(signal.SIGHUP)
+        await self.ready(updates=updates)
+
+    async def pick_a_victim(self) -> int:
+        """A worker of the busiest session, so not of a standby."""
+        before = [(_cpu_ticks(pids[0]), pids) for pids in self._sessions]
+        await asyncio.sleep(0.1)
+        _, pids = max((_cpu_ticks(pids[0]) - ticks, pids) for ticks, pids in before)
+        self._sessions.remove(pids)
+        return random.choice(pids)
+
+    async def kill_a_worker(self) -> float:
+        os.kill(await self.pick_a_victim(), signal.SIGKILL)
         return time.perf_counter()
 
     @property
@@ -86,6 +111,26 @@ class Server:
         self._process.wait()
 
 
+def _cpu_ticks(pid: int) -> int:
+    with suppress(FileNotFoundError):
+        return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11])
+    return 0
+
+
+@contextmanager
+def losing(part: str, pid: int) -> Iterator[None]:
+    """Kills this worker, or cuts its host off from the rest of the rack during the block."""
+    if part == "worker":
+        os.kill(pid, signal.SIGKILL)
+        yield
+        return
+    host = subprocess.check_output(["nsenter", "--target", str(pid), "--uts", "hostname"], text=True).strip()
+    link = [*os.environ[f"BENCH_ENTER_{host}"].split(), "ip", "link", "set", INTERFACE]
+    subprocess.run([*link, "down"], check=True)
+    yield
+    subprocess.run([*link, "up"], check=True)
+
+
 @dataclass
 class Answer:
     text: str
@@ -94,12 +139,16 @@ class Answer:
     """When the request was sent, and when each piece of text came."""
 
 
-async def ask(server: Server, prompt: str, tokens: int, times_s: list[float] | None = None) -> Answer:
+async def ask(
+    server: Server, prompt: str, tokens: int, times_s: list[float] | None = None, after: tuple[str, ...] = ()
+) -> Answer:
+    """`after` holds the conversation's earlier prompts and answers."""
+    turns = zip(itertools.cycle(["user", "assistant"]), [*after, prompt])
     text, times_s = "", [] if times_s is None else times_s
     times_s.append(time.perf_counter())
     async for chunk in await server.client.chat.completions.create(
         model=server.model,
-        messages=[{"role": "user", "content": prompt}],
+        messages=[{"role": role, "content": content} for role, content in turns],
         max_tokens=tokens,
         temperature=0,
         stream=True,
@@ -135,7 +184,7 @@ async def under_load(server: Server, count: int, kills: bool) -> list[Answer]:
     if kills:
         while sum(task.done() for task in tasks) < count // 4:
             await asyncio.sleep(0.05)
-        server.kill_a_worker()
+        await server.kill_a_worker()
     return await asyncio.gather(*tasks)
 
 
@@ -163,7 +212,7 @@ async def load(options: list[str], runs: list[str], count: int) -> None:
 
 
 async def recover(options: list[str], kills: int) -> None:
-    prompt, tokens = "Write a long essay about rowing.", 24
+    prompt, tokens = "Write a long essay about rowing.", 48
     for standby in (0, 1):
         async with Server(*options, "--standby", str(standby)) as server:
             expected, pauses_s = await ask(server, prompt, tokens), []
@@ -174,7 +223,7 @@ async def recover(options: list[str], kills: int) -> None:
                 answer = asyncio.create_task(ask(server, prompt, tokens, times_s))
                 while len(times_s) < tokens // 3 and not answer.done():
                     await asyncio.sleep(0.001)
-                killed_s = server.kill_a_worker()
+                killed_s = await server.kill_a_worker()
                 assert (await answer).text == expected.text
                 # One token may have been on its way, so the pause ends with the longest gap.
                 later_s = [killed_s, *(each for each in times_s if each > killed_s)]
@@ -273,7 +322,7 @@ async def mixed(options: list[str]) -> None:
     long_prompt = "".join(NOTE.format(number, "rowing", 3) for number in range(130))
     async with Server(*options, *PATIENT) as server:
         alone, beside = [await first_token_s() for _ in range(10)], []
-        long_ones = asyncio.gather(*(ask(server, long_prompt, 1) for _ in range(8)))
+        long_ones = asyncio.gather(*(ask(server, f"{each}. {long_prompt}", 1) for each in TOPICS[:8]))
         while not (await asyncio.wait([long_ones], timeout=0.5))[0]:
             beside.append(await first_token_s())
     tokens = long_ones.result()[0].usage.prompt_tokens
@@ -282,9 +331,83 @@ async def mixed(options: list[str]) -> None:
         print(f"{name}: {statistics.median(waits_s):.2f} s, and at most {max(waits_s):.2f}")
 
 
+async def chat_through(server: Server, prompts: list[str], loss: str) -> list[Answer]:
+    times_s: list[list[float]] = [[] for _ in prompts]
+    chats = [asyncio.create_task(ask(server, each, 128, times_s[n])) for n, each in enumerate(prompts)]
+    if loss == "nothing":
+        return await asyncio.gather(*chats)
+    pieces = random.randint(16, 48)  # So that the last page may be at any stage.
+    while min(map(len, times_s)) < pieces and not any(chat.done() for chat in chats):
+        await asyncio.sleep(0.01)
+    with losing(loss, await server.pick_a_victim()):
+        assert not any(chat.done() for chat in chats), "an answer ended before the fault"
+        answers = await asyncio.gather(*chats)
+        await server.ready(2)
+        await asyncio.sleep(5)  # The supervisor spaces out restarts that come sooner.
+    return answers
+
+
+async def resume(options: list[str], losses: list[str], notes: int) -> None:
+    prompts = [
+        f"{''.join(NOTE.format(n, topic, n % 7 + 2) for n in range(notes))}Write a long essay about {topic}."
+        for topic in TOPICS[:4]
+    ]
+    print("| Lost | All have begun, s | Then tokens/s | Gaps, ms: p50 | p99 | Longest | Next turn, s |")
+    print("|---" * 7 + "|")
+    expected = None
+    async with Server(*options, *PATIENT, "--standby", "1") as server:
+        for loss in "nothing", *losses:
+            await server.ready(2)
+            await server.forget_pages()
+            answers = await chat_through(server, prompts, loss)
+            turn = await ask(server, "Go on.", 8, after=(prompts[0], answers[0].text))
+            texts = [each.text for each in (*answers, turn)]
+            if texts != (expected := expected or texts):
+                sys.exit(f"The answers were {texts}, but at first {expected}")
+            begun_s, end_s = (
+                max(each.times_s[1] for each in answers),
+                min(each.times_s[-1] for each in answers),
+            )
+            gaps_s = np.concatenate(
+                [np.diff([s for s in a.times_s if begun_s <= s <= end_s]) for a in answers]
+            )
+            longest_s = max(np.diff([s for s in each.times_s if s >= begun_s]).max() for each in answers)
+            print(
+                f"| {loss} | {begun_s - answers[0].times_s[0]:.2f} | {len(prompts) / gaps_s.mean():.1f} |",
+                *(f"{1000 * figure:.0f} |" for figure in (*np.percentile(gaps_s, [50, 99]), longest_s)),
+                f"{turn.times_s[1] - turn.times_s[0]:.2f} |",
+                flush=True,
+            )
+    sizes = [(each.usage.prompt_tokens, each.usage.completion_tokens) for each in answers]
+    print(f"Each run: {sizes} tokens, with the CRC {zlib.crc32(repr(texts).encode()):08x}.")
+
+
+def rerun_on_rack(model: str | None) -> int:
+    """The rack cannot reach the model hub, so it gets the model as a folder."""
+    sys.path.insert(0, str(ROOT))
+    from examples.chat.checkpoint import DEFAULT_MODEL, Checkpoint
+
+    if not RACK.fits():
+        sys.exit(f"The rack needs {RACK.hosts * RACK.cores} cores.")
+    checkpoint = Checkpoint(model or DEFAULT_MODEL)
+    with tempfile.TemporaryDirectory() as folder:
+        checkpoint.tokenizer.save_pretrained(folder)
+        for name in set(os.listdir(checkpoint.folder)) - set(os.listdir(folder)):
+            Path(folder, name).symlink_to(checkpoint.folder / name)
+        return subprocess.call([*RACK.prefix(), sys.executable, *sys.argv, "--model", folder])
+
+
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to the server.")
-    parser.add_argument("--only", choices=["load", "recover", "overload", "mixed"])
+    parser.add_argument("--only", choices=["load", "recover", "overload", "mixed", "resume"])
+    parser.add_argument("--rack", action="store_true", help="Give each worker a host of its own, with TLS.")
+    parser.add_argument("--model")
+    parser.add_argument(
+        "--lose", nargs="*", choices=["nothing", "worker", "host"], default=["worker", "host"]
+    )
+    parser.add_argument(
+        "--notes", type=int, default=136, help="In each prompt of `resume`, of 14 tokens each."
+    )
     parser.add_argument("--runs", nargs="+", choices=["oarlock", "gloo", "kill"])
     parser.add_argument("--requests", type=int, default=64)
     parser.add_argument("--kills", type=int, default=5)
@@ -292,11 +415,20 @@ if __name__ == "__main__":
     parser.add_argument("--duration", type=float, default=40, help="Seconds for each run of `overload`.")
     parser.add_argument("--on-time", type=float, help="Seconds: 10, or half the p90 at capacity if more.")
     arguments, others = parser.parse_known_args()
+    if arguments.only == "resume" and not arguments.rack:
+        parser.error("`resume` needs --rack")
+    if arguments.rack and "BENCH_ROOT_PID" not in os.environ:
+        sys.exit(rerun_on_rack(arguments.model))
+    others += ["--hosts", os.environ["OARLOCK_HOSTS"]] if arguments.rack else []
+    others += ["--model", arguments.model] if arguments.model else []
     if arguments.only in (None, "load"):
-        asyncio.run(load(others, arguments.runs or ["oarlock", "gloo", "kill"], arguments.requests))
+        runs = ["oarlock", "kill"] if arguments.rack else ["oarlock", "gloo", "kill"]
+        asyncio.run(load(others, arguments.runs or runs, arguments.requests))
     if arguments.only in (None, "recover"):
         asyncio.run(recover(others, arguments.kills))
     if arguments.only in (None, "overload"):
         asyncio.run(overload(others, arguments.tokens, arguments.duration, arguments.on_time))
     if arguments.only in (None, "mixed"):
         asyncio.run(mixed(others))
+    if arguments.only in (None, "resume") and arguments.rack:
+        asyncio.run(resume(others, arguments.lose, arguments.notes))
