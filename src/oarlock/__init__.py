@@ -25,6 +25,7 @@ from oarlock.errors import (
     SessionClosed,
     SessionEnded,
     StoreLost,
+    Unavailable,
     WorkerFrozen,
     WorkerLost,
     WorkerStuck,
@@ -66,6 +67,7 @@ if TYPE_CHECKING:
     from oarlock._controller.meters import metrics
     from oarlock._controller.placement.host_list import hosts_from_env
     from oarlock._controller.placement.local_fleet import local_fleet
+    from oarlock._controller.saved.handle import Saved
     from oarlock._controller.session import Session
     from oarlock._controller.supervision.supervisor import Supervisor
     from oarlock._controller.transfer.checkpoint_rules import SKIP, Split
@@ -95,6 +97,7 @@ _HOMES = {
     "Group": "oarlock._collectives.group",
     "hosts_from_env": "oarlock._controller.placement.host_list",
     "Ref": "oarlock._controller.commands.refs",
+    "Saved": "oarlock._controller.saved.handle",
     "Session": "oarlock._controller.session",
     "Supervisor": "oarlock._controller.supervision.supervisor",
     "local_fleet": "oarlock._controller.placement.local_fleet",
@@ -122,6 +125,7 @@ __all__ = [
     "Ref",
     "Refused",
     "ResourceExhausted",
+    "Saved",
     "Session",
     "SessionClosed",
     "SessionEnded",
@@ -130,6 +134,7 @@ __all__ = [
     "StoreLost",
     "Stream",
     "Supervisor",
+    "Unavailable",
     "WorkerFrozen",
     "WorkerLost",
     "WorkerStuck",

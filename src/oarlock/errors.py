@@ -31,6 +31,10 @@ class Expired(OarlockError, TimeoutError):
     """A command still waited in the controller at its deadline, so it ran on no worker."""
 
 
+class Unavailable(OarlockError):
+    """No copy of a saved value can be read, or a save reached too few hosts. The session lives."""
+
+
 class ResourceExhausted(OarlockError):
     """A process ran out of descriptors, threads, memory or file size. Nothing was half done."""
 

@@ -4,7 +4,8 @@ import contextlib
 import threading
 from collections import deque
 
-from oarlock._protocol.transfer import FromHosts, Shard, ShardRequest, digest_of
+from oarlock._protocol.shard_cache import digest_of
+from oarlock._protocol.transfer import FromHosts, Shard, ShardRequest
 from oarlock._worker.download import Download
 from oarlock._worker.staging import Staged
 

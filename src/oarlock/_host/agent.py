@@ -22,11 +22,12 @@ from oarlock._host.certificate_trial import rejection
 from oarlock._host.core_shares import CoreShares
 from oarlock._host.event_log import EventLog
 from oarlock._host.hint_board import HintBoard
+from oarlock._host.hold_server import HoldServer
 from oarlock._host.launcher import Launcher
 from oarlock._host.processes import on_child_exit
 from oarlock._host.relay_start import START_ERRORS
 from oarlock._host.reservations import MAX_MESSAGE_BYTES
-from oarlock._host.shard_cache import ShardCache
+from oarlock._host.shard_cache import ShardCache, capacity_bytes
 from oarlock._io import tls
 from oarlock._io.acceptor import Acceptor
 from oarlock._io.byte_stream import ByteStream
@@ -60,7 +61,8 @@ class Agent:
         self._quitting, self._version = False, _installed_version()
         self._history, self._certificate_fault = EventLog(quiet=bool(owner)), ""
         self._rejection = ""
-        self._shard_cache = ShardCache(self._loop)
+        self._saved = HoldServer(self._loop, secret, capacity_bytes("OARLOCK_SAVE_MIB"), self._generations)
+        self._shard_cache = ShardCache(self._loop, self._saved)
         host_fds = {"shard cache": self._shard_cache.workers_end.fd}
         interface = listener.getsockname()[0]
         self._launcher = Launcher(self._loop, slots, secret, interface, host_fds, self._history)
@@ -72,6 +74,7 @@ class Agent:
             "prepare": self._launcher.admit_prepare,
             "launch": self._launcher.admit_launch,
             "shards": self._shard_cache.admit,
+            "holds": self._saved.admit,
             **dict.fromkeys(("status", "drain", "undrain"), self._admit_operator),
         }
         self._acceptor = Acceptor(
@@ -145,6 +148,9 @@ class Agent:
             list(self._history.endings),
         )
 
+    def _generations(self) -> set[str]:
+        return {each.relay.spec.generation for each in self._reservations if each.relay}
+
     def _read_owner(self) -> None:
         assert self._owner
         try:
@@ -197,7 +203,7 @@ class Agent:
             self._launcher.fail(reason)
             return Answer(exhausted=reason), None
         self._launcher.suspend(reason)
-        if hello.route == "shards":
+        if hello.route in ("shards", "holds"):
             return Answer(refusal=reason), None
         return self._admit(hello)
 

@@ -16,34 +16,46 @@ import time
 from collections.abc import Callable
 from functools import partial
 
+from oarlock._host.hold_server import HoldServer
 from oarlock._host.shard_server import Entry, ShardServer
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.frames import unpack
 from oarlock._io.handshake import Admission, Answer, Hello
 from oarlock._io.loop import Loop
 from oarlock._os.cpu_limits import usable_memory_bytes
-from oarlock._protocol.shard_cache import CHUNK_INDEX, DROP, FILL, FIND, KEEP, REQUEST, Holdings, Lookup
+from oarlock._protocol.shard_cache import (
+    CHUNK_INDEX,
+    DROP,
+    FILL,
+    FIND,
+    KEEP,
+    OFFER,
+    REQUEST,
+    Holdings,
+    Lookup,
+)
 from oarlock.errors import ChannelError
 
 MAX_ENTRIES = 4096
-_MESSAGES_A_TURN = 64
+_MESSAGES_A_TURN, _MOST_QUEUED = 64, 1 << 16
 _RECEIVING_S = 1.0
 """An unfinished entry is announced to others only if it has grown this recently."""
 
 
-def _capacity_bytes() -> int:
-    if not (setting := os.environ.get("OARLOCK_KEEP_MIB")):
+def capacity_bytes(variable: str) -> int:
+    if not (setting := os.environ.get(variable)):
         return usable_memory_bytes() // 4
     if not setting.isdecimal():
-        sys.exit(f"oarlock agent: OARLOCK_KEEP_MIB must be a whole number of MiB, not {setting!r}")
+        sys.exit(f"oarlock agent: {variable} must be a whole number of MiB, not {setting!r}")
     return int(setting) << 20
 
 
 class ShardCache:
-    def __init__(self, loop: Loop) -> None:
-        self._loop, self._server = loop, ShardServer(loop)
+    def __init__(self, loop: Loop, saved: HoldServer) -> None:
+        self._loop, self._server, self._saved = loop, ShardServer(loop, self._best), saved
+        saved.hear_workers = partial(self._hear_workers, _MOST_QUEUED)
         self._inbox, self.workers_end = FdSocket.pair()
-        self.capacity_bytes, self.kept_bytes = _capacity_bytes(), 0
+        self.capacity_bytes, self.kept_bytes = capacity_bytes("OARLOCK_KEEP_MIB"), 0
         self._max_entries = min(MAX_ENTRIES, resource.getrlimit(resource.RLIMIT_NOFILE)[1] // 4)
         self._kept: dict[str, Entry] = {}
         """From the least recently used to the most."""
@@ -54,6 +66,7 @@ class ShardCache:
             FILL: self._fill,
             KEEP: self._keep,
             DROP: self._drop,
+            OFFER: saved.offer,
         }
         loop.on_readable(self._inbox.fd, self._hear_workers)
 
@@ -63,8 +76,7 @@ class ShardCache:
         request = unpack(hello.body, REQUEST)
         if isinstance(request, Lookup):
             return Answer(), partial(self._server.answer, self._holdings(request.names))
-        entry = self._best(request.name)
-        return Answer(), partial(self._server.serve, entry, request.size_bytes)
+        return Answer(), partial(self._server.serve, request)
 
     def _holdings(self, names: list[str]) -> Holdings:
         holdings, recent_s = Holdings([], [], self._server.free_readers), time.monotonic() - _RECEIVING_S
@@ -77,14 +89,16 @@ class ShardCache:
 
     def _best(self, name: str) -> Entry | None:
         """The fullest entry of that name. This counts as a use."""
+        if entry := self._saved.entry(name):
+            return entry
         if entry := self._kept.pop(name, None):
             self._kept[name] = entry
             return entry
         offered = [entry for entry in self._offered.values() if entry.name == name]
         return max(offered, key=lambda entry: (entry.is_whole, len(entry.chunks)), default=None)
 
-    def _hear_workers(self) -> None:
-        for _ in range(_MESSAGES_A_TURN):
+    def _hear_workers(self, most: int = _MESSAGES_A_TURN) -> None:
+        for _ in range(most):
             if not (message := self._inbox.receive()):
                 return
             hello, fds = message
@@ -98,7 +112,7 @@ class ShardCache:
                     os.close(fd)
 
     def _find(self, name: str, asker: int) -> None:
-        found = [entry.fd] if (entry := self._best(name)) and entry.is_whole else []
+        found = [entry.fd] if (entry := self._best(name)) and entry.fills_its_file else []
         with socket.socket(fileno=os.dup(asker)) as sock:
             FdSocket(sock).try_send(Hello(FIND), found)
 
@@ -141,6 +155,7 @@ class ShardCache:
 
     def _drop(self, name: str, damaged: int) -> None:
         """Leaves alone an entry with which another worker has replaced it meanwhile."""
+        self._saved.drop_damaged(name, damaged)
         if name in self._kept and os.path.sameopenfile(self._kept[name].fd, damaged):
             self._evict(name)
         for pipe, entry in list(self._offered.items()):

@@ -10,6 +10,7 @@ import contextlib
 import os
 import time
 from collections.abc import Callable
+from functools import partial
 
 from oarlock._compat.finalizers import Finalizer
 from oarlock._io.byte_stream import ByteStream
@@ -21,8 +22,12 @@ from oarlock._protocol.shard_cache import (
     ABSENT,
     BUSY,
     CHUNK_INDEX,
+    FINISHED,
+    IDLE_S,
+    NEXT_READ,
     READY,
     Holdings,
+    Read,
     chunk_bounds,
     chunk_count,
 )
@@ -30,12 +35,15 @@ from oarlock.errors import ChannelError
 
 MAX_READERS = 48
 """Connections. More would only share the same link, and finish later than if they had gone elsewhere."""
-IDLE_S = 10.0
+_MAX_RESTING = 512
 _TURN_BYTES = 512 << 10
 
 
 class Entry:
     """A shard's memory file, which stays open for as long as the cache or a reader refers to this."""
+
+    start = 0
+    """Where the shard begins in the file."""
 
     def __init__(self, name: str, fd: int) -> None:
         self.name, self.size_bytes, self.fd = name, os.fstat(fd).st_size, os.dup(fd)
@@ -48,6 +56,10 @@ class Entry:
     @property
     def is_whole(self) -> bool:
         return is_sealed(self.fd)
+
+    @property
+    def fills_its_file(self) -> bool:
+        return os.fstat(self.fd).st_size == self.size_bytes and is_sealed(self.fd)
 
     def add(self, indexes: bytes) -> None:
         self.chunks += indexes
@@ -65,9 +77,11 @@ class Entry:
 
 
 class ShardServer:
-    def __init__(self, loop: Loop) -> None:
-        self._loop = loop
+    def __init__(self, loop: Loop, find: Callable[[str], Entry | None]) -> None:
+        self._loop, self._find = loop, find
         self._readers: set[_Reader] = set()
+        self._resting: dict[ByteStream, float] = {}
+        """Connections that are between two shards, and since when. They take no reader's place."""
         loop.every(IDLE_S / 4, self._drop_idle)
 
     @property
@@ -77,30 +91,67 @@ class ShardServer:
     def answer(self, holdings: Holdings, stream: ByteStream) -> None:
         send_and_close(self._loop, stream, pack(holdings))
 
-    def serve(self, entry: Entry | None, size_bytes: int, stream: ByteStream) -> None:
+    def serve(self, request: Read, stream: ByteStream) -> None:
+        entry, size_bytes = self._find(request.name), request.size_bytes
         status = (
             ABSENT if not entry or entry.size_bytes != size_bytes else READY if self.free_readers else BUSY
         )
         with contextlib.suppress(ChannelError):
             stream.write([status])
         if entry and status == READY:
-            self._readers.add(_Reader(self._loop, stream, entry, self._readers.discard))
+            self._readers.add(_Reader(self._loop, stream, entry, self._end_reader))
         else:
             stream.close()
+
+    def _end_reader(self, reader: _Reader, finished: ByteStream | None) -> None:
+        self._readers.discard(reader)
+        if finished:
+            self._resting[finished] = time.monotonic()
+            self._loop.on_readable(finished.read_fd, partial(self._hear_next, finished, bytearray()))
+            if len(self._resting) > _MAX_RESTING:
+                self._wake(next(iter(self._resting))).close()
+
+    def _hear_next(self, stream: ByteStream, request: bytearray) -> None:
+        if not _read_up_to(stream, request, NEXT_READ.size):
+            self._wake(stream).close()
+        elif len(request) == NEXT_READ.size:
+            name, size_bytes = NEXT_READ.unpack(request)
+            self.serve(Read(name.decode(errors="replace"), size_bytes), self._wake(stream))
+
+    def _wake(self, stream: ByteStream) -> ByteStream:
+        del self._resting[stream]
+        self._loop.on_readable(stream.read_fd, None)
+        return stream
 
     def _drop_idle(self) -> None:
         oldest_allowed_s = time.monotonic() - IDLE_S
         for reader in [each for each in self._readers if each.moved_at_s < oldest_allowed_s]:
             reader.close()
+        for stream in [each for each, since_s in self._resting.items() if since_s < oldest_allowed_s]:
+            self._wake(stream).close()
+
+
+def _read_up_to(stream: ByteStream, message: bytearray, size_bytes: int) -> bool:
+    """Adds what has come of a message, and not a byte more. Returns whether the connection is still open."""
+    try:
+        count = stream.read_into([rest := memoryview(bytearray(size_bytes - len(message)))])
+    except ChannelError:
+        return False
+    message += rest[: count or 0]
+    return count != 0
 
 
 class _Reader:
     """One connection. It announces chunks as the host gets them, and sends the one that is asked for."""
 
     def __init__(
-        self, loop: Loop, stream: ByteStream, entry: Entry, on_close: Callable[[_Reader], None]
+        self,
+        loop: Loop,
+        stream: ByteStream,
+        entry: Entry,
+        on_end: Callable[[_Reader, ByteStream | None], None],
     ) -> None:
-        self._loop, self._stream, self._entry, self._on_close = loop, stream, entry, on_close
+        self._loop, self._stream, self._entry, self._on_end = loop, stream, entry, on_end
         self._chunks = entry.chunks
         if entry.is_whole:
             self._chunks = bytearray().join(map(CHUNK_INDEX.pack, range(chunk_count(entry.size_bytes))))
@@ -118,14 +169,11 @@ class _Reader:
         self._loop.on_writable(self._stream.write_fd, self._write)
 
     def _read(self) -> None:
-        try:
-            if (data := self._stream.read()) is None:
-                return
-        except ChannelError:
-            data = b""
-        self._request += data
-        if not data or self._at < self._stop or len(self._request) > CHUNK_INDEX.size:
+        is_open = _read_up_to(self._stream, self._request, CHUNK_INDEX.size)
+        if not is_open or (self._request and self._at < self._stop):
             return self.close()
+        if self._request == FINISHED and not self._unsent:
+            return self._end(self._stream)
         if len(self._request) == CHUNK_INDEX.size:
             self._at, self._stop = chunk_bounds(self._entry.size_bytes, *CHUNK_INDEX.unpack(self._request))
             if self._at >= self._stop:
@@ -146,14 +194,17 @@ class _Reader:
             if self._unsent:
                 del self._unsent[: self._stream.write([self._unsent])]
             if not self._unsent and (size_bytes := min(self._stop - self._at, _TURN_BYTES)):
-                self._at += self._stream.write_file(self._entry.fd, self._at, size_bytes)
+                self._at += self._stream.write_file(self._entry.fd, self._entry.start + self._at, size_bytes)
             self.moved_at_s = time.monotonic()
         except ChannelError:
             self.close()
 
     def close(self) -> None:
+        self._end(None)
+        self._stream.close()
+
+    def _end(self, finished: ByteStream | None) -> None:
         self._entry.watchers.discard(self._resume)
         self._loop.on_readable(self._stream.read_fd, None)
         self._loop.on_writable(self._stream.write_fd, None)
-        self._stream.close()
-        self._on_close(self)
+        self._on_end(self, finished)

@@ -103,12 +103,16 @@ def _resolve(host: str, port: int) -> list[Target]:
     return list(dict.fromkeys(targets))
 
 
+def _is_numeric(host: str) -> bool:
+    return bool(_NUMBERS.fullmatch(host)) or ":" in host
+
+
 def resolve(host: str, port: int, watch: Callable[[], None]) -> list[Target]:
     """The C library may take any time over a name and cannot be stopped, so a thread waits for it.
 
     If that is slow, the name's last answer stands in. The handshake still checks who is there.
     """
-    if _NUMBERS.fullmatch(host) or ":" in host:
+    if _is_numeric(host):
         return _resolve(host, port)
     key, patient_until = (host, port), time.monotonic() + _SLOW_LOOKUP_S
     thread, outcome = _slow_lookups.get(key, (None, []))
@@ -178,6 +182,26 @@ def _listen_on_first(targets: list[Target]) -> socket.socket:
     return _listen_on_first(others)
 
 
+def _start_connecting(family: socket.AddressFamily, target: tuple[Any, ...]) -> socket.socket:
+    sock = socket.socket(family)
+    sock.setblocking(False)
+    if (status := sock.connect_ex(target)) not in (0, errno.EINPROGRESS):
+        sock.close()
+        raise OSError(status, os.strerror(status))
+    return sock
+
+
+def begin_connecting(address: str) -> socket.socket | None:
+    """Never blocks, and so returns None unless the host is one IP address. Raises `OSError` or `Refused`."""
+    host, port = split_address(address)
+    targets = _resolve(host, port) if _is_numeric(host) else []
+    return (
+        _start_connecting(*_permitted(targets, "connecting to", _leads_here)[0])
+        if len(targets) == 1
+        else None
+    )
+
+
 def connect(address: str, watch: Callable[[], None]) -> socket.socket:
     """Races the host's addresses, and returns the first connection on which the far end has spoken.
 
@@ -206,10 +230,7 @@ def connect(address: str, watch: Callable[[], None]) -> socket.socket:
             if untried and time.monotonic() >= next_at:
                 family, target = untried.pop(0)
                 with noting_failure():
-                    sock = losers.enter_context(socket.socket(family))
-                    sock.setblocking(False)
-                    if (status := sock.connect_ex(target)) not in (0, errno.EINPROGRESS):
-                        raise OSError(status, os.strerror(status))
+                    sock = losers.enter_context(_start_connecting(family, target))
                     racing[sock.fileno()], next_at = sock, time.monotonic() + gap_s
                     poller.register(sock, select.POLLIN)
                 continue

@@ -279,18 +279,26 @@ def _failure(address: str, error: Exception) -> str:
     return f"{socket.gethostname()} could not connect to {address}: {error}"
 
 
+def dialling(
+    stream: ByteStream, secret: bytes, hello: Hello, watch: Watch
+) -> Generator[None, None, tuple[ByteStream, Answer]]:
+    """The dialler's side, on a new TCP connection. It yields whenever it needs more input."""
+    try:
+        if folder := tls.folder():
+            yield from _read_exactly(stream, len(_TLS_MAGIC), _TLS_MAGIC)
+            stream.tls = tls.context(folder).session(listening=False)
+        return stream, (yield from _introduce(stream, secret, hello, watch))
+    except ChannelError as error:
+        raise _explain(stream, error) from None
+
+
 def _dial_once(address: str, secret: bytes, hello: Hello, watch: Watch) -> tuple[ByteStream, Answer]:
     with connect(address, watch) as sock:
         stream = ByteStream.of(sock)
     try:
-        if folder := tls.folder():
-            finish(_read_exactly(stream, len(_TLS_MAGIC), _TLS_MAGIC), stream, watch)
-            stream.tls = tls.context(folder).session(listening=False)
-        return stream, finish(_introduce(stream, secret, hello, watch), stream, watch)
-    except BaseException as error:
+        return finish(dialling(stream, secret, hello, watch), stream, watch)
+    except BaseException:
         stream.close()
-        if (explained := _explain(stream, error)) is not error:
-            raise explained from None
         raise
 
 

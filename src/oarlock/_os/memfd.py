@@ -16,6 +16,7 @@ _F_ADD_SEALS, _F_GET_SEALS = 1033, 1034
 _FIXED_SIZE = 0b111
 """The seals against further seals, shrinking and growing."""
 _NO_WRITES, _NO_NEW_WRITERS = 8, 16
+_PUNCH_HOLE = 0b11
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -40,6 +41,11 @@ def reach(fd: int, size_bytes: int) -> None:
     """Makes the file at least that long. Raises `OSError`."""
     if os.fstat(fd).st_size < size_bytes:
         os.posix_fallocate(fd, size_bytes - 1, 1)  # Truncating could undo what another process has added.
+
+
+def free_range(fd: int, start: int, size_bytes: int) -> None:
+    """Gives those pages back to the system. They then read as zeros."""
+    _libc.fallocate(fd, _PUNCH_HOLE, ctypes.c_int64(start), ctypes.c_int64(size_bytes))
 
 
 def seal(fd: int) -> None:

@@ -7,17 +7,22 @@ a chunk from it checks that against a digest from the controller. So chunks trav
 from __future__ import annotations
 
 import struct
+from collections.abc import Sequence
+from typing import Any
 
 from msgspec import Struct
+from xxhash import xxh3_128, xxh3_128_digest
 
 from oarlock._io.frames import decoder_for
+from oarlock.errors import ChannelError
 
 CHUNK_BYTES = 2 << 20
 """One huge page, so that two threads never fault in the same one."""
 CHUNK_INDEX = struct.Struct("<I")
 """Also a count of them."""
+DIGEST_BYTES = 16
 
-FIND, FILL, KEEP, DROP = "find", "fill", "keep", "drop"
+FIND, FILL, KEEP, DROP, OFFER = "find", "fill", "keep", "drop", "offer"
 """Routes of a worker's messages to its own agent. The body is a shard's name, and the descriptors are:
 
 - FIND: a socket, on which the agent answers with the sealed memory file if it has one.
@@ -25,6 +30,7 @@ FIND, FILL, KEEP, DROP = "find", "fill", "keep", "drop"
   agent offers the shard for as long as the pipe is open.
 - KEEP: the same file, now sealed, which the agent then keeps if it has room.
 - DROP: a file that does not match its name.
+- OFFER: a sealed file that is part of a save. The save's id and the generation come before the name.
 """
 
 ROUTE = "shards"
@@ -48,12 +54,21 @@ class Read(Struct, tag=True):
 
     Each message from the agent starts with a count. So many indexes follow, of chunks that the host now has
     and the reader may ask for. After a count of zero comes the chunk that it asked for.
+
+    Once all have been announced, the reader may send `FINISHED` as an index, and later another `NEXT_READ`.
     """
 
     name: str
     size_bytes: int
 
 
+class SourceBusy(ChannelError):
+    """The source has as many readers as it takes."""
+
+
+FINISHED, NEXT_READ = CHUNK_INDEX.pack(0xFFFF_FFFF), struct.Struct("<32sQ")
+IDLE_S = 10.0
+"""An agent drops a reader that has been idle for this long."""
 READY, BUSY, ABSENT = b"R", b"B", b"A"
 REQUEST, HOLDINGS = decoder_for(Lookup | Read), decoder_for(Holdings)
 
@@ -65,3 +80,16 @@ def chunk_count(size_bytes: int) -> int:
 def chunk_bounds(size_bytes: int, first: int, count: int = 1) -> tuple[int, int]:
     """Where `count` chunks start and stop. Only a shard's last chunk may be short."""
     return first * CHUNK_BYTES, min((first + count) * CHUNK_BYTES, size_bytes)
+
+
+def digest_of(buffers: Sequence[Any]) -> bytes:
+    if len(buffers) == 1:
+        return xxh3_128_digest(buffers[0])  # A quarter quicker.
+    state = xxh3_128()
+    for buffer in buffers:
+        state.update(buffer)
+    return state.digest()
+
+
+def name_of(digests: list[bytes]) -> str:
+    return digest_of([b"".join(digests)]).hex()

@@ -8,11 +8,8 @@ chooses another source for the rest.
 from __future__ import annotations
 
 import math
-from collections.abc import Sequence
-from typing import Any
 
 from msgspec import Struct
-from xxhash import xxh3_128, xxh3_128_digest
 
 from oarlock._codec.tensor_slices import TensorSlice
 from oarlock._io.frames import decoder_for
@@ -52,6 +49,8 @@ class FromHosts(Struct, tag=True):
     addresses: list[str]
     limit_s: float = math.inf
     """The worker then stops, and reports what it has."""
+    keeps_connections: bool = False
+    """More shards are likely to follow from the same hosts."""
 
 
 class FromController(Struct, tag=True):
@@ -88,16 +87,3 @@ class Arrived(Struct, array_like=True):
 
 
 SHARD_REQUEST, ARRIVED = decoder_for(ShardRequest), decoder_for(Arrived)
-
-
-def digest_of(buffers: Sequence[Any]) -> bytes:
-    if len(buffers) == 1:
-        return xxh3_128_digest(buffers[0])  # A quarter quicker.
-    state = xxh3_128()
-    for buffer in buffers:
-        state.update(buffer)
-    return state.digest()
-
-
-def name_of(digests: list[bytes]) -> str:
-    return digest_of([b"".join(digests)]).hex()

@@ -36,8 +36,10 @@ class CacheClient:
         return _SUSPECTED_TIMEOUT_S if time.monotonic() < self._suspected_until else AGENT_TIMEOUT_S
 
     def tell(self, route: str, name: str, *fds: int) -> None:
-        with contextlib.suppress(ChannelError, ResourceExhausted):
+        try:
             self._agent.send(Hello(route, body=name.encode()), fds, deadline(self._timeout_s, "the agent"))
+        except (ChannelError, ResourceExhausted):
+            self._suspected_until = time.monotonic() + _SUSPECT_FOR_S
 
     @contextlib.contextmanager
     def find(self, name: str, watch: Watch) -> Iterator[int | None]:

@@ -16,8 +16,9 @@ from collections.abc import Callable, Sequence
 
 from oarlock._io.byte_stream import SLICE_S, Watch
 from oarlock._os.threads import start_thread
-from oarlock._protocol.transfer import FromHosts, ShardRequest, digest_of
-from oarlock._worker.shard_sources import Reader, Source, SourceBusy
+from oarlock._protocol.shard_cache import SourceBusy, digest_of
+from oarlock._protocol.transfer import FromHosts, ShardRequest
+from oarlock._worker.shard_sources import Reader, Source
 from oarlock._worker.staging import Staged
 from oarlock.errors import ChannelError, ChannelTimeout, OarlockError, ResourceExhausted
 

@@ -12,6 +12,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
+from functools import partial
 
 import msgspec
 
@@ -23,6 +24,8 @@ from oarlock._io.frames import MESSAGE, pack, unpack
 from oarlock._os.affinity import confined_to
 from oarlock._os.limits import exhaustion
 from oarlock._os.threads import start_thread
+from oarlock._protocol import holds
+from oarlock._protocol.idle_readers import IdleReaders
 from oarlock._protocol.shard_cache import KEEP
 from oarlock._protocol.transfer import (
     CHECKSUM_BYTES,
@@ -35,6 +38,7 @@ from oarlock._protocol.transfer import (
     Shard,
     ShardRequest,
 )
+from oarlock._worker import saving
 from oarlock._worker.cached_shards import CacheClient
 from oarlock._worker.download import Download
 from oarlock._worker.shard_memory import Memory
@@ -102,7 +106,8 @@ class Receiver:
     def __init__(self, health: StreamHealth, secret: bytes, shard_cache: FdSocket) -> None:
         self._health, self._secret, self._cache = health, secret, CacheClient(shard_cache)
         self._memory = Memory(health.rank / health.size)
-        self._lock = threading.Lock()
+        self._lock, self._idle = threading.Lock(), IdleReaders()
+        holds.offer = partial(saving.offer, self._cache)
         self._staged: dict[int, Staged] = {}
         self._discarded: set[int] = set()
         self._sink = memoryview(bytearray(1 << 16))
@@ -161,7 +166,10 @@ class Receiver:
             sources: list[Source] = (
                 [FileSource(source.slices, shard, connection.keep_alive)]
                 if isinstance(source, FromFiles)
-                else [HostSource(address, shard, self._secret) for address in source.addresses]
+                else [
+                    HostSource(address, shard, self._secret, self._idle if source.keeps_connections else None)
+                    for address in source.addresses
+                ]
             )
             download = Download(request, self._staging(shard), connection.arrived.append)
             download.run(sources, connection.keep_alive)

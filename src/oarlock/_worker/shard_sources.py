@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import random
+import time
 from collections import deque
 from collections.abc import Callable, Iterator
 from typing import Protocol, TypeAlias
@@ -16,16 +17,22 @@ from oarlock._codec.values import Serialized
 from oarlock._io.byte_stream import SLICE_S, ByteStream, OnProgress, Watch
 from oarlock._io.chunks import narrow, receive_chunks, send_chunks
 from oarlock._io.handshake import Hello, dial
-from oarlock._protocol.shard_cache import BUSY, CHUNK_INDEX, READY, ROUTE, Read, chunk_bounds, chunk_count
+from oarlock._protocol.idle_readers import IdleReaders
+from oarlock._protocol.shard_cache import (
+    BUSY,
+    CHUNK_INDEX,
+    READY,
+    ROUTE,
+    Read,
+    SourceBusy,
+    chunk_bounds,
+    chunk_count,
+)
 from oarlock._protocol.transfer import Shard
 from oarlock.errors import ChannelError, CorruptFrame
 
 Write: TypeAlias = Callable[[memoryview], object]
 """Writes one chunk, and returns soon after its `OnProgress` raises."""
-
-
-class SourceBusy(ChannelError):
-    """The source has as many readers as it takes."""
 
 
 class Reader(Protocol):
@@ -75,18 +82,27 @@ class FileSource:
 class HostSource:
     """The cache of a host's agent."""
 
-    def __init__(self, address: str, shard: Shard, secret: bytes) -> None:
-        self.name, self._shard, self._secret = address, shard, secret
+    def __init__(self, address: str, shard: Shard, secret: bytes, idle: IdleReaders | None) -> None:
+        self.name, self._shard, self._secret, self._idle = address, shard, secret, idle
 
     @contextlib.contextmanager
     def open(self, on_slice: OnProgress) -> Iterator[Reader]:
         def watch() -> None:
             on_slice(False)
 
-        hello = Hello(ROUTE, body=msgspec.msgpack.encode(Read(self._shard.name, self._shard.size_bytes)))
-        with contextlib.closing(dial(self.name, self._secret, hello, watch)[0]) as stream:
+        request, idle, reader = Read(self._shard.name, self._shard.size_bytes), self._idle, None
+        if not (stream := idle.resume(self.name, request, time.monotonic()) if idle else None):
+            stream = dial(self.name, self._secret, Hello(ROUTE, body=msgspec.msgpack.encode(request)), watch)[
+                0
+            ]
             narrow(stream, buffers=False)
-            yield _HostReader(stream, chunk_count(self._shard.size_bytes), on_slice)
+        try:
+            yield (reader := _HostReader(stream, chunk_count(self._shard.size_bytes), on_slice))
+        finally:
+            if idle and reader and reader.is_owed_nothing:
+                idle.keep(self.name, stream, time.monotonic())
+            else:
+                stream.close()
 
 
 class _HostReader:
@@ -94,8 +110,13 @@ class _HostReader:
         self._stream, self._unannounced, self._on_slice = stream, chunks, on_slice
         self.available: deque[int] = deque()
         self._random = random.Random()  # The shared one belongs to user code.
+        self._has_asked = False
         if (status := self._receive(1)) != READY:
             raise SourceBusy if status == BUSY else ChannelError("the host does not have the shard")
+
+    @property
+    def is_owed_nothing(self) -> bool:
+        return not (self._unannounced or self._has_asked)
 
     def _receive(self, size_bytes: int) -> memoryview:
         receive_chunks(self._stream, [data := memoryview(bytearray(size_bytes))], self._on_slice)
@@ -106,11 +127,11 @@ class _HostReader:
         (count,) = CHUNK_INDEX.unpack(self._receive(CHUNK_INDEX.size))
         if count > self._unannounced:
             raise CorruptFrame("the host announced more chunks than the shard has")
-        self._unannounced -= count
         indexes = [index for (index,) in CHUNK_INDEX.iter_unpack(self._receive(count * CHUNK_INDEX.size))]
         # Readers of one host then get different chunks, which they can pass to each other.
         self._random.shuffle(indexes)
         self.available += indexes
+        self._unannounced -= count
         return bool(count)
 
     def await_more(self) -> bool:
@@ -121,7 +142,12 @@ class _HostReader:
         return True
 
     def ask(self, index: int) -> Write:
+        self._has_asked = True
         send_chunks(self._stream, [CHUNK_INDEX.pack(index)], self._on_slice)
         while self._hear_announcement():
             pass
-        return lambda into: receive_chunks(self._stream, [into], self._on_slice)
+        return self._write
+
+    def _write(self, into: memoryview) -> None:
+        receive_chunks(self._stream, [into], self._on_slice)
+        self._has_asked = False

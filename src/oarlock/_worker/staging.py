@@ -5,18 +5,43 @@ from __future__ import annotations
 import contextlib
 import os
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from oarlock._io.byte_stream import SLICE_S, Watch
 from oarlock._os.pages import Pages
 from oarlock._os.threads import start_thread
-from oarlock._protocol.shard_cache import chunk_bounds, chunk_count
-from oarlock._protocol.transfer import Shard, digest_of
+from oarlock._protocol.shard_cache import chunk_bounds, chunk_count, digest_of
+from oarlock._protocol.transfer import Shard
 from oarlock._worker.cached_shards import CacheClient, NewEntry
 from oarlock._worker.shard_memory import Memory
 from oarlock.errors import ResourceExhausted
 
 _CHUNKS_A_THREAD = 8
+
+
+def for_each_chunk(job: Callable[[int], None], chunks: Sequence[int], threads: int, watch: Watch) -> None:
+    """On up to so many threads, this one included. Calls `watch` as the work gets on."""
+    remaining, errors = iter(chunks), list[Exception]()
+
+    def work(after_each: Watch) -> None:
+        for index in remaining:
+            try:
+                job(index)
+            except Exception as error:
+                return errors.append(error)
+            after_each()
+
+    helpers = []
+    with contextlib.suppress(ResourceExhausted):  # Fewer threads only take longer.
+        for _ in range(1, min(threads, len(chunks) // _CHUNKS_A_THREAD)):
+            helpers.append(start_thread("oarlock-verify", work, lambda: None))
+    work(watch)
+    for helper in helpers:
+        while helper.is_alive():
+            helper.join(SLICE_S)
+            watch()
+    if errors:
+        raise errors[0]
 
 
 class Staged:
@@ -76,23 +101,13 @@ class Staged:
 
     def matching(self, chunks: list[int], digests: list[bytes], threads: int, watch: Watch) -> list[int]:
         """Those of `chunks` that match their digests. Calls `watch` as the work gets on."""
-        unchecked, good = iter(list(zip(chunks, digests, strict=True))), list[int]()
+        expected, good = dict(zip(chunks, digests, strict=True)), list[int]()
 
-        def check(after_each: Watch) -> None:
-            for index, digest in unchecked:
-                if digest_of([self.block[slice(*chunk_bounds(len(self.block), index))]]) == digest:
-                    good.append(index)
-                after_each()
+        def check(index: int) -> None:
+            if digest_of([self.block[slice(*chunk_bounds(len(self.block), index))]]) == expected[index]:
+                good.append(index)
 
-        helpers = []
-        with contextlib.suppress(ResourceExhausted):  # Fewer threads only take longer.
-            for _ in range(1, min(threads, len(chunks) // _CHUNKS_A_THREAD)):
-                helpers.append(start_thread("oarlock-verify", check, lambda: None))
-        check(watch)
-        for helper in helpers:
-            while helper.is_alive():
-                helper.join(SLICE_S)
-                watch()
+        for_each_chunk(check, chunks, threads, watch)
         return good
 
     def add(self, chunks: Sequence[int]) -> None:

@@ -19,8 +19,10 @@ from oarlock._controller.commands.steps import Step
 if TYPE_CHECKING:
     from oarlock._controller.commands.backlog import Backlog
     from oarlock._controller.commands.deadlines import Deadline
+    from oarlock._controller.commands.futures import Fetch
     from oarlock._controller.commands.queue import CommandQueue
     from oarlock._controller.commands.refs import Ref
+    from oarlock._controller.saved.handle import Saved
 
 
 class AsyncWorkers:
@@ -61,6 +63,22 @@ class AsyncWorkers:
     async def load_checkpoint(self, path: Any, rule: Any = None, **options: Any) -> Ref:
         rule = dict(rule) if isinstance(rule, Mapping) else rule
         return await self._ref(partial(self._target.load_checkpoint, path, rule, **options), False)
+
+    async def save(self, ref: Ref, copies: int = 2, axis: Any = None, *, ttl_s: float = 600) -> Fetch:
+        """Gives the future, which can be awaited in turn."""
+        from oarlock._controller.saved.save import Save
+
+        with Save(self._queue, self._target._holders_of(ref), copies, axis, ttl_s) as save:
+            return await self._run(partial(save.follow, await self._ref(partial(save.issue, ref))))
+
+    async def restore(self, saved: Saved) -> Ref:
+        """It takes its place among the stream's calls only once the workers have the value."""
+        from oarlock._controller.saved.restore import Restore
+
+        restore = Restore(self._queue, self._target._order, not isinstance(self, AsyncStream), saved)
+        with restore.staging() as staged:
+            await staged
+            return await self._ref(restore.adopt, restore.is_one_command)
 
 
 class AsyncStream(AsyncWorkers):

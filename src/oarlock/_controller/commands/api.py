@@ -24,10 +24,13 @@ from oarlock._protocol.commands import CALL, SEND, key_of
 
 if TYPE_CHECKING:
     from oarlock._controller.commands.fetches import ErrorHandler
+    from oarlock._controller.commands.futures import Fetch
     from oarlock._controller.commands.queue import CommandQueue
     from oarlock._controller.commands.refs import Ref
     from oarlock._controller.generation import Generation
     from oarlock._controller.places import PlaceTracker
+    from oarlock._controller.saved.cuts import Axis
+    from oarlock._controller.saved.handle import Saved
     from oarlock._controller.transfer import checkpoints
     from oarlock._controller.transfer.push import Progress
 
@@ -119,6 +122,37 @@ class Workers:
 
             shares = checkpoints.shares_of(path, rule, self._order, dtype, self._queue.streams.pusher.read)
         return put_and_scatter.place(self._queue, self._ranks, shares, keep, progress)
+
+    def save(self, ref: Ref, copies: int = 2, axis: Axis | None = None, *, ttl_s: float = 600) -> Fetch:
+        """Keeps each worker's value in the memory of `copies` hosts. Returns a future of its `Saved`.
+
+        It returns when `call` would, and later commands cannot alter what is saved. That lasts until it is
+        released, or is left unused for `ttl_s`. `axis` says how the ranks' arrays are slices of larger ones.
+        The future raises `Refused` past a quota, `Unavailable` if too few hosts answer, or as a fetch.
+        """
+        from oarlock._controller.saved.save import Save
+
+        with Save(self._queue, self._holders_of(ref), copies, axis, ttl_s) as save:
+            return save.follow(save.issue(ref))
+
+    def _holders_of(self, ref: Ref) -> list[int]:
+        from oarlock._controller.commands.refs import Ref
+
+        if not isinstance(ref, Ref):
+            raise TypeError(f"save needs a Ref, such as call returns, not {type(ref).__name__}")
+        return ref.holders.order if isinstance(self, Stream) else self._order
+
+    def restore(self, saved: Saved) -> Ref:
+        """Gives the workers a value that any session has saved, straight from the hosts that hold it.
+
+        Blocks until they have it, but holds up no command. Raises `Unavailable`, which changes nothing.
+        """
+        from oarlock._controller.saved.restore import Restore
+
+        restore = Restore(self._queue, self._order, not isinstance(self, Stream), saved)
+        with restore.staging() as staged:
+            staged.result()
+            return restore.adopt()
 
     @property
     def aio(self) -> AsyncWorkers:

@@ -184,6 +184,17 @@ class Fetch(Future[Any]):
             self._on_abandoned()
         self.set_exception(error)
 
+    def followed_by(self, callbacks: CallbackThread) -> Fetch:
+        """A future for what is made of this one's value. Cancelling either withdraws the same command."""
+        return Fetch(callbacks, self._in_line)
+
+    def fail_like(self, earlier: Fetch) -> None:
+        """Takes over the error or the cancellation of the future that this one follows."""
+        if earlier.cancelled() or not (error := Future.exception(earlier)):
+            return self.settle_cancelled()
+        on_abandoned, earlier._on_abandoned = earlier._on_abandoned, bool
+        self.fail(error, earlier._on_seen, on_abandoned)
+
     def cancel(self) -> bool:
         """Withdraws the command, if it still waits on a stream with a depth and no other fetch wants it.
 

@@ -21,15 +21,24 @@ from oarlock._controller.placement.reservation import Reservation
 from oarlock._controller.placement.suspects import Suspects
 from oarlock._controller.placement.waiting_line import Place, Urgency
 from oarlock._controller.py_modules import find_sources, kept_archive, read_sources
+from oarlock._controller.saved.local_home import LocalHome
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.blame import Blame
 from oarlock._controller.supervision.replica import Replica, Update, hosts_of
 from oarlock._controller.supervision.updater import apply
 from oarlock._protocol.spec import Node
-from oarlock.errors import ChannelError, FleetFull, OarlockError, Refused, ResourceExhausted, SessionEnded
+from oarlock.errors import (
+    ChannelError,
+    FleetFull,
+    OarlockError,
+    Refused,
+    ResourceExhausted,
+    SessionEnded,
+    Unavailable,
+)
 
 _T = TypeVar("_T")
-RETRIED = SessionEnded, FleetFull, ChannelError, ResourceExhausted
+RETRIED = SessionEnded, FleetFull, ChannelError, ResourceExhausted, Unavailable
 _MAX_REFUSALS = 3
 _LONG_SEARCH_S = 1.0
 _LONGEST_STAY_S = 300.0
@@ -117,6 +126,7 @@ class Builder(Generic[_T]):
         self._hosts: SupervisedHosts | None = None
         self._suspected = Suspects()
         self.blame, self.is_local = Blame(self._suspected), options.get("hosts") is None
+        self.home = LocalHome()
         self.is_closed = False
         """No other `set_up` may begin."""
         self.longest_set_up_s: float | None = None
@@ -198,6 +208,8 @@ class Builder(Generic[_T]):
         self.longest_import_s, self.imports_given_up = max(self.longest_import_s or 0, attempt.imported_s), 0
         if self.is_closed:
             raise RuntimeError("the supervisor is closed")
+        if self.is_local:
+            session._streams.pusher.saves.home = self.home.address
         if hosts:
             _note_placement(hosts, session._placement.nodes, "standby" if attempt.is_spare else "replica")
         began, used = time.monotonic(), hosts_of(session)

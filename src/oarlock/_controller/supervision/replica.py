@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Any, Generic, TypeVar
 
+from oarlock._controller.saved.handle import Claim
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.blocks import Blocks, Gate
 from oarlock._protocol.pace import Pace, Slow
@@ -55,6 +56,8 @@ class Update:
     """Its caller clears this, so that no later request gets one that the scheduler has yet to undo."""
     longest_s: float = 0
     """That it has taken on one session."""
+    claim: Claim = field(default_factory=Claim)
+    """On the saved values that it restores, since later sessions will need them too."""
 
 
 @dataclass

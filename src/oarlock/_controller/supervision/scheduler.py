@@ -122,7 +122,7 @@ class Scheduler(Generic[_T]):
             except Exception:  # Such as `MemoryError`. Callers wait for this thread.
                 _log.exception("the supervisor could not review its sessions")
         self._read_inbox(0)
-        self.updater.give_up()
+        self.updater.close()
         self._builder.leave_line()
         self._unreported += [ending for ending, _ in self._roster.endings]
         self._unreported += filter(None, (each.session.ending for each in self._roster.standbys))

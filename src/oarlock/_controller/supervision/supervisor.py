@@ -331,6 +331,7 @@ class Supervisor(Generic[_T]):
     def _close_sessions(self, kind: object, error: BaseException | None, traceback: Any) -> None:
         """The scheduler ends those that nobody was given."""
         with contextlib.ExitStack() as steps:
+            steps.callback(self._builder.home.close)
             for retiree in self._roster.retiring:
                 steps.push(partial(_report_loss, retiree, error))
             steps.callback(self._await_threads, with_jobs=error is None)

@@ -47,7 +47,9 @@ def apply(update: Update, session: Session, value: object) -> None:
     results.failures.is_anothers = is_anothers  # It stays if this raises, since the session is then ended.
     # An exclusive block is one change already, and leaves out the requests that wait for it to end.
     with contextlib.nullcontext() if has_requests else session._as_one_change():
+        streams.pusher.saves.claim = update.claim
         copy_context().run(call)
+        streams.pusher.saves.claim = None
     streams.fetches.drain(streams.sequencers())
     session._generation.check()
     with results.lock:
@@ -94,6 +96,8 @@ class Updater(Generic[_T]):
         self._roster, self._limits_s, self._wake = roster, (block_limit_s, run_limit_s), wake
         self._call: tuple[Waiter[_T], Rollout[_T]] | None = None
         self._run = _Run()
+        self._begun: set[Update] = set()
+        """Those whose claims are open."""
         self.threads: list[threading.Thread] = []
 
     @property
@@ -113,6 +117,7 @@ class Updater(Generic[_T]):
     def collect(self) -> None:
         """Takes in what has happened to the update that is under way."""
         if not self._call:
+            self._close_claims(self._roster.latest)
             return self._roster.keep_only_latest()
         (waiter, rollout), run, paused = self._call, self._run, self._roster.paused
         if paused and paused.is_updating:
@@ -126,6 +131,15 @@ class Updater(Generic[_T]):
         if not waiter.is_waiting:
             self.give_up()
 
+    def close(self) -> None:
+        self.give_up()
+        self._close_claims(None)
+
+    def _close_claims(self, kept: Update | None) -> None:
+        for update in [each for each in self._begun if each is not kept]:
+            update.claim.close()
+            self._begun.remove(update)
+
     def give_up(self) -> None:
         if self._call:
             self._call[1].fail(RuntimeError("the update was given up"))
@@ -137,6 +151,7 @@ class Updater(Generic[_T]):
             if not (waiter := next((each for each in waiters if each.update and each.is_waiting), None)):
                 return
             assert waiter.update
+            self._begun.add(waiter.update)
             self._call = waiter, Rollout(roster, waiter.update, *self._limits_s)
         waiter, rollout = self._call
         if not rollout.is_over and (replica := rollout.advance(now, may_finish=may_finish)):

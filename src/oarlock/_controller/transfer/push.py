@@ -22,6 +22,7 @@ from oarlock._codec.values import Serialized
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.tickets import Ticket, ticket
 from oarlock._controller.generation import PUSH_THREAD, Generation
+from oarlock._controller.saved.state import Saves
 from oarlock._controller.transfer import routes, shard_names
 from oarlock._controller.transfer.connection_budget import ConnectionPool
 from oarlock._controller.transfer.file_reads import FileReads
@@ -34,7 +35,7 @@ from oarlock._controller.transfer.shard_names import CheckpointShare
 from oarlock._os.cpu_limits import usable_cores
 from oarlock._os.locks import interruptible
 from oarlock._os.thread_pool import Pool
-from oarlock._protocol.shard_cache import chunk_bounds
+from oarlock._protocol.shard_cache import chunk_bounds, name_of
 from oarlock._protocol.timing import PING_S
 from oarlock._protocol.transfer import (
     Arrived,
@@ -45,7 +46,6 @@ from oarlock._protocol.transfer import (
     Shard,
     ShardRequest,
     Source,
-    name_of,
 )
 
 Progress = Callable[[int, int], object]
@@ -93,6 +93,7 @@ class Pusher:
         self.holders, self.is_far = HolderSearch(generation), routes.is_far(generation.spec)
         self.file_reads, self.transfers = FileReads(), itertools.count(1)
         self.usable_cores = usable_cores()
+        self.saves: Saves = Saves(generation)
         self.serving = Serving(lambda: sum(generation.health.issued()), (m.pid for m in generation.members))
         if not self.is_far:
             generation.soon(lambda: generation.loop.every(PING_S, self.serving.tick))
@@ -130,6 +131,7 @@ class Pusher:
 
     def close(self) -> None:
         """The generation must have ended, so that pushes under way stop."""
+        self.saves.close()
         self.threads.shutdown()
         self.file_reads.close()
         self.connections.close()

@@ -13,8 +13,7 @@ from typing import Any
 
 from oarlock._codec.tensor_slices import FileVersion, TensorSlice, lazy_arrays
 from oarlock._codec.values import Serialized
-from oarlock._protocol.shard_cache import chunk_bounds, chunk_count
-from oarlock._protocol.transfer import digest_of
+from oarlock._protocol.shard_cache import chunk_bounds, chunk_count, digest_of
 
 _FEW_PIECES = 64
 

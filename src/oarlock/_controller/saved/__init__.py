@@ -1,0 +1,1 @@
+"""Values that workers save on hosts, and that any session can restore."""

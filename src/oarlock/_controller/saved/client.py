@@ -1,0 +1,75 @@
+"""The thread from which a program talks to hosts about saved values. It starts at first use, and stays.
+
+A saved value outlives its session, so this belongs to the process. Other threads hand it work in one step,
+which a finalizer may do too. It never blocks or runs user code.
+"""
+
+from __future__ import annotations
+
+import atexit
+import contextlib
+import logging
+import os
+import threading
+import time
+from collections import deque
+from collections.abc import Callable
+
+from oarlock._controller.commands.futures import CallbackThread
+from oarlock._io.callers import SILENCE_S, Callers
+from oarlock._io.loop import Loop
+from oarlock._os.limits import naming_limits
+from oarlock._os.locks import interruptible
+from oarlock._os.threads import start_thread
+from oarlock._protocol.holds import HELD, ROUTE, Held
+from oarlock._protocol.timing import PING_S
+
+
+class HoldsClient:
+    def __init__(self) -> None:
+        self.loop, self._pid = Loop(), os.getpid()
+        self.hosts = Callers[Held](self.loop, ROUTE, HELD)
+        self.callbacks = CallbackThread()
+        self.unfinished: set[object] = set()
+        """Releases and renewals, which the program's exit waits for."""
+        self._jobs: deque[Callable[[], object]] = deque()
+        self._wake_fd = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
+        self.loop.on_readable(self._wake_fd, self._run_jobs)
+        self.loop.every(PING_S, self._run_jobs)  # `soon` may be interrupted before it wakes the loop.
+        self.loop.every(PING_S, self.callbacks.tick)
+        start_thread("oarlock-holds", self._run)
+        atexit.register(self.finish)
+
+    def soon(self, job: Callable[[], object]) -> None:
+        self._jobs.append(job)
+        os.eventfd_write(self._wake_fd, 1)
+
+    def _run_jobs(self) -> None:
+        with contextlib.suppress(BlockingIOError):
+            os.eventfd_read(self._wake_fd)
+        for _ in range(len(self._jobs)):
+            self._jobs.popleft()()
+
+    def _run(self) -> None:
+        while True:
+            try:
+                self.loop.run()
+            except Exception:  # Such as `MemoryError`. Other saves still need this thread.
+                logging.getLogger("oarlock").exception("could not go on with a saved value")
+
+    def finish(self) -> None:
+        overdue_s = time.monotonic() + SILENCE_S
+        while self.unfinished and os.getpid() == self._pid and time.monotonic() < overdue_s:
+            time.sleep(0.002)
+
+
+_clients: dict[int, HoldsClient] = {}
+_starting: dict[int, contextlib.AbstractContextManager[object]] = {}
+"""Both are by process, since a forked child has none of its parent's threads."""
+
+
+def holds_client() -> HoldsClient:
+    if (pid := os.getpid()) not in _clients:
+        with _starting.setdefault(pid, interruptible(threading.RLock())), naming_limits():
+            _clients[pid] = _clients.get(pid) or HoldsClient()
+    return _clients[pid]

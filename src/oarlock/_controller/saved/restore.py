@@ -1,0 +1,271 @@
+"""`restore`: has workers read a saved value's parts from the hosts that hold them, and then adopt them.
+
+No command is issued until every worker has verified every chunk. So a source that fails costs the session
+nothing, and no worker ever sees part of a value. Only hosts that have just answered are used as sources.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import marshal
+import math
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future
+from contextvars import Context
+from functools import partial
+from typing import Any
+
+from oarlock._codec.values import Serialized
+from oarlock._controller.commands.futures import Fetch
+from oarlock._controller.commands.gate import Prepared, Staged
+from oarlock._controller.commands.queue import CommandQueue
+from oarlock._controller.commands.refs import Ref
+from oarlock._controller.commands.tickets import Ticket, ticket
+from oarlock._controller.saved import cuts
+from oarlock._controller.saved.client import holds_client
+from oarlock._controller.saved.handle import Saved
+from oarlock._controller.saved.search import Search
+from oarlock._controller.transfer.jobs import Batch, Jobs
+from oarlock._controller.transfer.sender import Exchange
+from oarlock._io.byte_stream import SLICE_S
+from oarlock._os.latch import Latch
+from oarlock._protocol import commands
+from oarlock._protocol.holds import OWN_FILE_BYTES, SAVERS_CLAIM, Part, Renew
+from oarlock._protocol.shard_cache import chunk_count
+from oarlock._protocol.transfer import Arrived, FromCache, FromHosts, Shard, ShardRequest, Source
+from oarlock.errors import Unavailable
+
+_GRACE_S = 0.05
+"""Once every part has a source, a better one is waited for this long."""
+_GIVE_UP_S, _PAUSE_S = 4.5, 0.1
+"""For a host that answers the controller, but gives workers nothing."""
+_MOST_SOURCES, _MOST_REQUESTS, _SHORT_DEPTH, _HOST_THREADS = 4, 64, 8, 8
+_LARGE_BYTES = 8 << 20
+
+
+class _Target:
+    """One worker, and the chunks of a part that it still lacks."""
+
+    def __init__(self, rank: int, host: str, part: Part, transfer: int) -> None:
+        self.rank, self.host, self.part = rank, host, part
+        self.shard = Shard(transfer, part.size_bytes, part.name)
+        self.missing = set(range(chunk_count(part.size_bytes)))
+
+
+class Restore:
+    """One call. Inside `staging`, wait for what that gives, and then call `adopt`."""
+
+    def __init__(self, queue: CommandQueue, order: list[int], is_chosen: bool, saved: Saved) -> None:
+        if not isinstance(saved, Saved):
+            raise TypeError(f"restore needs a Saved, as save(ref).result() gives, not {type(saved).__name__}")
+        self._queue, self._saved, self._saves = queue, saved, queue.streams.pusher.saves
+        self._generation, self._pusher = queue.streams.generation, queue.streams.pusher
+        self._shares: list[list[list[cuts.Piece]]] = []
+        self._needs = [[at] for at in range(len(saved.ranks))]
+        """The parts that each worker reads."""
+        if len(order) != len(saved.ranks):
+            if saved._layout:
+                self._shares = cuts.pieces_for(saved._layout, len(order))
+                used = ({piece[0] for pieces in share for piece in pieces} for share in self._shares)
+                self._needs = [sorted(each) or [0] for each in used]
+            elif not is_chosen and saved._workers == len(order):
+                order = list(saved.ranks)
+            else:
+                raise ValueError(
+                    f"{len(saved.ranks)} ranks saved this value, so {len(order)} cannot restore it: choose "
+                    f"{len(saved.ranks)} with on(ranks), or save it with an axis along which to cut it anew"
+                )
+        self._order, self._ranks = order, queue.sets.of(order)
+        self._is_large = max(part.size_bytes for part in saved._parts) > _LARGE_BYTES
+        self._called_s, self._ticket = time.monotonic(), Ticket()
+        self._transfers: list[int] = []
+        self._targets: list[_Target] = []
+        self._failures: tuple[dict[str, tuple[float, float]], ...] = {}, self._saves.failures
+        """Its own, and those of all restores. Otherwise those in line would each wait for the same host."""
+        self._request = Renew(saved._terms.id, claim.id if (claim := self._saves.claim) else SAVERS_CLAIM)
+        if claim:
+            claim.add(saved, self._saves.fleet.hosts, self._generation.secret)
+
+    @property
+    def is_one_command(self) -> bool:
+        return not self._shares
+
+    @contextlib.contextmanager
+    def staging(self) -> Iterator[Fetch]:
+        """If the block raises, the workers discard what they have."""
+        with contextlib.ExitStack() as stack:
+            depth = max(map(len, self._needs))
+            self._transfers = [stack.enter_context(self._queue.transfer()) for _ in range(depth)]
+            stack.callback(setattr, self._ticket, "is_cancelled", True)
+            self._targets = [
+                _Target(rank, self._saves.hosts[rank], self._saved._parts[part], transfer)
+                for rank, parts in zip(self._order, self._needs, strict=True)
+                for part, transfer in zip(parts, self._transfers, strict=False)
+            ]
+            staged = Fetch(holds_client().callbacks)
+            self._find(partial(self._queue_up, staged))
+            yield staged
+
+    def _find(self, on_found: Callable[[Search], object]) -> None:
+        """Calls back once, on the client's thread, when every part has a source or all have answered."""
+        callbacks, own, is_waiting = [on_found], {each.host for each in self._targets}, False
+
+        def end(search: Search) -> None:
+            if callbacks:
+                callbacks.pop()(search)
+
+        def look(search: Search) -> None:
+            nonlocal is_waiting
+            if not search.pending:
+                end(search)
+            elif callbacks and all(any(map(self._is_usable, hosts)) for hosts in search.found.values()):
+                if not self._is_large and own.isdisjoint(search.pending):
+                    end(search)
+                elif not is_waiting:
+                    is_waiting = True
+                    holds_client().loop.after(_GRACE_S, partial(end, search))
+
+        hosts, secret = self._saves.fleet.hosts, self._generation.secret
+        self._saved._search(self._request, hosts, secret, look, self._called_s)
+
+    def _is_usable(self, host: str) -> bool:
+        times = (each.get(host, (0, 0)) for each in self._failures)
+        return all(last_s - max(since_s, self._called_s) < _GIVE_UP_S for since_s, last_s in times)
+
+    def _queue_up(self, staged: Future[None], search: Search) -> None:
+        def settle(job: Future[None]) -> None:
+            staged.set_exception(error) if (error := job.exception()) else staged.set_result(None)
+
+        try:
+            self._sources(search)
+            pool = self._saves.threads[self._is_large]
+            pool.submit(Context().run, self._stage, search).add_done_callback(settle)
+        except Exception as error:
+            cause = self._generation.cause
+            staged.set_exception(cause.error(self._generation.spec.generation) if cause else error)
+
+    def _sources(self, search: Search) -> dict[str, list[str]]:
+        """By name. Raises `Unavailable`."""
+        sources = {name: list(filter(self._is_usable, hosts)) for name, hosts in search.found.items()}
+        if lost := next((name for name, hosts in sources.items() if not hosts), None):
+            saved = self._saved
+            rank = next(r for r, part in zip(saved.ranks, saved._parts, strict=True) if part.name == lost)
+            reasons = dict.fromkeys(saved._places[lost], "it was released or expired, or the agent restarted")
+            reasons |= {host: str(search.errors[host]) for host in reasons if host in search.errors}
+            reasons |= dict.fromkeys(search.found[lost], "workers could not read a sound copy from it")
+            told = "; ".join(f"{host}: {why}" for host, why in reasons.items())
+            raise Unavailable(f"no copy of rank {rank}'s part of {saved!r} can be read. {told}")
+        return sources
+
+    def _stage(self, search: Search) -> None:
+        ticket.set(self._ticket)
+        jobs = Jobs(self._generation, self._pusher.threads, self._pusher.connections, None)
+        # One worker reads a large part for its host, and the others there then map that copy.
+        firsts: dict[object, _Target] = {}
+        others = []
+        for each in self._targets:
+            key = (each.host, each.shard.name) if each.part.size_bytes > OWN_FILE_BYTES else each
+            if (first := firsts.setdefault(key, each)) is not each:
+                first.shard.shared = True
+                others.append(each)
+        sources = self._sources(search)
+        near = [each for each in firsts.values() if each.host in sources[each.shard.name]]
+        self._run(jobs, [each for each in near if each.part.size_bytes > OWN_FILE_BYTES], None)
+        sources = self._read(jobs, list(firsts.values()), sources)
+        self._run(jobs, others, None)
+        self._read(jobs, others, sources)
+
+    def _read(
+        self, jobs: Jobs, targets: list[_Target], sources: dict[str, list[str]]
+    ) -> dict[str, list[str]]:
+        """Returns the latest sources."""
+        self._run(jobs, targets, sources)
+        while any(each.missing for each in targets):
+            time.sleep(_PAUSE_S)
+            sources = self._sources(self._find_again(jobs))
+            self._run(jobs, targets, sources, is_retry=True)
+        return sources
+
+    def _find_again(self, jobs: Jobs) -> Search:
+        found, searches = Latch(), list[Search]()
+
+        def note(search: Search) -> None:
+            searches.append(search)
+            found.set()
+
+        self._find(note)
+        while not found.wait(SLICE_S):
+            jobs.check()
+        return searches[0]
+
+    def _run(
+        self, jobs: Jobs, targets: list[_Target], sources: dict[str, list[str]] | None, is_retry: bool = False
+    ) -> None:
+        """One request to each target, to read from those hosts, or with None to map its own host's copy."""
+        targets = [each for each in targets if each.missing]
+        crowd, failures, requests = Counter(each.host for each in targets), self._saves.failures, []
+        for each in targets:
+            source: Source = FromCache()
+            threads = _HOST_THREADS // crowd[each.host]
+            if sources:
+                hosts = sorted(
+                    sources[each.shard.name], key=lambda host: (host in failures, host != each.host)
+                )
+                is_alone = not is_retry and (not self._is_large or hosts[0] == each.host)
+                source = FromHosts(
+                    hosts[: 1 if is_alone else _MOST_SOURCES], math.inf, keeps_connections=True
+                )
+                threads //= len(source.addresses)
+            threads = max(1, min(threads, len(each.missing) // 4))
+            requests.append(partial(self._start, jobs, each, source, threads))
+        depth = 1 if self._is_large else _SHORT_DEPTH
+        jobs.run(Batch(requests, -(-min(len(requests), _MOST_REQUESTS) // depth), depth))
+
+    def _start(self, jobs: Jobs, target: _Target, source: Source, threads: int) -> Exchange:
+        moved_s, chunks = time.monotonic(), sorted(target.missing)
+
+        def hear(answer: Arrived) -> None:
+            nonlocal moved_s
+            target.missing.difference_update(answer.chunks)
+            moved_s = time.monotonic() if answer.chunks else moved_s
+            for host in source.addresses if answer.final and isinstance(source, FromHosts) else ():
+                for failures in self._failures:
+                    if host in answer.failed or (target.missing and host not in answer.busy):
+                        earlier = failures.get(host) if len(target.missing) == len(chunks) else None
+                        failures[host] = earlier[0] if earlier else moved_s, time.monotonic()
+                    else:
+                        failures.pop(host, None)
+
+        on_progress = partial(self._generation.health.note_push, self._ranks.stream, self._ranks.members)
+        connections = self._pusher.connections
+        exchange = Exchange(self._generation, connections, jobs.check, target.rank, hear, on_progress)
+        exchange.start(
+            ShardRequest(target.shard, source, chunks, [*map(target.part.digest, chunks)], threads)
+        )
+        return exchange
+
+    def adopt(self) -> Ref:
+        self._queue.send_place()
+        refs = [self._scatter(transfer, {}) for transfer in self._transfers]
+        if self.is_one_command:
+            return refs[0]
+        plans = self._scatter(
+            0, dict(zip(self._order, zip(self._needs, self._shares, strict=True), strict=True))
+        )
+        arguments = self._saved._layout, plans, *refs
+        ref: Ref = self._queue.command(commands.CALL, self._ranks, cuts.join, arguments, {}, commands.PUT)
+        ref.is_unchecked_load = True
+        return ref
+
+    def _scatter(self, transfer: int, values: dict[int, Any]) -> Ref:
+        """Ranks for which that transfer has nothing get one of `values`, or None."""
+        queue = self._queue
+        sizes = {each.rank: each.part.size_bytes for each in self._targets if each.shard.transfer == transfer}
+        inline = {rank: Serialized(values.get(rank)).whole() for rank in self._order if rank not in sizes}
+        payload, staged = marshal.dumps((transfer, inline)), Staged(transfer, sizes) if sizes else None
+        prepared = Prepared(commands.SCATTER, 0, payload, self._ranks, (), tuple, None, None, staged)
+        ref: Ref = queue.gate.submit(prepared) if queue.gate else prepared.issue(queue)
+        ref.is_unchecked_load = True
+        return ref

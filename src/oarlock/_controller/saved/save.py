@@ -1,0 +1,100 @@
+"""`save`: one command copies each rank's value to its agent, and `placing.py` does the rest."""
+
+from __future__ import annotations
+
+import math
+import numbers
+import operator
+import secrets
+from collections.abc import Mapping
+from concurrent.futures import Future
+from functools import partial
+from typing import Any
+
+from oarlock._controller.commands.futures import Fetch
+from oarlock._controller.commands.queue import CommandQueue
+from oarlock._controller.commands.refs import Ref
+from oarlock._controller.saved import cuts
+from oarlock._controller.saved.client import holds_client
+from oarlock._controller.saved.handle import Saved
+from oarlock._controller.saved.placing import Places, Placing
+from oarlock._controller.saved.state import Saves
+from oarlock._controller.saved.taking import take_part
+from oarlock._controller.transfer.checkpoint_rules import Split
+from oarlock._protocol.commands import CALL
+from oarlock._protocol.holds import Part, Release, Terms
+from oarlock.errors import OarlockError
+
+MAX_COPIES = 16
+
+
+class Save:
+    """One call. In its block, call `issue` and then `follow`. If that raises, hosts free what they get."""
+
+    def __init__(self, queue: CommandQueue, order: list[int], copies: int, axis: Any, ttl_s: object) -> None:
+        if not 1 <= (copies := operator.index(copies)) <= MAX_COPIES:
+            raise ValueError(f"copies must be from 1 to {MAX_COPIES}, not {copies}")
+        if not isinstance(ttl_s, numbers.Real) or not 0 < float(ttl_s) < math.inf:
+            raise ValueError(f"ttl_s must be a positive, finite number of seconds, not {ttl_s!r}")
+        if isinstance(axis, Mapping):
+            axis = dict(axis)
+        elif not (axis is None or isinstance(axis, Split) or callable(axis)):
+            axis = Split(axis)
+        self._queue, self._ranks = queue, queue.sets.of(order)
+        saves: Saves = queue.streams.pusher.saves
+        saves.generation.refuse_if_forked()
+        self._saves, self._order, self._client, self._axis = saves, order, holds_client(), axis
+        self._terms = Terms(secrets.token_hex(16), saves.owner, float(ttl_s), copies, saves.fleet.spares())
+
+    def __enter__(self) -> Save:
+        return self
+
+    def __exit__(self, kind: object, *_: object) -> None:
+        if kind:
+            self._give_up()
+
+    def issue(self, ref: Ref) -> Ref:
+        arguments = ref, self._terms.id, self._axis
+        taken: Ref = self._queue.command(CALL, self._ranks, take_part, arguments, {})
+        return taken
+
+    def follow(self, taken: Ref) -> Fetch:
+        request, sequencer, ranks = taken._request(len(self._order))
+        fetch = self._queue.fetches.fetch(request, sequencer, ranks, None)
+        future = fetch.followed_by(self._client.callbacks)
+        Future.add_done_callback(fetch, lambda _: self._client.soon(partial(self._place, fetch, future)))
+        return future
+
+    def _give_up(self) -> None:
+        for host in {self._saves.hosts[rank] for rank in self._order}:
+            secret = self._saves.generation.secret
+            self._client.soon(partial(self._client.hosts.ask, host, secret, Release(self._terms.id), bool))
+
+    def _place(self, fetch: Fetch, future: Fetch) -> None:
+        settle = self._client.callbacks.submit
+        if fetch.cancelled() or Future.exception(fetch):
+            self._give_up()
+            return settle(partial(future.fail_like, fetch))
+        by_rank = dict(zip(sorted(self._order), fetch.result(), strict=True))
+        taken = [by_rank[rank] for rank in self._order]
+        try:
+            if refusal := next((each for each in taken if isinstance(each, Exception)), None):
+                raise refusal
+            layout = (
+                cuts.layout_of([each[2] for each in taken], self._order) if self._axis is not None else None
+            )
+            home = self._saves.home()
+        except Exception as error:
+            self._give_up()
+            return settle(partial(future.set_exception, error))
+        parts, offered = tuple(Part(*each[:2]) for each in taken), dict[str, list[Part]]()
+        for rank, part in zip(self._order, parts, strict=True):
+            offered.setdefault(self._saves.hosts[rank], []).append(part)
+
+        def end(outcome: Places | OarlockError) -> None:
+            if isinstance(outcome, OarlockError):
+                return settle(partial(future.set_exception, outcome))
+            saved = Saved(self._terms, tuple(self._order), len(self._saves.hosts), parts, outcome, layout)
+            settle(partial(future.set_result, saved))
+
+        Placing(self._saves.fleet, self._terms, offered, home, end).begin()

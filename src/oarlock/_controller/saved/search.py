@@ -1,0 +1,72 @@
+"""Takes one request to the hosts that hold a saved value, wherever its copies are by now.
+
+It asks the hosts that had them when it was saved, and any that those name. If that soon leaves a part
+unaccounted for, it also asks the save's spares and some of the caller's own hosts.
+"""
+
+from __future__ import annotations
+
+import itertools
+import math
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import partial
+
+from oarlock._controller.saved.client import holds_client
+from oarlock._protocol.holds import Held, Release, Renew
+from oarlock.errors import OarlockError
+
+_WIDEN_AFTER_S = 0.25
+_MOST_GUESSES = 80
+
+
+class Search:
+    """Runs on the client's thread, and so does `on_change`, which is called after each answer."""
+
+    def __init__(
+        self,
+        request: Renew | Release,
+        places: Mapping[str, Sequence[str]],
+        guesses: Iterable[str],
+        secret: bytes,
+        on_change: Callable[[Search], object],
+        since_s: float = math.inf,
+    ) -> None:
+        """Hosts that have been found silent after `since_s` are not waited for again."""
+        self._request, self._places, self._guesses, self._secret = request, places, guesses, secret
+        self._on_change, self._since_s, self._client = on_change, since_s, holds_client()
+        self._asked: set[str] = set()
+        self.pending: set[str] = set()
+        self.found: dict[str, list[str]] = {name: [] for name in places}
+        """By each part's name, the hosts that have said that they hold it."""
+        self.errors: dict[str, OarlockError] = {}
+
+    def begin(self) -> None:
+        self._ask(itertools.chain(*self._places.values()))
+        self._client.loop.after(_WIDEN_AFTER_S, self._widen)
+
+    def _ask(self, hosts: Iterable[str]) -> None:
+        for host in hosts:
+            if host not in self._asked:
+                self._asked.add(host)
+                self.pending.add(host)
+                if silence := self._client.hosts.silence_since(host, self._since_s):
+                    self._client.loop.after(0, partial(self._hear, host, silence))
+                else:
+                    self._client.hosts.ask(host, self._secret, self._request, partial(self._hear, host))
+
+    def _hear(self, host: str, answer: Held | OarlockError) -> None:
+        self.pending.remove(host)
+        if isinstance(answer, OarlockError):
+            self.errors[host] = answer
+        else:
+            for name in self.found.keys() & answer.names:
+                self.found[name].append(host)
+            self._ask(answer.hosts)
+        if not self.pending:
+            self._widen()
+        self._on_change(self)
+
+    def _widen(self) -> None:
+        if not all(self.found.values()):
+            guesses, self._guesses = self._guesses, ()
+            self._ask(itertools.islice(guesses, _MOST_GUESSES))

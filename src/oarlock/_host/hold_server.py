@@ -1,0 +1,197 @@
+"""Carries out what workers and controllers ask about this host's saved values.
+
+Nothing that has not been confirmed outlasts whoever could confirm it. An offer goes with its generation, and
+a hold with the connection that asked for it.
+"""
+
+from __future__ import annotations
+
+import os
+import resource
+import sys
+import time
+from collections.abc import Callable, Collection
+from dataclasses import dataclass, field
+from functools import partial
+
+from oarlock._host.copier import Copier, Copy
+from oarlock._host.holds import Hold, Holds
+from oarlock._host.part_files import PartFiles
+from oarlock._host.shard_server import Entry
+from oarlock._io.byte_stream import ByteStream
+from oarlock._io.callers import PING, SILENCE_S, Watchdog
+from oarlock._io.channel import Channel
+from oarlock._io.frames import Frame, pack, unpack
+from oarlock._io.handshake import Admission, Answer, Hello
+from oarlock._io.loop import Connection, Loop
+from oarlock._protocol.holds import HOLD_REQUEST, OWN_FILE_BYTES, Confirm, Held, Keep, Release, Renew
+from oarlock.errors import OarlockError
+
+_SWEEP_S = 0.5
+_ORPHANED_S = 2.0
+"""How long an offer outlasts its generation, so that a save can finish while its session closes."""
+_REMEMBERED_RELEASES = 4096
+
+
+@dataclass(slots=True)
+class _Offer:
+    generation: str
+    entries: dict[str, Entry] = field(default_factory=dict)
+    problem: str = ""
+    orphaned_s: float = 0
+
+
+class HoldServer:
+    def __init__(
+        self, loop: Loop, secret: bytes, capacity_bytes: int, generations: Callable[[], Collection[str]]
+    ) -> None:
+        """`generations` gives those that run on this host."""
+        self._loop, self._generations, self._files = loop, generations, PartFiles()
+        self.holds = Holds(capacity_bytes, resource.getrlimit(resource.RLIMIT_NOFILE)[1] // 4)
+        self.copier = Copier(loop, secret, self._files)
+        self.hear_workers: Callable[[], object] = bool
+        """Takes in all that workers have sent so far."""
+        self._offers: dict[str, _Offer] = {}
+        self._offered_bytes = self._offered_files = 0
+        self._given_up: dict[str, None] = {}
+        """The latest saves that were released unconfirmed. A slow worker may have yet to offer its part."""
+        loop.every(_SWEEP_S, self._sweep)
+
+    def admit(self, hello: Hello) -> Admission:
+        return Answer(), lambda stream: _Client(self._loop, self).begin(stream)
+
+    def entry(self, name: str) -> Entry | None:
+        return stored.entry if (stored := self.holds.by_name.get(name)) else None
+
+    def drop_damaged(self, name: str, damaged: int) -> None:
+        if (entry := self.entry(name)) and os.path.sameopenfile(entry.fd, damaged):
+            self.holds.by_name[name].entry = None
+
+    def offer(self, text: str, fd: int) -> None:
+        """Offers have an allowance of their own, since a release may be on its way that makes room."""
+        save, generation, name = text.split()
+        if save in self._given_up:
+            return
+        offer = self._offers.setdefault(save, _Offer(generation))
+        if name in offer.entries:
+            return
+        if (
+            self._offered_bytes + os.fstat(fd).st_size > self.holds.capacity_bytes
+            or self._offered_files > self.holds.max_files // 2
+        ):
+            offer.problem = (
+                "too much is being saved at once: wait for earlier saves, or raise OARLOCK_SAVE_MIB"
+            )
+            return
+        try:
+            offer.entries[name] = entry = self.entry(name) or self._files.take(name, fd)
+            self._count(entry, 1)
+        except OSError as error:
+            offer.problem = f"it could not store a part: {error.strerror}"
+
+    def _count(self, entry: Entry, sign: int) -> None:
+        self._offered_bytes += sign * entry.size_bytes
+        self._offered_files += sign * (entry.size_bytes > OWN_FILE_BYTES)
+
+    def _take_offer(self, save: str) -> _Offer:
+        offer = self._offers.pop(save, None) or _Offer("")
+        for entry in offer.entries.values():
+            self._count(entry, -1)
+        return offer
+
+    def _sweep(self) -> None:
+        self.holds.expire(time.monotonic())
+        running = self._generations() if self._offers else ()
+        for save, offer in list(self._offers.items()):
+            offer.orphaned_s += _SWEEP_S * (offer.generation not in running)
+            if offer.orphaned_s > _ORPHANED_S:
+                self._take_offer(save)
+
+    def keep(self, request: Keep, answer: Callable[[Held], None]) -> None:
+        terms, names = request.terms, {part.name for part in request.parts}
+        terms.owner, terms.spares = sys.intern(terms.owner), list(map(sys.intern, terms.spares))
+        offer = _Offer("")
+        if not request.source:
+            self.hear_workers()
+            offer = self._take_offer(terms.id)
+        if problem := self.holds.refusal(terms.id, request.parts) or offer.problem:
+            return answer(Held(problem=problem, is_full=True))
+        if not request.source and not names <= offer.entries.keys():
+            return answer(Held(problem="its agent did not get a part from its worker"))
+        hold = self.holds.add(terms, request.parts)
+        for name in names:
+            hold.parts[name].entry = hold.parts[name].entry or offer.entries.get(name)
+        self.copy(hold, {name for name in names if not hold.parts[name].entry}, request.source, answer)
+
+    def copy(self, hold: Hold, names: set[str], source: str, answer: Callable[[Held], None]) -> None:
+        """Fills those of a hold's parts. Any that fail leave it."""
+        problems: list[str] = []
+
+        def note(name: str, outcome: Entry | OarlockError) -> None:
+            if not (stored := hold.parts.get(name)):
+                problems.append("the save was given up")
+            elif isinstance(outcome, Entry):
+                stored.entry = stored.entry or outcome
+            elif not stored.entry:
+                problems.append(f"it could not copy a part from {source}: {outcome}")
+                self.holds.remove(hold, [name])
+            names.remove(name)
+            if not names:
+                answer(Held(problem=problems[0]) if problems else hold.held())
+
+        if not names:
+            answer(hold.held())
+        for name in names:
+            is_wanted = partial(hold.parts.__contains__, name)
+            self.copier.add(Copy(hold.parts[name].part, source, is_wanted, partial(note, name)))
+
+    def release(self, request: Release) -> Held:
+        self._take_offer(request.id)
+        if request.id not in self.holds.by_id:
+            self._given_up[request.id] = None
+            if len(self._given_up) > _REMEMBERED_RELEASES:
+                del self._given_up[next(iter(self._given_up))]
+        return self.holds.release(request.id, request.claim)
+
+
+class _Client:
+    """One connection."""
+
+    def __init__(self, loop: Loop, server: HoldServer) -> None:
+        self._loop, self._server, self._holds = loop, server, server.holds
+        self._unconfirmed: set[str] = set()
+
+    def begin(self, stream: ByteStream) -> None:
+        self._connection = Connection(self._loop, Channel(stream), self._hear, self._end)
+        self._watchdog = Watchdog(self._loop, self._end, 2 * SILENCE_S)
+
+    def _hear(self, frames: list[Frame]) -> None:
+        self._watchdog.feed()
+        for _, _, number, payload in frames:
+            if number:
+                self._carry_out(unpack(payload, HOLD_REQUEST), partial(self._answer, number))
+            else:
+                self._connection.post(PING)
+
+    def _answer(self, number: int, held: Held) -> None:
+        self._connection.post(pack(held, number))
+
+    def _carry_out(self, request: Keep | Confirm | Renew | Release, answer: Callable[[Held], None]) -> None:
+        if isinstance(request, Keep):
+            self._unconfirmed.add(request.terms.id)
+            self._server.keep(request, answer)
+        elif isinstance(request, Renew):
+            answer(self._holds.renew(request.id, request.claim, time.monotonic()))
+        else:
+            self._unconfirmed.discard(request.id)
+            if isinstance(request, Confirm):
+                answer(self._holds.confirm(request.id, request.places, time.monotonic()))
+            else:
+                answer(self._server.release(request))
+
+    def _end(self, _: OarlockError) -> None:
+        self._connection.close()
+        self._watchdog.stop()
+        for save in self._unconfirmed:
+            if (hold := self._holds.by_id.get(save)) and not hold.claims:
+                self._holds.remove(hold, hold.parts)

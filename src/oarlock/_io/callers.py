@@ -1,0 +1,227 @@
+"""Dials and asks other processes from a loop, without blocking it.
+
+Silence is counted in turns of a timer, so a pause of this process is held against nobody. Every callback is
+called exactly once, from the loop, and never before the call that took it has returned.
+"""
+
+from __future__ import annotations
+
+import itertools
+import math
+import socket
+import time
+from collections.abc import Callable, Generator
+from functools import partial
+from typing import Any, Generic, TypeVar
+
+import msgspec
+
+from oarlock._io.addresses import begin_connecting, connect, join_address, split_address
+from oarlock._io.byte_stream import ByteStream, deadline
+from oarlock._io.channel import Channel
+from oarlock._io.frames import Frame, pack, unpack
+from oarlock._io.handshake import Answer, Hello, dialling
+from oarlock._io.loop import Connection, Loop
+from oarlock._os.limits import exhaustion
+from oarlock._os.threads import start_thread
+from oarlock.errors import ChannelError, ChannelTimeout, OarlockError
+
+_T = TypeVar("_T")
+SILENCE_S = 5.0
+PING = pack(None)
+"""Has the number 0. A caller sends it regularly, and the far end sends it back."""
+_TICK_S, _LOOKUP_POLL_S = 0.25, 0.005
+_IDLE_S = 5.0
+
+
+def _as_error(error: Exception) -> OarlockError:
+    return error if isinstance(error, OarlockError) else exhaustion(error) or ChannelError(str(error))
+
+
+class Watchdog:
+    """Calls `on_silence` once nobody has called `feed` for `limit_s`, unless it has been stopped."""
+
+    def __init__(self, loop: Loop, on_silence: Callable[[ChannelTimeout], object], limit_s: float) -> None:
+        self._loop, self._limit_s, self._silent_s = loop, limit_s, 0.0
+        self._on_silence: Callable[[ChannelTimeout], object] | None = on_silence
+        loop.after(_TICK_S, self._tick)
+
+    def feed(self) -> None:
+        self._silent_s = 0
+
+    def stop(self) -> None:
+        self._on_silence = None
+
+    def _tick(self) -> None:
+        self._silent_s += _TICK_S
+        if self._on_silence and self._silent_s >= self._limit_s:
+            self._on_silence(ChannelTimeout(f"it was silent for {self._limit_s:g} s"))
+        elif self._on_silence:
+            self._loop.after(_TICK_S, self._tick)
+
+
+class Steps(Generic[_T]):
+    """Runs a generator that yields whenever it needs input. If that fails, the stream is closed."""
+
+    def __init__(
+        self,
+        loop: Loop,
+        stream: ByteStream,
+        steps: Generator[None, None, _T],
+        on_done: Callable[[_T | OarlockError], object],
+    ) -> None:
+        self._loop, self._stream, self._steps, self._on_done = loop, stream, steps, on_done
+        self._watchdog = Watchdog(loop, self._end, SILENCE_S)
+        loop.after(0, self._begin)
+
+    def _begin(self) -> None:
+        self._loop.on_readable(self._stream.read_fd, self._advance)
+        self._advance()
+
+    def _advance(self) -> None:
+        self._watchdog.feed()
+        try:
+            next(self._steps)
+        except StopIteration as finished:
+            self._end(finished.value)
+        except (OarlockError, OSError, MemoryError) as error:
+            self._end(_as_error(error))
+
+    def _end(self, outcome: _T | OarlockError) -> None:
+        self._watchdog.stop()
+        self._loop.on_readable(self._stream.read_fd, None)
+        if isinstance(outcome, OarlockError):
+            self._stream.close()
+        self._on_done(outcome)
+
+
+def dial_from(
+    loop: Loop,
+    address: str,
+    secret: bytes,
+    hello: Hello,
+    on_done: Callable[[tuple[ByteStream, Answer] | OarlockError], object],
+) -> None:
+    """`dial` for a loop. Only a name takes a thread, as its lookup does anyway."""
+    connected: list[socket.socket | OarlockError] = []
+
+    def attempt(step: Callable[[], socket.socket | None]) -> None:
+        try:
+            connected.extend(filter(None, [step()]))
+        except (OarlockError, OSError, MemoryError, ValueError, RuntimeError) as error:
+            connected.append(_as_error(error))
+
+    def connect_on_a_thread() -> None:
+        start_thread("oarlock-lookup", attempt, partial(connect, address, deadline(SILENCE_S, "connecting")))
+
+    def shake_hands() -> None:
+        if not connected:
+            loop.after(_LOOKUP_POLL_S, shake_hands)
+        elif isinstance(connected[0], OarlockError):
+            on_done(connected[0])
+        else:
+            stream = ByteStream.of(connected[0])
+            Steps(loop, stream, dialling(stream, secret, hello, deadline(0, "writing a hello")), on_done)
+
+    attempt(partial(begin_connecting, address))
+    if not connected:
+        attempt(connect_on_a_thread)
+    loop.after(0, shake_hands)
+
+
+class Caller:
+    """One connection, with any number of numbered requests open. It closes once it has been idle a while."""
+
+    def __init__(
+        self, loop: Loop, decoder: msgspec.msgpack.Decoder[Any], on_end: Callable[[OarlockError | None], None]
+    ) -> None:
+        self._loop, self._decoder, self._on_end = loop, decoder, on_end
+        self._connection: Connection | None = None
+        self._open: dict[int, Callable[[Any], object]] = {}
+        self._unsent: list[bytes] = []
+        self._numbers, self._idle_s = itertools.count(1), 0.0
+        self.watchers: set[Callable[[OarlockError], object]] = set()
+        """They keep the connection open, and hear if it fails."""
+        self.identity = self.address = self.own_ip = ""
+        """Once it has answered: which process that was, its numeric address, and this end's."""
+
+    def ask(self, request: object, on_answer: Callable[[Any], object]) -> None:
+        self._open[number := next(self._numbers)], self._idle_s = on_answer, 0
+        if not self._unsent:
+            self._loop.after(0, self._flush)
+        self._unsent.append(pack(request, number))
+
+    def begin(self, dialled: str, outcome: tuple[ByteStream, Answer] | OarlockError) -> None:
+        if isinstance(outcome, OarlockError):
+            return self._end(outcome)
+        stream, self.identity = outcome[0], outcome[1].listener
+        self._connection = Connection(self._loop, Channel(stream), self._hear, self._end)
+        self._watchdog = Watchdog(self._loop, self._end, SILENCE_S)
+        try:
+            self.own_ip, ip = stream.ends()
+        except (OarlockError, OSError) as error:
+            return self._end(_as_error(error))
+        self.address = join_address(ip, split_address(dialled)[1])
+        self._tick()
+
+    def _flush(self) -> None:
+        if self._connection and self._unsent:
+            frames, self._unsent = self._unsent, []
+            self._connection.post(frames)
+
+    def _tick(self) -> None:
+        if not (self._connection and self._connection.open):
+            return
+        self._idle_s = 0 if self._open or self.watchers else self._idle_s + _TICK_S
+        if self._idle_s > _IDLE_S:
+            return self._end(None)
+        self._unsent.append(PING)
+        self._flush()
+        self._loop.after(_TICK_S, self._tick)
+
+    def _hear(self, frames: list[Frame]) -> None:
+        self._watchdog.feed()
+        for _, _, number, payload in frames:
+            if number in self._open:
+                answer = unpack(payload, self._decoder)
+                self._open.pop(number)(answer)
+
+    def _end(self, error: OarlockError | None) -> None:
+        if self._connection:
+            self._connection.close()
+            self._watchdog.stop()
+        self._on_end(error)
+        if error:
+            for callback in [*self.watchers, *self._open.values()]:
+                callback(error)
+
+
+class Callers(Generic[_T]):
+    """At most one `Caller` for each address, so requests reach a host in the order in which they are made."""
+
+    def __init__(self, loop: Loop, route: str, decoder: msgspec.msgpack.Decoder[_T]) -> None:
+        self._loop, self._hello, self._decoder = loop, Hello(route), decoder
+        self._callers: dict[tuple[str, bytes], Caller] = {}
+        self._failures: dict[str, tuple[float, OarlockError]] = {}
+
+    def failed_at_s(self, address: str) -> float:
+        return self._failures[address][0] if address in self._failures else -math.inf
+
+    def silence_since(self, address: str, since_s: float) -> ChannelTimeout | None:
+        """Its error, if the host has been found silent since then, and so is not worth another wait."""
+        error = self._failures[address][1] if self.failed_at_s(address) > since_s else None
+        return error if isinstance(error, ChannelTimeout) else None
+
+    def ask(
+        self, address: str, secret: bytes, request: object, on_answer: Callable[[_T | OarlockError], object]
+    ) -> Caller:
+        if not (caller := self._callers.get(key := (address, secret))):
+            caller = self._callers[key] = Caller(self._loop, self._decoder, partial(self._forget, key))
+            dial_from(self._loop, address, secret, self._hello, partial(caller.begin, address))
+        caller.ask(request, on_answer)
+        return caller
+
+    def _forget(self, key: tuple[str, bytes], error: OarlockError | None) -> None:
+        del self._callers[key]
+        if error:
+            self._failures[key[0]] = time.monotonic(), error.with_traceback(None)

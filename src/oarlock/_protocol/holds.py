@@ -1,0 +1,90 @@
+"""What workers and controllers say to an agent about saved values.
+
+A *part* is one rank's value, as a named shard. A *hold* is one save's parts on one host. A worker offers its
+part to its own agent. The controller then has hosts `Keep` the parts, and confirms the holds once all have.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+
+from msgspec import Struct
+
+from oarlock._io.frames import decoder_for
+from oarlock._protocol.shard_cache import DIGEST_BYTES, name_of
+
+ROUTE = "holds"
+"""Of connections to the agent's port, which `_io/callers.py` makes. Each request is answered with `Held`."""
+SAVERS_CLAIM = ""
+OWN_FILE_BYTES = 2 << 20
+"""A larger part has a file of its own, which its host's workers can map."""
+
+
+class Part(Struct, array_like=True, frozen=True, gc=False):
+    size_bytes: int
+    digests: bytes
+    """Those of its chunks, joined."""
+
+    @property
+    def name(self) -> str:
+        return name_of([self.digests])
+
+    def digest(self, chunk: int) -> bytes:
+        return self.digests[chunk * DIGEST_BYTES : (chunk + 1) * DIGEST_BYTES]
+
+
+class Terms(Struct, array_like=True, gc=False):
+    """What is fixed for one save."""
+
+    id: str
+    owner: str
+    """For people: the session's name, or else its controller."""
+    ttl_s: float
+    copies: int
+    spares: list[str]
+    """Where a copy should go if it must move, best first. Whoever cannot find a part asks these."""
+
+
+class Keep(Struct, tag=True, array_like=True):
+    """Adds parts to a hold. Until that is confirmed, it lasts only as long as this connection."""
+
+    terms: Terms
+    parts: list[Part]
+    source: str = ""
+    """The host to copy them from. If empty, this host's workers have offered them."""
+
+
+class Confirm(Struct, tag=True, array_like=True):
+    """Gives a hold its saver's claim. From then on it lasts as long as any claim does."""
+
+    id: str
+    places: dict[str, list[str]]
+    """By the name of each part that is here, the hosts that have it."""
+
+
+class Renew(Struct, tag=True, array_like=True):
+    """Restarts the time to live of the saver's claim. Any other claim that it names is renewed or made."""
+
+    id: str
+    claim: str = SAVERS_CLAIM
+
+
+class Release(Struct, tag=True, array_like=True):
+    """Ends a claim, or a save that has not been confirmed."""
+
+    id: str
+    claim: str = SAVERS_CLAIM
+
+
+class Held(Struct, array_like=True):
+    names: list[str] = []
+    """Of the parts that this host has, whole, under that claim. After a `Release`, those that it had."""
+    hosts: list[str] = []
+    """All that it believes to have them."""
+    problem: str = ""
+    is_full: bool = False
+
+
+HOLD_REQUEST, HELD = decoder_for(Keep | Confirm | Renew | Release), decoder_for(Held)
+offer: Callable[[object, str], Part]
+"""In a worker: copies a value, and offers it to the agent under a save's id."""

@@ -1,0 +1,49 @@
+"""Makes a shard of a worker's value, and offers it to the agent. All that follows is up to other processes.
+
+The digests are of the copy, so they hold even if another thread changes the value meanwhile.
+"""
+
+from __future__ import annotations
+
+import os
+
+import numpy as np
+
+from oarlock._codec.values import Serialized
+from oarlock._collectives.context import current_health
+from oarlock._os.memfd import memory_file, seal
+from oarlock._os.pages import Pages, populate
+from oarlock._protocol.holds import Part
+from oarlock._protocol.shard_cache import CHUNK_BYTES, OFFER, chunk_bounds, chunk_count, digest_of
+from oarlock._worker.cached_shards import CacheClient
+from oarlock._worker.staging import for_each_chunk
+
+_MOST_THREADS = 8
+
+
+def offer(cache: CacheClient, value: object, save: str) -> Part:
+    health = current_health()
+    serialized, node = Serialized(value, on_progress=health.moved), health.table.node
+    size_bytes = serialized.size_bytes
+    digests, pages = [b""] * chunk_count(size_bytes), Pages(size_bytes, huge=size_bytes >= CHUNK_BYTES)
+
+    def write(index: int) -> None:
+        start, stop = chunk_bounds(size_bytes, index)
+        pages.enlarge(start, stop)
+        populate(chunk := pages.view()[start:stop])
+        pieces = [np.frombuffer(each, np.uint8) for each in serialized.pieces(start, stop)]
+        np.concatenate(pieces, out=np.asarray(chunk))
+        digests[index] = digest_of([chunk])
+
+    fd = memory_file("oarlock-saved", sealable=True)
+    try:
+        os.ftruncate(fd, size_bytes)
+        pages.share(fd)
+        for_each_chunk(write, range(len(digests)), min(node.cores // node.count, _MOST_THREADS), health.moved)
+        pages.unshare()
+        seal(fd)
+        part = Part(size_bytes, b"".join(digests))
+        cache.tell(OFFER, f"{save} {health.spec.generation} {part.name}", fd)
+        return part
+    finally:
+        os.close(fd)

@@ -1,0 +1,51 @@
+"""Saved values under a supervisor."""
+
+import os
+import signal
+import time
+
+import pytest
+
+import oarlock
+from tests.saved.values import LARGE, SMALL, check, save, stored_bytes
+from tests.support.fleet import until
+
+
+def after_a_fault(supervisor, session):
+    os.kill(session.members[0].pid, signal.SIGKILL)
+    until(lambda: session.ending, 30)
+    return supervisor.current()
+
+
+def test_a_local_supervisors_values_outlive_its_sessions():
+    with oarlock.Supervisor(lambda session: session, 2, standby=1, on_failure=bool) as supervisor:
+        saves = {size_bytes: save(supervisor.current(), 1, size_bytes) for size_bytes in (SMALL, LARGE)}
+        for switch in (lambda: after_a_fault(supervisor, supervisor.current()), supervisor.replace):
+            session = switch()
+            for size_bytes, saved in saves.items():
+                check(session.restore(saved), 1, size_bytes)
+
+
+def test_what_the_latest_update_restores_outlives_its_time_to_live_and_its_release():
+    with (
+        oarlock.local_fleet(2, 1) as fleet,
+        oarlock.Session(1, hosts=fleet.hosts[:1]) as trainer,
+        oarlock.Supervisor(
+            lambda each: {"session": each}, 1, hosts=fleet.hosts[1:], on_failure=bool
+        ) as server,
+    ):
+        server.current()
+        first = save(trainer, 1, LARGE, ttl_s=4)
+        server.update(lambda state: state.update(weights=state["session"].restore(first)))
+        first.release()
+        time.sleep(5)
+        check(after_a_fault(server, server.current()["session"])["weights"], 1, LARGE)
+        second = save(trainer, 2)
+        server.update(lambda state: state.update(weights=state["session"].restore(second)))
+        until(lambda: stored_bytes(*fleet.pids) < LARGE)
+        with pytest.raises(oarlock.Unavailable):
+            server.update(lambda state: state.update(weights=state["session"].restore(first)))
+        second.release()
+        check(server.current()["weights"], 2)
+        server.close()
+        until(lambda: not stored_bytes(*fleet.pids))
