@@ -110,6 +110,27 @@ def neighbour(options):
     }
 
 
+def time_experts(work_s, duration_s):
+    """The time of a step of 16 layers, and this worker's processor time for it, in ms."""
+    x, count, start, cpu_start = np.ones(1024, "f4"), 0, time.perf_counter(), time.process_time()
+    while x[0]:
+        for layer in range(16):
+            end = time.thread_time() + work_s * (layer % oarlock.size() == oarlock.rank())
+            while time.thread_time() < end:
+                pass
+            x[:] = time.perf_counter() < start + duration_s
+            oarlock.allreduce(x, out=x)
+        count += 1
+    return np.array([time.perf_counter() - start, time.process_time() - cpu_start]) / count * 1e3
+
+
+def experts(options):
+    """In each layer one rank works and the rest wait. Run it under a CPU quota."""
+    with oarlock.Session(options.workers) as session:
+        times = np.array(session.call(time_experts, options.work_us / 1e6, options.duration).gather())
+    return {"step_ms": round(times[0, 0], 2), "cpu_ms": round(times[:, 1].sum(), 2)}
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     commands = parser.add_subparsers(required=True)
@@ -126,6 +147,10 @@ def main():
         beside.add_argument(f"--{name}", type=int, default=default)
     beside.add_argument("--duration", type=float, default=2)
     beside.set_defaults(run=neighbour)
+    uneven = commands.add_parser("experts", help=experts.__doc__)
+    for name, default in {"workers": 4, "work-us": 1000, "duration": 2}.items():
+        uneven.add_argument(f"--{name}", type=int, default=default)
+    uneven.set_defaults(run=experts)
     options = parser.parse_args()
     print(json.dumps(options.run(options)))
 

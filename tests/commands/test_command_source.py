@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from oarlock._health.status_table import STREAMS
+from oarlock._health.status_table import CORES, STREAMS
 from oarlock._queues.memory import Load
 from oarlock._worker.command_source import RingSource
 
@@ -15,7 +15,7 @@ def test_a_worker_spins_between_steps_only_if_cores_are_stolen_and_to_spare(load
     spins_ns = []
     ring = SimpleNamespace(frames=list, wait=lambda _, spin_ns, *__: spins_ns.append(spin_ns) or True)
     stream = SimpleNamespace(ring=ring, read_into=None)
-    table = SimpleNamespace(node=SimpleNamespace(count=8, cores=cores))
+    table = SimpleNamespace(node=SimpleNamespace(count=8), head={CORES: cores})
     table.row = lambda *_: SimpleNamespace(words={STREAMS: streams})
     health = SimpleNamespace(rank=0, table=table, spec=SimpleNamespace(direct=False))
     RingSource(health, SimpleNamespace(command_ring=lambda: stream, load=[load])).wait(False)

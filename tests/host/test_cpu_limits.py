@@ -30,3 +30,10 @@ def test_the_usable_cores_follow_the_lowest_quota(groups, files, cores, tmp_path
     control_groups(groups, files, tmp_path, monkeypatch)
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: set(range(8)))
     assert machine.usable_cores() == cores
+
+
+def test_throttling_counts_in_every_group_that_sets_a_quota(tmp_path, monkeypatch):
+    files = {"a/cpu.max": "150000 100000", "a/cpu.stat": "nr_periods 9\nnr_throttled 2\nthrottled_usec 70"}
+    files |= {"a/b/cpu.max": "400000 100000", "a/b/cpu.stat": "nr_throttled 1", "cpu.max": "800000 100000"}
+    control_groups("0::/a/b", files, tmp_path, monkeypatch)
+    assert machine.quota() == (1.5, 3)

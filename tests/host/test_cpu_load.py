@@ -3,6 +3,7 @@
 import pytest
 
 from oarlock._host import cpu_load
+from oarlock._os.cpu_limits import Quota
 from oarlock._queues.memory import Load
 
 LIGHT, CROWDED, STOLEN = Load
@@ -11,6 +12,7 @@ LIGHT, CROWDED, STOLEN = Load
 @pytest.fixture
 def judge(monkeypatch):
     """Lets periods pass on 20 cores, and gives the load after each. Shares are percentages of all time."""
+    monkeypatch.setattr(cpu_load, "quota", Quota)
     meter, ticks = cpu_load.CpuLoad(), [1, 0, 0]
     monkeypatch.setattr(cpu_load, "_read_ticks", lambda: cpu_load._Ticks(*ticks))
     meter.update()
@@ -46,6 +48,26 @@ def test_nobody_spins_on_a_crowded_host(judge):
 def test_spinning_that_fills_the_host_is_not_tried_again_for_a_minute(judge):
     assert judge(30, 95, stolen=5) == [STOLEN, CROWDED]
     assert judge(*[30] * 120, stolen=5) == [LIGHT] * 119 + [STOLEN]
+
+
+@pytest.mark.parametrize(
+    ("cores", "workers", "price"), [(Quota().cores, 64, 0), (4, 4, 0), (8, 64, 0), (4, 8, 32), (0.5, 1, 32)]
+)
+def test_spinning_has_a_price_if_the_workers_could_spin_past_the_quota(cores, workers, price, monkeypatch):
+    monkeypatch.setattr("os.sched_getaffinity", lambda _: set(range(8)))
+    monkeypatch.setattr(cpu_load, "quota", lambda: Quota(cores))
+    assert cpu_load.CpuLoad(workers).allowance()[1] == price
+
+
+def test_spinning_has_a_price_for_a_minute_after_the_quota_ran_out(monkeypatch):
+    monkeypatch.setattr(cpu_load, "quota", iter([Quota(4, 7)] * 2 + [Quota(4, 8)] * 121).__next__)
+    meter = cpu_load.CpuLoad(2)
+    assert [meter.update() or meter.allowance()[1] for _ in range(122)] == [0] + [8] * 120 + [0]
+
+
+def test_a_host_whose_quota_ran_out_is_crowded_although_its_cores_are_idle(judge, monkeypatch):
+    monkeypatch.setattr(cpu_load, "quota", lambda: Quota(4, 1))
+    assert judge(20, 20) == [CROWDED, LIGHT]
 
 
 def test_this_machine_can_be_read():

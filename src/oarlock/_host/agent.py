@@ -37,6 +37,7 @@ from oarlock._io.frames import pack, unpack
 from oarlock._io.handshake import SOFTWARE, Admission, Answer, Hello, announce
 from oarlock._io.loop import Connection, Loop
 from oarlock._io.secret import load_secret
+from oarlock._os.cpu_limits import usable_cores
 from oarlock._os.process_control import adopt_orphans
 from oarlock._os.reserves import (
     is_spare,
@@ -307,7 +308,7 @@ def _serve(listener_fd: int, slots: int, owner: FdSocket | None, http_fd: int) -
             with contextlib.suppress(ChannelError):
                 owner.try_send(Hello("ready"))
             return
-        announce(f"agent with {slots} slots", listener)
+        announce(f"agent with {slots or usable_cores()} slots", listener)
         if metrics:
             announce("metrics", metrics)
 

@@ -13,7 +13,7 @@ import socket
 from collections.abc import Callable, Mapping
 from typing import Any
 
-from oarlock._health.status_table import FED_NS, REPLIES_OWED_NS, StatusTable
+from oarlock._health.status_table import CORES, FED_NS, REPLIES_OWED_NS, SPIN_PRICE, StatusTable
 from oarlock._host import cpu_load
 from oarlock._host.processes import Forwarder
 from oarlock._io.byte_stream import ByteStream, pipe_pair, tcp_pair
@@ -103,7 +103,8 @@ class CommandRelay:
         self._peak_bytes = 2 * (_MAX_UNSENT_BYTES + table.node.count * _READ_BYTES)
         """What queueing one more round of replies may take, as the buffer moves."""
         self._stopped = False
-        self.cpu = cpu_load.CpuLoad()
+        self.cpu = cpu_load.CpuLoad(len(spec.sharing_cores(table.node)))
+        self._show_load()
 
     def greet(self, store_port: int, status_table_fd: int) -> None:
         """Sends the controller the first message, with the shared memory if it can use that."""
@@ -128,6 +129,7 @@ class CommandRelay:
 
     def _show_load(self) -> None:
         self.cpu.update()
+        self._table.head[CORES], self._table.head[SPIN_PRICE] = self.cpu.allowance()
         for stream in self._streams.values():
             stream.load[0] = self.cpu.load
 

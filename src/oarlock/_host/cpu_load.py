@@ -2,15 +2,18 @@
 
 On a host with idle cores, commands travel for the least delay. On a crowded one they travel for the least CPU
 time (journal/batches-and-polls.md). A busy hypervisor gives away the cores that sleep, and returns them
-milliseconds late, so under one the workers keep theirs (journal/steal-time.md).
+milliseconds late, so under one the workers keep theirs (journal/steal-time.md). Under a CPU quota, idle
+cores are not free, so spinning is rationed (journal/waiting-under-a-quota.md).
 """
 
 from __future__ import annotations
 
 import contextlib
+import math
 import os
 from typing import NamedTuple
 
+from oarlock._os.cpu_limits import quota, usable_cores
 from oarlock._queues.memory import Load
 
 PERIOD_S = 0.5
@@ -20,6 +23,8 @@ _STOLEN_SHARE, _STOLEN_TICKS = 0.03, 8
 """A period counts as stolen above this share of the time that was used, and from a sixth of a core."""
 _MEMORY_PERIODS = 120
 """Spinning hides steal time, and sleeping hides a lack of cores. So either is remembered for a minute."""
+_SPINNING_SHARE = 1 / 16
+"""Of a quota that is short."""
 
 
 class _Ticks(NamedTuple):
@@ -43,25 +48,34 @@ def _read_ticks() -> _Ticks:
 
 
 class CpuLoad:
-    def __init__(self) -> None:
-        self.load = Load.LIGHT
+    def __init__(self, workers: int = 1) -> None:
+        self.load, self._workers, self._quota = Load.LIGHT, workers, quota()
         self.used = self.stolen = 0.0
         """The share of the cores' time that was used, and the share of that which the hypervisor took."""
         self._ticks = _Ticks()
-        self._period = self._stolen_until = self._short_of_cores_until = 0
+        self._period = self._stolen_until = self._short_of_cores_until = self._throttled_until = 0
+
+    def allowance(self) -> tuple[int, int]:
+        """The present values of the status table's `CORES` and `SPIN_PRICE`."""
+        is_short = self._quota.cores < min(self._workers, len(os.sched_getaffinity(0)))
+        is_short |= self._period < self._throttled_until
+        return usable_cores(), is_short * math.ceil(self._workers / self._quota.cores / _SPINNING_SHARE)
 
     def update(self) -> None:
         """Judges the time since the last call. Call it every `PERIOD_S`."""
+        self._period += 1
+        old, self._quota = self._quota, quota()
+        if is_throttled := self._quota.throttled > old.throttled:
+            self._throttled_until = self._period + _MEMORY_PERIODS
         before, self._ticks = self._ticks, _read_ticks()
         total, idle, stolen = (now - then for now, then in zip(self._ticks, before, strict=True))
         if not before.total or total <= 0:
             return
-        self._period += 1
         used = total - idle
         self.used, self.stolen = used / total, max(stolen, 0) / max(used, stolen + 1, 1)
         if stolen >= max(_STOLEN_TICKS, _STOLEN_SHARE * used):
             self._stolen_until = self._period + _MEMORY_PERIODS
-        if used > _CROWDED_ABOVE[self.load] * total:
+        if is_throttled or used > _CROWDED_ABOVE[self.load] * total:
             if self.load is Load.STOLEN:
                 self._short_of_cores_until = self._period + _MEMORY_PERIODS
             self.load = Load.CROWDED

@@ -86,10 +86,11 @@ class Reservations:
         templates: TemplatePool,
         on_ended: Callable[[Reservation, RelayHandle], object],
     ) -> None:
-        self._loop, self.capacity, self._templates, self._on_ended = loop, capacity, templates, on_ended
+        """A `capacity` of zero is one slot for each core that the agent may use at the time."""
+        self._loop, self._capacity, self._templates, self._on_ended = loop, capacity, templates, on_ended
         self._by_name: dict[str, Reservation] = {}
         self._clock = RunningClock(now_s())
-        self._cores = usable_cores(), cores_identity()
+        self._machine = cores_identity()
         self.draining = False
         self.problem = ""
         """Why no slots are offered, other than draining."""
@@ -103,6 +104,10 @@ class Reservations:
 
     def get(self, name: str) -> Reservation | None:
         return self._by_name.get(name)
+
+    @property
+    def capacity(self) -> int:
+        return self._capacity or max(usable_cores(), self.reserved)
 
     @property
     def reserved(self) -> int:
@@ -182,7 +187,8 @@ class Reservations:
             reservation.slots,
             reservation.offered,
             self.capacity,
-            *self._cores,
+            usable_cores(),
+            self._machine,
             self.draining,
             self.unfitness or self.problem,
             reservation.printed_bytes,

@@ -31,9 +31,17 @@ from oarlock._host.relay_start import START_ERRORS, RelayOrder, in_memory_file, 
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.handshake import Hello
 from oarlock._io.loop import Loop
+from oarlock._os.cpu_limits import share_of_cores
 from oarlock._os.limits import error_quoted_in
 from oarlock._os.reserves import shortage
-from oarlock._protocol.environment import Environment, Preparing, hash_seed, site_folders, thread_counts
+from oarlock._protocol.environment import (
+    SHARERS_VARIABLE,
+    Environment,
+    Preparing,
+    hash_seed,
+    site_folders,
+    thread_counts,
+)
 from oarlock._version import VERSION
 from oarlock.errors import ChannelError, clip
 
@@ -109,6 +117,7 @@ class TemplatePool:
         """Those that may serve new sessions, from the least recently used to the most."""
         self._is_new = True
         """The agent has only just started, so a fork of it is as good as a new interpreter, and sooner."""
+        self._sharers = int(os.environ.pop(SHARERS_VARIABLE, 0))
         loop.every(_CHECK_S, self._replace_stopped)
 
     @property
@@ -173,9 +182,10 @@ class TemplatePool:
             return self._fail(claim, exhausted=claim.exhausted)
         if claim.attempts > _MAX_ATTEMPTS:
             return self._fail(claim, failure="its files keep changing, or its templates keep stopping")
-        key = _key_of(claim.environment)
+        threads = thread_counts(claim.environment.variables, self._sharers and share_of_cores(self._sharers))
+        key = _key_of(claim.environment), *threads.values()
         try:
-            template = self._current.pop(key, None) or self._spawn(key, claim)
+            template = self._current.pop(key, None) or self._spawn(key, claim, threads)
         except ValueError:
             return self._fail(claim, refusal="its path or a variable is one that no process can have")
         except START_ERRORS as error:
@@ -203,10 +213,10 @@ class TemplatePool:
         claim.unshared, claim.attempts = clip(reason), 0
         self._assign(claim)
 
-    def _spawn(self, key: Hashable, claim: Claim) -> _Template:
+    def _spawn(self, key: Hashable, claim: Claim, threads: dict[bytes, bytes]) -> _Template:
         environment = claim.environment
         python = environment.python or os.fsencode(sys.executable)
-        variables = {**os.environb, **environment.variables, **thread_counts(environment.variables)}
+        variables = {**os.environb, **environment.variables, **threads}
         with contextlib.ExitStack() as theirs, contextlib.ExitStack() as ours:
             near, far = FdSocket.pair()
             theirs.callback(far.close)

@@ -16,8 +16,9 @@ def stretch_slice(times: int, /) -> None:
 def relax(since_ns: int, /) -> bool:
     """Yields the processor once, unless a wait that began at `since_ns` should now sleep instead."""
 
-def set_home(first: int, place: int, workers: int, quota: int, /) -> None:
-    """This thread is the `place`-th of `workers` on its machine, who may use `quota` cores' worth of time.
+def set_home(first: int, place: int, workers: int, allowance: memoryview, /) -> None:
+    """This thread is the `place`-th of `workers` on its machine.
 
     Their homes start at the `first`-th core that the thread may use, counting round and round.
+    `allowance` starts with the status table's `CORES` and `SPIN_PRICE`. The process keeps the first for good.
     """

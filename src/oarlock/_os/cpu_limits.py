@@ -3,33 +3,68 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import hashlib
 import math
 import os
+import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 _ROOT = Path("/")
 
 
-def _limits(controller: str, unified: str, *legacy: str) -> Iterator[list[int]]:
-    """The numbers in those files, for this process's group and each above it that sets a limit."""
+def _groups(root: Path, controller: str) -> Iterator[Path]:
+    """The folders of this process's group and of each above it, under either version of control groups."""
     with contextlib.suppress(OSError):
-        for line in (_ROOT / "proc/self/cgroup").read_text().splitlines():
+        for line in (root / "proc/self/cgroup").read_text().splitlines():
             _, controllers, group = line.split(":", 2)
-            if controllers and controller not in controllers.split(","):
-                continue
-            mount, files = (controller, legacy) if controllers else ("", (unified,))
-            for level in (path := Path(group.lstrip("/")), *path.parents):
-                folder = _ROOT / "sys/fs/cgroup" / mount / level
-                with contextlib.suppress(OSError, ValueError):  # Absent, or "max".
-                    yield [int(word) for file in files for word in (folder / file).read_text().split()]
+            if not controllers or controller in controllers.split(","):
+                for level in (path := Path(group.lstrip("/")), *path.parents):
+                    yield root / "sys/fs/cgroup" / (controllers and controller) / level
+
+
+def _limit(group: Path, unified: str, *legacy: str) -> list[int]:
+    """The numbers in whichever of those files the group has, or nothing if it sets no limit."""
+    for files in ((unified,), legacy):
+        with contextlib.suppress(OSError, ValueError):  # Absent, or "max".
+            numbers = [int(word) for file in files for word in (group / file).read_text().split()]
+            if min(numbers) > 0:
+                return numbers
+    return []
+
+
+class Quota(NamedTuple):
+    cores: float = math.inf
+    """How many cores' worth of time the process's group may use."""
+    throttled: int = 0
+    """How often Linux has stopped the group because it had used that."""
+
+
+@functools.lru_cache(1)
+def _read_quota(root: Path, second: int) -> Quota:
+    cores, throttled = Quota()
+    for group in _groups(root, "cpu"):
+        if limit := _limit(group, "cpu.max", "cpu.cfs_quota_us", "cpu.cfs_period_us"):
+            cores = min(cores, limit[0] / limit[1])
+            with contextlib.suppress(OSError, ValueError):
+                words = (group / "cpu.stat").read_text().split()
+                throttled += int(words[words.index("nr_throttled") + 1])
+    return Quota(cores, throttled)
+
+
+def quota() -> Quota:
+    """A container can be resized while it runs, so ask each time. The answer is at most a second old."""
+    return _read_quota(_ROOT, int(time.monotonic()))
 
 
 def usable_cores() -> int:
-    quotas = _limits("cpu", "cpu.max", "cpu.cfs_quota_us", "cpu.cfs_period_us")
-    shares = (math.ceil(quota / period) for quota, period in quotas if quota > 0)
-    return min([len(os.sched_getaffinity(0)), *shares])
+    return math.ceil(min(len(os.sched_getaffinity(0)), quota().cores))
+
+
+def share_of_cores(sharers: int) -> int:
+    return max(1, usable_cores() // sharers)
 
 
 def cores_identity() -> int:
@@ -41,5 +76,6 @@ def cores_identity() -> int:
 
 
 def usable_memory_bytes() -> int:
-    limits = (size_bytes for (size_bytes,) in _limits("memory", "memory.max", "memory.limit_in_bytes"))
+    groups = _groups(_ROOT, "memory")
+    limits = (limit for group in groups for limit in _limit(group, "memory.max", "memory.limit_in_bytes"))
     return min([os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE"), *limits])

@@ -24,6 +24,8 @@ from oarlock._io.frames import decoder_for
 SHARED_LIBRARIES = "numpy", "torch", "transformers"
 """What a template may import for its workers. conformance/test_preload.py tests each."""
 _THREAD_VARIABLES = (b"OMP_NUM_THREADS", b"OPENBLAS_NUM_THREADS", b"MKL_NUM_THREADS")
+SHARERS_VARIABLE = "_OARLOCK_SHARERS"
+"""Tells an agent that its thread counts are no user's, but the share of one among so many workers."""
 
 
 class LogLevels(Struct, frozen=True):

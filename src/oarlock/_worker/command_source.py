@@ -9,7 +9,7 @@ from __future__ import annotations
 
 from functools import partial
 
-from oarlock._health.status_table import STREAMS
+from oarlock._health.status_table import CORES, STREAMS
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.channel import Channel
@@ -18,7 +18,7 @@ from oarlock._native import SPIN_NS, slice_ns
 from oarlock._protocol.timing import PING_S
 from oarlock._queues.memory import Load, QueueMemory
 
-_SHORT_POLLS, _SHORT_POLL_NS = 20, 80_000
+_SHORT_POLLS, _SHORT_POLL_NS = range(20), 80_000
 """They cost a tenth of a core, and are used only where cores are idle anyway."""
 _POLL_NS, _CROWDED_POLL_NS = 1_000_000, 5_000_000
 _RELAYED_POLL_NS = 10_000_000
@@ -56,17 +56,17 @@ class RingSource(ChannelSource):
         self.receive = partial(stream.ring.frames, _BATCH_BYTES)
         self._wait, self._load, self._is_relayed = stream.ring.wait, memory.load, not health.spec.direct
         self._process_words = health.table.row(health.rank, 0).words
-        self._most_streams = (health.table.node.cores - 1) // health.table.node.count
-        """With no more than this in each worker, every stream has a core, and one is to spare."""
-        self._short_polls = range(_SHORT_POLLS if self._most_streams else 0)
+        self._head, self._workers = health.table.head, health.table.node.count
 
     def wait(self, is_eager: bool) -> None:
         wait, is_crowded = self._wait, (load := self._load[0]) == _CROWDED
         # Behind a relay the next command is too far off to spin for, if others want the core.
         spin_ns = SPIN_NS if is_eager and not (is_crowded and self._is_relayed) else 0
-        if load == _STOLEN and (self._process_words[STREAMS] | 1).bit_count() <= self._most_streams:
+        # With no more than this in each worker, every stream has a core, and one is to spare.
+        most_streams = (self._head[CORES] - 1) // self._workers
+        if load == _STOLEN and (self._process_words[STREAMS] | 1).bit_count() <= most_streams:
             spin_ns = _STOLEN_SPIN_NS
-        for _ in () if is_crowded else self._short_polls:
+        for _ in _SHORT_POLLS if most_streams and not is_crowded else ():
             if wait(False, spin_ns, _SHORT_POLL_NS, 0):
                 return
             spin_ns = 0

@@ -15,7 +15,7 @@ from typing import Any
 from oarlock._codec.decoder import POSITIONAL, Decoder, Stale
 from oarlock._collectives import permits
 from oarlock._collectives.context import this_worker
-from oarlock._health.status_table import ENTERED_IN
+from oarlock._health.status_table import CORES, ENTERED_IN
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.frames import Payload
 from oarlock._native import SPIN_NS, begin_call, begin_command, expire_permit
@@ -71,7 +71,7 @@ class Executor:
         before_call = functools.partial(begin_call, health, health.done.leased, health.worker)
         self._decoder, self._first_key = Decoder(resolve, health.moved, before_call), key_of(health.stream, 0)
         self._eager_until, self._mask_bytes = 0, (health.size + 7) // 8
-        self._shares_cores, self._last_collective_in = health.table.node.count > health.table.node.cores, 0
+        self._last_collective_in = 0
         self.event_loop = EventLoop()
         self._outcomes = Outcomes(health, replier)
         self._early_frees = EarlyFrees(source.receive, self._free, self._first_key, health.size)
@@ -268,10 +268,11 @@ class Executor:
         self._eager_until = number + _EAGER_COMMANDS
         if not self._replier.watched[0] and (health.targets or health.done.reached(number, 0)):
             self._replier.notify()
-        if self._shares_cores and self._last_collective_in != (command := health.words[ENTERED_IN]):
-            # A neighbour on this processor may be one step short of the answer that somebody waits for.
+        if self._last_collective_in != (command := health.words[ENTERED_IN]):
             self._last_collective_in = command
-            health.done.reached(number, SPIN_NS)
+            if health.table.node.count > health.table.head[CORES]:
+                # A neighbour on this processor may be one step short of the answer that somebody waits for.
+                health.done.reached(number, SPIN_NS)
 
     def _after(self, detail: int, number: int, payload: Payload) -> None:
         barriers.wait_for(

@@ -14,6 +14,7 @@ import zlib
 from oarlock._collectives.context import bind_stream
 from oarlock._collectives.held_signals import run_or_hold
 from oarlock._compat.signals import route_handlers
+from oarlock._health.status_table import CORES
 from oarlock._health.stream_health import StreamHealth
 from oarlock._health.thread_waits import track_waits
 from oarlock._io.byte_stream import ByteStream
@@ -94,8 +95,8 @@ class Streams:
 def _choose_home(health: StreamHealth) -> None:
     """A session's threads get consecutive cores, and each session starts somewhere else."""
     first = zlib.crc32(health.spec.generation.encode()) + health.stream * health.size
-    workers = health.spec.sharing_cores(node := health.table.node)
-    set_home(first, workers.index(health.rank), len(workers), node.cores)
+    workers = health.spec.sharing_cores(health.table.node)
+    set_home(first, workers.index(health.rank), len(workers), health.table.head[CORES:])
 
 
 def _run_stream(health: StreamHealth, executor: Executor) -> None:

@@ -17,7 +17,6 @@ from oarlock._controller.placement.local_fleet import local_fleet
 from oarlock._io import tls
 from oarlock._io.handshake import announce, listen, split_address
 from oarlock._io.secret import load_secret
-from oarlock._os.cpu_limits import usable_cores
 from oarlock._os.reserves import raise_descriptor_limit
 from oarlock._protocol.agent import DEFAULT_PORT
 from oarlock._store.server import serve
@@ -62,13 +61,12 @@ def agent(
     ] = None,
 ) -> None:
     """Offers this host to controllers that have the secret."""
-    slots = slots or usable_cores()
     listener = _listen(address)
     listener.set_inheritable(True)
     http_fd = _listen(http).detach() if http else -1
     if http:
         os.set_inheritable(http_fd, True)
-    command, environment = agent_command(listener, slots, slots, http_fd=http_fd)
+    command, environment = agent_command(listener, slots or 0, slots or 0, http_fd=http_fd)
     if keep_mib is not None:
         environment["OARLOCK_KEEP_MIB"] = str(keep_mib)
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])  # Until the new program has its handler.

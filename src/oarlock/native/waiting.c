@@ -7,6 +7,9 @@
    for a while, waits do not yield, and sleep after a short spin. journal/sharing-cores.md has the
    measurements.
 
+   Under a CPU quota, spinning on an idle core takes time from those that work. So it is rationed, but for a
+   start that costs no more than sleeping would.
+
    Memory order. A writer fills memory and then stores its counter; a reader loads the counter and then reads
    that memory. A sleeper marks the futex and then loads the counter; a writer stores the counter and then
    loads the futex. The first pair needs release and acquire. The second needs a store to stay ahead of a
@@ -34,6 +37,8 @@ enum {
     HOME_AVOIDED_NS = 1000000000,
     RECOUNT_NS = 20000000,
     LONG_COMPUTE_NS = 300000,
+    FREE_SPIN_NS = 20000,
+    QUOTA_PERIOD_NS = 100000000,
 };
 
 int64_t slice_ns = SLICE_NS;
@@ -42,16 +47,21 @@ int64_t slice_ns = SLICE_NS;
    spin. */
 static bool never_spin;
 
+/* See set_home's stub. The relay keeps it up to date. */
+static const volatile struct Allowance {
+    int64_t cores, spin_price;
+} *allowance;
+
 /* What this thread has learned about the core that it runs on. */
 static _Thread_local struct {
     bool has_short_turns;
     bool stays; /* Linux evens out long work better than homes do, since they take no account of it. */
     size_t shared; /* How many of the latest yields let another thread run. */
-    size_t first, place, workers, quota; /* See set_home's stub. No workers means no home. */
+    size_t first, place, workers; /* See set_home's stub. No workers means no home. */
     size_t allowed_count;
     int home;
     int64_t yielded_at_ns, lost_ns, lost_at_ns, contended_since_ns, contended_until_ns;
-    int64_t counted_at_ns, sought_home_at_ns, moved_at_ns, home_avoided_until_ns;
+    int64_t counted_at_ns, sought_home_at_ns, moved_at_ns, home_avoided_until_ns, charged_at_ns;
 } core;
 
 int64_t now_ns(void) {
@@ -116,7 +126,7 @@ static void go_home(int64_t now) {
 size_t begin_collective(int64_t now, int64_t computed_ns) {
     if (now > core.counted_at_ns + RECOUNT_NS) find_home(&(cpu_set_t){0}, now);
     core.stays = computed_ns > LONG_COMPUTE_NS && core.allowed_count < core.workers;
-    size_t cores = MIN(core.allowed_count, core.quota);
+    size_t cores = allowance ? MIN(core.allowed_count, (size_t)allowance->cores) : 0;
     return cores && cores < core.workers ? cores : MAX_MEMBERS;
 }
 
@@ -140,6 +150,17 @@ static void yield(int64_t start_ns) {
     if (core.lost_ns >= CONTENDED_AFTER_NS) set_contended(end_ns, 0);
 }
 
+/* Charges the process for the time since the last call. A long gap was a sleep, or another thread's turn. */
+static bool may_spin(int64_t now, int64_t spun_ns) {
+    static _Atomic int64_t in_debt_until_ns;
+    if (spun_ns < FREE_SPIN_NS || !allowance || !allowance->spin_price) return true;
+    int64_t until_ns = in_debt_until_ns, unpaid_ns = MIN(now - core.charged_at_ns, spun_ns - FREE_SPIN_NS);
+    if (until_ns > now) return false;
+    in_debt_until_ns =
+        MAX(until_ns, now - QUOTA_PERIOD_NS) + MIN(unpaid_ns, FREE_SPIN_NS) * allowance->spin_price;
+    return core.charged_at_ns = now, true;
+}
+
 typedef enum { READY, PENDING, PENDING_ON_THIS_CORE } State;
 
 /* Returns whether `look` found it ready. Otherwise it is time to sleep. */
@@ -156,6 +177,7 @@ static bool spin(State (*look)(void *), void *what, int64_t spin_ns) {
         int64_t now = now_ns(), spun_ns = now - (began_ns = began_ns ?: now);
         bool contended = now < core.contended_until_ns, in_the_way = state == PENDING_ON_THIS_CORE;
         if (spun_ns >= spin_ns || (contended && (in_the_way || spun_ns > CONTENDED_SPIN_NS))) return false;
+        if (!may_spin(now, spun_ns)) return false;
         if (!contended && (in_the_way || core.shared || now > core.yielded_at_ns + YIELD_GAP_NS)) yield(now);
     }
 }
@@ -298,8 +320,9 @@ static PyObject *py_stretch_slice(PyObject *module, ARGUMENTS) {
 static PyObject *py_relax(PyObject *module, ARGUMENTS) {
     uint64_t since_ns;
     PARSE("n", &since_ns);
-    int64_t now = now_ns();
-    if (never_spin || now >= (int64_t)since_ns + SPIN_NS || now < core.contended_until_ns) Py_RETURN_FALSE;
+    int64_t now = now_ns(), spun_ns = now - since_ns;
+    if (never_spin || spun_ns >= SPIN_NS || now < core.contended_until_ns || !may_spin(now, spun_ns))
+        Py_RETURN_FALSE;
     Py_BEGIN_ALLOW_THREADS
     yield(now);
     Py_END_ALLOW_THREADS
@@ -307,7 +330,10 @@ static PyObject *py_relax(PyObject *module, ARGUMENTS) {
 }
 
 static PyObject *py_set_home(PyObject *module, ARGUMENTS) {
-    PARSE("nnnn", &core.first, &core.place, &core.workers, &core.quota);
+    Buffer words = {0};
+    PARSE("nnnr", &core.first, &core.place, &core.workers, &words);
+    REQUIRE((size_t)words.len >= sizeof *allowance);
+    if (!allowance) allowance = words.buf, words.obj = NULL; /* So it is never released. */
     Py_RETURN_NONE;
 }
 

@@ -24,9 +24,9 @@ from oarlock._io.fd_passing import FdSocket
 from oarlock._io.frames import unpack
 from oarlock._io.handshake import Hello, await_admission, dial
 from oarlock._io.secret import NoSecret, load_secret
-from oarlock._os.cpu_limits import usable_cores
+from oarlock._os.cpu_limits import share_of_cores
 from oarlock._os.limits import exhaustion, is_from_system, naming_limits, tasks
-from oarlock._protocol.environment import hash_seed, thread_counts
+from oarlock._protocol.environment import SHARERS_VARIABLE, hash_seed, thread_counts
 from oarlock.errors import ChannelError, ResourceExhausted
 
 _T = TypeVar("_T")
@@ -115,12 +115,15 @@ def agent_command(
 ) -> tuple[list[str], dict[str, str]]:
     """The arguments and environment of an agent whose machine will run up to `sharers` workers.
 
+    Zero, for that or for `slots`, is one for each core that the agent may use at the time.
     Its templates inherit the thread counts and the hash seed, which are read only at the start.
     """
     environment = dict(os.environ)
     if folder := tls.folder():
         environment["OARLOCK_TLS"] = folder
-    added = thread_counts(os.environb, default=max(1, usable_cores() // sharers))
+    added = thread_counts(os.environb, threads := share_of_cores(sharers) if sharers else 1)
+    if added == thread_counts({}, threads):
+        environment[SHARERS_VARIABLE] = str(sharers)
     added |= hash_seed(os.environb, load_secret())
     environment |= {name.decode(): value.decode() for name, value in added.items()}
     package = str(Path(__file__).parents[3])

@@ -92,7 +92,6 @@ class Pusher:
         self.threads, self.connections = Pool(_THREADS, PUSH_THREAD), ConnectionPool(generation)
         self.holders, self.is_far = HolderSearch(generation), routes.is_far(generation.spec)
         self.file_reads, self.transfers = FileReads(), itertools.count(1)
-        self.usable_cores = usable_cores()
         self.saves: Saves = Saves(generation)
         self.serving = Serving(lambda: sum(generation.health.issued()), (m.pid for m in generation.members))
         if not self.is_far:
@@ -149,7 +148,7 @@ class _Push:
 
     def _cores(self) -> int:
         """How many threads the push may keep busy on this machine, from now on."""
-        cores, serving = self._pusher.usable_cores, self._pusher.serving
+        cores, serving = usable_cores(), self._pusher.serving
         if self._pusher.is_far:
             return cores
         # Other threads are issuing commands. One alone may only be freeing a value.
@@ -198,7 +197,7 @@ class _Push:
             (to_name if shared or isinstance(serialized, CheckpointShare) else plain).append(value)
         size_bytes = sum(value.shard.size_bytes for value in to_name)
         most = _COPYING_HASHERS if any(value.serialized.lazy for value in to_name) else _HASHERS
-        threads = min(self._pusher.usable_cores, most, math.isqrt(size_bytes >> 22) or 1)
+        threads = min(usable_cores(), most, math.isqrt(size_bytes >> 22) or 1)
         digests = shard_names.digests_of(
             [value.serialized for value in to_name],
             lambda jobs: self._jobs.run(Batch(jobs, threads, most_threads=self._cores)),
@@ -310,7 +309,7 @@ class _Push:
     def _batch_of(self, sends: list[Send]) -> Batch:
         if not (chunks := sum(len(send.chunks) for send in sends)):
             return Batch([], 0)
-        cores = self._pusher.usable_cores
+        cores = usable_cores()
         if self._pusher.is_far:
             threads, longest = _FAR_SENDERS, _FAR_RUN_CHUNKS
         elif any(send.targets[0].value.shard.shared for send in sends):
