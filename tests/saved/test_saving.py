@@ -36,17 +36,15 @@ def test_a_value_outlives_its_generation_and_later_commands_cannot_alter_it(sess
             check(later.restore(saved), 1, size_bytes)
 
 
-def test_containers_tensors_and_a_scripts_classes_come_back_as_they_were(local):
-    torch = pytest.importorskip("torch")
-
+def test_containers_and_a_scripts_classes_come_back_as_they_were(local):
     class Page:
         def __init__(self):
-            self.keys = torch.arange(12, dtype=torch.bfloat16).reshape(3, 4).T
+            self.keys = np.arange(12, dtype=np.float16).reshape(3, 4).T
 
     one = local.on(0)
     saved = local.save(one.call(lambda: {"pages": [Page()], "at": (7, np.arange(6)[::2])})).result(60)
     value = local.restore(saved).get()
-    assert torch.equal(value["pages"][0].keys, Page().keys)
+    assert np.array_equal(value["pages"][0].keys, Page().keys)
     assert value["at"][0] == 7 and value["at"][1].tolist() == [0, 2, 4]
 
 

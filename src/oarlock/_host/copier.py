@@ -35,7 +35,14 @@ from oarlock._protocol.shard_cache import (
     chunk_count,
     digest_of,
 )
-from oarlock.errors import ChannelError, ChannelTimeout, CorruptFrame, OarlockError
+from oarlock.errors import (
+    ChannelError,
+    ChannelTimeout,
+    CorruptFrame,
+    OarlockError,
+    PeerClosed,
+    TruncatedFrame,
+)
 
 _CONNECTIONS = 2
 """To one host for small parts, and as many for large ones, so that those delay no small one."""
@@ -48,6 +55,8 @@ class Copy(NamedTuple):
     is_wanted: Callable[[], bool]
     """Is asked before each chunk."""
     on_done: Callable[[Entry | OarlockError], object]
+    retries: int = 2
+    """After a connection broke, or brought wrong bytes."""
 
     @property
     def line(self) -> tuple[str, bool]:
@@ -91,22 +100,27 @@ class Copier:
             raise SourceBusy if status == BUSY else ChannelError("it does not have the part")
         # A whole shard is announced at once, and the count of zero comes before each chunk.
         yield from _fill(stream, memoryview(bytearray(CHUNK_INDEX.size * (1 + count))))
-        entry = self._files.empty(part.name, part.size_bytes)
+        draft = self._files.draft(part.name, part.size_bytes)
         buffer = memoryview(bytearray(CHUNK_INDEX.size + min(part.size_bytes, CHUNK_BYTES)))
+        stream.write([CHUNK_INDEX.pack(0)])
         for index in range(count):
+            yield  # The agent's other work gets a turn, even if the chunk has come already.
             if not copy.is_wanted():
                 raise ChannelError("the copy was given up")
-            stream.write([CHUNK_INDEX.pack(index)])
             start, stop = chunk_bounds(part.size_bytes, index)
             chunk = (yield from _fill(stream, buffer[: CHUNK_INDEX.size + stop - start]))[CHUNK_INDEX.size :]
+            if index + 1 < count:  # It then travels while this one is checked and stored.
+                stream.write([CHUNK_INDEX.pack(index + 1)])
             if digest_of([chunk]) != part.digest(index):
                 raise CorruptFrame("a chunk does not match its digest")
-            self._files.write(entry, start, chunk)
-        return self._files.finish(entry)
+            draft.write(start, chunk)
+        return draft.finish()
 
     def _end(self, copy: Copy, outcome: Entry | OarlockError) -> None:
         if isinstance(outcome, SourceBusy):
             return self._loop.after(_BUSY_PAUSE_S, partial(self._try_again, copy))
+        if isinstance(outcome, CorruptFrame | TruncatedFrame | PeerClosed) and copy.retries:
+            return self._try_again(copy._replace(retries=copy.retries - 1))
         self._running[copy.line] -= 1
         waiting, ended = self._waiting[copy.line], [copy]
         if isinstance(outcome, ChannelTimeout):

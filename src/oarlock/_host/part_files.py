@@ -11,6 +11,7 @@ from oarlock._compat.finalizers import Finalizer
 from oarlock._host.holds import cost_bytes
 from oarlock._host.shard_server import Entry
 from oarlock._os.memfd import free_range, memory_file, reach, seal, sparse_file
+from oarlock._os.pages import Pages
 from oarlock._protocol.holds import OWN_FILE_BYTES
 
 _SHARED_FILE_BYTES = 1 << 40
@@ -40,6 +41,26 @@ def _free(file: Entry, start: int, size_bytes: int) -> None:
     free_range(file.fd, start, cost_bytes(size_bytes))
 
 
+class Draft:
+    """A part that is being filled, and that nobody else sees yet. Its methods raise `OSError`."""
+
+    def __init__(self, entry: Entry, pages: Pages | None = None) -> None:
+        self._entry, self._pages = entry, pages
+
+    def write(self, at: int, data: memoryview) -> None:
+        if self._pages:
+            self._pages.enlarge(at, at + len(data))
+        while data:
+            count = os.pwrite(self._entry.fd, data, self._entry.start + at)
+            at, data = at + count, data[count:]
+
+    def finish(self) -> Entry:
+        if self._pages:
+            self._pages.unshare()
+            seal(self._entry.fd)
+        return self._entry
+
+
 class PartFiles:
     """Its methods raise `OSError`."""
 
@@ -47,35 +68,27 @@ class PartFiles:
         self._file: Entry | None = None
         self._used_bytes = 0
 
-    def empty(self, name: str, size_bytes: int) -> Entry:
-        """The caller fills it, and calls `finish` before anybody else sees it."""
-        if size_bytes > OWN_FILE_BYTES:
-            entry = _adopt(name, memory_file(f"oarlock-saved-{name}", sealable=True))
-            entry.size_bytes = size_bytes
-            return entry
+    def _new_range(self, name: str, size_bytes: int) -> Entry:
         if not self._file or self._used_bytes + size_bytes > self._file.size_bytes:
             self._file, self._used_bytes = _adopt("", sparse_file("oarlock-saved", _SHARED_FILE_BYTES)), 0
             reach(self._file.fd, size_bytes)
         start, self._used_bytes = self._used_bytes, self._used_bytes + cost_bytes(size_bytes)
         return _Range(name, self._file, start, size_bytes)
 
-    @staticmethod
-    def write(entry: Entry, at: int, data: memoryview) -> None:
-        while data:
-            count = os.pwrite(entry.fd, data, entry.start + at)
-            at, data = at + count, data[count:]
-
-    @staticmethod
-    def finish(entry: Entry) -> Entry:
-        if not entry.is_whole:
-            seal(entry.fd)
-        return entry
+    def draft(self, name: str, size_bytes: int) -> Draft:
+        if size_bytes <= OWN_FILE_BYTES:
+            return Draft(self._new_range(name, size_bytes))
+        entry = _adopt(name, memory_file(f"oarlock-saved-{name}", sealable=True))
+        os.ftruncate(entry.fd, size_bytes)
+        entry.size_bytes, pages = size_bytes, Pages(size_bytes)
+        pages.share(entry.fd)
+        return Draft(entry, pages)
 
     def take(self, name: str, fd: int) -> Entry:
         """Of a worker's sealed file, which stays the caller's."""
         if (size_bytes := os.fstat(fd).st_size) > OWN_FILE_BYTES:
             return Entry(name, fd)
-        entry, at = self.empty(name, size_bytes), 0
+        entry, at = self._new_range(name, size_bytes), 0
         os.lseek(entry.fd, entry.start, os.SEEK_SET)
         while at < size_bytes:
             at += os.sendfile(entry.fd, fd, at, size_bytes - at)

@@ -1,7 +1,7 @@
 """Large mappings, on huge pages where the kernel allows. Each lasts as long as any view of it.
 
 They are made through libc because `mmap.mmap` holds a descriptor for each, cannot be aligned or replaced in
-place, and keeps the GIL while it advises the kernel.
+place, and keeps the GIL while it advises the kernel. NumPy is imported late, since agents must do without.
 """
 
 from __future__ import annotations
@@ -13,8 +13,6 @@ import operator
 import os
 from collections.abc import Callable
 from functools import partial
-
-import numpy as np
 
 from oarlock._compat.finalizers import native_method
 from oarlock._os.linux import MADV_HUGEPAGE
@@ -54,15 +52,21 @@ def _unmapper(address: int, size_bytes: int) -> Callable[[], object]:
     return partial(list, map(operator.call, [*steps, partial(_libc.munmap, address, size_bytes)]))
 
 
+def _address_of(memory: memoryview) -> int:
+    import numpy as np
+
+    return np.frombuffer(memory, np.uint8).ctypes.data
+
+
 def populate(memory: memoryview) -> None:
     """Faults pages in now, where the kernel can, so that the first large message does not pay for them."""
-    address = np.frombuffer(memory, np.uint8).ctypes.data
+    address = _address_of(memory)
     _libc.madvise(address - address % mmap.PAGESIZE, memory.nbytes, _MADV_POPULATE_WRITE)
 
 
 def copy_if_mapped(address: int, into: memoryview) -> bool:
     """Copies this process's memory through the kernel, so that pages which have gone are no crash."""
-    target, size_bytes = np.frombuffer(into, np.uint8).ctypes.data, into.nbytes
+    target, size_bytes = _address_of(into), into.nbytes
     ours, theirs = _Span(target, size_bytes), _Span(address, size_bytes)
     copied_bytes = _libc.process_vm_readv(os.getpid(), ours, 1, theirs, 1, 0)
     if copied_bytes < 0 and ctypes.get_errno() != errno.EFAULT:  # Some sandboxes have no such call.
@@ -97,6 +101,8 @@ class Pages:
         _libc.madvise(self._address, self.size_bytes, advice)
 
     def view(self) -> memoryview:
+        import numpy as np
+
         return np.asarray(self).data
 
     def mark_reclaimable(self) -> None:
@@ -126,5 +132,6 @@ class Pages:
         start, stop = start + -start % HUGE_BYTES, stop - stop % HUGE_BYTES
         if start < stop:
             # The kernel collapses only ranges that have a page already.
-            np.asarray(self)[start:stop:HUGE_BYTES] = 0
+            for at in range(start, stop, HUGE_BYTES):
+                ctypes.c_ubyte.from_address(self._address + at).value = 0
             _libc.madvise(self._address + start, stop - start, _MADV_COLLAPSE)

@@ -1,0 +1,177 @@
+"""Hosts that die, stall or send wrong bytes cost time, or raise `Unavailable`. No session ends of that."""
+
+import asyncio
+import contextlib
+import os
+import pickle
+import signal
+import threading
+
+import pytest
+
+import oarlock
+from tests.saved.values import LARGE, SMALL, check, noise, save, stored_bytes
+from tests.support.fleet import dead_host, paused, until
+from tests.support.proxy import Proxy
+from tests.support.sessions import PROMISE_S, python, raises_within, works
+
+
+@pytest.fixture
+def fleet(patient_placement):
+    with oarlock.local_fleet(3, 1) as started:
+        yield started
+
+
+@pytest.fixture
+def reader(fleet):
+    with oarlock.Session(1, hosts=fleet.hosts[2:]) as session:
+        yield session
+        works(session)
+
+
+@pytest.fixture
+def proxied(fleet):
+    """A large value whose only copy is behind a proxy."""
+    with Proxy(fleet.hosts[0]) as proxy:
+        with oarlock.Session(1, hosts=[proxy.address]) as session:
+            saved = save(session, 1, LARGE)
+        yield saved, proxy
+
+
+def save_many(hosts):
+    with oarlock.Session(1, hosts=hosts) as session:
+        return [save(session, seed, SMALL if seed else LARGE) for seed in range(40)]
+
+
+def restore_all(session, saves):
+    async def main():
+        return await asyncio.gather(*map(session.aio.restore, saves), return_exceptions=True)
+
+    return asyncio.run(main())
+
+
+def test_one_copy_is_enough_and_with_none_every_restore_raises_in_time(fleet, reader):
+    def check_all():
+        for seed, ref in enumerate(restore_all(reader, saves)):
+            check(ref, seed, SMALL if seed else LARGE)
+
+    saves = save_many(fleet.hosts[:2])
+    with paused(fleet.pids[0]):
+        check_all()
+    os.kill(fleet.pids[1], signal.SIGKILL)
+    with paused(fleet.pids[0]), raises_within(PROMISE_S, oarlock.Unavailable) as caught:
+        errors = restore_all(reader, saves)
+        raise errors[0]
+    assert {type(each) for each in errors} == {oarlock.Unavailable}
+    assert f"{fleet.hosts[0]}: it was silent" in str(caught.value)
+    check_all()
+
+
+@pytest.mark.parametrize("fault", ["flip", "cut", "silence"])
+def test_a_fault_in_the_middle_of_a_restore_costs_only_time(proxied, reader, fault):
+    saved, proxy = proxied
+    struck = proxy.strike(fault, "out", LARGE // 3)
+    check(reader.restore(saved), 1, LARGE)
+    assert struck
+
+
+def test_a_host_that_answers_but_never_gives_the_bytes_is_given_up_in_time(proxied, reader):
+    (saved, proxy), stalled = proxied, set()
+
+    def stall_bulk(piece, direction, number):
+        if direction == "out" and len(piece) > 8192:
+            stalled.add(number)
+        return b"" if number in stalled else piece
+
+    proxy.filter = stall_bulk
+    with raises_within(PROMISE_S, oarlock.Unavailable):
+        errors = restore_all(reader, [saved] * 20)
+        raise errors[0]
+    assert all("could not read" in str(each) for each in errors)
+
+
+def test_a_restore_holds_up_no_command_and_can_be_cancelled(proxied, reader):
+    (saved, proxy), reached, resumed = proxied, threading.Event(), threading.Event()
+
+    def hold(piece, direction, number):
+        if len(piece) > 8192:
+            reached.set()
+            resumed.wait(60)
+        return piece
+
+    async def main():
+        restoring = asyncio.ensure_future(reader.aio.restore(saved))
+        assert await asyncio.to_thread(reached.wait, 60)
+        assert await (await reader.aio.call(oarlock.size)).aio.get() == 1
+        assert restoring.cancel()
+        await asyncio.wait([restoring])
+
+    proxy.filter = hold
+    try:
+        asyncio.run(main())
+    finally:
+        resumed.set()
+    check(reader.restore(saved), 1, LARGE)
+
+
+def test_a_restore_raises_the_ending_of_its_own_session(proxied, fleet):
+    saved, proxy = proxied
+    with contextlib.suppress(oarlock.SessionEnded), oarlock.Session(1, hosts=fleet.hosts[2:]) as session:
+        victims = [session.members[0].pid]
+
+        def kill(piece, direction, number):
+            while len(piece) > 8192 and victims:
+                os.kill(victims.pop(), signal.SIGKILL)
+            return piece
+
+        proxy.filter = kill
+        assert type(restore_all(session, [saved])[0]) is oarlock.WorkerLost
+    assert not victims
+
+
+def test_a_save_passes_over_a_dead_host_but_never_settles_for_fewer_copies(fleet):
+    with dead_host() as dead, oarlock.Session(1, hosts=[dead, *fleet.hosts[:2]]) as session:
+        with pytest.raises(oarlock.Unavailable, match=f"too few hosts for 3 copies.*{dead}"):
+            save(session, 1, LARGE, copies=3)
+        until(lambda: not stored_bytes(*fleet.pids))
+        assert save(session, 1).hosts == sorted(fleet.hosts[:2])
+
+
+def test_a_copy_that_was_damaged_on_its_way_is_made_again(fleet, reader):
+    with Proxy(fleet.hosts[0]) as first, Proxy(fleet.hosts[1]) as second:
+        with oarlock.Session(1, hosts=[first.address, second.address]) as session:
+            source = [first.address, second.address].index(session.members[0].host)
+            struck = [first, second][source].strike("flip", "out", LARGE // 2)
+            saved = save(session, 1, LARGE)
+        os.kill(fleet.pids[source], signal.SIGKILL)
+        check(reader.restore(saved), 1, LARGE)
+        assert struck
+
+
+def test_a_controller_that_dies_leaves_only_what_it_had_confirmed(fleet, reader):
+    program = """
+        import pickle, sys, time, oarlock
+        from oarlock._controller.saved import placing
+        from tests.saved.values import LARGE, save
+        session = oarlock.Session(1, hosts=sys.argv[1:])
+        saved = save(session, 1)
+        placing.Confirm = lambda *_: [print(pickle.dumps(saved).hex()), time.sleep(600)]
+        save(session, 2, LARGE)
+    """
+    with python(program, *fleet.hosts[:2]) as controller:
+        saved = pickle.loads(bytes.fromhex(controller.line()))
+        assert stored_bytes(*fleet.pids) > 2 * LARGE
+    until(lambda: stored_bytes(*fleet.pids) < LARGE)
+    check(reader.restore(saved), 1)
+
+
+def test_a_save_whose_session_ends_first_fails_and_keeps_nothing(fleet, gate):
+    with oarlock.Session(2, hosts=fleet.hosts) as session:
+        ref = session.call(noise, 1, LARGE)
+        session.send(gate.wait, [1])
+        future = session.save(ref)
+        until(lambda: stored_bytes(*fleet.pids), 60)
+        os.kill(session.members[1].pid, signal.SIGKILL)
+        with pytest.raises(oarlock.WorkerLost):
+            future.result(60)
+    until(lambda: not stored_bytes(*fleet.pids))
