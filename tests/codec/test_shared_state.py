@@ -348,7 +348,6 @@ def test_a_stream_that_opens_late_is_as_patient_with_a_change_as_the_first(gate)
         assert total.result() == [2, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="variables are stored as they are unpickled")
 def test_a_thread_from_an_earlier_command_does_not_see_a_half_filled_value():
     script = run("""
         from concurrent.futures import ThreadPoolExecutor

@@ -4,16 +4,26 @@ from __future__ import annotations
 
 import copyreg
 import enum
+import operator
 import pickle
 from abc import get_cache_token
 from types import FunctionType, ModuleType
 from typing import Any, NoReturn
 
-from oarlock._codec import aliases, classes, compiled, constants, functions, methods, module_functions
+from oarlock._codec import (
+    aliases,
+    circular,
+    classes,
+    compiled,
+    constants,
+    functions,
+    methods,
+    module_functions,
+)
 from oarlock._codec.blocks import Block, Body
 from oarlock._codec.decoder import seeds
 from oarlock._codec.definitions import Definitions, SentClass
-from oarlock._codec.marks import NO_CALL, Brought, LastCall, Marker, has_token
+from oarlock._codec.marks import NO_CALL, Brought, LastCall, Marker, Marks, has_token
 from oarlock._codec.names import look_up, name_of
 from oarlock._codec.namespaces import kept
 from oarlock._codec.pickler import Call, Handle, Pickler, reduce_member
@@ -51,6 +61,7 @@ class CallPickler(Pickler):
         "methods_alone",
         "named_a_method",
         "pins",
+        "prelude",
         "shared",
         "stand_ins",
         "tokens",
@@ -71,6 +82,7 @@ class CallPickler(Pickler):
         """By id, those of the constants in its classes' variables. The first pass has only a guess."""
         self.also: methods.Values | None = None
         """What its functions store in their classes' namespaces."""
+        self.prelude: list[Any] | None = None
         self._rewind()
 
     def _rewind(self) -> None:
@@ -244,10 +256,32 @@ class CallPickler(Pickler):
             last = first.last = self._find_marks(last, first.earlier)
         elif last.changes:
             first.last = last._replace(changes=0)
-        if last.tokens != self.used_tokens:
+        if last.brought.mutable:
+            self.prelude = self._prelude(last.brought.marks)
+        if self.prelude or last.tokens != self.used_tokens:
             self.tokens = last.tokens
             self._again(value, methods_alone, shared, self.constants)
         return last.brought._replace(mutable=self.with_attributes) if self.with_attributes else last.brought
+
+    def _prelude(self, marks: Marks) -> list[Any] | None:
+        by_owner: dict[Any, methods.Values] = {}
+        slots = []
+        for sent in self.classes:
+            if own := self.captures.get(sent.version):
+                by_owner[sent.version] = own
+                slots += sent.variables.slots
+        if shared := self.shared:
+            by_owner |= {
+                id(each): shared_globals([self.captures[id(each)]], shared) for each in self.functions
+            }
+        return circular.prelude(by_owner, self._owners_in, slots, marks)
+
+    def _owners_in(self, value: Any) -> set[Any]:
+        probe = CallPickler(self._sent)
+        probe.captures = {key: entry if type(key) is int else None for key, entry in self.captures.items()}
+        probe.methods_alone = self.methods_alone
+        probe.dump(value)
+        return {sent.version for sent in probe.classes} | {*map(id, probe.functions)}
 
     def _find_marks(self, latest: LastCall, earlier: dict[object, LastCall]) -> LastCall:
         """`earlier` has a few calls that began as this one does, by the ids of their pins."""
@@ -325,6 +359,8 @@ class CallPickler(Pickler):
         self._rewind()
         scope: Any = Call(shared_scope, shared) if shared else {}
         self.methods_alone, self.shared, self.scope, self.constants = methods_alone, shared, scope, held
+        if self.prelude:
+            value = Call(operator.getitem, (self.prelude, value), 1)
         if self.stand_ins:
             self.stand_ins.dump(self, value, _CLASS_FOR)
         else:

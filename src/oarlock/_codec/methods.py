@@ -217,8 +217,13 @@ def bind(_named: object, variables: Values) -> None:
                 values[name] = Empty
             namespaces.store(namespace, values)
     for method, slot, value in _here(by_slot) if by_slot else ():
-        note_write(method, slot)
-        write(method, slot, value)
+        if not namespaces.is_withheld((_uids.get(method), slot), _store_slot, method, slot, value):
+            _store_slot(method, slot, value)
+
+
+def _store_slot(method: FunctionType, slot: int | str, value: Any) -> None:
+    note_write(method, slot)
+    write(method, slot, value)
 
 
 def bind_missing(variables: Values) -> None:

@@ -1,15 +1,20 @@
 """The globals of a script's methods, which all of a worker's streams share, and the storing of variables.
 
 A command stores its variables in place, as they are unpickled. The controller sees to it that no other
-command runs meanwhile, unless the values are the same as before.
+command runs meanwhile, unless the values are the same as before. A worker's own threads may, so a variable
+that could be half filled is withheld until it is whole (circular.py).
 """
 
 from __future__ import annotations
 
+import sys
 import threading
 import weakref
 from collections.abc import Callable
+from types import FrameType
 from typing import Any
+
+from oarlock._compat.bytecode import variables_of
 
 KEY = "__oarlock_namespace__"
 """Under which a worker's copy of the globals holds its `Namespace`."""
@@ -29,9 +34,33 @@ class Namespace:
         """The names to report if they are undefined: all but those of builtins that were never hidden."""
 
 
+class _Withheld:
+    """While this lasts, it traces the thread's calls, since code that read these would get old values."""
+
+    def __init__(self, keys: set[Any], names: set[str]) -> None:
+        self.keys, self._names, self.outer_trace = keys, names | {"globals"}, sys.gettrace()
+        self.stores: list[tuple[Any, ...]] = []
+        self.refusal: Exception | None = None
+
+    def trace(self, frame: FrameType, *_: object) -> None:
+        code = frame.f_code
+        if KEY not in frame.f_globals or self._names.isdisjoint(
+            code.co_names + code.co_freevars + (code.co_qualname,)
+        ):
+            return
+        if used := self._names & {*variables_of(code)[0], *code.co_freevars, code.co_qualname}:
+            self.refusal = RuntimeError(
+                f"{code.co_qualname} runs as a variable is unpickled, and uses {min(used)!r}, which is not "
+                "whole yet. Move its class to a module, or keep that class's objects out of its methods' "
+                "variables."
+            )
+            raise self.refusal
+
+
 class _Loading(threading.local):
     undo: list[tuple[Any, ...]] | None = None
     """Functions, each with its arguments."""
+    held: _Withheld | None = None
 
 
 _loading = _Loading()
@@ -50,6 +79,35 @@ def load_or_undo(load: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
         raise
     finally:
         _loading.undo = None
+        if _loading.held:
+            _stop_withholding()
+
+
+def withhold(keys: set[Any], names: set[str]) -> None:
+    _loading.held = held = _Withheld(keys, names)
+    sys.settrace(held.trace)
+
+
+def is_withheld(key: object, *store: Any) -> bool:
+    """If so, `release` calls `store`: a function and its arguments."""
+    if (held := _loading.held) and key in held.keys:
+        held.stores.append(store)
+        return True
+    return False
+
+
+def release() -> None:
+    if (held := _stop_withholding()).refusal:  # The code that got it may have gone on.
+        raise held.refusal
+    for action, *arguments in held.stores:
+        action(*arguments)
+
+
+def _stop_withholding() -> _Withheld:
+    held, _loading.held = _loading.held, None
+    assert held
+    sys.settrace(held.outer_trace)
+    return held
 
 
 def note_old_value(
@@ -61,7 +119,10 @@ def note_old_value(
 
 
 def store(namespace: dict[str, Any], values: dict[str, Any]) -> None:
+    held = _loading.held
     for name, value in values.items():
+        if held and is_withheld((namespace[KEY].uid, name), store, namespace, {name: value}):
+            continue
         if (old := namespace.get(name, Empty)) is not value:
             note_old_value(dict.__setitem__, namespace, name, old)
             if value is Empty:
