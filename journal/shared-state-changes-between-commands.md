@@ -110,4 +110,4 @@ These were measured only together. The caller's µs for each `send`, as the best
 ### Left open
 
 docs/known-issues.md has the slow command, the loop on some ranks, and the globals of a function beside an `nn.Module`. A loop that another thread starts just as a change's wait ends is also left to `command_timeout_s`.
-The README has a thread that meets a half-filled dict. 0.6.0 had that with one stream, and prevented it with several. Storing only after unpickling would give `__setstate__` the old values, and having both took the transactions that were deleted.
+A thread could meet a half-filled dict, which was [mended later](a-variable-that-holds-its-own-class.md). 0.6.0 had that with one stream, and prevented it with several. Storing only after unpickling would give `__setstate__` the old values, and having both took the transactions that were deleted.
