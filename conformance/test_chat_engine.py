@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import contextvars
 import json
 import math
 import os
@@ -21,10 +22,10 @@ from examples.chat import model
 from examples.chat.batch import Full, Unavailable
 from examples.chat.checkpoint import Checkpoint
 from examples.chat.engine import MAX_FAILED_STEPS, Engine
-from examples.chat.model import Row, Sampling
+from examples.chat.model import PAGE_TOKENS, Row, Sampling
 from examples.chat.replica import Settings, load, supervise
 from examples.chat.text import Codec
-from examples.chat.workers import PREFILL_TOKENS
+from examples.chat.workers import PREFILL_TOKENS, Workers
 from examples.hosting import BadInput
 
 VOCABULARY = 49153
@@ -76,12 +77,12 @@ def llama(tmp_path_factory, smol):
 
 
 @contextlib.asynccontextmanager
-async def running(checkpoint, **options):
+async def running(checkpoint, saved_tokens=Settings.saved_tokens, **options):
     """The cache is too small for all of `TEXTS` at once, so some are refused and later get used pages."""
     with supervise(checkpoint, Settings(cache_tokens=640, **options)) as supervisor:
         async with asyncio.timeout(200):
             await until(lambda: supervisor.serving == options.get("replicas", 1))
-            yield Engine(supervisor, max_wait_s=6000, end_tokens=()), supervisor
+            yield Engine(supervisor, max_wait_s=6000, end_tokens=(), saved_tokens=saved_tokens), supervisor
 
 
 async def read(tokens):
@@ -280,6 +281,154 @@ def test_new_weights_come_between_texts_and_outlast_a_restart_and_the_old_files(
             shutil.rmtree(old)
             os.kill(session.members[0].pid, signal.SIGKILL)
             assert await collect(engine, *TEXTS[SHORT]) == expected[SHORT]
+
+    asyncio.run(main())
+
+
+@pytest.fixture
+def prefilled(monkeypatch):
+    """The start and end of each row that is prefilled. No restore is given up because the machine is slow."""
+    spans, prefill = [], Workers.prefill
+
+    def record(self, stream, row, start_by):
+        spans.append((row.start, row.end))
+        return prefill(self, stream, row, start_by)
+
+    monkeypatch.setattr(Workers, "prefill", record)
+    monkeypatch.setattr("examples.chat.saved_pages.STALL_S", 200)
+    return spans
+
+
+@pytest.fixture
+def saves(monkeypatch):
+    """A task for each save, in the order in which they began."""
+    tasks, save = [], Workers.save
+
+    def record(*arguments):
+        tasks.append(asyncio.create_task(save(*arguments)))
+        return tasks[-1]
+
+    monkeypatch.setattr(Workers, "save", record)
+    return tasks
+
+
+async def until_saved(engine, tokens):
+    await until(lambda: engine.saved.saved_tokens() == tokens)
+
+
+async def until_gone(supervisor, saved):
+    while await workers_of(supervisor).restore(saved) is not None:
+        await asyncio.sleep(0.01)
+
+
+@pytest.mark.parametrize("options", [{}, {"hosts": "2", "standby": 1}], ids=["restart", "standby"])
+def test_only_the_last_page_is_computed_after_a_fault_a_move_and_a_turn(
+    llama, prefilled, monkeypatch, options
+):
+    (prompt, _), decode = TEXTS[LONG], Workers.decode
+    whole = AutoModelForCausalLM.from_pretrained(llama[0].folder)
+
+    def greedy(tokens, count):
+        return whole.generate(torch.tensor([tokens]), max_new_tokens=count, eos_token_id=None)[
+            0, -count:
+        ].tolist()
+
+    async def main():
+        async def decode_with_faults(self, rows):
+            if fault := faults.pop(rows[0].end, None):
+                await until_saved(engine, rows[0].start // PAGE_TOKENS * PAGE_TOKENS)
+                before = len(prefilled)
+                await asyncio.to_thread(fault, self.session)
+                await until(lambda: len(prefilled) > before)
+            return await decode(self, rows)
+
+        faults = {
+            520: lambda session: os.kill(session.members[1].pid, signal.SIGKILL),
+            545: lambda session: contextvars.Context().run(supervisor.replace),
+        }
+        if options:  # Its hosts have no room for a third session.
+            faults[545] = faults[520]
+        monkeypatch.setattr(Workers, "decode", decode_with_faults)
+        async with running(llama[0], workers=2, **options) as (engine, supervisor):
+            assert (answer := await collect(engine, prompt, 70)) == greedy(prompt, 70)
+            await until_saved(engine, 576)
+            next_turn, edited = [*prompt, *answer, 5, 6, 7], [*prompt[:100], 5, *prompt[101:200]]
+            for each in next_turn, edited, prompt[:64]:
+                assert await collect(engine, each, 20) == greedy(each, 20)
+
+    asyncio.run(main())
+    assert prefilled[3:] == [(512, 520), (544, 545), (576, 586), (96, 200), (32, 64)]
+
+
+def test_pages_that_are_gone_or_do_not_come_are_computed_and_saved_anew(llama, prefilled, saves, monkeypatch):
+    checkpoint, expected = llama
+
+    async def main():
+        async def spans():
+            prefilled.clear()
+            assert await collect(engine, *TEXTS[LONG]) == expected[LONG]
+            await asyncio.gather(*saves)
+            await until_saved(engine, 512)
+            return prefilled
+
+        async with running(checkpoint, workers=2) as (engine, supervisor):
+            await spans()
+            saves[0].result().release()
+            await until_gone(supervisor, saves[0].result())
+            assert await spans() == [(0, 256), (512, 513)]
+            assert await spans() == [(512, 513)]
+
+            monkeypatch.setattr("examples.chat.saved_pages.STALL_S", 0.01)
+            for name in "save", "restore":
+                monkeypatch.setattr(Workers, name, lambda *_: asyncio.Event().wait())
+            assert await spans() == [(0, 256), (256, 512), (512, 513)]
+
+    asyncio.run(main())
+
+
+def test_pages_are_released_to_make_room_and_when_idle_or_closed(llama, prefilled, saves, monkeypatch):
+    async def refuse(*_):
+        raise oarlock.Refused("the quota is full")
+
+    async def main():
+        async def kept_after(*tokens):
+            for token in tokens:
+                await collect(engine, [token] * (PAGE_TOKENS + 1), 2)
+                await asyncio.gather(*saves)
+            workers = workers_of(supervisor)
+            kept = [token for token in range(9) if engine.saved.count(workers, [token] * PAGE_TOKENS)]
+            for token in set(range(len(saves))) - set(kept):
+                await until_gone(supervisor, saves[token].result())
+            return kept
+
+        async with running(llama[0], workers=1, saved_tokens=3 * PAGE_TOKENS) as (engine, supervisor):
+            assert await kept_after(0, 1, 2, 0, 3) == [0, 2, 3]
+            with monkeypatch.context() as patch:
+                patch.setattr(Workers, "save", refuse)
+                assert await kept_after(8) == [0, 3]
+            with monkeypatch.context() as patch:
+                patch.setattr("examples.chat.saved_pages.IDLE_S", 0)
+                assert engine.saved.saved_tokens() == 0
+            assert await kept_after(4) == [4]
+            await engine.saved.close()
+            assert await kept_after() == []
+
+    asyncio.run(main())
+
+
+def test_no_page_is_used_with_other_weights(llama, smol, tmp_path, prefilled):
+    new, expected = write_model(tmp_path, smol, "llama", seed=1)
+
+    async def main():
+        async with running(llama[0], workers=1) as (engine, supervisor):
+            assert await collect(engine, *TEXTS[LONG]) == llama[1][LONG]
+            await until_saved(engine, 512)
+            await supervisor.update_async(partial(load, new))
+            assert await collect(engine, *TEXTS[LONG]) == expected[LONG]
+            await until_saved(engine, 1024)
+            engine.saved.release_all_but(new.version)
+            assert await collect(engine, *TEXTS[LONG]) == expected[LONG]
+            assert (engine.saved.saved_tokens(), engine.saved.restored_tokens) == (512, 512)
 
     asyncio.run(main())
 

@@ -191,6 +191,24 @@ def test_a_full_server_says_when_to_retry_and_a_client_that_leaves_frees_its_roo
     assert server.metric("oarlock_replicas_serving") == 1
 
 
+def test_a_next_turn_reuses_saved_pages_until_the_weights_change(server, process):
+    """The first turn has one full page."""
+    messages = [*user(ESSAY), {"role": "assistant", "content": server.text()}, *user("Go on.")]
+
+    def update():
+        process.send_signal(signal.SIGHUP)
+        assert server.read("The weights were (.*)") == "updated"
+
+    update()
+    restored = server.metric("chat_restored_tokens_total")
+    computed = server.text(messages=messages)
+    assert server.metric("chat_restored_tokens_total") == restored
+    update()
+    server.text()
+    while server.metric("chat_restored_tokens_total") == restored:  # No answer waits for its saves.
+        assert server.text(messages=messages) == computed
+
+
 def test_a_hangup_loads_the_weights_anew(server, process, expected):
     server.page("/healthz")
     process.send_signal(signal.SIGHUP)

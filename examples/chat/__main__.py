@@ -33,6 +33,9 @@ def main(
     cache_tokens: Annotated[
         int, typer.Option(min=1, help="Room for all of a replica's texts together.")
     ] = Settings.cache_tokens,
+    saved_tokens: Annotated[
+        int, typer.Option(min=0, help="Room for cache pages that outlast a fault or a turn; 0 saves none.")
+    ] = Settings.saved_tokens,
     max_texts: Annotated[
         int, typer.Option(min=1, help="How many texts a replica runs at once. Fewer run faster.")
     ] = Settings.max_texts,
@@ -59,7 +62,16 @@ def main(
     logging.basicConfig(format="%(message)s")
     log.setLevel(logging.INFO)
     settings = Settings(
-        workers, hosts, standby, threads, backend.value, cache_tokens, replicas, max_texts, max_wait
+        workers,
+        hosts,
+        standby,
+        threads,
+        backend.value,
+        cache_tokens,
+        replicas,
+        max_texts,
+        max_wait,
+        saved_tokens,
     )
     try:
         with hosting.listen(bind, port) as listener:

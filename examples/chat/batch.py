@@ -1,19 +1,23 @@
 """Continuous batching on one replica: texts join and leave the batch between steps.
 
 - A text gets all the cache pages that it may come to need, or is refused. It never waits for another's.
-- Each text's task prefills its prompt, a piece at a time. One more task decodes all the texts together.
+- Each text's task restores its saved pages, and prefills the rest of its prompt, a piece at a time.
+  One more task decodes all the texts together. Each page is saved once it is full.
 - Pages are freed only when no step that has them can still run. So no step writes to another text's page.
 """
 
 import asyncio
 import math
 import time
+from collections.abc import Container, Iterator
 from dataclasses import dataclass, field
+from itertools import groupby
 
 import oarlock
 
-from .model import Row, Sampling, pages_for
-from .workers import PREFILL_TOKENS, Workers
+from .model import PAGE_TOKENS, Row, Sampling, pages_for
+from .saved_pages import SavedPages
+from .workers import PREFILL_TOKENS, Result, Workers
 
 BACKLOG_SHARE = 0.2
 """A stream is overloaded once it is behind by this much of the time that a text may wait, and until it has
@@ -66,20 +70,34 @@ class Entry:
 
     text: Text
     pages: list[int]
-    cached: int = 0
-    """How many of the tokens have their keys and values in the pages."""
+    workers: Workers
+    saved: SavedPages
 
-    def next_row(self, most_tokens: int) -> Row:
-        tokens = self.text.tokens[self.cached : self.cached + most_tokens]
-        pages = self.pages[: pages_for(self.cached + len(tokens))]
-        return Row(tokens, self.cached, pages, self.text.sampling)
+    def row(self, start: int, end: int) -> Row:
+        filled = self.pages[start // PAGE_TOKENS : end // PAGE_TOKENS]
+        to_copy = filled if self.saved.has_room(len(filled)) else ()
+        tokens, pages = self.text.tokens[start:end], self.pages[: pages_for(end)]
+        return Row(tokens, start, pages, self.text.sampling, to_copy=to_copy)
 
-    def advance(self, row: Row, token: int) -> bool:
-        """Returns whether `token` was a new one."""
-        self.cached = row.end
-        if is_new := self.cached == len(self.text.tokens):
-            self.text.add(token)
-        return is_new
+    def last_row(self) -> Row:
+        return self.row(len(self.text.tokens) - 1, len(self.text.tokens))
+
+    def advance(self, row: Row, result: Result) -> None:
+        if row.to_copy:
+            self.saved.save(self.workers, self.text.tokens[: row.end], len(row.to_copy), result)
+        if row.end == len(self.text.tokens):
+            self.text.add(result.token)
+
+
+def missing_pieces(length: int, restored: Container[int]) -> Iterator[tuple[int, int]]:
+    """The start and end of each prefill step, for a text that has the pages with these numbers."""
+    pages = range(0, length, PAGE_TOKENS)
+    for is_restored, starts in groupby(pages, lambda start: start // PAGE_TOKENS in restored):
+        if not is_restored:
+            gap = list(starts)
+            end = min(gap[-1] + PAGE_TOKENS, length)
+            for start in range(gap[0], end, PREFILL_TOKENS):
+                yield start, min(start + PREFILL_TOKENS, end)
 
 
 class Batch:
@@ -93,16 +111,18 @@ class Batch:
         self._overloaded_until: dict[oarlock.Stream, float] = {}
         self._decoding: dict[Entry, asyncio.Future[None]] = {}
         self._decoder: asyncio.Task[None] | None = None
-        self._step: asyncio.Task[list[int]] | None = None
+        self._step: asyncio.Task[list[Result]] | None = None
 
-    async def run(self, text: Text) -> None:
+    async def run(self, text: Text, saved: SavedPages) -> None:
         """Adds tokens until `text` is complete, and none once cancelled. Raises `Full` or `OarlockError`."""
         # Texts from a lost replica come all at once, and must not hold up this one's short prompts.
-        is_short = text.is_new and len(text.tokens) <= PREFILL_TOKENS
+        is_short = (
+            text.is_new and len(text.tokens) - saved.count(self._workers, text.tokens[:-1]) <= PREFILL_TOKENS
+        )
         stream = self._workers.short_prompts if is_short else self._workers.long_prompts
         if text.is_new:
             self._refuse_if_behind(stream, BACKLOG_SHARE * text.patience_s)
-        entry = Entry(text, await self._take_pages(pages_for(text.max_length)))
+        entry = Entry(text, await self._take_pages(pages_for(text.max_length)), self._workers, saved)
         self._holders.add(task := asyncio.current_task())
         try:
             await self._prefill(stream, entry)
@@ -131,17 +151,22 @@ class Batch:
         return [self._free_pages.pop() for _ in range(count)]
 
     async def _prefill(self, stream: oarlock.Stream, entry: Entry) -> None:
+        text = entry.text
+        # The last token is always computed, since that gives the next.
+        found = await entry.saved.restore(self._workers, text.tokens[:-1])
+        restored = [(entry.pages[number], *source) for number, source in found.items()]
+        for start, end in missing_pieces(len(text.tokens), found):
+            row = entry.row(start, end)._replace(restored=restored)
+            entry.advance(row, await self._prefill_in_time(stream, row, text))
+            text.start_by, restored, stream = math.inf, [], self._workers.long_prompts
+
+    async def _prefill_in_time(self, stream: oarlock.Stream, row: Row, text: Text) -> Result:
         while True:
-            row = entry.next_row(PREFILL_TOKENS)
             try:
-                token = await self._workers.prefill(stream, row, entry.text.start_by)
+                return await self._workers.prefill(stream, row, text.start_by)
             except oarlock.Expired as error:
-                if entry.text.patience_s:  # It shared the step with one that had less.
-                    continue
-                raise Full("the prompts ahead of this one took too long") from error
-            entry.text.start_by = math.inf
-            if entry.advance(row, token):
-                return
+                if not text.patience_s:  # Or else it shared the step with one that had less.
+                    raise Full("the prompts ahead of this one took too long") from error
 
     async def _decode(self, entry: Entry) -> None:
         self._decoding[entry] = ended = asyncio.get_running_loop().create_future()
@@ -157,7 +182,7 @@ class Batch:
             del self._decoding[entry]
 
     async def _decode_all(self) -> None:
-        while batch := [(e, e.next_row(1), ended) for e, ended in self._decoding.items() if not ended.done()]:
+        while batch := [(e, e.last_row(), ended) for e, ended in self._decoding.items() if not ended.done()]:
             self._step = step = asyncio.create_task(self._workers.decode([row for _, row, _ in batch]))
             await asyncio.wait([step])
             error = step.exception()

@@ -7,6 +7,7 @@
 import contextlib
 import json
 import os
+import secrets
 from pathlib import Path
 
 import torch
@@ -29,6 +30,8 @@ class Checkpoint:
 
     def __init__(self, source: str = DEFAULT_MODEL) -> None:
         self.name = source
+        self.version = secrets.token_bytes(16)
+        """Of the weights. It is new for each reading, since sizes and dates cannot prove files equal."""
         # A link may come to point at other weights, which only an update may bring in.
         self.folder = Path(source).resolve() if os.path.exists(source) else _download(source)
         try:

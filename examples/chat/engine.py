@@ -1,7 +1,7 @@
 """Gives each text a replica, and another if it loses that one.
 
 - A text runs inside one `use` block. So the supervisor spreads the texts, and changes no weights under one.
-- On its next replica a text is prefilled again from its own tokens, so none is repeated or dropped.
+- On its next replica a text goes on from its own tokens and its saved pages, so none is repeated or dropped.
 - Only a new text is refused for lack of room. One that has begun goes before those.
 - Everything here runs on the event loop, and nothing blocks it.
 """
@@ -16,6 +16,7 @@ import oarlock
 from .batch import Full, Text, Unavailable
 from .model import Sampling
 from .replica import PATIENCE_S, Replica, log
+from .saved_pages import SavedPages
 
 MAX_FAILED_STEPS = 4
 """In a row. A text that itself kills workers, as by exhausting their memory, must not do so for ever."""
@@ -24,9 +25,14 @@ POLL_S = 0.1
 
 class Engine:
     def __init__(
-        self, supervisor: oarlock.Supervisor[Replica], max_wait_s: float, end_tokens: Collection[int]
+        self,
+        supervisor: oarlock.Supervisor[Replica],
+        max_wait_s: float,
+        end_tokens: Collection[int],
+        saved_tokens: int = 0,
     ) -> None:
         self._supervisor, self._max_wait_s, self._end_tokens = supervisor, max_wait_s, frozenset(end_tokens)
+        self.saved = SavedPages(saved_tokens)
         self._displaced: set[Text] = set()
         """They have lost their replica, and found no room on another."""
 
@@ -65,7 +71,7 @@ class Engine:
         """Returns when the text is complete, or should ask for a replica again."""
         if text.is_new and self._displaced:
             raise Full("texts that have lost their workers are waiting for room")
-        running = asyncio.create_task(replica.batch.run(text))
+        running = asyncio.create_task(replica.batch.run(text, self.saved))
         try:
             while not (await asyncio.wait([running], timeout=POLL_S))[0]:
                 # The supervisor leaves a silent, slow or draining host before any step fails.

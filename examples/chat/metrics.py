@@ -7,16 +7,19 @@ from contextlib import contextmanager
 
 from aiohttp import web
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
 from ..hosting import BadInput
 from .batch import Full
+from .saved_pages import SavedPages
 
 OUTCOMES = "answered", "full", "abandoned", "invalid", "failed"
 
 
 class Metrics:
-    def __init__(self) -> None:
-        self._registry = CollectorRegistry()
+    def __init__(self, saved: SavedPages) -> None:
+        self._registry, self._saved = CollectorRegistry(), saved
+        self._registry.register(self)
         ours = {"namespace": "chat", "registry": self._registry}
         self._requests = Counter("requests", "Requests that have ended.", ["outcome"], **ours)
         self._open = Gauge("open_requests", "Requests that have not.", **ours)
@@ -29,6 +32,11 @@ class Metrics:
         )
         for outcome in OUTCOMES:
             self._requests.labels(outcome)
+
+    def collect(self) -> Iterator[Metric]:
+        saved = self._saved
+        yield GaugeMetricFamily("chat_saved_tokens", "Tokens in saved cache pages.", saved.saved_tokens())
+        yield CounterMetricFamily("chat_restored_tokens", "Tokens in restored pages.", saved.restored_tokens)
 
     def text(self) -> str:
         return generate_latest(self._registry).decode()

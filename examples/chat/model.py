@@ -3,7 +3,7 @@
 - A worker holds whole attention heads, a run of the feed-forward units and a run of the vocabulary.
 - Keys and values live in pages of `PAGE_TOKENS` positions. The controller decides which text has which pages.
 - Steps run at once, each on its own thread and group. They share the weights and the cache, but never a page.
-- Only rank 0 learns a step's tokens. By then every worker has written that step's keys and values.
+- Only rank 0 learns a step's tokens. By then every worker has finished with that step's pages.
 """
 
 import mmap
@@ -42,10 +42,27 @@ class Row(NamedTuple):
     start: int
     pages: Sequence[int]
     sampling: Sampling
+    restored: Sequence[tuple[int, Tensor, int]] = ()
+    """Pages to fill before the step: each with an earlier step's copy, and its place in that."""
+    to_copy: Sequence[int] = ()
+    """Pages to copy after the step."""
 
     @property
     def end(self) -> int:
         return self.start + len(self.tokens)
+
+
+class Outcome(NamedTuple):
+    tokens: list[int] | None
+    """The one that follows each row."""
+    copies: list[Tensor | None]
+    """For each row that asked: [page, layer, key or value, key-value head, position, size]."""
+
+    def get_tokens(self) -> list[int] | None:
+        return self.tokens
+
+    def get_copy(self, row: int) -> Tensor:
+        return self.copies[row]
 
 
 def pages_for(tokens: int) -> int:
@@ -72,24 +89,32 @@ class Shard:
         size = torch.Size([shape.layers, 2, pages, kv_heads, PAGE_TOKENS, shape.head_size])
         # Mapped memory starts as zeros, and takes no room until it is written.
         memory = mmap.mmap(-1, size.numel() * torch.float32.itemsize, mmap.MAP_PRIVATE)
-        self._cache = [tuple(layer) for layer in torch.frombuffer(memory, dtype=torch.float32).view(size)]
+        cache = torch.frombuffer(memory, dtype=torch.float32).view(size)
+        self._cache, self._pages = [tuple(layer) for layer in cache], cache.movedim(2, 0)
 
-    def prefill(self, rows: Sequence[Row], group: dist.ProcessGroup) -> list[int] | None:
-        """The token that follows each row. Rows may have any length."""
+    def prefill(self, rows: Sequence[Row], group: dist.ProcessGroup) -> Outcome:
+        """Rows may have any length."""
         return self._step(rows, _prefill_attention(rows), group)
 
-    def decode(self, rows: Sequence[Row], group: dist.ProcessGroup) -> list[int] | None:
+    def decode(self, rows: Sequence[Row], group: dist.ProcessGroup) -> Outcome:
         """The same for rows of one token each, which is faster for many rows."""
         return self._step(rows, _decode_attention(rows), group)
 
-    def _step(self, rows: Sequence[Row], attend: Attention, group: dist.ProcessGroup) -> list[int] | None:
+    def _step(self, rows: Sequence[Row], attend: Attention, group: dist.ProcessGroup) -> Outcome:
         with torch.inference_mode():
+            for row in rows:
+                for page, copy, place in row.restored:
+                    self._pages[page] = copy[place]
             x = self._transform(rows, attend, group)
+            copies = [self._copy(row.to_copy) if row.to_copy else None for row in rows]
             last = [end - 1 for end in accumulate(len(row.tokens) for row in rows)]
             logits = self._gather_logits(self._norm("model.norm", x[last]), group)
             if logits is None:
-                return None
-            return [_sample(each, row) for each, row in zip(logits, rows, strict=True)]
+                return Outcome(None, copies)
+            return Outcome([_sample(each, row) for each, row in zip(logits, rows, strict=True)], copies)
+
+    def _copy(self, pages: Sequence[int]) -> Tensor:
+        return torch.stack([self._pages[page] for page in pages])
 
     def _transform(self, rows: Sequence[Row], attend: Attention, group: dist.ProcessGroup) -> Tensor:
         """The last layer's output for all rows' tokens, end to end."""

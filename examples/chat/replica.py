@@ -39,6 +39,7 @@ class Settings:
     replicas: int = 1
     max_texts: int = 64
     max_wait_s: float = 10
+    saved_tokens: int = 65536
 
 
 class Replica:

@@ -27,6 +27,7 @@ from .checkpoint import Checkpoint
 from .engine import Engine
 from .metrics import Metrics, Record
 from .replica import Replica, Settings, load, log
+from .saved_pages import SavedPages
 from .text import Codec, Decoder
 
 REQUESTS_PER_TEXT = 4
@@ -176,15 +177,17 @@ async def _errors_as_json(request: web.Request, handler: Handler) -> web.StreamR
 
 
 async def _update_on_hangup(
-    checkpoint: Checkpoint, supervisor: oarlock.Supervisor[Replica], asked: asyncio.Event
+    checkpoint: Checkpoint, supervisor: oarlock.Supervisor[Replica], saved: SavedPages, asked: asyncio.Event
 ) -> None:
     while await asked.wait():
         asked.clear()
         try:
-            await supervisor.update_async(partial(load, await asyncio.to_thread(checkpoint.with_new_weights)))
+            new = await asyncio.to_thread(checkpoint.with_new_weights)
+            await supervisor.update_async(partial(load, new))
         except Exception as error:  # Whatever went wrong, the next signal must work.
             log.error("The weights were not updated: %s", error)
         else:
+            saved.release_all_but(new.version)
             log.info("The weights were updated")
 
 
@@ -195,14 +198,16 @@ def application(
 
     async def follow_hangups(app: web.Application) -> AsyncIterator[None]:
         asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, (asked := asyncio.Event()).set)
-        task = asyncio.create_task(_update_on_hangup(checkpoint, supervisor, asked))
+        task = asyncio.create_task(_update_on_hangup(checkpoint, supervisor, engine.saved, asked))
         yield
         task.cancel()
 
-    engine, metrics = Engine(supervisor, settings.max_wait_s, checkpoint.end_tokens), Metrics()
+    engine = Engine(supervisor, settings.max_wait_s, checkpoint.end_tokens, settings.saved_tokens)
+    metrics = Metrics(engine.saved)
     endpoint = Endpoint(checkpoint, engine, settings, metrics)
     app = web.Application(client_max_size=MAX_BODY_BYTES, middlewares=[_errors_as_json])
     app.cleanup_ctx.append(follow_hangups)
+    app.on_cleanup.append(lambda _: engine.saved.close())
     add_monitoring(app, supervisor, metrics.text)
     app.router.add_post("/v1/chat/completions", endpoint.complete)
     app.router.add_get("/v1/models", endpoint.list_models)

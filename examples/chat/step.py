@@ -8,7 +8,7 @@ from concurrent.futures import Future
 
 import oarlock
 
-from .model import Row
+from .model import Outcome, Row
 
 
 class Step:
@@ -16,6 +16,8 @@ class Step:
 
     It raises `oarlock.Expired` if the workers do not have the step at the monotonic time `start_by`.
     """
+
+    outcome: oarlock.Ref
 
     def __init__(
         self,
@@ -54,7 +56,8 @@ class Step:
         while self._unwanted < len(self.rows):
             self._is_issued = True
             async with stream.step(), stream.deadline(max(self._start_by - time.monotonic(), 0)):
-                ref = await self._issue(self.rows)
+                self.outcome = await self._issue(self.rows)
+                ref = await stream.aio.call(Outcome.get_tokens, self.outcome)
             self._fetch = ref.fetch(0)
             await asyncio.wait([tokens := asyncio.wrap_future(self._fetch)])
             if tokens.cancelled():

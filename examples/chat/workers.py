@@ -3,6 +3,7 @@
 - Decoding, short prompts and long prompts each have a stream, so none of them waits behind another.
 - A prefill stream has `depth=1`. Its other steps wait in the controller, where they can still be withdrawn.
 - A prompt shares the last of those if it fits, since much of a step's cost does not depend on its length.
+- Saves and restores have a fourth stream. They handle only copies of pages: steps alone touch the cache.
 - However `prefill` ends, even by cancellation, no worker will touch its pages again.
 """
 
@@ -10,18 +11,28 @@ import asyncio
 import math
 from collections.abc import Callable
 from functools import partial
+from typing import NamedTuple
+from weakref import WeakValueDictionary
 
 import torch.distributed as dist
 
 import oarlock
 
 from .checkpoint import Checkpoint
-from .model import Row, Sampling, Shard
+from .model import Outcome, Row, Sampling, Shard
 from .step import Step
 
 LOAD_TIMEOUT_S = 600
 PREFILL_TOKENS = 256
 """In one step. A longer prompt takes turns with the other long ones."""
+
+
+class Result(NamedTuple):
+    """One row's part of a step."""
+
+    token: int
+    outcome: oarlock.Ref
+    row: int
 
 
 class Workers:
@@ -30,7 +41,9 @@ class Workers:
     def __init__(self, session: oarlock.Session, backend: str, pages: int) -> None:
         self.session, self.pages = session, pages
         self.short_prompts, self.long_prompts = session.stream(depth=1), session.stream(depth=1)
-        self._last_steps: dict[oarlock.Stream, Step] = {}
+        self._copies = session.stream()
+        # Weak, since a finished step would keep its copies of pages, and old weights, alive on the workers.
+        self._last_steps = WeakValueDictionary[oarlock.Stream, Step]()
         self.checkpoint: Checkpoint | None = None
         with session.busy(LOAD_TIMEOUT_S):
             session.send(dist.init_process_group, backend)
@@ -42,7 +55,6 @@ class Workers:
     def load(self, checkpoint: Checkpoint) -> None:
         """Blocks until every worker has these weights, and an empty cache."""
         session = self.session
-        self._last_steps.clear()  # They would keep the old weights alive.
         with session.busy(LOAD_TIMEOUT_S):
             weights = session.load_checkpoint(checkpoint.folder, checkpoint.rule, dtype="float32", keep=True)
             checkpoint.check_unchanged()
@@ -53,21 +65,34 @@ class Workers:
         session.sync()
         self.checkpoint = checkpoint
 
-    async def prefill(self, stream: oarlock.Stream, row: Row, start_by: float) -> int:
-        """The token after `row`. Raises `oarlock.Expired` if its step has not begun in time for some row."""
+    async def prefill(self, stream: oarlock.Stream, row: Row, start_by: float) -> Result:
+        """Raises `oarlock.Expired` if its step has not begun in time for some row."""
         step = self._last_steps.get(stream)
         fits = step and sum(len(each.tokens) for each in (*step.rows, row)) <= PREFILL_TOKENS
         if not (fits and step.join(row, start_by)):
             step = self._last_steps[stream] = self._step(stream, Shard.prefill, [row], start_by)
         index = len(step.rows) - 1
         try:
-            return (await asyncio.shield(step.tokens))[index]
+            return Result((await asyncio.shield(step.tokens))[index], step.outcome, index)
         except asyncio.CancelledError:
             await step.leave()
             raise
 
-    async def decode(self, rows: list[Row]) -> list[int]:
-        return await self._step(self.session, Shard.decode, rows, math.inf).tokens
+    async def decode(self, rows: list[Row]) -> list[Result]:
+        step = self._step(self.session, Shard.decode, rows, math.inf)
+        return [Result(token, step.outcome, index) for index, token in enumerate(await step.tokens)]
+
+    async def save(self, result: Result, ttl_s: float) -> oarlock.Saved:
+        """Saves the pages that its row asked to copy."""
+        copy = await self._copies.aio.call(Outcome.get_copy, result.outcome, result.row)
+        confirmed = await self._copies.aio.save(copy, ttl_s=ttl_s)
+        return await confirmed
+
+    async def restore(self, saved: oarlock.Saved) -> oarlock.Ref | None:
+        try:
+            return await self._copies.aio.restore(saved)
+        except oarlock.OarlockError:  # If the session has ended, the text's next step says so.
+            return None
 
     def _step(
         self, stream: oarlock.Stream, method: Callable[..., object], rows: list[Row], start_by: float
