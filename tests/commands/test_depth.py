@@ -361,6 +361,15 @@ def test_a_full_line_blocks_its_caller_until_there_is_room_or_the_deadline(held,
     assert stream.backlog().waiting == 3
 
 
+def test_cancel_succeeds_for_a_step_whose_commands_need_each_other(held, gate):
+    stream, log = held
+    with stream.step():
+        ref = stream.call(Log.add, log, stream.call(Log.add, log, 1))
+    assert ref.fetch().cancel()
+    gate.open()
+    assert logged(stream, log) == []
+
+
 def test_a_command_is_withdrawn_when_the_last_await_of_it_is_cancelled(held, gate):
     stream, log = held
 

@@ -92,7 +92,7 @@ class Entry:
         return False
 
     def on_input_withdrawn(self, reason: Reason) -> None:
-        if self.unit:
+        if self.unit and not self.unit.reason:  # It may be the step of that input.
             self.unit.lost_input = reason
 
     def forget(self) -> None:
