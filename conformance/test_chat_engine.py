@@ -24,6 +24,7 @@ from examples.chat.checkpoint import Checkpoint
 from examples.chat.engine import MAX_FAILED_STEPS, Engine
 from examples.chat.model import PAGE_TOKENS, Row, Sampling
 from examples.chat.replica import Settings, load, supervise
+from examples.chat.step import Step
 from examples.chat.text import Codec
 from examples.chat.workers import PREFILL_TOKENS, Workers
 from examples.hosting import BadInput
@@ -190,7 +191,7 @@ def test_a_short_prompt_passes_long_ones_and_a_text_that_leaves_or_is_refused_co
                 await until(lambda: not stream.backlog().waiting)
                 with pytest.raises(Full, match="took too long"):
                     await read(Engine(supervisor, 0.05, ()).generate(*long_text))
-                await until(lambda: (stream.backlog().cancelled, stream.backlog().expired) == (1, 1))
+                await until(lambda: stream.backlog().cancelled == stream.backlog().expired == Step.COMMANDS)
             assert await read(engine.generate(*long_text)) == expected[LONG]
 
     asyncio.run(main())
@@ -207,7 +208,10 @@ def test_waiting_prompts_share_a_step_and_one_that_leaves_or_expires_fails_no_ot
                 for text in TEXTS[:3]:
                     texts.append(asyncio.create_task(read(engine.generate(*text, Sampling()))))
                     await until(
-                        lambda: (now := stream.backlog()).waiting == 1 and now.cancelled == len(texts) - 1
+                        lambda: (
+                            (now := stream.backlog()).waiting == Step.COMMANDS
+                            and now.cancelled == Step.COMMANDS * (len(texts) - 1)
+                        )
                     )
                 with pytest.raises(Full, match="took too long"):
                     await read(Engine(supervisor, 0.05, ()).generate(*TEXTS[3], Sampling()))
@@ -350,7 +354,8 @@ def test_only_the_last_page_is_computed_after_a_fault_a_move_and_a_turn(
             faults[545] = faults[520]
         monkeypatch.setattr(Workers, "decode", decode_with_faults)
         async with running(llama[0], workers=2, **options) as (engine, supervisor):
-            assert (answer := await collect(engine, prompt, 70)) == greedy(prompt, 70)
+            answer = await collect(engine, prompt, 70)
+            assert answer == greedy(prompt, 70)
             await until_saved(engine, 576)
             next_turn, edited = [*prompt, *answer, 5, 6, 7], [*prompt[:100], 5, *prompt[101:200]]
             for each in next_turn, edited, prompt[:64]:
@@ -405,7 +410,7 @@ def test_pages_are_released_to_make_room_and_when_idle_or_closed(llama, prefille
             assert await kept_after(0, 1, 2, 0, 3) == [0, 2, 3]
             with monkeypatch.context() as patch:
                 patch.setattr(Workers, "save", refuse)
-                assert await kept_after(8) == [0, 3]
+                assert await kept_after(8) == [3]
             with monkeypatch.context() as patch:
                 patch.setattr("examples.chat.saved_pages.IDLE_S", 0)
                 assert engine.saved.saved_tokens() == 0

@@ -17,6 +17,7 @@ import oarlock
 
 from .model import PAGE_TOKENS, Row, Sampling, pages_for
 from .saved_pages import SavedPages
+from .step import Step
 from .workers import PREFILL_TOKENS, Result, Workers
 
 BACKLOG_SHARE = 0.2
@@ -135,7 +136,7 @@ class Batch:
     def _refuse_if_behind(self, stream: oarlock.Stream, limit_s: float) -> None:
         backlog, now = stream.backlog(), time.monotonic()
         is_overloaded = backlog.oldest_s > limit_s or now < self._overloaded_until.get(stream, 0)
-        if is_overloaded and backlog.waiting >= OVERLOADED_STEPS:
+        if is_overloaded and backlog.waiting >= OVERLOADED_STEPS * Step.COMMANDS:
             self._overloaded_until[stream] = now + limit_s
             raise Full("prompts are coming faster than the workers can read them")
 

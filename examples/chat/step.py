@@ -1,4 +1,4 @@
-"""One command for some texts' rows. While it can still be withdrawn, more rows may join it."""
+"""One step for some texts' rows. While it can still be withdrawn, more rows may join it."""
 
 import asyncio
 import contextlib
@@ -17,6 +17,8 @@ class Step:
     It raises `oarlock.Expired` if the workers do not have the step at the monotonic time `start_by`.
     """
 
+    COMMANDS = 2
+    """The second picks out the tokens, so that the rest of the `outcome` stays on the workers."""
     outcome: oarlock.Ref
 
     def __init__(
