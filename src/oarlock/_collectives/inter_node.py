@@ -78,7 +78,9 @@ def reduce_on_host(
     if planner.node:
         own = [index for index, (owner, _) in enumerate(parts) if owner == planner.topology.rank]
         listed = list(zip(own, results, strict=True))
-        return planner.node.reduce_scatter(kernel, [region for _, region in parts], listed)
+        readers = (planner.node.ranks.index(owner) for owner, _ in parts)
+        near = planner.teams.for_own_leader(planner.node.index, readers)
+        return planner.node.reduce_scatter(kernel, [region for _, region in parts], listed, near)
     start, finish = reduce_at_owners(planner, planner.topology.host, kernel, parts, results, use)
     return start + finish
 

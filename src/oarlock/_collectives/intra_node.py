@@ -9,7 +9,7 @@ from __future__ import annotations
 
 import itertools
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 from oarlock._collectives.regions import Region, chunks, split
 from oarlock._collectives.topology import Teams
@@ -57,12 +57,15 @@ class NodeGroup:
         late = (rank for rank, done in zip(self.ranks, rounds, strict=True) if done < due and rank != own)
         return list(itertools.islice(late, _FULLY_NAMED**2 // len(self.ranks)))
 
-    def post(self, pieces: Sequence[Region], stride: int) -> Step:
-        """Begins a round. No piece is longer than `stride`, and together their strides fit `SLOT_BYTES`."""
+    def post(self, pieces: Sequence[Region], stride: int, readers: Mapping[int, int] = {}) -> Step:
+        """Begins a round. No piece is longer than `stride`, and together their strides fit `SLOT_BYTES`.
+
+        `readers` has, by piece, any member on this core for whom alone it is meant.
+        """
         if self.before_first_post:
             self.before_first_post()
             self.before_first_post = None
-        parts = [(self.index, index, piece) for index, piece in enumerate(pieces) if piece.size]
+        parts = [(readers.get(i, self.index), i, piece) for i, piece in enumerate(pieces) if piece.size]
         return self._rounds.post(parts, _whole_lines(stride))
 
     def collect(
@@ -75,7 +78,11 @@ class NodeGroup:
         return self._rounds.collect([read for read in reads if read[2].size], _whole_lines(stride), waker)
 
     def reduce_scatter(
-        self, kernel: int, parts: Sequence[Region], results: Sequence[tuple[int, Region]]
+        self,
+        kernel: int,
+        parts: Sequence[Region],
+        results: Sequence[tuple[int, Region]],
+        readers: Mapping[int, int] = {},
     ) -> list[Step]:
         """Reduces part i of all members into the region of the one member that lists i.
 
@@ -87,7 +94,7 @@ class NodeGroup:
         steps = []
         for at in range(0, longest or 1, stride):
             pieces = [_slice(part, at, 0 if index in own else stride) for index, part in enumerate(parts)]
-            steps.append(self.post(pieces, stride))
+            steps.append(self.post(pieces, stride, readers))
             for index, result in results:
                 out = _slice(result, at // in_bytes * out_bytes, stride // in_bytes * out_bytes)
                 regions = [(self.index, index, out), (self.index, index, _slice(parts[index], at, stride))]
@@ -141,5 +148,6 @@ class NodeGroup:
             inputs = [source.items(*span, in_bytes) for span in spans]
             outputs = [result.items(*span, out_bytes) for span in spans]
             own = [each for each in enumerate(outputs) if leaders[each[0]] == self.index]
-            steps += self.reduce_scatter(kernel, inputs, own) + self.allgather(outputs, teams)
+            near = teams.for_own_leader(self.index, leaders)
+            steps += self.reduce_scatter(kernel, inputs, own, near) + self.allgather(outputs, teams)
         return steps

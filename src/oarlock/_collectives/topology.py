@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import itertools
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from oarlock._collectives.links import is_far
 from oarlock._native import MAX_MEMBERS
@@ -30,6 +30,10 @@ class Teams:
         first: dict[int, int] = {}
         self._leader_of = [first.setdefault(home, index) for index, home in enumerate(homes)]
         self.leaders = list(first.values())
+
+    def for_own_leader(self, member: int, readers: Iterable[int]) -> dict[int, int]:
+        """Of pieces that have these readers, those that go to `member`'s leader."""
+        return {piece: reader for piece, reader in enumerate(readers) if reader == self._leader_of[member]}
 
     def waker(self, member: int) -> int | None:
         """Its leader, if their team is so large that followers should sleep until the result is there."""

@@ -23,7 +23,9 @@ class Rounds:
     def use_slots(self, offset: int, /) -> None:
         """Later posts go to the two slots at `offset`. Each post tells the readers where it is."""
 
-    def post(self, parts: _Parts, stride: int, /) -> Step: ...
+    def post(self, parts: _Parts, stride: int, /) -> Step:
+        """A part's member is its only reader, or else this one. That is a hint, which changes no result."""
+
     def collect(self, parts: _Parts, stride: int, leader: int | None, /) -> Step:
         """With another member as `leader`, it sleeps until that one, naming itself, has seen the round."""
 

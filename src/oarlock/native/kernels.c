@@ -5,7 +5,7 @@
 #include <math.h>
 
 enum { SUM, AVG, MAXIMUM, MINIMUM, PRODUCT, AND, OR, XOR };
-enum { WIDE_IN = 1 << 8, WIDE_OUT = 1 << 9, WRAP = 1 << 10, BLOCK = 512 };
+enum { BLOCK = 512 };
 
 // clang-format off
 #define BITS(x) (((union { float f; uint32_t u; }){.f = (x)}).u)

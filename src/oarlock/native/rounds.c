@@ -77,9 +77,9 @@ static Outcome arrive(Rounds *self, long leader, Call *call) {
 
 /* Other cores hold a slot's lines from an earlier round, and taking each back costs more than writing it to
    memory does. Readers stream it faster from there too. journal/slots-through-memory.md has the measurements.
-   The caller fences before it publishes. */
-static uint32_t fill(Slot *slot, size_t at, uint32_t serial, const char *from, size_t size) {
-    return crc_past_cache(serial, from, size, slot->data + at);
+   Only a piece for a reader on this same core is better left in its cache. */
+static bool stays_in_cache(Rounds *self, size_t reader) {
+    return reader != self->index && member(self, reader)->round.processor == sched_getcpu() + 1;
 }
 
 /* A member with nothing to write may be two rounds ahead of its last wait, which spares it a wake-up. */
@@ -95,8 +95,8 @@ static Outcome advance_post(Step *step, Call *call) {
     Slot *to = slot_at(self, line);
     uint32_t serial = ++posts;
     for (Part *part = args->parts; part < args->parts + args->count; part++)
-        to->sums[part->piece] =
-            fill(to, part->piece * args->stride, serial, locate(call, part->region), part->region.size);
+        to->sums[part->piece] = (stays_in_cache(self, part->member) ? crc : crc_past_cache)(
+            serial, locate(call, part->region), part->region.size, to->data + part->piece * args->stride);
     atomic_thread_fence(memory_order_seq_cst);
     if (args->count) own->posts[round & 1].serial = serial, own->posts[round & 1].line = line;
     own->tags[round & 3] = call->tag << NEWS_BITS | news(call);
@@ -142,7 +142,11 @@ static Outcome reduce_piece(Rounds *self, Arguments *args, Part out, const char 
         readers[m] = own && m == self->index
                          ? (Reader){own}
                          : read_member(self, args->stride, (Part){m, out.piece, {.size = size}});
-    for (size_t at = 0, length; (length = MIN(STRIP_BYTES, size - at)); at += length) {
+    uint32_t sums[MAX_MEMBERS];
+    for (size_t m = 0; m < count; m++) strips[m] = readers[m].data, sums[m] = readers[m].sum;
+    size_t at = add_and_check(args->kernel, locate(call, out.region), strips, sums, count, size);
+    for (size_t m = 0; m < count; m++) readers[m].sum = sums[m];
+    for (size_t length; (length = MIN(STRIP_BYTES, size - at)); at += length) {
         for (size_t m = 0; m < count; m++) {
             strips[m] = readers[m].data + at;
             if (readers[m].size) readers[m].sum = crc(readers[m].sum, strips[m], length, NULL);
