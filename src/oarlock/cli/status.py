@@ -9,10 +9,8 @@ from typing import Annotated, Any
 
 import msgspec
 import typer
-from rich.console import Console
+from rich.cells import cell_len, set_cell_size
 from rich.filesize import decimal
-from rich.table import Table
-from rich.text import Text
 
 from oarlock._controller.placement.connectors import Connector
 from oarlock._controller.placement.host_list import hosts_from_env, hosts_in_setting, parse_host
@@ -21,12 +19,10 @@ from oarlock._io.addresses import listen_on_loopback
 from oarlock._io.frames import decoder_for
 from oarlock._io.handshake import Hello
 from oarlock._io.secret import load_secret
-from oarlock._os.thread_pool import Pool
-from oarlock._protocol.agent import HOST_STATUS, Ending, HostStatus
+from oarlock._protocol.agent import Ending
 from oarlock._protocol.health import STATUS, MemberStatus, spans
-from oarlock.errors import OarlockError, ResourceExhausted
+from oarlock.cli.survey import survey
 
-_MAX_AT_ONCE = 256
 _STACK_S = 10
 _ENDINGS_SHOWN = 10
 _TEXT = decoder_for(str)
@@ -64,40 +60,29 @@ class Fleet(msgspec.Struct):
 
 
 def query_fleet(hosts: Sequence[str], secret: bytes) -> Fleet:
-    def ask(connector: Connector) -> HostStatus | OarlockError:
-        try:
-            status: HostStatus = connector.query(Hello("status"), HOST_STATUS, ANSWER_S)
-        except OarlockError as error:
-            if type(error) is ResourceExhausted:  # This process's own limit, not the host's.
-                raise
-            return error
-        return status
-
-    connectors, agents = [Connector(host, secret) for host in hosts], set()
+    agents = set[str]()
     rows: list[HostRow] = []
     sessions: dict[tuple[str, str], SessionRow] = {}
     endings: list[Ending] = []
-    with Pool(_MAX_AT_ONCE, "oarlock-status") as pool:
-        for connector, status in zip(connectors, pool.map(ask, connectors), strict=True):
-            host = connector.host
-            if (agent := connector.agent or host) in agents:
-                continue
-            agents.add(agent)
-            if isinstance(status, OarlockError):
-                rows.append(HostRow(host, "unreachable", str(status)))
-                continue
-            state = "unhealthy" if status.problem else "draining" if status.draining else "up"
-            counts = status.slots, status.leased, status.free, status.kept_bytes
-            rows.append(HostRow(host, state, status.problem, *counts, status.version))
-            endings += status.endings
-            for reservation in status.leases:
-                new = SessionRow(
-                    reservation.generation, reservation.controller, reservation.workers, name=reservation.name
-                )
-                session = sessions.setdefault((reservation.generation, reservation.controller), new)
-                session.store = session.store or reservation.store
-                session.slots += reservation.slots
-                session.ranks.setdefault(host, []).extend(reservation.ranks)
+    for host, (agent, status) in zip(map(str, hosts), survey(hosts, secret, ANSWER_S), strict=True):
+        if agent in agents:
+            continue
+        agents.add(agent)
+        if isinstance(status, str):
+            rows.append(HostRow(host, "unreachable", status))
+            continue
+        state = "unhealthy" if status.problem else "draining" if status.draining else "up"
+        counts = status.slots, status.leased, status.free, status.kept_bytes
+        rows.append(HostRow(host, state, status.problem, *counts, status.version))
+        endings += status.endings
+        for reservation in status.leases:
+            new = SessionRow(
+                reservation.generation, reservation.controller, reservation.workers, name=reservation.name
+            )
+            session = sessions.setdefault((reservation.generation, reservation.controller), new)
+            session.store = session.store or reservation.store
+            session.slots += reservation.slots
+            session.ranks.setdefault(host, []).extend(reservation.ranks)
     # A host that was cut off learns of an ending last, and can only guess its cause.
     first: dict[str, Ending] = {}
     for ending in sorted(endings, key=lambda ending: ending.ended_at):
@@ -110,10 +95,10 @@ def _printable(text: str) -> str:
 
 
 def _print_table(headings: Sequence[str], rows: Iterable[Iterable[object]]) -> None:
-    table = Table(*headings, box=None, pad_edge=False)
-    for row in rows:
-        table.add_row(*(Text(_printable(str(cell))) for cell in row))
-    Console(width=1 << 16).print(table, crop=False)  # A row is a line, so that addresses can be copied.
+    """A row is a line, so that addresses can be copied. Rich's tables take seconds over a large fleet."""
+    table = [headings, *([_printable(str(cell)).replace("\n", "\\n") for cell in row] for row in rows)]
+    widths = [max(map(cell_len, column)) for column in zip(*table, strict=True)]
+    print("\n".join("  ".join(map(set_cell_size, row, widths)) for row in table))
 
 
 def _print_endings(endings: list[Ending]) -> None:
