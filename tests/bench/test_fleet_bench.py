@@ -10,7 +10,7 @@ import oarlock
 from oarlock.bench import fleet_driver
 from oarlock.bench.fleet import session_sizes
 from oarlock.bench.fleet_driver import Failure, Generation, Load, Record
-from oarlock.bench.fleet_summary import Fault, Results, summarize
+from oarlock.bench.fleet_summary import Fault, Look, Results, summarize
 from tests.support import sessions as rig
 from tests.support.fleet import cli
 
@@ -23,6 +23,11 @@ def test_sizes_are_mixed_and_fill_the_share():
     assert sizes == session_sizes(120, 6120, seed=1)
     with pytest.raises(ValueError, match="cannot fill"):
         session_sizes(2, 129, seed=1)
+
+
+def test_most_sessions_are_small_where_a_few_are_wide():
+    sizes = sorted(session_sizes(1000, 18_000, seed=1, widest=256))
+    assert (sum(sizes), sizes[0], sizes[750], sizes[-1]) == (18_000, 8, 8, 256)
 
 
 def test_a_session_on_a_frozen_host_errs_and_serves_again():
@@ -38,6 +43,7 @@ def test_a_session_on_a_frozen_host_errs_and_serves_again():
         figures = json.loads(program.finish()[1])
     assert (figures["passed"], figures["sessions_on_lost_hosts"], figures["wrong_answers"]) == (True, 1, 0)
     assert figures["fault_to_error_s_worst"] < min(10, figures["fault_to_serving_s_worst"])
+    assert figures["status_hosts_up"][1] == 1
 
 
 def test_machines_run_their_shares_and_the_summary_misses_none(tmp_path):
@@ -80,3 +86,12 @@ def test_only_sessions_on_lost_hosts_may_err(host, passed):
     if passed:
         assert (figures["fault_to_error_s_worst"], figures["fault_to_serving_s_worst"]) == (5, 7)
         assert (figures["answer_to_error_s_worst"], figures["answer_to_answer_s_worst"]) == (6, 8)
+
+
+@pytest.mark.parametrize(
+    ("at", "hosts_up", "passed"), [(105, 3, True), (105, 2, False), (120, 2, True), (120, 1, False)]
+)
+def test_status_must_reach_every_host_that_was_not_lost(at, hosts_up, passed):
+    record = Record(0, 8, [Generation(["sound"], 101, 102, 130)])
+    results = Results(Load(1, 100, 30, 0, 1, 8, 8), 3, 24, [8], [record], looks=[Look(at, 1, hosts_up, 1)])
+    assert summarize([results], Fault(110, ["lost"]))["passed"] == passed

@@ -10,10 +10,14 @@ import contextlib
 import multiprocessing
 import os
 import random
+import re
 import secrets
 import signal
+import subprocess
+import sys
+import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Annotated
@@ -24,25 +28,29 @@ import typer
 import oarlock
 from oarlock._controller.placement.host_list import hosts_in_setting
 from oarlock._controller.placement.local_fleet import Fleet
+from oarlock._controller.session import MAX_WORKERS
+from oarlock._io import tls
 
 from .fleet_driver import Load, Record, drive
-from .fleet_summary import Fault, Results, summarize
+from .fleet_summary import Fault, Look, Results, summarize
 from .meters import Figures, process_tree
 from .options import Hosts
 
-SMALLEST, LARGEST = 8, 64
+SMALLEST, WIDEST = 8, 64
+_STATUS_AT = 0.4, 0.9
+"""Shares of the run: before a fault at its middle, and after."""
 
 
-def session_sizes(sessions: int, workers: int, seed: int) -> list[int]:
-    """Multiples of 8 from 8 to 64 that add up to `workers`, rounded up. Some grow far faster than others."""
-    if not sessions * SMALLEST <= workers + SMALLEST - 1 < (sessions * LARGEST + SMALLEST):
-        raise ValueError(
-            f"{sessions} sessions of {SMALLEST} to {LARGEST} workers cannot fill {workers} slots"
-        )
+def session_sizes(sessions: int, workers: int, seed: int, widest: int = WIDEST) -> list[int]:
+    """Multiples of 8 that add up to `workers`, rounded up. The wider they may be, the fewer grow at all."""
+    if widest % SMALLEST:
+        raise ValueError(f"--widest must be a multiple of {SMALLEST}, not {widest}")
+    if not sessions * SMALLEST <= workers + SMALLEST - 1 < (sessions * widest + SMALLEST):
+        raise ValueError(f"{sessions} sessions of {SMALLEST} to {widest} workers cannot fill {workers} slots")
     draw, sizes = random.Random(seed), [SMALLEST] * sessions
-    appetites = [draw.uniform(0.01, 1) ** 2 for _ in sizes]
+    appetites = [draw.uniform(0.01, 1) ** (2 * (widest / WIDEST) ** 2) for _ in sizes]
     while sum(sizes) < workers:
-        growing = [index for index, size in enumerate(sizes) if size < LARGEST]
+        growing = [index for index, size in enumerate(sizes) if size < widest]
         sizes[draw.choices(growing, [appetites[index] for index in growing])[0]] += SMALLEST
     return sizes
 
@@ -67,15 +75,30 @@ def _frozen(fleet: Fleet, count: int, at: float, seed: int) -> Iterator[Fault]:
         signal_all(signal.SIGCONT)
 
 
-def _run(load: Load, fleet: Fleet, share: dict[int, int], lose: int = 0) -> tuple[list[Record], Fault | None]:
-    """`share` has the size of each session to run here."""
-    if len(share) <= 1 and not lose:
-        return [drive(load, fleet.hosts, *session) for session in share.items()], None
-    with ProcessPoolExecutor(len(share), multiprocessing.get_context("fork")) as pool:
+def _time_status(load: Load, hosts: list[str], shares: Sequence[float]) -> list[Look]:
+    """Runs `oarlock status` as an operator would, after each of those shares of the run."""
+    looks = []
+    with tempfile.NamedTemporaryFile("w") as file:
+        print(*hosts, file=file, flush=True)
+        for share in shares:
+            time.sleep(max(0, load.start_at + share * load.duration_s - time.time()))
+            at, command = time.time(), [sys.executable, "-m", "oarlock", "status", "--hosts", file.name]
+            text = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False).stdout
+            totals = re.search(r"^hosts up: (\d+) .* sessions: (\d+)$", text, re.MULTILINE)
+            looks.append(Look(at, time.time() - at, *map(int, totals.groups() if totals else ())))
+    return looks
+
+
+def _run(
+    load: Load, fleet: Fleet, share: dict[int, int], lose: int
+) -> tuple[list[Record], Fault | None, list[Look]]:
+    """`share` has the size of each session to run here. Whoever runs the first also times `status`."""
+    with ProcessPoolExecutor(len(share) + 1, multiprocessing.get_context("fork")) as pool:
         futures = [pool.submit(drive, load, fleet.hosts, *session) for session in share.items()]
+        looks = pool.submit(_time_status, load, fleet.hosts, _STATUS_AT if 0 in share else ())
         halfway = load.start_at + load.duration_s / 2
         with _frozen(fleet, lose, halfway, load.seed) if lose else contextlib.nullcontext() as fault:
-            return [future.result() for future in futures], fault
+            return [future.result() for future in futures], fault, looks.result()
 
 
 def _read(path: Path) -> list[Results]:
@@ -104,7 +127,10 @@ def fleet(
     ] = None,
     hosts: Hosts = "8",
     slots: Annotated[int, typer.Option(min=1, help="Slots on each host.")] = 8,
-    sessions: Annotated[int, typer.Option(min=1, max=10_000, help="Sessions, of 8 to 64 workers.")] = 3,
+    sessions: Annotated[int, typer.Option(min=1, max=10_000, help="Sessions, of 8 workers or more.")] = 3,
+    widest: Annotated[
+        int, typer.Option(min=SMALLEST, max=MAX_WORKERS, help="The most workers in a session.")
+    ] = WIDEST,
     fill: Annotated[float, typer.Option(min=0, max=1, help="The share of all slots that they take.")] = 0.85,
     duration: Annotated[float, typer.Option(min=1, max=86_400, help="Seconds from start to end.")] = 30,
     rate: Annotated[int, typer.Option(min=0, max=10**7, help="Small commands a second, each.")] = 20_000,
@@ -147,13 +173,14 @@ def fleet(
         raise ValueError("a reduction reads a window of the shard, so --step-kib must fit in --shard-mib")
     addresses = [] if simulated else hosts_in_setting(hosts, "--hosts")
     count, seed = len(addresses) or int(hosts), secrets.randbits(32) if seed is None else seed
-    sizes = session_sizes(sessions, round(fill * count * slots), seed)
+    sizes = session_sizes(sessions, round(fill * count * slots), seed, widest)
     share = {each: size for each, size in enumerate(sizes) if index in (None, each * machines // sessions)}
     with (
         oarlock.local_fleet(count, slots) if simulated else contextlib.nullcontext(Fleet(addresses, [])) as on
     ):
         start_at = start_at or time.time() + 0.01 * len(share)
-        load = Load(seed, start_at, duration, rate, step_ms, step_kib << 10, shard_mib << 20, models)
+        traffic = rate, step_ms, step_kib << 10, shard_mib << 20
+        load = Load(seed, start_at, duration, *traffic, models, bool(tls.folder()))
         results = Results(load, count, count * slots, sizes, *_run(load, on, share, lose))
     if index is not None:
         return typer.echo(msgspec.json.encode(results))

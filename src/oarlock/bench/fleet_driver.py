@@ -40,6 +40,7 @@ class Load(Struct, frozen=True):
     shard_bytes: int
     models: int = 4
     """Sessions take turns among this many sets of shards."""
+    tls: bool = False
 
 
 class Generation(Struct):
@@ -107,7 +108,7 @@ class _Serving:
         self._one_a_host = session.on(first_ranks.values())
         # Small seeds keep the sums within 64 bits.
         seeds = [
-            (load.seed + 64 * (record.index % load.models) + rank) % (1 << 16)
+            (load.seed + 512 * (record.index % load.models) + rank) % (1 << 13)
             for rank in range(record.workers)
         ]
         self._shards = session.scatter(

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import statistics
+from collections import Counter
 from collections.abc import Callable, Sequence
 
 from msgspec import Struct
@@ -16,6 +17,15 @@ class Fault(Struct, frozen=True):
     hosts: list[str]
 
 
+class Look(Struct):
+    """One run of `oarlock status`."""
+
+    at: float
+    took_s: float
+    hosts_up: int = 0
+    sessions: int = 0
+
+
 class Results(Struct):
     """What one machine prints. `sizes` has every session of the run, and `records` this machine's."""
 
@@ -25,6 +35,7 @@ class Results(Struct):
     sizes: list[int]
     records: list[Record]
     fault: Fault | None = None
+    looks: list[Look] = []
 
 
 def _spread(name: str, values: Sequence[float], worst: Callable[[Sequence[float]], float] = max) -> Figures:
@@ -66,6 +77,7 @@ def _recovery(hit: list[Record], fault: Fault) -> Figures:
         "sessions_on_lost_hosts": len(hit),
         "of_those_without_an_error": len(hit) - len(errors_s),
         "of_those_not_serving_again": len(hit) - len(recoveries_s),
+        "their_errors": dict(Counter(failure.kind for record in hit for failure in record.failures)),
         **_spread("fault_to_error_s", errors_s),
         **_spread("fault_to_serving_s", recoveries_s),
         **_spread("answer_to_error_s", silences_s),
@@ -92,6 +104,12 @@ def summarize(parts: Sequence[Results], fault: Fault | None) -> Figures:
         for record in records
         if record.failed_steps and not record.failures
     ]
+    looks = [look for part in parts for look in part.looks]
+    unexplained += [
+        f"status, {look.at - run.load.start_at:.1f} s: only {look.hosts_up} of {run.hosts} hosts were up"
+        for look in looks
+        if look.hosts_up < run.hosts - (len(fault.hosts) if fault and fault.at < look.at + look.took_s else 0)
+    ]
     firsts_s = [at - run.load.start_at for record in records if (at := _answers_from(record, 0))]
     starts_s = [
         record.generations[0].started_at - run.load.start_at for record in records if record.generations
@@ -100,10 +118,13 @@ def summarize(parts: Sequence[Results], fault: Fault | None) -> Figures:
     figures: Figures = {
         "benchmark": "fleet",
         "seed": run.load.seed,
+        "tls": run.load.tls,
         "hosts": run.hosts,
         "machines_measured": len(machines),
         "sessions": len(run.sizes),
         "workers": sum(run.sizes),
+        "workers_median": statistics.median_low(run.sizes),
+        "workers_widest": sorted(run.sizes, reverse=True)[:10],
         "filled": sum(run.sizes) / run.slots,
         "sessions_missing": sorted(set(range(len(run.sizes))) - {record.index for record in records}),
         "sessions_never_serving": len(records) - len(firsts_s),
@@ -119,6 +140,9 @@ def summarize(parts: Sequence[Results], fault: Fault | None) -> Figures:
         **_spread("machine_cpu_cores", [usage.cpu_cores for usage in machines.values()]),
         **_spread("machine_memory_mib", [usage.memory_mib for usage in machines.values()]),
         **_spread("controller_cores", [record.controller_cores for record in records]),
+        "status_s": [round(look.took_s, 2) for look in looks],
+        "status_hosts_up": [look.hosts_up for look in looks],
+        "status_sessions": [look.sessions for look in looks],
         **(_recovery(hit, fault) if fault else {}),
         "unexplained_errors": unexplained,
     }
