@@ -46,3 +46,12 @@ def test_a_host_that_had_one_shard_is_asked_for_the_others(fleet):
     fleet.holds = {HOSTS[517]: [str(rank) for rank in range(64)]}
     sizes = [2 << 30] + [1 << 20] * 63
     assert [fleet.find(str(rank), size) for rank, size in enumerate(sizes)] == [[HOSTS[517]]] * 64
+
+
+def test_a_wide_session_does_not_ask_every_earlier_holder_for_each_shard(fleet):
+    fleet.holds = {host: [str(at // 4)] for at, host in enumerate(HOSTS[:64])}
+    for rank in range(16):
+        assert len(fleet.find(str(rank), 2 << 30)) == 4
+    fleet.now_s = 0
+    assert not any(fleet.find(str(rank), 1 << 20) for rank in range(16, 256))
+    assert fleet.now_s < 1

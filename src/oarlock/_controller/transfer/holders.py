@@ -46,8 +46,9 @@ class HolderSearch:
         self._own_names = {each.agent: each.address for each in connectors}
         """Of the session's agents, by identity. The list may have one under another name too."""
         self._silent_at_s: dict[str, float] = {}
-        self._useful: set[str] = set()
-        """Hosts that have held a shard. They probably hold its neighbours, so they are always asked."""
+        self._useful: dict[str, bool] = {}
+        """Hosts that have held a shard, and whether they did when last asked. If so, they probably hold its
+        neighbour, and are asked outside the budget. Asking them all would cost a wide session its square."""
         self._lookups_left: float = _FREE_LOOKUPS
 
     def find(self, names: list[str], size_bytes: int, check: Watch, run: Run) -> dict[str, list[Holder]]:
@@ -61,29 +62,34 @@ class HolderSearch:
             settled = all(sum(not each.busy for each in found[name]) >= _ENOUGH for name in names)
             if settled or time.monotonic() >= overdue_s:
                 return
-            if host not in self._useful:
+            if not self._useful.get(host):
                 if self._lookups_left < 1:
                     return
                 self._lookups_left -= 1
+            else:
+                self._useful[host] = False
             if heard := self._ask(host, address, hello, check):
                 address, answer = heard
                 for whole, held in ((True, answer.whole), (False, answer.receiving)):
                     for name in held:
                         found[name].append(Holder(address, whole, not answer.free_readers))
-                        self._useful.add(host)
+                        self._useful[host] = True
 
-        run([partial(ask, *each) for each in self._candidates()])
+        most = len(self._useful) + max(0, int(self._lookups_left))
+        run([partial(ask, *each) for each in self._candidates(most)])
         return {name: self._random.sample(each, len(each)) for name, each in found.items()}
 
-    def _candidates(self) -> list[tuple[str, str]]:
-        """Each host as this controller dials it and as workers do. The session's own come first."""
+    def _candidates(self, most: int) -> list[tuple[str, str]]:
+        """Each host as this controller dials it and as workers do: the useful first, then the session's."""
         generation, recent_s = self._generation, time.monotonic() - _SKIP_SILENT_S
         own = {generation.connector_of(node.first).address: node.address for node in generation.spec.nodes}
-        others = [(host, host) for host in generation.hosts if host not in own]
-        others.sort(key=lambda each: (each[0] not in self._useful, self._random.random()))
-        return [
-            each for each in (*own.items(), *others) if self._silent_at_s.get(each[0], recent_s) <= recent_s
-        ]
+        draw, hosts = self._random.sample, generation.hosts
+        useful = sorted(self._useful, key=lambda host: (host not in own, self._random.random()))
+        in_order = dict.fromkeys(
+            [*useful, *own, *draw(hosts, min(most + len(self._silent_at_s), len(hosts)))]
+        )
+        heard = [host for host in in_order if self._silent_at_s.get(host, recent_s) <= recent_s]
+        return [(host, own.get(host, host)) for host in heard[:most]]
 
     def _ask(self, host: str, address: str, hello: Hello, check: Watch) -> tuple[str, Holdings] | None:
         """Also returns an address that workers need not look up, since a source has only 2 s to answer."""
