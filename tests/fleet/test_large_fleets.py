@@ -103,6 +103,15 @@ def test_a_full_fleet_says_so_when_the_time_is_up(sessions, workers, silent, mon
     assert controller.most_connections <= MOST_DIALS + 20 * sessions
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_a_controller_with_no_time_to_spare_does_not_take_the_fleet_for_full(seed, monkeypatch):
+    monkeypatch.setattr("tests.support.simulated_fleet.DIAL_S", 0.1)
+    fleet = SimulatedFleet(monkeypatch, seed, hosts=400, slots=2)
+    fill(fleet, but=200)
+    placements, _ = start_together(fleet, [8] * 40, [Controller()] * 40)
+    assert slots_of(fleet, placements) == [8] * 40
+
+
 def find_the_only_room(fleet, lost_keepers=0, timeout_s=5):
     """One controller frees two hosts of a full fleet. Returns how many dials another needs to find them."""
 

@@ -2,8 +2,10 @@
 
 import contextlib
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -14,7 +16,7 @@ from oarlock._controller.placement.connectors import Connector
 from oarlock._controller.placement.fleet_view import FleetView
 from oarlock._controller.placement.host_probe import HostProbe
 from oarlock._controller.placement.reservation import Renewer, Reservation, ask_all
-from oarlock._controller.placement.waiting_line import Urgency
+from oarlock._controller.placement.waiting_line import Place, Urgency
 from oarlock._io.byte_stream import deadline
 from oarlock._io.handshake import Hello
 from oarlock._io.secret import load_secret
@@ -94,6 +96,55 @@ def test_a_supervisor_keeps_its_place_between_attempts(then, fleet, waiting, mon
         else:
             supervisor.close()
             oarlock.Session(1, hosts=hosts, placement_timeout_s=4).close()  # A place lapses after 6.5 s.
+
+
+def test_a_supervisor_that_comes_no_nearer_lets_others_have_the_slots(fleet, monkeypatch):
+    monkeypatch.setattr("oarlock._controller.supervision.builder._STAY_S", 0.5)
+    options = {"hosts": (hosts := fleet.hosts[:1]), "on_failure": (failures := []).append}
+    with (
+        oarlock.Session(1, hosts=hosts),
+        oarlock.Supervisor(id, 2, placement_timeout_s=0.1, **options) as supervisor,
+    ):
+        until(lambda: not supervisor.serving and failures, 30)
+        oarlock.Session(1, hosts=hosts, placement_timeout_s=20).close()
+
+
+def test_a_place_is_kept_while_more_slots_come_free(monkeypatch):
+    clock = SimpleNamespace(monotonic=lambda: now, time=lambda: now)
+    monkeypatch.setattr("oarlock._controller.placement.waiting_line.time", clock)
+    now, stays = 0, []
+    place = Place(Urgency.NEW, 8, stay_s=30)
+    for room in (1, 2, 3, 3, 2, 3, 4):
+        now += 20
+        place.note_room(room)
+        stays.append(place.may_stay)
+    assert stays == [True, True, True, True, False, False, True]
+
+
+def test_a_session_waits_past_its_time_while_the_line_for_enough_free_slots_moves(
+    fleet, waiting, monkeypatch
+):
+    monkeypatch.setattr(host_selection, "_LINE_STEP_S", 60)
+    monkeypatch.setattr(host_selection, "ANSWER_S", 60)
+    give_up, is_late, survived = host_selection.SlotSearch._give_up_if_due, [], []
+
+    def run_out_of_time_once_the_line_has_moved(search, overdue):
+        if [each.set_aside for each in search._probe.offers.values()] == [1]:
+            is_late.append(True)
+        give_up(search, time.monotonic() if is_late else overdue)
+        survived.append(bool(is_late))
+
+    monkeypatch.setattr(host_selection.SlotSearch, "_give_up_if_due", run_out_of_time_once_the_line_has_moved)
+    ahead = Reservation(Connector(fleet.hosts[0], load_secret()), deadline(60, "the test"))
+    with ThreadPoolExecutor(1) as pool:
+        with contextlib.closing(ahead), contextlib.ExitStack() as stack:
+            stack.callback(Renewer([ahead]).stop)
+            ask_all([(ahead, Take(0, (Urgency.RECOVERY, 0, 0), 2))])
+            behind = pool.submit(oarlock.Session, 2, hosts=fleet.hosts[:1], placement_timeout_s=60)
+            until(lambda: survived, 30)
+            ask_all([(ahead, Take(0, (Urgency.RECOVERY, 0, 0), 1))])
+            until(lambda: any(survived) or behind.done(), 30)
+        behind.result().close()
 
 
 @pytest.mark.parametrize("reason", ["replace", "drain"])

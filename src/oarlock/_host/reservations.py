@@ -41,8 +41,8 @@ class Reservation:
     order: tuple[float, ...] = ()
     wanted: int = 0
     """These two are from its last `Take`."""
-    offered: int = 0
-    """What it was last told is free."""
+    offered: tuple[int, int] = 0, 0
+    """What it was last told is free for it, and set aside for others."""
     claim: Claim | None = None
     relay: RelayHandle | None = None
     asked: int = 0
@@ -175,17 +175,20 @@ class Reservations:
         if reservation.label and not reservation.slots:
             reservation.namesakes = sum(each.slots > 0 and each.label == reservation.label for each in self)
 
+    def _offer_to(self, reservation: Reservation) -> tuple[int, int]:
+        return (left := left_for(reservation, self._free, self)), self._free - left
+
     def _answer(self, reservation: Reservation) -> None:
         self._count_namesakes(reservation)
         if not (reservation.relay and reservation.relay.is_going):
             reservation.carried_out = reservation.asked
             reservation.slots *= reservation.keeps_slots
         reservation.note_printed()
-        reservation.offered = left_for(reservation, self._free, self)
+        free, set_aside = reservation.offered = self._offer_to(reservation)
         held = Held(
             reservation.name,
             reservation.slots,
-            reservation.offered,
+            free,
             self.capacity,
             usable_cores(),
             self._machine,
@@ -193,7 +196,7 @@ class Reservations:
             self.unfitness or self.problem,
             reservation.printed_bytes,
             namesakes=reservation.namesakes,
-            set_aside=self._free - reservation.offered,
+            set_aside=set_aside,
         )
         reservation.connection.post(pack(held, reservation.carried_out))
 
@@ -226,7 +229,7 @@ class Reservations:
                 self._by_name.pop(reservation.name, None)
                 self._note_reading(reservation, None)
         for waiting in (each for each in self if each.wanted):
-            if waiting.offered != left_for(waiting, self._free, self):
+            if waiting.offered != self._offer_to(waiting):
                 self._answer(waiting)
 
     def tick(self) -> None:

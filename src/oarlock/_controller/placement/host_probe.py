@@ -35,6 +35,8 @@ class HostProbe:
         self.agents: dict[str, str] = {}
         """Who answered to each name."""
         self.problems: dict[str, Exception] = {}
+        self.met_at = 0.0
+        """When a host last answered for its first time."""
 
     def ask(self, host: str) -> None:
         if host in self.pending or (host in self.offers and self.offers[host].open):
@@ -107,6 +109,8 @@ class HostProbe:
             self.capacities.pop(host, None)
             return True
         self.problems.pop(host, None)
+        if host not in self.agents:
+            self.met_at = time.monotonic()
         self.capacities[host], self.agents[host] = answer.capacity, answer.connector.agent
         if not answer.draining:
             self.offers[host] = answer

@@ -35,6 +35,8 @@ _LARGEST_BATCH = 64
 """For all the searches of a process together."""
 _ENOUGH_SEEN = 256
 """After this many hosts, a placement that fits is taken even if a better might exist, or a host is late."""
+_LEAST_SEEN = 128
+"""Hosts that a first pass hears, however late, if it can. A busy controller is not a full fleet."""
 _HOSTS_A_SLOT = 4
 """The first pass may ask so many more. That finds room in a fleet of 4-slot hosts that is 94% full."""
 _LATER_PASS = 48
@@ -44,6 +46,8 @@ _QUIET_S = 0.1
 """A batch is over when no answer has come for this long. Its stragglers still count when they answer."""
 _SLOW_S = 1.0
 """How long the next batch is held back while most of this one has not answered."""
+_LINE_STEP_S = 1.0
+"""A line that has not moved for this long has stopped."""
 _TURN_POLL_S = 0.005
 """For each search that is ahead."""
 _HEAD_START_S = 5.0
@@ -111,6 +115,8 @@ class SlotSearch:
         self._asked: dict[str, int] = {}
         """In which order they were first asked."""
         self._began_at = self._first_turn_at = math.inf
+        self._set_aside: dict[str, int] = {}
+        self._line_moved_at = -math.inf
 
     @property
     def _is_too_small(self) -> bool:
@@ -180,6 +186,7 @@ class SlotSearch:
                 shares = self._search(overdue)
             except FleetFull:
                 if not self._replacing:
+                    self._place.note_room(sum(self._rooms().values()))
                     wanted = self._wanted() if self._may_stay else {}
                     self._place.stay_at({probe.offers.pop(host): each for host, each in wanted.items()})
                 self._hints.correct()
@@ -270,7 +277,7 @@ class SlotSearch:
             most = FIRST_BATCH if self._has_another_failed else most
             late_at = max(overdue, self._first_turn_at + ANSWER_S)
         while True:
-            batch = batch[: max(0, MOST_DIALS - len(self._view.dials))]
+            batch, seen = batch[: max(0, MOST_DIALS - len(self._view.dials))], len(probe.capacities)
             for host in batch:
                 probe.ask(host)
                 self._asked.setdefault(host, len(self._asked))
@@ -289,6 +296,9 @@ class SlotSearch:
                     break
             if is_last:
                 break
+            is_cut_off = seen >= len(probe.capacities) and len(probe.problems) > seen
+            if most > _LATER_PASS and len(probe.capacities) < _LEAST_SEEN and not is_cut_off:
+                late_at = max(late_at, time.monotonic() + ANSWER_S)
             self._view.ask_for_turn(self, -math.inf, time.monotonic())
             self._hints.ask()
             if len(self._hosts) <= most:  # Searches that go through the same hosts divide the work.
@@ -352,6 +362,15 @@ class SlotSearch:
             self._chance.shuffle(preference)
         return {}
 
+    def _is_in_a_moving_line(self) -> bool:
+        """Whether enough slots are free, and those ahead are still taking their shares of them."""
+        set_aside = {host: each.set_aside for host, each in self._probe.offers.items()}
+        if any(self._set_aside.get(host, slots) != slots for host, slots in set_aside.items()):
+            self._line_moved_at = time.monotonic()
+        self._set_aside = set_aside
+        is_enough = sum(set_aside.values()) + sum(self._rooms().values()) >= self._slots
+        return is_enough and time.monotonic() < self._line_moved_at + _LINE_STEP_S
+
     def _give_up_if_due(self, overdue: float) -> None:
         probe = self._probe
         for error in probe.problems.values():
@@ -364,7 +383,9 @@ class SlotSearch:
         unheard, unasked = self._unheard, len(self._hosts) - len(self._asked)
         # A few late hosts are no more likely to have room than those that were never asked.
         if len(unheard) > (len(capacities) if unasked else 0):
-            overdue = max(overdue, self._first_turn_at) + 2 * ANSWER_S
+            overdue = max(max(overdue, self._first_turn_at) + ANSWER_S, probe.met_at) + ANSWER_S
+        elif self._is_in_a_moving_line():
+            overdue += 2 * ANSWER_S
         if not hopeless and time.monotonic() < overdue:
             return
         problems = [str(error) for error in dict.fromkeys([*refusals, *probe.problems.values()])]

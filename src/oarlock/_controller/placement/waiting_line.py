@@ -23,8 +23,9 @@ class Place:
     """
 
     def __init__(self, urgency: Urgency = Urgency.NEW, workers: int = 0, stay_s: float = 0) -> None:
-        """For `stay_s`, slots are set aside for it even between one search and the next."""
-        self.urgency, self._stays_until = urgency, time.monotonic() + stay_s
+        """Slots are set aside for it even between searches, until it has come no nearer for `stay_s`."""
+        self.urgency, self._stay_s, self._stays_until = urgency, stay_s, time.monotonic() + stay_s
+        self._most_room = 0
         self.order = int(urgency), workers if urgency is Urgency.RECOVERY else 0, time.time()
         self._workers, self.is_left, self._awaits_room = workers, False, False
         self._waiting: dict[Reservation, int] = {}
@@ -32,6 +33,11 @@ class Place:
     @property
     def may_stay(self) -> bool:
         return not self.is_left and time.monotonic() < self._stays_until
+
+    def note_room(self, room: int) -> None:
+        """What a search found, before it gave up."""
+        if room > self._most_room:
+            self._most_room, self._stays_until = room, time.monotonic() + self._stay_s
 
     def renew(self) -> list[str]:
         """Returns the hosts at which it stayed. Without this, agents forget it after `LAPSE_S`."""

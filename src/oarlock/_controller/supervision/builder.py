@@ -41,8 +41,8 @@ _T = TypeVar("_T")
 RETRIED = SessionEnded, FleetFull, ChannelError, ResourceExhausted, Unavailable
 _MAX_REFUSALS = 3
 _LONG_SEARCH_S = 1.0
-_LONGEST_STAY_S = 300.0
-"""In line between attempts. A session that will never fit must not keep slots idle for ever."""
+_STAY_S = 30.0
+"""In line between attempts, while no more slots come free. One that will never fit must not keep any idle."""
 _log = logging.getLogger("oarlock")
 
 
@@ -158,7 +158,7 @@ class Builder(Generic[_T]):
         urgency = Urgency.RECOVERY if attempt.is_recovery else urgency
         if hosts.place.is_left or hosts.place.urgency is not urgency:
             hosts.place.leave()
-            hosts.place = Place(urgency, self._workers, 0 if attempt.is_spare else _LONGEST_STAY_S)
+            hosts.place = Place(urgency, self._workers, 0 if attempt.is_spare else _STAY_S)
 
     def report(self, job: Job, endings: Sequence[SessionEnded]) -> None:
         for ending in endings:
