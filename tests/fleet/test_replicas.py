@@ -1,7 +1,10 @@
 """Replicas keep apart, share the requests, and are lost, updated and replaced one at a time."""
 
+import atexit
 import contextlib
+import os
 import threading
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
@@ -166,3 +169,15 @@ def test_a_supervisor_needs_a_replica():
     with oarlock.Supervisor(Model, 1) as supervisor, pytest.raises(ValueError, match="close it"):
         supervisor.resize(0)
     assert supervisor.serving == 0
+
+
+def test_replicas_close_at_the_same_time(tmp_path):
+    def meet_at_exit(folder):
+        (folder / f"began-{os.getpid()}").touch()
+        while len(list(folder.glob("began-*"))) < 3:
+            time.sleep(0.01)
+        (folder / f"met-{os.getpid()}").touch()
+
+    with replicated(3, lambda session: session.send(atexit.register, meet_at_exit, tmp_path)):
+        pass
+    assert len(list(tmp_path.glob("met-*"))) == 3

@@ -142,7 +142,7 @@ class Generation:
         self._cleanup.callback(self.output.close, PING_S)
         self.soon(lambda: self.loop.every(PING_S, self.links.tick))
         if tls.folder():
-            self.soon(lambda: self.loop.every(PING_S, tls.good_pair))
+            self.soon(lambda: self.loop.every(PING_S, partial(tls.refresh_every, PING_S)))
         store = _SessionStore(self, self.secret)
         self._cleanup.callback(store.close)
         self.members = wait_for_members(store)

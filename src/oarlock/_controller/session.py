@@ -483,9 +483,17 @@ class Session(SessionCommands):
 
         A `sys.exit` that reports success is no error.
         """
-        if error is None or (isinstance(error, SystemExit) and error.code in (None, 0)):
-            return self.close()
+        self.close() if _is_success(error) else self._ask_owner(self._shutdown_after(error))
+
+    def _shutdown_after(self, error: BaseException | None) -> Callable[[], object]:
+        """What `__exit__` asks of the owner."""
+        if _is_success(error):
+            return partial(self._close, CLOSE_TIMEOUT_S, EXIT_WORK_S)
         why = f"the controller left the session because of {type(error).__name__}"
         is_urgent = isinstance(error, KeyboardInterrupt)
         grace_s = KILL_AFTER_S * self._is_idle() if is_urgent else self._usual_grace_s()
-        self._ask_owner(partial(self._shut_down, why, grace_s=grace_s))
+        return partial(self._shut_down, why, grace_s=grace_s)
+
+
+def _is_success(error: BaseException | None) -> bool:
+    return error is None or (isinstance(error, SystemExit) and error.code in (None, 0))

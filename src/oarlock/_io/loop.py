@@ -29,6 +29,7 @@ class Loop:
         self._writers: dict[int, _Action] = {}
         self._timers: list[tuple[float, int, _Action]] = []
         self._order = itertools.count()
+        self._next_at: dict[float, float] = {}
         self.running = True
 
     def on_readable(self, fd: int, action: _Action | None) -> None:
@@ -61,11 +62,18 @@ class Loop:
         heapq.heappush(self._timers, (time.monotonic() + delay_s, next(self._order), action))
 
     def every(self, period_s: float, action: _Action) -> None:
+        """Actions with one period share a wake-up, so the first run may come sooner."""
+
+        def schedule() -> None:
+            if self._next_at.get(period_s, 0) <= (now := time.monotonic()):
+                self._next_at[period_s] = now + period_s
+            heapq.heappush(self._timers, (self._next_at[period_s], next(self._order), repeat))
+
         def repeat() -> None:
-            self.after(period_s, repeat)
+            schedule()
             action()
 
-        self.after(period_s, repeat)
+        schedule()
 
     def run(self) -> None:
         timers, readers, writers = self._timers, self._readers, self._writers

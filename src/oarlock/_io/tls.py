@@ -88,6 +88,16 @@ def _refresh() -> str:
     return folder()
 
 
+def refresh_every(period_s: float) -> None:
+    """Reads the folder once in each period, however many of the process's sessions ask."""
+    _refresh_once(time.monotonic() // period_s)
+
+
+@functools.lru_cache(1)
+def _refresh_once(_period: float) -> None:
+    _refresh()
+
+
 def good_pair() -> bytes:
     """The last good pair and its authority, which a process that starts in mid-renewal cannot know.
 

@@ -339,6 +339,8 @@ class Supervisor(Generic[_T]):
                 steps.push(partial(_close_retiring, retiree, error))
             for serving in self._roster.serving:
                 steps.callback(serving.session.__exit__, kind, error, traceback)
+            for serving in self._roster.serving[:-1]:  # They close while the last is waited for.
+                serving.session._owner.ask(serving.session._shutdown_after(error))
 
     def _await_threads(self, *, with_jobs: bool) -> None:
         """By polling, because Ctrl-C in `Thread.join` makes a running thread look finished."""
