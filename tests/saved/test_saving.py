@@ -23,7 +23,7 @@ def fleet():
 
 def test_a_value_outlives_its_generation_and_later_commands_cannot_alter_it(session):
     futures = []
-    for size_bytes in (0, SMALL, 2 << 20, LARGE):
+    for size_bytes in (0, SMALL, 2 << 20, 9 << 20, LARGE):
         ref = session.call(noise, 1, size_bytes)
         futures.append((session.save(ref), size_bytes))
         session.send(np.ndarray.fill, ref, 0)
@@ -126,7 +126,7 @@ def test_a_value_that_is_not_used_expires(fleet):
 
 
 def test_past_the_quota_a_save_is_refused_and_nothing_is_evicted(monkeypatch):
-    monkeypatch.setenv("OARLOCK_SAVE_MIB", "12")
+    monkeypatch.setenv("OARLOCK_SAVE_MIB", "24")
     monkeypatch.setenv("OARLOCK_KEEP_MIB", "0")
     with oarlock.Session(1) as session:
         saved = save(session, 8, LARGE)

@@ -8,7 +8,7 @@ import numpy as np
 
 import oarlock
 
-SMALL, LARGE = 1 << 10, 9 << 20
+SMALL, LARGE = 1 << 10, 17 << 20
 
 
 def noise(seed, size_bytes, rank=None):

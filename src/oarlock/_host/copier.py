@@ -89,7 +89,7 @@ class Copier:
 
         def end(outcome: Entry | OarlockError) -> None:
             if isinstance(outcome, Entry):
-                self._idle.keep(copy.source, stream, time.monotonic())
+                self._idle.keep(copy.source, stream, copy.part.size_bytes, time.monotonic())
             self._end(copy, outcome)
 
         Steps(self._loop, stream, self._read(stream, copy), end)

@@ -76,7 +76,7 @@ class ShardCache:
         request = unpack(hello.body, REQUEST)
         if isinstance(request, Lookup):
             return Answer(), partial(self._server.answer, self._holdings(request.names))
-        return Answer(), partial(self._server.serve, request)
+        return self._server.admit(request, may_fork=bool(self._saved.entry(request.name)))
 
     def _holdings(self, names: list[str]) -> Holdings:
         holdings, recent_s = Holdings([], [], self._server.free_readers), time.monotonic() - _RECEIVING_S

@@ -2,6 +2,9 @@
 
 Nothing here blocks: each turn of the loop gives a reader one short write. The number
 of readers is bounded, and one that stops reading loses its place.
+
+One core cannot fill a fast link, least of all under TLS. A kept shard's readers serve each other, but a saved
+part has only its holders. So each reader of a large one gets a forked process, while there are cores.
 """
 
 from __future__ import annotations
@@ -13,10 +16,14 @@ from collections.abc import Callable
 from functools import partial
 
 from oarlock._compat.finalizers import Finalizer
-from oarlock._io.byte_stream import ByteStream
+from oarlock._host.processes import fork
+from oarlock._io import takeover
+from oarlock._io.byte_stream import ByteStream, deadline, finish
 from oarlock._io.chunks import narrow
 from oarlock._io.frames import pack
+from oarlock._io.handshake import Admission, Answer
 from oarlock._io.loop import Loop, send_and_close
+from oarlock._os.cpu_limits import usable_cores
 from oarlock._os.memfd import is_sealed
 from oarlock._protocol.shard_cache import (
     ABSENT,
@@ -25,6 +32,7 @@ from oarlock._protocol.shard_cache import (
     FINISHED,
     IDLE_S,
     NEXT_READ,
+    OWN_SENDER_BYTES,
     READY,
     Holdings,
     Read,
@@ -78,7 +86,7 @@ class Entry:
 
 class ShardServer:
     def __init__(self, loop: Loop, find: Callable[[str], Entry | None]) -> None:
-        self._loop, self._find = loop, find
+        self._loop, self._find, self._senders = loop, find, 0
         self._readers: set[_Reader] = set()
         self._resting: dict[ByteStream, float] = {}
         """Connections that are between two shards, and since when. They take no reader's place."""
@@ -86,7 +94,7 @@ class ShardServer:
 
     @property
     def free_readers(self) -> int:
-        return MAX_READERS - len(self._readers)
+        return MAX_READERS - len(self._readers) - self._senders
 
     def answer(self, holdings: Holdings, stream: ByteStream) -> None:
         send_and_close(self._loop, stream, pack(holdings))
@@ -102,6 +110,38 @@ class ShardServer:
             self._readers.add(_Reader(self._loop, stream, entry, self._end_reader))
         else:
             stream.close()
+
+    def admit(self, request: Read, may_fork: bool) -> Admission:
+        has_room = self.free_readers > 0 and self._senders < usable_cores()
+        if (
+            may_fork
+            and has_room
+            and request.size_bytes >= OWN_SENDER_BYTES
+            and (entry := self._find(request.name))
+        ):
+            return Answer(passed_on=True), partial(self._fork_sender, request, entry)
+        return Answer(), partial(self.serve, request)
+
+    def _fork_sender(self, request: Read, entry: Entry, stream: ByteStream) -> None:
+        """The child's pipe closes when it exits."""
+        try:
+            with contextlib.ExitStack() as undo:
+                ended, running = os.pipe()
+                undo.callback(os.close, ended)
+                with contextlib.closing(ByteStream([running])):
+                    send = partial(_send_alone, entry, stream)
+                    fork("oarlock-sender", [*stream.fds, entry.fd, running], send, guardian=os.getpid())
+                undo.pop_all()
+        except OSError:  # Only speed is lost.
+            return takeover.take_over_on(self._loop, stream, partial(self.serve, request))
+        stream.close()
+        self._senders += 1
+        self._loop.on_readable(ended, partial(self._end_sender, ended))
+
+    def _end_sender(self, pipe: int) -> None:
+        self._senders -= 1
+        self._loop.on_readable(pipe, None)
+        os.close(pipe)
 
     def _end_reader(self, reader: _Reader, finished: ByteStream | None) -> None:
         self._readers.discard(reader)
@@ -129,6 +169,16 @@ class ShardServer:
             reader.close()
         for stream in [each for each, since_s in self._resting.items() if since_s < oldest_allowed_s]:
             self._wake(stream).close()
+
+
+def _send_alone(entry: Entry, passed: ByteStream) -> None:
+    loop, stream = Loop(), takeover.inherit(passed.fds, passed.key)
+    with contextlib.suppress(ChannelError):
+        finish(takeover.take_over(stream), stream, deadline(IDLE_S, "the handshake"))
+        stream.write([READY])
+        reader = _Reader(loop, stream, entry, lambda *_: loop.stop())
+        loop.every(IDLE_S / 4, lambda: loop.stop() if reader.moved_at_s < time.monotonic() - IDLE_S else None)
+        loop.run()
 
 
 def _read_up_to(stream: ByteStream, message: bytearray, size_bytes: int) -> bool:

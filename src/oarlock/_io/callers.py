@@ -16,6 +16,7 @@ from typing import Any, Generic, TypeVar
 
 import msgspec
 
+from oarlock._io import takeover
 from oarlock._io.addresses import begin_connecting, connect, join_address, split_address
 from oarlock._io.byte_stream import ByteStream, deadline
 from oarlock._io.channel import Channel
@@ -95,6 +96,16 @@ class Steps(Generic[_T]):
         self._on_done(outcome)
 
 
+def _open(
+    stream: ByteStream, secret: bytes, hello: Hello
+) -> Generator[None, None, tuple[ByteStream, Answer]]:
+    _, answer = yield from dialling(stream, secret, hello, deadline(0, "writing a hello"))
+    if answer.passed_on:
+        takeover.hand_over(stream, listening=False)
+        yield from takeover.meet_owner(stream)
+    return stream, answer
+
+
 def dial_from(
     loop: Loop,
     address: str,
@@ -121,7 +132,7 @@ def dial_from(
             on_done(connected[0])
         else:
             stream = ByteStream.of(connected[0])
-            Steps(loop, stream, dialling(stream, secret, hello, deadline(0, "writing a hello")), on_done)
+            Steps(loop, stream, _open(stream, secret, hello), on_done)
 
     attempt(partial(begin_connecting, address))
     if not connected:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from oarlock._io.byte_stream import ByteStream
-from oarlock._protocol.shard_cache import FINISHED, IDLE_S, NEXT_READ, Read
+from oarlock._protocol.shard_cache import FINISHED, IDLE_S, NEXT_READ, OWN_SENDER_BYTES, Read
 from oarlock.errors import ChannelError
 
 _MOST = 32
@@ -15,14 +15,18 @@ class IdleReaders:
     def __init__(self) -> None:
         self._idle: dict[ByteStream, tuple[str, float]] = {}
 
-    def keep(self, address: str, stream: ByteStream, now_s: float) -> None:
-        """The server must owe it nothing."""
-        if _send_or_close(stream, FINISHED):
+    def keep(self, address: str, stream: ByteStream, read_bytes: int, now_s: float) -> None:
+        """After a shard of that size. The server must owe it nothing."""
+        if read_bytes >= OWN_SENDER_BYTES:
+            stream.close()
+        elif _send_or_close(stream, FINISHED):
             self._idle[stream] = address, now_s
 
     def resume(self, address: str, request: Read, now_s: float) -> ByteStream | None:
         """A connection that has just made the request, if there is one."""
         self.close_old(now_s)
+        if request.size_bytes >= OWN_SENDER_BYTES:
+            return None
         message = NEXT_READ.pack(request.name.encode(), request.size_bytes)
         for stream, (host, _) in self._idle.copy().items():
             if host == address and self._take(stream) and _send_or_close(stream, message):

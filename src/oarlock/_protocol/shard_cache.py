@@ -67,6 +67,8 @@ class SourceBusy(ChannelError):
 
 
 FINISHED, NEXT_READ = CHUNK_INDEX.pack(0xFFFF_FFFF), struct.Struct("<32sQ")
+OWN_SENDER_BYTES = 16 << 20
+"""A saved part this large may be sent by a process of its own. No other shard follows on its connection."""
 IDLE_S = 10.0
 """An agent drops a reader that has been idle for this long."""
 READY, BUSY, ABSENT = b"R", b"B", b"A"

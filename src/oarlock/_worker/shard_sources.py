@@ -100,7 +100,7 @@ class HostSource:
             yield (reader := _HostReader(stream, chunk_count(self._shard.size_bytes), on_slice))
         finally:
             if idle and reader and reader.is_owed_nothing:
-                idle.keep(self.name, stream, time.monotonic())
+                idle.keep(self.name, stream, request.size_bytes, time.monotonic())
             else:
                 stream.close()
 
