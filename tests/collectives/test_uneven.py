@@ -46,6 +46,21 @@ def test_unequal_parts_arrive_with_their_counts(session, ranks, scale):
     assert session.on(ranks).call(move_parts, ranks, scale).gather() == ranks
 
 
+def move_changing_parts(ranks):
+    group, random = oarlock.group(ranks), np.random.default_rng(0)
+    for most in random.permutation([1, 2, 100, 5000, 70_000, 200_000] * 3):
+        counts = random.integers(most, size=(group.size,) * 2) * (random.random((group.size,) * 2) < 0.8)
+        parts = [[random.integers(256, size=(count, 3), dtype="u1") for count in row] for row in counts]
+        sent, due = parts[group.rank], [row[group.rank] for row in parts]
+        np.testing.assert_equal(group.alltoallv(*joined(sent)), joined(due))
+        np.testing.assert_equal(group.allgatherv(sent[0]), joined([row[0] for row in parts]))
+
+
+@pytest.mark.parametrize("ranks", GROUPS, ids=str)
+def test_counts_may_change_at_every_call(session, ranks):
+    session.on(ranks).call(move_changing_parts, ranks).gather()
+
+
 def value(sender, receiver=0):
     masked = np.ma.masked_less(np.arange(50_000 * sender), 3)
     return {"from": sender, "to": receiver, "text": "é" * sender, "masked": masked} if sender != 2 else None

@@ -10,6 +10,8 @@ from oarlock._collectives.context import current as current
 from oarlock._collectives.context import current_health, this_worker
 from oarlock._collectives.group import Group
 from oarlock._collectives.handles import communicating, handle_for
+from oarlock._collectives.matching import OWN_SCOPE
+from oarlock._native import recv_array, send_array
 from oarlock._store.client import Store
 
 
@@ -159,7 +161,8 @@ def barrier() -> None:
 @communicating
 def send(x: Any, to: int, *, tag: int = 0) -> None:
     """Sends any value to one worker. Blocks only while their link is full; afterwards `x` may be reused."""
-    current().world.send(x, to, tag=tag)
+    if not send_array(to, x, tag, OWN_SCOPE, "array"):  # Going through the group would add a tenth.
+        (context := current()).p2p.send(x, context.world._member(to, "to"), tag)
 
 
 @communicating
@@ -168,4 +171,6 @@ def recv(source: int, *, tag: int = 0, out: Any = None) -> Any:
 
     Raises `CollectiveMismatch` if that value has another `tag`, or does not fit `out`.
     """
-    return current().world.recv(source, tag=tag, out=out)
+    if (value := recv_array(source, out, tag, OWN_SCOPE)) is not None:
+        return value
+    return (context := current()).p2p.receive(context.world._member(source, "source"), tag, out)

@@ -60,6 +60,14 @@ def is_plain(value: Any) -> bool:
     return is_fresh and value.stride() == value.new_empty(array.shape, device="meta").stride()
 
 
+def array_in(value: Any) -> np.ndarray | None:
+    """The elements of a received array or tensor. None for any value that `out` cannot hold."""
+    try:
+        return to_array(value) if is_tensor(value) else value if type(value) is np.ndarray else None
+    except TypeError:
+        return None
+
+
 def new_tensor(shape: tuple[int, ...], dtype: np.dtype) -> Any:
     """Torch allocates it, so that it can be resized like any other."""
     import torch

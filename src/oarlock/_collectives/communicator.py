@@ -118,8 +118,9 @@ class Communicator(Runner):
 
     def __init__(self, resources: Resources, ranks: tuple[int, ...], label: str = "") -> None:
         """Collectives match only if their groups have the same `label`."""
-        self._resources, self.ranks, self._label = resources, ranks, label
+        self._resources, self.ranks, self._suffix = resources, ranks, label and f" in {label}"
         self.health = health = resources.health
+        self._identity = f"{health.spec.generation} {ranks}"
         self._topology = topology = Topology(health.spec, ranks, health.rank)
         self._node = resources.memory.node_group(topology.node) if len(topology.node) > 1 else None
         self._borrower = self._node if self._node and self._node.borrows_slots else None
@@ -137,10 +138,25 @@ class Communicator(Runner):
         self, what: str, make_steps: Callable[..., Iterable[Step]], *args: Any, recounts: bool = False
     ) -> Plan:
         """Calls `make_steps(planner, *args)`. It waits for nobody, and any thread may call it."""
-        what += f" in {self._label}" if self._label else ""
+        what += self._suffix
         plan = Plan(what, lambda planner: make_steps(planner, *args), {}, recounts and not self._members)
         self._schedule(plan)
         return plan
+
+    def rename(self, plan: Plan, what: str) -> Plan:
+        """A plan with the very same steps, which must not depend on who leads."""
+        ((steps, scratch, _, unlinked),), cores = plan.schedules.values(), self._resources.cores[0]
+
+        def same_steps(planner: Planner) -> tuple[Step, ...]:
+            planner.peers, planner.scratch_bytes = unlinked, len(scratch)
+            return steps
+
+        what += self._suffix
+        schedule = Schedule(steps, scratch, self._fingerprint(what, cores), unlinked)
+        return Plan(what, same_steps, {cores: schedule}, False)
+
+    def _fingerprint(self, what: str, cores: int) -> int:
+        return xxh3_64_intdigest(f"{self._identity} {what} {cores}".encode())
 
     def _schedule(self, plan: Plan) -> Schedule:
         resources, cores = self._resources, self._resources.cores[0]
@@ -150,11 +166,10 @@ class Communicator(Runner):
             steps.append(step)
             if not len(steps) % _STEPS_A_MOVE:
                 self.health.moved()
-        name = f"{self.health.spec.generation} {self.ranks} {plan.what} {cores}"
         scratch = resources.scratch(planner.scratch_bytes)
         plan.schedules.clear()
         plan.schedules[cores] = schedule = Schedule(
-            tuple(steps), scratch, xxh3_64_intdigest(name.encode()), planner.peers
+            tuple(steps), scratch, self._fingerprint(plan.what, cores), planner.peers
         )
         return schedule
 

@@ -6,7 +6,6 @@ is wrong with one member's own arguments raises before that.
 
 from __future__ import annotations
 
-import math
 import operator
 from collections.abc import Iterable, Sequence
 from typing import Any
@@ -14,11 +13,14 @@ from typing import Any
 import numpy as np
 
 from oarlock._codec.tensors import is_tensor
-from oarlock._codec.values import Serialized, allocate, bytes_of, load
-from oarlock._collectives.buffers import as_array, contiguous, describe, new_tensor
+from oarlock._codec.values import Serialized, allocate, load
+from oarlock._collectives.buffers import as_array, new_tensor
 from oarlock._collectives.communicator import Communicator
+from oarlock._collectives.data_movement import ALLGATHER, ALLTOALL
+from oarlock._collectives.matching import OWN_SCOPE
 from oarlock._collectives.p2p import PointToPoint
 from oarlock._collectives.uniform import Plans, UniformCollectives
+from oarlock._native import recv_array, send_array
 
 _NO_BYTES = np.empty(0, np.uint8)
 
@@ -62,9 +64,9 @@ class Group(UniformCollectives):
 
     def _gather_parts_to_all(self, name: str, x: Any) -> tuple[Any, list[int]]:
         rows = _rows(name, x)
-        counts = self._share_counts(name, rows, [len(rows)])[:, 0].tolist()
+        counts = (column := self._share_counts(name, rows, [len(rows)]))[:, 0].tolist()
         result, array = _new_rows(x, rows, sum(counts))
-        self._allgatherv(name, np.array(counts) * _row_bytes(rows), self._bytes(rows), self._bytes(array))
+        self._move_parts(name, ALLGATHER, column, rows, array)
         return result, counts
 
     def _gather_parts(self, name: str, x: Any, root: int | None) -> tuple[Any, list[int]] | None:
@@ -83,7 +85,7 @@ class Group(UniformCollectives):
         self, name: str, x: Any, rows: np.ndarray, counts: Any, into: np.ndarray | None = None
     ) -> tuple[Any, list[int]]:
         """The result is `into`, if that is contiguous memory for as many rows as arrive, apart from `x`."""
-        counts = [] if counts is None else [operator.index(count) for count in counts]
+        counts = [] if counts is None else list(map(operator.index, counts))
         if len(counts) != self.size or min(counts) < 0 or sum(counts) != len(rows):
             raise ValueError(
                 f"{name} needs {self.size} counts that add up to the {len(rows)} rows of x, not {counts}"
@@ -92,16 +94,8 @@ class Group(UniformCollectives):
         received = matrix[:, self.rank].tolist()
         fits = into is not None and len(into) == sum(received) and not np.may_share_memory(into, rows)
         result, array = (into, into) if into is not None and fits else _new_rows(x, rows, sum(received))
-        self._alltoallv(name, matrix * _row_bytes(rows), self._bytes(rows), self._bytes(array))
+        self._move_parts(name, ALLTOALL, matrix, rows, array)
         return result, received
-
-    def _bytes(self, array: np.ndarray) -> np.ndarray:
-        return np.asarray(bytes_of(contiguous(array, self._health.moved)))
-
-    def _share_counts(self, name: str, rows: np.ndarray, counts: list[int]) -> np.ndarray:
-        """Every member's `counts`. This is where members that differ in anything else are found."""
-        what = f"{name} of rows of {describe(rows.dtype, rows.shape[1:])}"
-        return self._allgather_as(what, np.array(counts, np.int64))
 
     # Python values. Each member gets its own copy, also of what it passed itself.
 
@@ -109,8 +103,8 @@ class Group(UniformCollectives):
         """The root's `value`. Elsewhere `value` is ignored."""
         root = self._root(root)
         data = self._serialize(value) if root == self.ranks[self.rank] else _NO_BYTES
-        sizes = self._share_counts(name := f"broadcast_object(root={root})", data, [len(data)])[:, 0]
-        self._allgatherv(name, sizes, data, np.asarray(block := allocate(int(sizes.sum()))))
+        sizes = self._share_counts(name := f"broadcast_object(root={root})", data, [len(data)])
+        self._move_parts(name, ALLGATHER, sizes, data, np.asarray(block := allocate(int(sizes.sum()))))
         return load(block, on_progress=self._health.moved)
 
     def allgather_object(self, value: Any) -> list[Any]:
@@ -157,15 +151,17 @@ class Group(UniformCollectives):
 
     def send(self, x: Any, to: int, *, tag: int = 0) -> None:
         """Sends any value to one member. Blocks only while the link is full; then `x` may be reused."""
-        self._p2p.send(x, self._member(to, "to"), tag)
+        if not send_array(to := self._member(to, "to"), x, tag, OWN_SCOPE, "array"):
+            self._p2p.send(x, to, tag)
 
     def recv(self, source: int, *, tag: int = 0, out: Any = None) -> Any:
         """Blocks for the next value from `source`. Another `tag`, or a misfit with `out`, is a mismatch."""
-        return self._p2p.receive(self._member(source, "source"), tag, out)
+        value = recv_array(source := self._member(source, "source"), out, tag, OWN_SCOPE)
+        return self._p2p.receive(source, tag, out) if value is None else value
 
 
 def _rows(name: str, x: Any) -> np.ndarray:
-    if (array := as_array(x)).dtype.hasobject:
+    if (array := x if type(x) is np.ndarray else as_array(x)).dtype.hasobject:
         raise TypeError(f"{name} cannot move {array.dtype}: use a collective such as allgather_object")
     if array.ndim == 0:
         raise ValueError(f"{name} needs an array of rows, not a scalar")
@@ -175,9 +171,6 @@ def _rows(name: str, x: Any) -> np.ndarray:
 def _new_rows(x: Any, rows: np.ndarray, count: int) -> tuple[Any, np.ndarray]:
     """A result of the same kind as `x`, and its memory."""
     shape = count, *rows.shape[1:]
-    result = new_tensor(shape, rows.dtype) if is_tensor(x) else np.empty(shape, rows.dtype)
-    return result, as_array(result)
-
-
-def _row_bytes(rows: np.ndarray) -> int:
-    return math.prod(rows.shape[1:]) * rows.itemsize
+    if x is not rows and is_tensor(x):
+        return (tensor := new_tensor(shape, rows.dtype)), as_array(tensor)
+    return (array := np.empty(shape, rows.dtype)), array

@@ -41,6 +41,8 @@ _BYTE = np.dtype(np.uint8)
 _OPENING = struct.Struct("<qqqqB")
 """A stamp, and the size of the standing that follows."""
 _SHORT_STANDING_BYTES = 255
+_LONG = b"\xff"
+"""In place of the number of dimensions."""
 
 
 class Header(NamedTuple):
@@ -53,12 +55,33 @@ class Header(NamedTuple):
     """The sender's (_health/misses.py)."""
 
 
+Form: TypeAlias = tuple[str, Kind, np.dtype, bytes]
+"""A header's first three fields, and their bytes, which follow the shape. native/routes.c has it too."""
+
+
 @functools.lru_cache(512)
-def _pack(*fields: Any) -> bytes:
-    return pickle.dumps(Header(*fields))
+def pack_form(scope: str, kind: Kind, dtype: np.dtype) -> bytes:
+    return pickle.dumps((scope, kind, dtype))
 
 
-_unpack = functools.lru_cache(512)(pickle.loads)
+@functools.lru_cache(512)
+def unpack_form(packed: bytes) -> Form:
+    scope, kind, dtype = pickle.loads(packed)
+    return scope, kind, dtype, packed
+
+
+@functools.lru_cache(512)
+def _pack(scope: str, kind: Kind, dtype: np.dtype, shape: tuple[int, ...]) -> bytes:
+    return struct.pack(f"<B{len(shape)}q", len(shape), *shape) + pack_form(scope, kind, dtype)
+
+
+@functools.lru_cache(512)
+def _unpack(packed: bytes) -> Any:
+    """A header, or the size of a long one."""
+    if packed[:1] == _LONG:
+        return pickle.loads(packed[1:])
+    scope, kind, dtype, _ = unpack_form(packed[1 + 8 * packed[0] :])
+    return Header(scope, kind, dtype, struct.unpack_from(f"<{packed[0]}q", packed, 1))
 
 
 class _Direction:
@@ -68,37 +91,37 @@ class _Direction:
     reads: bool
 
     def __init__(self, health: StreamHealth, links: Links, peer: int) -> None:
-        self._health, self._links, self._peer = health, links, peer
-        self._stream: SocketTransport | RingTransport | None = None
-        self._awaited = 0
-        """The number of the message that a reader waits for."""
+        self.health, self._links, self._peer = health, links, peer
+        self.stream: SocketTransport | RingTransport | None = None
+        self.on_linked: Callable[[], object] = bool
+        self.count = memoryview(bytearray(8)).cast("q") if self.reads else health.row.sent[peer : peer + 1]
+        """Of the messages that have been read, or that the writer has begun."""
         self._moved_ns = self._looked_ns = self._polled_ns = 0
         self._index = 2 * peer + self.reads
-        self._round: Round | None = None
+        self.round: Round | None = None
         """Of the last thread that started or awaited a message, if it was aside. The helper works for it."""
 
     def note_caller(self) -> list[int]:
         """The directions that the calling thread serves, if what it does here is aside (stream_health.py)."""
-        health = self._health
+        health = self.health
         round_ = health.round() if health.is_aside() else None
-        if round_ is not self._round and not on_helper_thread():
-            self._round, health.row.aside[self._index] = round_, bool(round_)
+        if round_ is not self.round and not on_helper_thread():
+            self.round, health.row.aside[self._index] = round_, bool(round_)
             health.words[HAS_ASIDE] = 1
-        return [self._index, *self._round.directions] if self._round else []
+        return [self._index, *self.round.directions] if self.round else []
 
     def _begin_message(self) -> None:
-        if self.note_caller() and self._round:
-            self._round.take_turn(self._index)
+        if self.note_caller() and self.round:
+            self.round.take_turn(self._index)
 
     def moved(self) -> None:
         self._moved_ns = self._looked_ns = now_ns()
-        self._health.message_moved(self.note_caller())
+        self.health.message_moved(self.note_caller())
 
     def show_wait(self) -> None:
-        health, what, serves = self._health, f"{self.verb} rank {self._peer}", self.note_caller()
-        wait = Wait(
-            health.command, what, [self._peer], message=self._awaited, aside=bool(serves), serves=serves
-        )
+        health, what, serves = self.health, f"{self.verb} rank {self._peer}", self.note_caller()
+        awaited = self.count[0] + 1 if self.reads else 0
+        wait = Wait(health.command, what, [self._peer], message=awaited, aside=bool(serves), serves=serves)
         health.stall(replace(wait, moved_ns=self._moved_ns, polled_ns=self._polled_ns))
 
     def _on_progress(self, moved: bool = False) -> None:
@@ -107,13 +130,13 @@ class _Direction:
         else:
             self._polled_ns, self._looked_ns = self._looked_ns, now_ns()
             if not self.reads:
-                self._health.row.unwritten_ns[self._peer] = self._polled_ns or 1
+                self.health.row.unwritten_ns[self._peer] = self._polled_ns or 1
             if not on_helper_thread():  # A blocked helper holds nobody up until a thread waits for it.
                 self.show_wait()
-        self._health.check()
+        self.health.check()
 
     def break_off(self, error: BaseException) -> NoReturn:
-        break_off(self._health, f"a {self.verb} {self._health.spec.name(self._peer)}", error)
+        break_off(self.health, f"a {self.verb} {self.health.spec.name(self._peer)}", error)
 
 
 class Writer(_Direction):
@@ -133,16 +156,17 @@ class Writer(_Direction):
 
         `read` copies each chunk of an array that may change, which would otherwise fail its checksum.
         """
-        health, on_progress = self._health, self._on_progress
+        health, on_progress = self.health, self._on_progress
         standing = health.misses.pack_standing()
         is_short = len(standing) <= _SHORT_STANDING_BYTES
         opening = _OPENING.pack(*stamp, len(standing) * is_short) + standing * is_short
         try:
             self._begin_message()
-            if (stream := self._stream) is None:
-                stream = self._stream = self._links.outbound(self._peer)
+            if (stream := self.stream) is None:
+                stream = self.stream = self._links.outbound(self._peer)
+                self.on_linked()
             health.row.unwritten_ns[self._peer] = 1
-            health.row.sent[self._peer] = number = health.row.sent[self._peer] + 1
+            self.count[0] = number = self.count[0] + 1
             health.words[HAS_SENT] = 1
             dtype, shape = (_BYTE, (body.size_bytes,)) if kind == "pickle" else (body.dtype, body.shape)
             if is_short and not news and dtype.names is None and dtype.metadata is None:
@@ -150,7 +174,11 @@ class Writer(_Direction):
             else:
                 header, long = b"", pickle.dumps(Header(scope, kind, dtype, shape, news, standing))
                 stream.send_message(
-                    opening + pickle.dumps(len(long)), tag, number, np.frombuffer(long, np.uint8), on_progress
+                    opening + _LONG + pickle.dumps(len(long)),
+                    tag,
+                    number,
+                    np.frombuffer(long, np.uint8),
+                    on_progress,
                 )
             read, size_bytes = (body.read, body.size_bytes) if kind == "pickle" else (read, body.nbytes)
             if read and size_bytes:
@@ -170,8 +198,9 @@ class Reader(_Direction):
 
     def __init__(self, health: StreamHealth, links: Links, peer: int) -> None:
         super().__init__(health, links, peer)
-        self._awaited = 1
         self.is_only_draining: Callable[[], bool] = bool
+        self.made_an_object = False
+        """Whether the last value was a pickle or a new tensor. Trying a route would slow down the next."""
 
     def moved(self) -> None:
         """What no receive wants is no progress, or a peer could hide this worker's hang."""
@@ -182,20 +211,21 @@ class Reader(_Direction):
 
     def has_bytes(self) -> bool:
         """For any thread, once the link has arrived."""
-        return self._stream is None or self._stream.has_bytes()
+        return self.stream is None or self.stream.has_bytes()
 
     def read_header(self) -> tuple[int, Header, Stamp]:
         """The next message's tag, header and stamp. `read_body` must follow."""
         try:
             self._begin_message()
-            if (stream := self._stream) is None:
-                stream = self._stream = self._links.inbound(self._peer, self._on_progress)
+            if (stream := self.stream) is None:
+                stream = self.stream = self._links.inbound(self._peer, self._on_progress)
+                self.on_linked()
             tag, packed = stream.receive_header(self._on_progress)
             command, failed_in, marker, first_failed_in, standing_bytes = _OPENING.unpack_from(packed)
             end = _OPENING.size + standing_bytes
             if type(header := _unpack(packed[end:])) is int:
                 stream.receive_chunks(
-                    self._awaited, long_header := np.empty(header, np.uint8), self._on_progress
+                    self.count[0] + 1, long_header := np.empty(header, np.uint8), self._on_progress
                 )
                 header = pickle.loads(long_header.data)
             elif standing_bytes:
@@ -206,7 +236,8 @@ class Reader(_Direction):
 
     def read_body(self, header: Header, into: np.ndarray | None) -> Any:
         """The array, the tensor or a pickle's bytes. That is `into`, if it can be filled directly."""
-        assert self._stream is not None
+        assert self.stream is not None
+        self.made_an_object = into is None and header.kind != "array"
         try:
             if header.kind == "pickle":
                 value = array = np.asarray(allocate(header.shape[0]))
@@ -216,8 +247,8 @@ class Reader(_Direction):
                 array = to_array(value := new_tensor(header.shape, header.dtype))
             else:
                 value = array = np.empty(header.shape, header.dtype)
-            self._stream.receive_chunks(self._awaited, array, self._on_progress)
-            self._awaited += 1
+            self.stream.receive_chunks(self.count[0] + 1, array, self._on_progress)
+            self.count[0] += 1
             return value
         except BaseException as error:
             self.break_off(error)

@@ -64,7 +64,7 @@ class Driver:
         self, health: StreamHealth, has_work: Callable[[], object], step: Callable[[], None]
     ) -> None:
         self._health, self._has_work, self._step = health, has_work, step
-        self._stepping = threading.Lock()
+        self.stepping = threading.Lock()
         self.owner: int | None = None
         """The thread that is in `step`."""
         self._timer: Timer | None = None
@@ -116,15 +116,15 @@ class Driver:
 
     def acquire_idle(self) -> bool:
         """If there is no work, keeps other threads from running steps until `release`."""
-        return not self._has_work() and self._stepping.acquire(False)
+        return not self._has_work() and self.stepping.acquire(False)
 
     def release(self) -> None:
-        self._stepping.release()
+        self.stepping.release()
         if self._has_work():
             self.wake()
 
     def _try_step(self, until: Request | None = None) -> bool:
-        if not self._stepping.acquire(False):
+        if not self.stepping.acquire(False):
             return False
         try:
             if (until and until.done) or not self._has_work():
@@ -134,7 +134,7 @@ class Driver:
             return True
         finally:
             self.owner = None
-            self._stepping.release()
+            self.stepping.release()
 
     def _help(self, timer: Timer) -> None:
         with contextlib.suppress(SessionEnded):

@@ -4,7 +4,7 @@ Messages from one worker to another are written and read in order. Nothing is re
 receive wants that peer, or a command has failed (notices.py).
 
 A blocking call with nothing ahead of it uses the connection directly, since queueing would triple a small
-message's time.
+message's time. For an array, callers first try a route (routes.py).
 """
 
 from __future__ import annotations
@@ -15,28 +15,31 @@ import os
 import time
 from collections import deque
 from collections.abc import Sequence
-from dataclasses import dataclass
 from functools import partial
 from typing import Any, NoReturn
 
 import numpy as np
 
-from oarlock._codec.tensors import is_tensor, to_array
+from oarlock._codec.tensors import to_array
 from oarlock._codec.values import Serialized, load
 from oarlock._collectives.agreement import check_message, refuse_value
-from oarlock._collectives.buffers import deliver, describe, is_plain, to_overwrite
+from oarlock._collectives.buffers import array_in, deliver, describe, is_plain, to_overwrite
 from oarlock._collectives.links import Links
 from oarlock._collectives.matching import OWN_SCOPE, Matching, Message, Transfer
 from oarlock._collectives.messages import Header, Kind, Reader, Writer
 from oarlock._collectives.nonblocking import Driver
 from oarlock._collectives.notices import Tender
+from oarlock._collectives.peer import Peer
 from oarlock._collectives.revocation import Doubts, Revocation, Stamp, Targets
+from oarlock._collectives.ring_transport import RingTransport
+from oarlock._collectives.routes import Inlet, Outlet
 from oarlock._health.ledger import Entry
-from oarlock._health.pair_ledger import PairLedger
+from oarlock._health.pair_ledger import News, PairLedger
 from oarlock._health.status_table import IDLE, RUNS_ALONE
 from oarlock._health.stream_health import StreamHealth
 from oarlock._health.thread_waits import on_helper_thread
 from oarlock._io.byte_stream import SLICE_S
+from oarlock._native import recv_array, routes_by_stream, send_array
 from oarlock._protocol.commands import key_of
 from oarlock._protocol.health import Wait
 from oarlock._protocol.timing import now_ns
@@ -49,33 +52,15 @@ _SELDOM_BLOCKS_BYTES = 32 << 10
 """Every link buffers this much, so waiting for such a send need not hurry the other transfers."""
 
 
-@dataclass(slots=True)
-class _Peer:
-    """A connection is used only by the thread that holds its driver."""
-
-    writer: Writer
-    writing: Driver
-    sends: deque[Transfer]
-    reader: Reader
-    reading: Driver
-    ledger: PairLedger
-    told: Stamp | None = None
-    """That of the latest notice."""
-    is_draining: bool = False
-    filling: Transfer | None = None
-    """The receive of the message that is being read."""
-    marker: Transfer | None = None
-    """While `recover` waits for the peer's."""
-
-
 class PointToPoint:
     """One stream's messages. Any thread may use it, also during a collective."""
 
     def __init__(self, health: StreamHealth, links: Links) -> None:
         self._health, self._links, self._first_key = health, links, key_of(health.stream, 0)
-        self._peers: dict[int, _Peer] = {}
+        self._peers: dict[int, Peer] = {}
         self._revocation, self._partners = Revocation(health.rank), links.partners()
         self._matching = Matching(self._revocation)
+        routes_by_stream[health] = [None] * (2 * health.size)
         self._started: set[Driver] = set()
         """Those that may have work which nobody has begun."""
         self._ended_in = 0
@@ -95,6 +80,8 @@ class PointToPoint:
             kind, value = "pickle", Serialized(value, on_progress=peer.writer.moved)
         elif type(value) is not np.ndarray:
             kind, value = "tensor", to_array(value)
+            if send_array(rank, value, tag, OWN_SCOPE, kind):
+                return
         stamp, news = self._stamp(rank), peer.ledger.tell(self._first_key + health.command)
         if not peer.writing.acquire_idle():
             transfer = Transfer(True, (rank,), OWN_SCOPE, tag, kind, value)
@@ -111,17 +98,19 @@ class PointToPoint:
 
     def receive(self, rank: int, tag: int, out: Any) -> Any:
         into, tag = None if out is None else to_overwrite(out), _checked(tag)
+        if into is not out and recv_array(rank, into, tag, OWN_SCOPE) is into:
+            return out
         kind, value = self._receive(peer := self._peer(rank, "recv from"), rank, tag, into)
         if kind == "pickle":  # Only now, when the link is in step again, may rebuilding the value raise.
             value = load(value.data, on_progress=peer.reader.moved)
         if into is None or value is into:
             return value if out is None else out
-        if (array := _array_in(value)) is None:
+        if (array := array_in(value)) is None:
             self._refuse(rank, describe(into.dtype, into.shape), "something that is not a plain array")
         self._check(rank, tag, into, tag, Header(OWN_SCOPE, "array", array.dtype, array.shape))
         return deliver(array, out, peer.reader.moved)
 
-    def _receive(self, peer: _Peer, rank: int, tag: int, into: np.ndarray | None) -> tuple[Kind, Any]:
+    def _receive(self, peer: Peer, rank: int, tag: int, into: np.ndarray | None) -> tuple[Kind, Any]:
         health, revocation = self._health, self._revocation
         command, targets = health.command, health.targets
         if peer.reading.acquire_idle():
@@ -141,14 +130,40 @@ class PointToPoint:
                     if value is not None:
                         if header.standing or health.misses.known:
                             check_message(health, rank, stamp[0], header.standing)
-                        peer.ledger.hear(sent_in := self._first_key + stamp[0], header.news)
-                        if unlike := peer.ledger.take(sent_in, self._first_key + command):
-                            self._refuse_value(rank, command, unlike)
+                        self._judge(peer, rank, stamp, header.news, command)
                         return header.kind, value
             finally:
                 peer.reading.release()
         self.wait(transfer := self._post_receive(into, (rank,), OWN_SCOPE, tag, command, targets))
         return transfer.kind, transfer.buffer
+
+    def _judge(self, peer: Peer, rank: int, stamp: Stamp, news: News, command: int) -> None:
+        peer.ledger.hear(sent_in := self._first_key + stamp[0], news)
+        if unlike := peer.ledger.take(sent_in, self._first_key + command):
+            self._refuse_value(rank, command, unlike)
+
+    def _add_routes(self, rank: int, peer: Peer) -> None:
+        health, revocation, matching = self._health, self._revocation, self._matching
+
+        def stamp() -> Stamp | None:
+            found = self._stamp(rank)
+            return None if peer.ledger.tell(self._first_key + health.command) else found
+
+        def taken(stamp: Stamp) -> None:
+            try:
+                with matching.lock:
+                    revocation.note_taken(rank, stamp, health.command, health.targets)
+                    revocation.hear(rank, stamp)
+                self._judge(peer, rank, stamp, None, health.command)
+            finally:
+                peer.reading.release()
+
+        routes, failures = routes_by_stream[health], (revocation, "failed_in", revocation, "orphan")
+        if not routes[2 * rank] and type(peer.writer.stream) is RingTransport:
+            routes[2 * rank] = Outlet(peer.writer, peer.writing, (*failures, peer, "sends"), stamp)
+        if not routes[2 * rank + 1] and type(peer.reader.stream) is RingTransport:
+            queued = matching, "posted", matching, "unexpected", peer, "is_draining", self, "_started"
+            routes[2 * rank + 1] = Inlet(peer.reader, peer.reading, failures + queued, taken)
 
     def isend(self, array: np.ndarray, rank: int, scope: str, tag: int) -> Transfer:
         """Starts to send a C-contiguous array, which must not change until the transfer is done."""
@@ -238,7 +253,7 @@ class PointToPoint:
         self._started.add(driver)
         driver.start()
 
-    def _peer(self, rank: int, verb: str) -> _Peer:
+    def _peer(self, rank: int, verb: str) -> Peer:
         """Also checks the call."""
         health = self._health
         if self._is_forked:
@@ -252,7 +267,7 @@ class PointToPoint:
             self._spread_failure()
         return self._peers.get(rank) or self._link(rank)
 
-    def _link(self, rank: int) -> _Peer:
+    def _link(self, rank: int) -> Peer:
         if found := self._peers.get(rank):
             return found
         health, matching, sends = self._health, self._matching, deque[Transfer]()
@@ -267,7 +282,8 @@ class PointToPoint:
             on_helper_thread() and not (peer.filling or peer.marker or matching.is_wanted(rank))
         )
         ledger = PairLedger(health.ledger, health.rank, rank)
-        peer: _Peer = _Peer(writer, writing, sends, reader, reading, ledger)
+        peer: Peer = Peer(writer, writing, sends, reader, reading, ledger)
+        writer.on_linked = reader.on_linked = partial(self._add_routes, rank, peer)
         return self._peers.setdefault(rank, peer)
 
     def _stamp(self, rank: int) -> Stamp:
@@ -478,11 +494,3 @@ def _checked(tag: int) -> int:
     if not 0 <= (tag := operator.index(tag)) < 1 << 32:
         raise ValueError(f"tag must be from 0 to 2**32 - 1, not {tag}")
     return tag
-
-
-def _array_in(value: Any) -> np.ndarray | None:
-    """The elements of a received array or tensor. None for any value that `out` cannot hold."""
-    try:
-        return to_array(value) if is_tensor(value) else value if type(value) is np.ndarray else None
-    except TypeError:
-        return None

@@ -12,7 +12,6 @@ import threading
 import numpy as np
 
 from oarlock._io.byte_stream import ByteStream, OnProgress
-from oarlock._io.frames import CHUNK
 from oarlock._io.ring import SLICE_NS, SPIN_NS, RingStream
 from oarlock._native import read_chunks, write_message
 from oarlock._os.memfd import memory_file
@@ -27,11 +26,11 @@ class RingTransport(RingStream):
         super().__init__(memoryview(self._mapping), bounded=True)
         self._positions = memoryview(self._mapping).cast("q")[:32:16]
         """The ring's two counters: the bytes written, and the bytes read."""
-        self._writing, self._trimmed_at = threading.Lock(), 0
+        self.writing, self._trimmed_at = threading.Lock(), 0
 
     def trim(self) -> None:
         """Frees the pages of an empty ring, unless it has gone all the way round since last time."""
-        with self._writing:
+        with self.writing:
             written, read = self._positions
             if written == read and written - self._trimmed_at < _MEMORY_BYTES:
                 self._mapping.madvise(mmap.MADV_REMOVE, mmap.PAGESIZE)
@@ -42,8 +41,8 @@ class RingTransport(RingStream):
     ) -> None:
         before = 0
         while True:
-            with self._writing:
-                at = write_message(self.ring, header, array, before, CHUNK, detail, number)
+            with self.writing:
+                at = write_message(self.ring, header, array, before, detail, number)
             if at == len(header) + array.nbytes:
                 return
             on_progress(at > before)

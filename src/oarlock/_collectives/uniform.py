@@ -34,15 +34,19 @@ from oarlock._collectives.data_movement import (
     Pattern,
     move_steps,
 )
+from oarlock._collectives.intra_node import SLOT_BYTES
 from oarlock._collectives.kernels import result_type
 from oarlock._collectives.plan import Plan
 from oarlock._collectives.reduce_scatter import reduce_scatter_steps
+from oarlock._native import fit_steps
 
 _MAX_PLANS, _MAX_PLANNED_BYTES = 1024, 8 << 30
 """A plan has a step for each round, which makes it about a 300th of its array."""
+_MOST_FITTED_ROUNDS = 16
+"""Past this a move gets a plan of its own, in which a long part has the room that short ones leave."""
 _REDUCE_SCATTER = Pattern("reduce_scatter", scattered=True)
 _NOTHING = np.empty(0, np.uint8)
-_ndarray, _empty = np.ndarray, np.empty
+_ndarray, _empty, _INT64 = np.ndarray, np.empty, np.dtype(np.int64)
 
 
 class _Call(NamedTuple):
@@ -84,6 +88,7 @@ class UniformCollectives:
         self.size = len(self.ranks)
         self._reductions: dict[tuple[object, ...], _Call] = {}
         self._plans: dict[tuple[object, ...], _Call] = {}
+        self._for_parts: dict[tuple[object, ...], Plan] = {}
         self._barrier: Plan | None = None
         budget.make_room(self, 0)
 
@@ -156,24 +161,39 @@ class UniformCollectives:
             call = self._reductions[key] = _Call(plan, result_type(op, dtype), shape, True)
         return call
 
-    def _allgather_as(self, name: str, x: np.ndarray) -> np.ndarray:
-        """An allgather that is part of the collective `name`. Members must agree on that too."""
-        return self._perform(ALLGATHER, None, x, None, name)  # type: ignore[no-any-return]
-
-    def _alltoallv(self, name: str, sizes: np.ndarray, source: np.ndarray, result: np.ndarray) -> None:
-        """Moves `sizes[i, j]` bytes from member i to member j. Each array is its parts' bytes, in order."""
-        self._move_parts(name, ALLTOALL, sizes, source, result)
-
-    def _allgatherv(self, name: str, sizes: np.ndarray, source: np.ndarray, result: np.ndarray) -> None:
-        """Gives every member the `sizes[i]` bytes of each member i, in order."""
-        self._move_parts(name, ALLGATHER, sizes[:, None], source, result)
+    def _share_counts(self, name: str, rows: np.ndarray, counts: list[int]) -> np.ndarray:
+        """Every member's `counts`. This is where members that differ in anything else are found."""
+        if (plan := self._for_parts.get(key := (name, rows.dtype, rows.shape[1:], len(counts)))) is None:
+            what = f"{name} of rows of {describe(rows.dtype, rows.shape[1:])} of int64 ({len(counts)},)"
+            self._budget.make_room(self, 0)
+            plan = self._for_parts[key] = self._comm.plan(what, move_steps, ALLGATHER, 0, 8 * len(counts))
+        self._comm.run(plan, np.array(counts, _INT64), matrix := _empty((self.size, len(counts)), _INT64))
+        return matrix
 
     def _move_parts(
-        self, name: str, pattern: Pattern, sizes: np.ndarray, source: np.ndarray, result: np.ndarray
+        self, name: str, pattern: Pattern, counts: np.ndarray, rows: np.ndarray, result: np.ndarray
     ) -> None:
-        digest = xxh3_64_hexdigest(sizes.astype(np.int64).tobytes())
-        what = f"{name} of {sizes.sum()} bytes in parts #{digest}"
-        self._comm.run(self._comm.plan(what, move_steps, pattern, self.ranks[0], sizes), source, result)
+        """Moves `counts[i, j]` rows from member i to member j. An allgather has only one column.
+
+        Counts may change at every call, and planning costs far more than a small move. So that uses a plan
+        for equal parts of as many rounds as the longest needs, and cuts its regions to fit.
+        """
+        comm, source = self._comm, contiguous(rows, self._health.moved)
+        row_bytes = math.prod(rows.shape[1:]) * rows.itemsize
+        what = f"{name} of parts #{xxh3_64_hexdigest(counts.tobytes(), row_bytes)}"
+        round_bytes = SLOT_BYTES // (self.size - 1 or 1) & -64 if pattern.scattered else SLOT_BYTES
+        rounds = -(-counts.item(counts.argmax()) * row_bytes // round_bytes) or 1
+        if rounds > _MOST_FITTED_ROUNDS:
+            return comm.run(comm.plan(what, move_steps, pattern, 0, counts * row_bytes), source, result)
+        # It is taken out meanwhile, so that no other thread can change its steps.
+        if (plan := self._for_parts.pop(key := (pattern.name, rounds), None)) is None:
+            self._budget.make_room(self, rounds * round_bytes * self.size)
+            plan = comm.plan(what, move_steps, pattern, 0, rounds * round_bytes)
+        (schedule,) = plan.schedules.values()
+        sent, received = counts[self.rank], counts[:, self.rank if pattern.scattered else 0]
+        fit_steps(schedule.steps, rounds * round_bytes, row_bytes, sent.tolist(), received.tolist())
+        comm.run(comm.rename(plan, what), source, result)
+        self._for_parts[key] = plan
 
     def _finish_pending(self) -> None:
         """Before any copy of an argument, which a nonblocking collective may still be filling."""
@@ -186,6 +206,7 @@ class UniformCollectives:
     def _forget_plans(self) -> None:
         self._reductions.clear()
         self._plans.clear()
+        self._for_parts.clear()
 
     def _member(self, rank: int, name: str) -> int:
         if (rank := operator.index(rank)) not in self.ranks:
@@ -193,8 +214,8 @@ class UniformCollectives:
             raise ValueError(f"{name} must be a member's rank in the session ({members}), not {rank}")
         return rank
 
-    def _perform(self, pattern: Pattern, option: Any, x: Any, out: Any, name: str = "") -> Any:
-        """`option` is the root or the operation. `name` replaces the pattern's in the description."""
+    def _perform(self, pattern: Pattern, option: Any, x: Any, out: Any) -> Any:
+        """`option` is the root or the operation."""
         self._finish_pending()
         wants_tensor = False
         if type(x) is not _ndarray:
@@ -204,14 +225,14 @@ class UniformCollectives:
                 return None if result is None else out
             wants_tensor = out is None and is_tensor(x)
             x = self._stand_in(pattern, option, out) if x is None and pattern.from_root else as_array(x)
-        key = name or pattern.name, option, x.dtype, x.shape
+        key = pattern.name, option, x.dtype, x.shape
         if (call := self._plans.get(key)) is None:
             if pattern is _REDUCE_SCATTER and not x.dtype.isnative:
                 return self._perform(pattern, option, self._native(x), out)
             self._budget.make_room(
                 self, x.nbytes * (1 if pattern.scattered or pattern.from_root else self.size)
             )
-            call = self._plans[key] = self._plan(pattern, name or pattern.name, option, x.dtype, x.shape)
+            call = self._plans[key] = self._plan(pattern, option, x.dtype, x.shape)
         plan, dtype, shape, sends = call
         source = contiguous(x, self._health.moved) if sends else _NOTHING
         if shape is None:
@@ -241,10 +262,8 @@ class UniformCollectives:
         row = as_array(out)
         return np.broadcast_to(row, (self.size, *row.shape)) if pattern.scattered else row
 
-    def _plan(
-        self, pattern: Pattern, name: str, option: Any, dtype: np.dtype, shape: tuple[int, ...]
-    ) -> _Call:
-        comm = self._comm
+    def _plan(self, pattern: Pattern, option: Any, dtype: np.dtype, shape: tuple[int, ...]) -> _Call:
+        comm, name = self._comm, pattern.name
         if pattern.scattered and shape[:1] != (self.size,):
             raise ValueError(f"{name} needs a row for each of {self.size} members, not the shape {shape}")
         row = shape[1:] if pattern.scattered else shape

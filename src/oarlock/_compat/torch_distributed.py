@@ -26,19 +26,24 @@ def override_device_backends(choose: Callable[[dict[str, str]], dict[str, str]])
     config.get_device_backend_map = lambda self: choose(dict(asked_for(self)))
 
 
-def replace_all_reduce(body: Callable[..., Any]) -> tuple[Callable[..., Any], dict[Any, Any]]:
-    """Has `dist.all_reduce` call `body`, and keeps its identity, by which `torch.compile` knows it.
+def replace_body(name: str, body: Callable[..., Any]) -> Callable[..., Any]:
+    """Has that function of `dist` call `body`, and keeps its identity, by which `torch.compile` knows it.
 
-    Returns torch's own body, and the groups that are coalescing. A torch whose function is not the expected
-    logging wrapper, around the same parameters, is left as it is.
+    Returns torch's own body. A torch whose function is not the expected logging wrapper, around the same
+    parameters, is left as it is.
     """
-    c10d = sys.modules[C10D_MODULE]
-    original = inspect.unwrap(c10d.all_reduce)
+    function = getattr(sys.modules[C10D_MODULE], name)
+    original: Callable[..., Any] = inspect.unwrap(function)
     if list(inspect.signature(original).parameters) == list(inspect.signature(body).parameters):
-        for cell in getattr(c10d.all_reduce, "__closure__", None) or ():
+        for cell in getattr(function, "__closure__", None) or ():
             if cell.cell_contents is original:
                 cell.cell_contents = functools.wraps(original)(body)
-    return original, c10d._world.pg_coalesce_state
+    return original
+
+
+def coalescing_groups() -> Any:
+    """Torch's own table of them, which it changes in place."""
+    return sys.modules[C10D_MODULE]._world.pg_coalesce_state
 
 
 def replace_native_fp16_hook(group_type: type) -> None:

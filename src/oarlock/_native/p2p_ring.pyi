@@ -1,10 +1,8 @@
 from oarlock._native.aliases import Bytes
 from oarlock._native.ring import Ring
 
-def write_message(
-    ring: Ring, envelope: bytes, data: Bytes, at: int, kind: int, detail: int, number: int, /
-) -> int:
-    """Writes any `envelope` as a message with `detail`, and `data` as frames of `kind`, for at most a slice.
+def write_message(ring: Ring, envelope: bytes, data: Bytes, at: int, detail: int, number: int, /) -> int:
+    """Writes any `envelope` as a message with `detail`, and `data` as chunks, for at most a slice.
 
     It starts at byte `at` of the two together, and returns where it got to.
     """

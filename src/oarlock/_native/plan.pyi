@@ -12,6 +12,14 @@ class Step:
 def local_step(kernel: int, inputs: tuple[tuple[int, int, int], ...], out: tuple[int, int, int], /) -> Step:
     """Reduces `inputs`, in order, into `out`. With a kernel of 0 it copies the first."""
 
+def fit_steps(
+    steps: tuple[Step, ...], room_bytes: int, row_bytes: int, sent: list[int], received: list[int], /
+) -> None:
+    """For steps that only move parts of `room_bytes` each. Has them move parts of so many rows instead.
+
+    It changes the steps, so they must not be running.
+    """
+
 def run_steps(
     steps: tuple[Step, ...],
     source: Bytes,

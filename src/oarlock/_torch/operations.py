@@ -163,23 +163,38 @@ def all_to_all_single(
     """No `rows` means equal parts. Other ranks' parts may differ, so sizes are always exchanged."""
     array, source = target(output), readable(input)
     check_alike("all_to_all", [array], source.dtype, None)
-    by_row = source.reshape(len(input), source.size // max(len(input), 1))
-    sent, parts = _split(by_row, input_rows, members.size), _split(array, output_rows, members.size)
+    sent = _part_sizes(len(input), source.size, input_rows, members.size)
+    due = _part_sizes(len(array), array.size, output_rows, members.size)
     if not members.is_ascending:
-        return _exchange(members, parts, [part.ravel() for part in sent])
+        return _exchange(
+            members, _split(array, output_rows, members.size), _split(source, sent, members.size)
+        )
     if not len(input_rows) and not len(output_rows):
         check_alike("all_to_all", [array], source.dtype, source.size)
-    arguments = "alltoallv", source, source, [part.size for part in sent], array.ravel()
-    return lambda group: _deliver_parts(group, *group._exchange_parts(*arguments), parts)
+    into = array.ravel() if array.flags.c_contiguous else None
+
+    def run(group: Group) -> None:
+        received, counts = group._exchange_parts("alltoallv", source, source, sent, into)
+        if counts != due:
+            _check_counts(group, counts, due)
+        if received is not into:
+            distribute(received, [array])
+
+    return run
+
+
+def _part_sizes(length: int, elements: int, rows: Sequence[int], size: int) -> list[int]:
+    """In elements, for a tensor that has so many in `length` rows."""
+    counts = list(map(int, rows)) or [length // size] * size
+    if len(counts) != size or sum(counts) != length or min(counts) < 0:
+        how = f"as {counts} among {size} ranks" if len(rows) else f"into {size} equal parts"
+        raise ValueError(f"all_to_all cannot split a tensor's {length} rows {how}")
+    return counts if elements == length else [elements // length * count for count in counts]
 
 
 def _split(array: np.ndarray, rows: Sequence[int], size: int) -> list[np.ndarray]:
-    counts = [int(count) for count in rows] or [len(array) // size] * size
-    if len(counts) != size or sum(counts) != len(array) or min(counts) < 0:
-        how = f"as {counts} among {size} ranks" if len(rows) else f"into {size} equal parts"
-        raise ValueError(f"all_to_all cannot split a tensor's {len(array)} rows {how}")
-    stops = itertools.accumulate(counts)
-    return [array[stop - count : stop] for count, stop in zip(counts, stops, strict=True)]
+    edges = itertools.accumulate(_part_sizes(len(array), len(array), rows, size), initial=0)
+    return [array[start:stop] for start, stop in itertools.pairwise(edges)]
 
 
 def _exchange(members: Members, arrays: list[np.ndarray], sources: list[np.ndarray]) -> Collective:
@@ -190,12 +205,16 @@ def _exchange(members: Members, arrays: list[np.ndarray], sources: list[np.ndarr
 
 
 def _deliver_parts(group: Group, received: np.ndarray, counts: list[int], parts: list[np.ndarray]) -> None:
-    """Ends the generation unless each member sent as many elements as its part holds."""
-    for rank, part, count in zip(group.ranks, parts, counts, strict=True):
-        if part.size != count:
-            text = f"expected {part.size} elements, but rank {rank} sent {count}"
-            current().health.fail(text, CollectiveMismatch)
+    _check_counts(group, counts, [part.size for part in parts])
     distribute(received, parts)
+
+
+def _check_counts(group: Group, counts: list[int], due: list[int]) -> None:
+    """Ends the generation unless each member sent as many elements as were due."""
+    for rank, expected, count in zip(group.ranks, due, counts, strict=True):
+        if expected != count:
+            text = f"expected {expected} elements, but rank {rank} sent {count}"
+            current().health.fail(text, CollectiveMismatch)
 
 
 def _in_place(array: np.ndarray, collective: Callable[[Group, np.ndarray], object]) -> Collective:

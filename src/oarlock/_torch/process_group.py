@@ -28,9 +28,14 @@ from oarlock._collectives.handles import communicating_for_torch
 from oarlock._collectives.nonblocking import Request
 from oarlock._collectives.plan import Plan
 from oarlock._compat.torch_compiler import hide_from_compiler
-from oarlock._compat.torch_distributed import replace_all_reduce, replace_native_fp16_hook, unbatch_messages
+from oarlock._compat.torch_distributed import (
+    coalescing_groups,
+    replace_body,
+    replace_native_fp16_hook,
+    unbatch_messages,
+)
 from oarlock._compat.torch_tensors import gradient_wrapper_test
-from oarlock._native import is_in_command
+from oarlock._native import is_in_command, recv_at, send_array, send_at
 from oarlock._os.process_control import move_heap_to_huge_pages
 from oarlock._torch import operations
 from oarlock._torch.arrays import copied, memory_of, readable, target
@@ -81,7 +86,7 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         self._last_started: dict[Context, Request] = {}
         self._blocks: dict[int, list[TransferWork]] = {}
         """The messages of each thread's open coalescing block."""
-        self._streams = streams
+        self._streams, self._live_ranks = streams, set(members.ranks)
         self._context = streams and streams.take(label, members, is_default)
 
     def shutdown(self) -> None:
@@ -92,7 +97,7 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
                 context.health.check()
         if self._streams and self._context:
             self._streams.give_back(self._context)
-        self._streams = None
+        self._streams, self._live_ranks = None, set()
 
     def getBackendName(self) -> str:
         return "oarlock"
@@ -163,11 +168,7 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         if (
             type(tensor) is _Tensor
             and (known := SUMS.get(dtype := tensor.dtype))
-            and tensor.is_cpu
-            and tensor.is_contiguous()
-            and not tensor.is_neg()
-            and not _is_transformed(tensor)
-            and (address := tensor.data_ptr())
+            and (address := _address(tensor))
         ):
             group = self._groups.get(context := self._context or current()) or self._group(context)
             if (call := group._reductions.get(key := (dtype, tensor.numel()))) is None:
@@ -310,7 +311,10 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
     @operation
     def send(self, tensors: list[Any], destination: int, tag: int = 0) -> Any:
         p2p, peer = current().p2p, self._members.session_rank(destination)
-        transfer = p2p.isend(readable(_only(tensors)), peer, self._scope, tag)
+        array = readable(_only(tensors))
+        if send_array(peer, array, tag, self._scope, "array"):
+            return Finished([])
+        transfer = p2p.isend(array, peer, self._scope, tag)
         if self._streams:
             self._streams.sends[id(transfer)] = transfer
         return self._message(TransferWork(p2p, transfer, self._members.ranks, None))
@@ -369,13 +373,64 @@ def _all_reduce(tensor: Any, op: Any = _SUM, group: Any = None, async_op: bool =
     return _torch_all_reduce(tensor, op, group, async_op)
 
 
+def _send(tensor: Any, dst: Any = None, group: Any = None, tag: int = 0, group_dst: Any = None) -> None:
+    """The body of `dist.send`, likewise."""
+    found = _plain_message(tensor, dst, group, group_dst, tag)
+    if not (found and _send_at(*found, "array")):
+        _torch_send(tensor, dst, group, tag, group_dst)
+
+
+def _recv(tensor: Any, src: Any = None, group: Any = None, tag: int = 0, group_src: Any = None) -> Any:
+    if (found := _plain_message(tensor, src, group, group_src, tag)) and _recv_at(*found):
+        return found[0]
+    return _torch_recv(tensor, src, group, tag, group_src)
+
+
+def _plain_message(
+    tensor: Any, rank: Any, group: Any, group_rank: Any, tag: int
+) -> tuple[int, Any, int, str] | None:
+    """The peer, memory, tag and scope of a message that a route may move."""
+    if type(group := dist.group.WORLD if group is None else group) is not ProcessGroup:
+        return None
+    if rank is None and type(group_rank) is int and 0 <= group_rank < group._members.size:
+        rank, group_rank = group._members.ranks[group_rank], None
+    if (
+        group_rank is None
+        and type(rank) is int
+        and rank in group._live_ranks
+        and is_in_command()
+        and not is_profiling()
+        and not is_recording()
+        and not _has_torch_function(tensor)
+        and type(tensor) is _Tensor
+        and (known := SUMS.get(tensor.dtype))
+        and (address := _address(tensor))
+    ):
+        count = tensor.numel()
+        return rank, (address, count * known[0].itemsize, count, known[0]), tag, group._scope
+    return None
+
+
+def _address(tensor: Any) -> Any:
+    """False unless its elements lie there in order."""
+    return (
+        tensor.is_cpu
+        and tensor.is_contiguous()
+        and not tensor.is_neg()
+        and not _is_transformed(tensor)
+        and tensor.data_ptr()
+    )
+
+
+_send_at, _recv_at = communicating_for_torch(send_at), communicating_for_torch(recv_at)
 _run_at = communicating_for_torch(Communicator.run_at)
 _is_transformed = gradient_wrapper_test()
 _has_torch_function = torch.overrides.has_torch_function_unary
-hide_from_compiler(ProcessGroup, _all_reduce)
+hide_from_compiler(ProcessGroup, _all_reduce, _send, _recv)
 replace_native_fp16_hook(ProcessGroup)
 unbatch_messages(ProcessGroup)
-_torch_all_reduce, _coalescing = replace_all_reduce(_all_reduce)
+_torch_all_reduce, _coalescing = replace_body("all_reduce", _all_reduce), coalescing_groups()
+_torch_send, _torch_recv = replace_body("send", _send), replace_body("recv", _recv)
 
 
 def _only(tensors: Any) -> Any:

@@ -23,19 +23,17 @@ Parsed take_header(Cursor *cursor, Header *header, Expected expected) {
     return check_header(header, expected);
 }
 
-static void copy_by_strips(Cursor *c, char *to, size_t length, bool past_cache, uint32_t *sum) {
-    char *first = c->data + c->at % c->capacity;
-    for (size_t done = 0, asked = 0, size; done < length; done += size, c->at += size) {
-        for (; asked < done + 4 * PREFETCH_BYTES; asked += PREFETCH_BYTES) prefetch(first, asked, length);
-        size = MIN(MIN(PREFETCH_BYTES, length - done), c->capacity - c->at % c->capacity);
-        *sum = (past_cache ? crc_past_cache : crc)(*sum, c->data + c->at % c->capacity, size, to + done);
+static void copy_past_cache(Cursor *c, char *to, size_t length, uint32_t *sum) {
+    for (size_t done = 0, size; done < length; done += size, c->at += size) {
+        size = MIN(length - done, c->capacity - c->at % c->capacity);
+        *sum = crc_past_cache(*sum, c->data + c->at % c->capacity, size, to + done);
     }
 }
 
 Parsed take_payload(Cursor *cursor, const Header *header, char *to, Copy copy) {
     uint32_t sum = 0;
     if (copy == AT_ONCE) copy_at(cursor, to, header->length, false, &sum);
-    else copy_by_strips(cursor, to, header->length, copy == PAST_CACHE, &sum);
+    else copy_past_cache(cursor, to, header->length, &sum);
     return sum == header->payload_crc ? COMPLETE : BAD_PAYLOAD;
 }
 

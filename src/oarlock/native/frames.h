@@ -59,9 +59,9 @@ typedef struct {
     bool numbered;
 } Expected;
 
-/* For a frame in memory. Each advances the cursor. A long message from another core is best copied by strips,
-   and a huge one past the cache too: see crc.h. */
-typedef enum { AT_ONCE, BY_STRIPS, PAST_CACHE } Copy;
+/* For a frame in memory. Each advances the cursor. A huge message is best copied past the cache: see crc.h.
+ */
+typedef enum { AT_ONCE, PAST_CACHE } Copy;
 Parsed take_header(Cursor *cursor, Header *header, Expected expected);
 Parsed take_payload(Cursor *cursor, const Header *header, char *to, Copy copy);
 

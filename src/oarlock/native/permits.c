@@ -67,6 +67,11 @@ bool expire_permit(void) {
     return permit && permit->has_guests;
 }
 
+PyObject *callers_health(void) {
+    Permit *permit = callers_permit();
+    return permit ? permit->health : NULL;
+}
+
 bool works_for(PyObject *health, int64_t command) {
     Permit *permit = callers_permit();
     return is_one_command || (permit && permit->health == health && permit->command == command);

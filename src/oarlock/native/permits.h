@@ -4,5 +4,7 @@
 
 bool begin_command(PyObject *health, PyObject *number);
 bool expire_permit(void);
+/* The stream that its permit names, borrowed, or NULL. */
+PyObject *callers_health(void);
 /* Whether the caller works for that command of that stream. */
 bool works_for(PyObject *health, int64_t command);

@@ -3,7 +3,13 @@
 #include "kernels.h"
 #include "waiting.h"
 
+typedef struct Planned {
+    Region *region;
+    size_t start, size;
+} Planned;
+
 static void destroy_step(Step *step) {
+    PyMem_Free(step->planned);
     Py_XDECREF(step->owner);
     PyObject_Free(step);
 }
@@ -24,6 +30,10 @@ bool parse_region(Step *step, PyObject *tuple, Region *region) {
         return PyErr_Format(PyExc_ValueError, "%R is not a region", tuple);
     *region = (Region){buffer, start, stop - start};
     if (stop > start) step->reach[buffer] = MAX(step->reach[buffer], (size_t)stop);
+    if (stop == start || buffer == SCRATCH) return true;
+    Planned *grown = PyMem_Realloc(step->planned, (step->planned_count + 1) * sizeof *grown);
+    if (!grown) return PyErr_NoMemory();
+    (step->planned = grown)[step->planned_count++] = (Planned){region, start, stop - start};
     return true;
 }
 
@@ -78,6 +88,34 @@ static PyObject *py_local_step(PyObject *module, ARGUMENTS) {
     return (PyObject *)step;
 }
 
+static PyObject *py_fit_steps(PyObject *module, ARGUMENTS) {
+    PyObject *steps, *counts[SCRATCH];
+    uint64_t room, row_bytes, rows, edges[SCRATCH][MAX_MEMBERS + 1];
+    PARSE("onnoo", &steps, &room, &row_bytes, &counts[SOURCE], &counts[RESULT]);
+    REQUIRE(PyTuple_Check(steps) && room && room <= UINT32_MAX);
+    for (int buffer = SOURCE; buffer < SCRATCH; buffer++) {
+        REQUIRE(PyList_Check(counts[buffer]) && PyList_GET_SIZE(counts[buffer]) <= MAX_MEMBERS);
+        for (Py_ssize_t i = edges[buffer][0] = 0; i < PyList_GET_SIZE(counts[buffer]); i++) {
+            rows = PyLong_AsUnsignedLongLong(PyList_GET_ITEM(counts[buffer], i));
+            REQUIRE(rows != UINT64_MAX && (unsigned __int128)rows * row_bytes <= room);
+            edges[buffer][i + 1] = edges[buffer][i] + rows * row_bytes;
+        }
+    }
+    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(steps); i++) {
+        Step *step = (Step *)PyTuple_GET_ITEM(steps, i);
+        REQUIRE(Py_IS_TYPE(step, &StepType));
+        step->reach[SOURCE] = step->reach[RESULT] = 0;
+        for (Planned *each = step->planned; each < step->planned + step->planned_count; each++) {
+            size_t buffer = each->region->buffer, part = each->start / room;
+            REQUIRE(part < (size_t)PyList_GET_SIZE(counts[buffer]));
+            size_t end = edges[buffer][part + 1], start = MIN(edges[buffer][part] + each->start % room, end);
+            *each->region = (Region){buffer, start, MIN(each->size, end - start)};
+            step->reach[buffer] = MAX(step->reach[buffer], end);
+        }
+    }
+    Py_RETURN_NONE;
+}
+
 /* Runs steps from `*next` on, for one time slice. Returns STEP_DONE only after the last. */
 static Outcome run_slice(PyObject *steps, Py_ssize_t *next, Call *call) {
     call->until_ns = now_ns() + slice_ns, call->moved = false;
@@ -123,5 +161,5 @@ static PyObject *py_run_steps(PyObject *module, ARGUMENTS) {
     return run_call(steps, buffers, &call, report, "__call__") ? PyBool_FromLong(call.flag) : NULL;
 }
 
-static PyMethodDef functions[] = {EXPORT(local_step), EXPORT(run_steps), {NULL}};
+static PyMethodDef functions[] = {EXPORT(local_step), EXPORT(fit_steps), EXPORT(run_steps), {NULL}};
 ON_IMPORT(module) { return PyModule_AddType(module, &StepType) || PyModule_AddFunctions(module, functions); }

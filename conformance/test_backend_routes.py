@@ -1,0 +1,58 @@
+"""`dist.send` and `dist.recv` mean the same when they skip torch's own code."""
+
+import pytest
+import torch
+import torch.distributed as dist
+
+import oarlock
+from oarlock._collectives.context import current
+
+
+def link():
+    dist.init_process_group("oarlock")
+    pair = dist.new_group([1, 2])
+    if rank := dist.get_rank():
+        (dist.send if rank == 1 else dist.recv)(torch.zeros(1), 3 - rank)
+    return pair
+
+
+@pytest.fixture(scope="module")
+def workers():
+    with oarlock.Session(3, preload=["torch"]) as session:
+        yield session, session.call(link)
+
+
+def test_plain_tensors_need_no_general_path(workers):
+    def pass_on(pair):
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(current().p2p, "isend", None)
+            patch.setattr(current().p2p, "irecv", None)
+            for tag, dtype in enumerate([torch.bfloat16, torch.int64, torch.float32]):
+                x = torch.arange(tag, tag + 6, dtype=dtype)
+                if dist.get_rank() == 1:
+                    dist.send(x.view(2, 3), group=pair, group_dst=1, tag=tag)
+                    dist.isend(-x, 2).wait()
+                dist.barrier()
+                if dist.get_rank() == 2:
+                    assert dist.recv(out := torch.empty_like(x), group=pair, group_src=0, tag=tag) == 1
+                    assert out.equal(x)
+                    assert dist.recv(out.view(3, 2), 1) == 1 and out.equal(-x)
+
+    workers[0].call(pass_on, workers[1]).gather()
+
+
+def test_a_recv_leaves_the_messages_of_other_tags_groups_and_earlier_receives(workers):
+    def pass_on(pair):
+        labels = [(None, 0), (None, 0), (pair, 0), (None, 0), (None, 1), (None, 0)]
+        got = torch.zeros(len(labels), 1)
+        for index, label in enumerate(labels if dist.get_rank() == 1 else []):
+            dist.send(torch.tensor([index + 1.0]), 2, *label)
+        dist.barrier()
+        if dist.get_rank() == 2:
+            first = dist.irecv(got[0], 1)
+            for index in (1, 3, 2, 5, 4):
+                dist.recv(got[index], 1, *labels[index])
+            first.wait()
+        return got.flatten().tolist()
+
+    assert workers[0].call(pass_on, workers[1]).get(2) == [1, 2, 3, 4, 5, 6]

@@ -1,0 +1,31 @@
+"""What one stream keeps about each worker with which it has messages."""
+
+from __future__ import annotations
+
+from collections import deque
+from dataclasses import dataclass
+
+from oarlock._collectives.matching import Transfer
+from oarlock._collectives.messages import Reader, Writer
+from oarlock._collectives.nonblocking import Driver
+from oarlock._collectives.revocation import Stamp
+from oarlock._health.pair_ledger import PairLedger
+
+
+@dataclass(slots=True)
+class Peer:
+    """A connection is used only by the thread that holds its driver."""
+
+    writer: Writer
+    writing: Driver
+    sends: deque[Transfer]
+    reader: Reader
+    reading: Driver
+    ledger: PairLedger
+    told: Stamp | None = None
+    """That of the latest notice."""
+    is_draining: bool = False
+    filling: Transfer | None = None
+    """The receive of the message that is being read."""
+    marker: Transfer | None = None
+    """While `recover` waits for the peer's."""
