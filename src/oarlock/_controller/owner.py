@@ -19,7 +19,10 @@ from oarlock._protocol.timing import PING_S
 
 _HELD_S = 2.0
 """A start can fail of a hold this long, since the shortest time in which anything must answer is 3 s."""
-_NEEDED = {f"oarlock-{job}" for job in ("console", "io", "leases", "line", "output", "owner", "push", "warm")}
+_NEEDED = {
+    f"oarlock-{job}"
+    for job in ("console", "holds", "io", "leases", "line", "output", "owner", "push", "warm")
+}
 """The threads that a shutdown waits for."""
 
 

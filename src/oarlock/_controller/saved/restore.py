@@ -225,17 +225,20 @@ class Restore:
 
     def _start(self, jobs: Jobs, target: _Target, source: Source, threads: int) -> Exchange:
         moved_s, chunks = time.monotonic(), sorted(target.missing)
+        hosts = source.addresses if isinstance(source, FromHosts) else []
 
         def hear(answer: Arrived) -> None:
             nonlocal moved_s
             target.missing.difference_update(answer.chunks)
             moved_s = time.monotonic() if answer.chunks else moved_s
-            for host in source.addresses if answer.final and isinstance(source, FromHosts) else ():
+            for host in hosts if answer.final else ():
                 for failures in self._failures:
                     if host in answer.failed or (target.missing and host not in answer.busy):
                         earlier = failures.get(host) if len(target.missing) == len(chunks) else None
                         failures[host] = earlier[0] if earlier else moved_s, time.monotonic()
-                    else:
+                    elif host in answer.busy:
+                        failures[host] = (time.monotonic(),) * 2  # It stays usable, but is asked last.
+                    elif hosts == [host]:  # Of several, a silent one may only have been outrun.
                         failures.pop(host, None)
 
         on_progress = partial(self._generation.health.note_push, self._ranks.stream, self._ranks.members)
