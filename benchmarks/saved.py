@@ -1,17 +1,22 @@
 """Times a value's way from one session to another, beside bare sockets, and many small saves and restores.
 
-    python benchmarks/saved.py [--workers 4] [--mib 384] [--pages 250] [--page-kib 180]
+    python benchmarks/saved.py [--plain] [--workers 4] [--mib 384] [--pages 250] [--page-kib 180]
 
-The two sessions run on the first two hosts of OARLOCK_HOSTS. Every round has new data, and is checked.
+The two sessions run on the first two hosts of OARLOCK_HOSTS, or else on a rack, which `--plain` leaves
+without TLS. Every round has new data, and is checked.
 """
 
 import argparse
 import asyncio
+import os
 import socket
 import statistics
+import subprocess
+import sys
 import time
 
 import numpy as np
+from rack import Rack
 from xxhash import xxh3_64_intdigest
 
 import oarlock
@@ -105,7 +110,14 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     for name, default in {"workers": 4, "mib": 384, "rounds": 3, "pages": 250, "page-kib": 180}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
-    options, hosts = parser.parse_args(), oarlock.hosts_from_env()[:2]
+    parser.add_argument("--plain", action="store_true")
+    options = parser.parse_args()
+    if "OARLOCK_HOSTS" not in os.environ:
+        rack = Rack(hosts=2, cores=8, slots=options.workers, agents="plain" if options.plain else "tls")
+        if not rack.fits():
+            sys.exit("The rack needs 16 cores.")
+        sys.exit(subprocess.call([*rack.prefix(), sys.executable, *sys.argv]))
+    hosts = oarlock.hosts_from_env()[:2]
     with (
         oarlock.Session(options.workers, hosts=hosts[1:]) as sink,
         oarlock.Session(options.workers, hosts=hosts) as source,
