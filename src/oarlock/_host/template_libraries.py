@@ -31,6 +31,8 @@ _THREAD_EXIT_S, _POLL_S = 1.0, 0.01
 def import_libraries(modules: Sequence[str]) -> None:
     """Exits with the reason if workers must import them for themselves. No library can catch that."""
     descriptors, threads = _own("fd"), _own("task")
+    # Otherwise Intel's OpenMP, which some builds of PyTorch load, pins every forked child to the first core.
+    os.environ.setdefault("KMP_INIT_AT_FORK", "FALSE")
     survey.begin()
     try:
         with _only_installed_code(), _without_ranks():
