@@ -20,7 +20,7 @@ LAYERS = [
     ("_worker",),
     ("_host", "_controller"),
     ("__init__",),
-    ("bench",),
+    ("bench", "vllm"),
     ("cli",),
     ("__main__",),
 ]

@@ -1,0 +1,70 @@
+"""Keeps requests through a change of workers.
+
+The scheduler has every token that a client was sent, and a lost step has sent none. So new workers only need
+each request's tokens: they compute its cache again, as after any preemption.
+"""
+
+from __future__ import annotations
+
+from typing import Any
+from weakref import WeakKeyDictionary
+
+from vllm.logger import init_logger
+from vllm.v1.core.sched import scheduler
+from vllm.v1.core.sched.output import NewRequestData, SchedulerOutput
+from vllm.v1.outputs import ModelRunnerOutput
+from vllm.v1.request import RequestStatus
+
+LOST = ModelRunnerOutput(req_ids=[], req_id_to_index={})
+"""The result of a step if the workers that ran the last one are gone."""
+_MAX_LOST_STEPS = 4
+"""With no token between them. A request that itself kills workers must not do so for ever."""
+log = init_logger("vllm.oarlock")
+
+
+class Scheduler(scheduler.Scheduler):  # type: ignore[misc]
+    def __init__(self, *args: Any, **kwargs: Any) -> None:
+        super().__init__(*args, **kwargs)
+        self._has_workers = True
+        self._unknown_to_workers: set[str] = set()
+        self._lost_at = WeakKeyDictionary[Any, list[int]]()
+        """A request's length at each of its lost steps."""
+
+    def add_request(self, request: Any) -> None:
+        super().add_request(request)
+        if request.resumable:  # It holds its cache while it waits for input, and cannot be preempted.
+            self._fail(request, "oarlock.vllm does not support streaming input")
+
+    def schedule(self, *args: Any, **kwargs: Any) -> Any:
+        """Without workers, steps are empty. So the engine still hears of aborts and signals."""
+        if not self._has_workers:
+            return SchedulerOutput.make_empty()
+        step = super().schedule(*args, **kwargs)
+        if moved := self._unknown_to_workers & step.scheduled_cached_reqs.resumed_req_ids:
+            self._unknown_to_workers -= moved
+            step.moved_requests = [
+                (NewRequestData.from_request(request, ()), list(request.output_token_ids))
+                for request in map(self.requests.get, moved)
+            ]
+        return step
+
+    def update_from_output(self, step: Any, output: Any) -> Any:
+        if output is LOST and self._has_workers:
+            self._start_over(step)
+        self._has_workers = output is not LOST
+        return super().update_from_output(step, output)
+
+    def _start_over(self, lost_step: Any) -> None:
+        self.reset_prefix_cache(reset_running_requests=True)
+        self._unknown_to_workers = {name for name, each in self.requests.items() if each.num_output_tokens}
+        for name, request in self.requests.items():
+            if request.status == RequestStatus.PREEMPTED and not request.num_output_tokens:
+                request.status = RequestStatus.WAITING  # Only a new request gets its prompt's logprobs.
+            if name in lost_step.num_scheduled_tokens:
+                (lengths := self._lost_at.setdefault(request, [])).append(request.num_tokens)
+                if lengths.count(request.num_tokens) >= _MAX_LOST_STEPS:
+                    self._fail(request, f"its workers were lost {_MAX_LOST_STEPS} times in a row")
+
+    def _fail(self, request: Any, reason: str) -> None:
+        log.error("Request %s failed: %s", request.request_id, reason)
+        self.grammar_compile_error_reqs.add(request.request_id)  # vLLM ends these, and tells their clients.

@@ -1,0 +1,155 @@
+"""Requests outlive their workers.
+
+These run in float32. In bfloat16, a cache that is computed again differs enough to change a close choice.
+"""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import urllib.error
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+
+import openai
+import psutil
+import pytest
+
+from vllm_checks.isolated import GPT2
+from vllm_checks.server import Server, hosts
+
+pytestmark = pytest.mark.timeout(1800)
+# Steps this small make every request resume in pieces.
+FLAGS = "--enforce-eager", "--dtype=float32", "--max-num-batched-tokens=64", "--max-num-seqs=8"
+COUNT = 80
+REQUESTS = [
+    {"prompt": "The capital of France is", "repetition_penalty": 1.3},
+    {"prompt": "Once upon a time", "temperature": 1, "seed": 1, "frequency_penalty": 0.5},
+    {"prompt": "It was a dark and stormy night. " * 20, "temperature": 1, "seed": 2},
+    {"prompt": "A list:", "temperature": 1, "seed": 3, "structured_outputs": {"regex": r"( [a-z]+ \d,){90}"}},
+]
+
+
+@pytest.fixture(scope="module")
+def running():
+    env = {"OARLOCK_HOSTS": hosts(1), "OARLOCK_VLLM_STANDBY": "1", "VLLM_SERVER_DEV_MODE": "1"}
+    with Server(GPT2, 2, *FLAGS, OMP_NUM_THREADS="1", **env) as server:
+        yield server.ready()
+
+
+@pytest.fixture
+def server(running):
+    before = len(running.log)
+    yield running
+    print(running.log[before:])
+
+
+@pytest.fixture(scope="module")
+def expected(running):
+    return [running.tokens(count=COUNT, **request) for request in REQUESTS]
+
+
+@contextlib.contextmanager
+def requests_under_way(server):
+    """Gives the lists that their tokens arrive in, once each has a few. Its end waits for the rest."""
+    texts = [[] for _ in REQUESTS]
+    pool = ThreadPoolExecutor(len(REQUESTS))
+    pairs = zip(texts, REQUESTS, strict=True)
+    jobs = [pool.submit(text.extend, server.stream(count=COUNT, **request)) for text, request in pairs]
+    pool.shutdown(wait=False)
+    server.wait_for(lambda: min(map(len, texts)) >= 5)
+    assert not any(job.done() for job in jobs)
+    yield texts
+    for job in jobs:
+        job.result()
+
+
+def await_exit(server, pids):
+    server.wait_for(lambda: not any(map(psutil.pid_exists, pids)))
+
+
+def test_workers_listen_on_no_port_and_run_no_gloo(server):
+    for host, pid in enumerate(server.sessions(2)[0]):
+        command = [*os.environ[f"BENCH_ENTER_host{host}"].split(), "ss", "-Htanp"]
+        sockets = [
+            row for row in subprocess.check_output(command, text=True).splitlines() if f"={pid}," in row
+        ]
+        assert sockets
+        assert [row for row in sockets if not row.startswith("ESTAB")] == []
+        names = [psutil.Process(thread.id).name() for thread in psutil.Process(pid).threads()]
+        assert not [name for name in names if "gloo" in name or "ZMQ" in name]
+
+
+def test_a_call_that_new_workers_would_miss_is_refused(server):
+    body = json.dumps({"method": "reload_weights"}).encode()
+    with pytest.raises(urllib.error.HTTPError):
+        urllib.request.urlopen(f"{server.url}/collective_rpc", body)
+    assert "does not support 'reload_weights'" in server.log
+    assert len(server.tokens("Hello", 3)) == 3
+
+
+@pytest.mark.parametrize(("fault", "rank"), [(signal.SIGKILL, 0), (signal.SIGSTOP, 1)], ids=["kill", "stop"])
+def test_requests_go_on_unchanged_on_the_standby(server, expected, fault, rank):
+    serving, _ = server.sessions(2)
+    moves = server.log.count("Requests move")
+    with requests_under_way(server) as texts:
+        os.kill(serving[rank], fault)
+    assert texts == expected
+    assert server.log.count("Requests move") > moves
+    await_exit(server, serving)
+
+
+def test_an_idle_server_recovers_and_forgets_its_cached_prefixes(server, expected):
+    def prompt_logprobs():
+        answer = server.client.completions.create(
+            model=GPT2, prompt="a b c", max_tokens=0, echo=True, logprobs=1
+        )
+        return answer.choices[0].logprobs.token_logprobs[1:3]
+
+    serving, standby = server.sessions(2)
+    before = prompt_logprobs()
+    assert server.tokens(count=COUNT, **REQUESTS[2]) == expected[2]
+    for pids in standby, serving:
+        os.kill(pids[0], signal.SIGKILL)
+    server.wait_for(lambda: server.health() == 503)
+    server.ready()
+    assert prompt_logprobs() == before
+    assert server.tokens(count=COUNT, **REQUESTS[2]) == expected[2]
+
+
+def test_requests_survive_further_faults_during_recovery(server, expected):
+    serving, standby = server.sessions(2)
+    loaded = len(server.loading_workers())
+    with requests_under_way(server) as texts:
+        moves = server.log.count("Requests move")
+        os.kill(serving[1], signal.SIGKILL)
+        server.wait_for(lambda: server.log.count("Requests move") > moves)
+        os.kill(standby[0], signal.SIGKILL)
+        os.kill(server.wait_for(lambda: server.loading_workers()[loaded:])[0], signal.SIGKILL)
+        assert server.health() == 503
+    assert texts == expected
+    server.ready()
+
+
+def test_a_request_that_kills_its_workers_fails_and_the_server_lives():
+    flags = "--logits-processors", "vllm_checks.poison:Poison"
+    with Server(GPT2, 2, *FLAGS, *flags, OMP_NUM_THREADS="1", PYTHONPATH=os.getcwd()) as server:
+        before = server.ready().tokens("Hello", 8)
+        with pytest.raises(openai.APIError):
+            server.tokens("Hello", 8, vllm_xargs={"poison": 1})
+        assert "lost 4 times in a row" in server.log
+        assert server.tokens("Hello", 8) == before
+
+
+def test_a_server_that_cannot_get_workers_gives_up(tmp_path):
+    (hosts_file := tmp_path / "hosts").write_text(hosts(1))
+    env = {"OARLOCK_HOSTS": str(hosts_file), "OARLOCK_VLLM_PATIENCE_S": "3"}
+    with Server(GPT2, 2, *FLAGS, OMP_NUM_THREADS="1", **env) as server:
+        (pids,) = server.ready().sessions(1)
+        hosts_file.write_text(hosts(1).split(",")[0])
+        with pytest.raises(openai.APIError), requests_under_way(server):
+            os.kill(pids[0], signal.SIGKILL)
+        server.process.wait(120)
+        assert "no workers have served for 3 s" in server.log
+        assert not any(map(psutil.pid_exists, pids))
