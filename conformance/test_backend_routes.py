@@ -56,3 +56,14 @@ def test_a_recv_leaves_the_messages_of_other_tags_groups_and_earlier_receives(wo
         return got.flatten().tolist()
 
     assert workers[0].call(pass_on, workers[1]).get(2) == [1, 2, 3, 4, 5, 6]
+
+
+def test_a_view_of_a_freed_storage_is_refused(workers):
+    def use_freed():
+        (view := torch.ones(8)[2:]).untyped_storage().resize_(0)
+        with pytest.raises(TypeError, match="freed"):
+            dist.all_reduce(view)
+        with pytest.raises(TypeError, match="freed"):
+            dist.send(view, 2)
+
+    workers[0].on(1).call(use_freed).gather()

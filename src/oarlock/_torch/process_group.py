@@ -50,6 +50,8 @@ from oarlock.store.torch import TorchStore
 
 _AllreduceOptions, _SUM, _Tensor = dist.AllreduceOptions, dist.ReduceOp.SUM, torch.Tensor
 _AVG = dist.ReduceOp.AVG
+_NO_OFFSET = 1 << 45
+"""A view of a freed storage gives its offset as its address. No offset is this large."""
 _rendezvous_counts = Counter[str]()
 _faults_at_last_move = 0
 
@@ -418,7 +420,8 @@ def _address(tensor: Any) -> Any:
         and tensor.is_contiguous()
         and not tensor.is_neg()
         and not _is_transformed(tensor)
-        and tensor.data_ptr()
+        and ((address := tensor.data_ptr()) >= _NO_OFFSET or tensor.untyped_storage().nbytes())
+        and address
     )
 
 
