@@ -1,4 +1,4 @@
-"""`oarlock bench load` and `oarlock bench swap`."""
+"""`oarlock bench load`, `swap` and `beside`."""
 
 from __future__ import annotations
 
@@ -10,9 +10,12 @@ from .loading import Loading
 from .open_loop import Load
 from .options import (
     Duration,
+    Each,
     Hosts,
     Json,
+    Rate,
     Seed,
+    StepMs,
     Transport,
     Workers,
     choose_seed,
@@ -21,6 +24,8 @@ from .options import (
     parse_size,
     report,
 )
+from .serve import TRAFFIC
+from .serve import beside as run_beside
 from .swap import swap as run_swap
 
 
@@ -49,3 +54,22 @@ def swap(
     layout, size_bytes = parse_layout(workers, hosts, Transport.auto), parse_size(size, "--size")
     with report(as_json, workers=workers, size=size, seed=(seed := choose_seed(seed))) as figures:
         figures |= run_swap(layout, Load(duration, seed), size_bytes, neighbour)
+
+
+def beside(
+    workers: Workers = 8,
+    hosts: Hosts = "1",
+    size: Annotated[str, typer.Option(help="Of each transfer.")] = "384MiB",
+    traffic: Annotated[str, typer.Option(help="The kinds to try, with commas.")] = ",".join(TRAFFIC),
+    duration: Each = 30,
+    rate: Rate = 20_000,
+    step_ms: StepMs = 40,
+    seed: Seed = None,
+    as_json: Json = False,
+) -> None:
+    """Serves, first quietly and then beside large results, shards and arguments on another stream."""
+    layout, size_bytes = parse_layout(workers, hosts, Transport.auto), parse_size(size, "--size")
+    if unknown := set(names := traffic.split(",")) - set(TRAFFIC):
+        raise typer.BadParameter(f"{min(unknown)!r} is none of {', '.join(TRAFFIC)}", param_hint="--traffic")
+    with measuring(layout, as_json, size=size, seed=(seed := choose_seed(seed))) as (system, figures):
+        figures |= run_beside(system, Load(duration, seed, rate, step_ms), names, size_bytes)

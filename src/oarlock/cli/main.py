@@ -23,14 +23,14 @@ from oarlock._store.server import serve
 from oarlock._version import VERSION
 from oarlock.bench.fleet import fleet
 from oarlock.bench.subcommands import app as bench
-from oarlock.bench.transfer_subcommands import load, swap
+from oarlock.bench.transfer_subcommands import beside, load, swap
 from oarlock.cli.drain import drain
 from oarlock.cli.run import SETTINGS, run
 from oarlock.cli.status import status
 from oarlock.errors import OarlockError
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False, help=__doc__)
-for benchmark in (load, swap, fleet):
+for benchmark in (load, swap, beside, fleet):
     bench.command()(benchmark)
 app.add_typer(bench, name="bench")
 app.command(context_settings=SETTINGS)(run)
