@@ -45,8 +45,9 @@ def test_a_ring_shows_whole_frames_and_keeps_them_until_they_are_released():
     chance = random.Random(0)
     frames = [encode(1, 2, number, chance.randbytes(chance.choice([0, 300, 5000]))) for number in range(500)]
     ends, wire, received = {0, *itertools.accumulate(map(len, frames))}, memoryview(b"".join(frames)), b""
+    is_cut = False
     while len(received) < max(ends):
-        views = reader.peek((reader,))
+        views, is_cut = reader.peek((reader,), chance.choice([0, 1, 4000, 1 << 20]), is_cut)
         wire = wire[writer.write(wire[: chance.choice([1, 20, 3000, 20_000])]) :]
         received += b"".join(views)
         reader.release((reader,))
@@ -54,7 +55,7 @@ def test_a_ring_shows_whole_frames_and_keeps_them_until_they_are_released():
     assert received == b"".join(frames)
     writer.write(bytes(32))
     with pytest.raises(CorruptFrame):
-        reader.peek((reader,))
+        reader.peek((reader,), 1 << 20, False)
 
 
 def test_a_command_laid_in_a_ring_is_the_same_frame_and_is_checked():

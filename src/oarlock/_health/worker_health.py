@@ -16,6 +16,7 @@ from collections.abc import Callable
 import msgspec
 
 from oarlock import _native
+from oarlock._health.bulk_work import BulkWork
 from oarlock._health.causes import relay_lost
 from oarlock._health.lease import LeaseHolder, explain_hangup
 from oarlock._health.link_meter import LinkMeter
@@ -48,7 +49,7 @@ class WorkerHealth:
         self._words = table.row(rank, 0).words
         self._holder = LeaseHolder(spec, now_s(), hears_store=False)
         self.cause: Cause | None = None
-        self.link_meter = LinkMeter(now_s())
+        self.link_meter, self.bulk = LinkMeter(now_s()), BulkWork(table, rank)
         self.pushes_in_hand: dict[object, float] = {}
         """For each push that does not wait for its link: since when this worker has not answered it."""
         self.on_end: Callable[[], object] = lambda: None

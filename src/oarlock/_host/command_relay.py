@@ -3,6 +3,8 @@
 It never blocks: the controller's window leaves room for all that a stream sends, so a full stream holds up no
 other. It decodes neither commands nor the replies in rings, so each end checks the other's own checksums.
 In a session on the controller's machine it only opens streams.
+
+Replies share one link. So while several streams are at work, each may have only a little there unread.
 """
 
 from __future__ import annotations
@@ -10,6 +12,8 @@ from __future__ import annotations
 import contextlib
 import os
 import socket
+import sys
+from collections import deque
 from collections.abc import Callable, Mapping
 from typing import Any
 
@@ -24,7 +28,8 @@ from oarlock._io.handshake import Hello
 from oarlock._io.loop import Connection, Loop
 from oarlock._os.limits import exhaustion
 from oarlock._os.reserves import has_address_space
-from oarlock._protocol.commands import BATCH, MAX_STREAMS, Ack, Launched
+from oarlock._os.tcp_info import tcp_info
+from oarlock._protocol.commands import BATCH, MAX_STREAMS, RECEIPT, RECENT_S, TURN_BYTES, Ack, Launched
 from oarlock._protocol.spec import Spec
 from oarlock._protocol.timing import now_ns
 from oarlock._queues.memory import Load, QueueMemory, create_queue_file
@@ -34,6 +39,8 @@ from oarlock.errors import ChannelError, CorruptFrame
 _READ_BYTES = 1 << 20
 _MAX_UNSENT_BYTES = 4 << 20
 """Past this, replies wait on the workers until the controller has read more."""
+_READER_BYTES_PER_US = 2000
+"""More than a controller can take in. A stream's window allows for a round trip at this rate."""
 
 
 def _one_way_tcp_pair() -> tuple[ByteStream, ByteStream]:
@@ -56,6 +63,7 @@ class _Stream:
         self._channels: list[Channel] = []
         self._workers: list[Connection] = []
         self.acknowledged = [0] * table.node.count
+        self.moved_ns = self.unread_bytes = 0
         self.replies: RingReplies | ChannelReplies
         if spec.transport != "auto":
             self.replies = ChannelReplies(memory, done, self._channels)
@@ -99,7 +107,11 @@ class CommandRelay:
         self._inboxes: Mapping[int, Forwarder] = {}
         self._buffer, self._header = memoryview(b""), b""
         self._batch_index = self._batch_left_bytes = 0
-        self._received_bytes = 0
+        self._received_bytes = self._posted_bytes = 0
+        self._unread: deque[tuple[int, _Stream, int]] = deque()
+        """Replies that no receipt covers yet: where they end on the link, their stream, and their size."""
+        info = tcp_info(link.read_fd)
+        self._window_bytes = 3 * TURN_BYTES + _READER_BYTES_PER_US * (info.least_round_trip_us if info else 0)
         self._peak_bytes = 2 * (_MAX_UNSENT_BYTES + table.node.count * _READ_BYTES)
         """What queueing one more round of replies may take, as the buffer moves."""
         self._stopped = False
@@ -146,14 +158,17 @@ class CommandRelay:
         )
 
     def tell_controller(self, message: object) -> None:
-        self._controller.post(pack(message))
+        self._post([], message)
+
+    def _post(self, replies: list[Any], message: object) -> None:
+        self._posted_bytes += len(frame := pack(message))
+        self._controller.post([*replies, frame])
 
     def _read_commands(self) -> None:
         try:
             if (count := self._controller.channel.stream.read_into((self._buffer,))) == 0:
                 raise ChannelError("the controller closed it")
             if count and not self._stopped:
-                self._received_bytes += count
                 self._fan_out(self._buffer[:count])
         except ChannelError as error:
             self._controller.close()
@@ -170,24 +185,42 @@ class CommandRelay:
             if self._batch_left_bytes:
                 taken = data[: self._batch_left_bytes]
                 self._batch_left_bytes -= len(taken)
+                self._received_bytes += len(taken)
                 self._table.head[FED_NS + self._batch_index] = now_ns()
                 self._streams[self._batch_index].write(taken)
             else:
                 taken = data[: HEADER_BYTES - len(self._header)]
                 self._header += taken
                 if len(self._header) == HEADER_BYTES:
-                    self._begin_batch()
+                    self._take_header()
             data = data[len(taken) :]
 
-    def _begin_batch(self) -> None:
-        kind, index, size_bytes, _ = first_frame(self._header)
+    def _take_header(self) -> None:
+        (kind, index, size_bytes, _), self._header = first_frame(self._header), b""
+        if kind == RECEIPT:
+            return self._take_receipt(size_bytes)
         if kind != BATCH or index >= MAX_STREAMS:
             raise CorruptFrame("a batch of commands has a bad header")
         if index not in self._streams:
             stream = self._streams[index] = _Stream(self._loop, self._spec, self._table, self._file, index)
             for rank in self._table.node.ranks:
                 self._inboxes[rank].forward(Hello("stream", body=bytes([index])), stream.connect_worker())
-        self._header, self._batch_index, self._batch_left_bytes = b"", index, size_bytes
+        self._batch_index, self._batch_left_bytes = index, size_bytes
+        self._received_bytes += HEADER_BYTES
+
+    def _take_receipt(self, read_bytes: int) -> None:
+        while self._unread and self._unread[0][0] <= read_bytes:
+            _, stream, size_bytes = self._unread.popleft()
+            stream.unread_bytes -= size_bytes
+        if any(stream.replies.is_cut for stream in self._streams.values()):
+            self.gather()
+
+    def _room_for(self, stream: _Stream) -> int:
+        since_ns = now_ns() - RECENT_S * 1e9
+        for other in self._streams.values():
+            if other.moved_ns > since_ns and other is not stream:
+                return max(self._window_bytes - stream.unread_bytes, 0)
+        return sys.maxsize
 
     def _lose_controller(self, error: ChannelError) -> None:
         self._on_fault(f"lost its link with the controller: {error}")
@@ -206,19 +239,31 @@ class CommandRelay:
         moved = {}
         try:
             for index, stream in self._streams.items():
-                replies, done = stream.replies.peek()
-                parts += replies
+                was_cut = stream.replies.is_cut
+                replies, done = stream.replies.peek(self._room_for(stream))
+                if replies:
+                    parts += replies
+                    self._note_unread(stream, sum(map(len, replies)))
+                if was_cut and not stream.replies.is_cut:
+                    os.eventfd_write(self._doorbell, 1)  # For the replies that have come meanwhile.
                 if done != stream.acknowledged:
                     moved[index] = stream.acknowledged = done
+                    stream.moved_ns = now_ns()
                 for channel, since_ns in stream.replies.late.items():
                     self._await_reply(channel.stream.read_fd, since_ns)
         except ChannelError as error:
             self.stop()
             return self._on_fault(f"could not read a worker's reply: {error}")
-        ack = Ack(moved, self._received_bytes, self.cpu.load is Load.CROWDED)
-        self._controller.post([*parts, pack(ack)])
+        self._post(parts, Ack(moved, self._received_bytes, self.cpu.load is Load.CROWDED))
         for stream in self._streams.values() if parts else ():
             stream.replies.release()
+
+    def _note_unread(self, stream: _Stream, size_bytes: int) -> None:
+        """In parts, since the last `TURN_BYTES` may get no receipt, and must not keep the window shut."""
+        stream.unread_bytes += size_bytes
+        for left_bytes in range(size_bytes, 0, -TURN_BYTES):
+            self._posted_bytes += (part_bytes := min(left_bytes, TURN_BYTES))
+            self._unread.append((self._posted_bytes, stream, part_bytes))
 
     def _await_reply(self, fd: int, since_ns: int) -> None:
         def gather_once() -> None:

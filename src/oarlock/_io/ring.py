@@ -20,6 +20,7 @@ class RingStream(ByteStream):
     def __init__(self, memory: memoryview, *, bounded: bool) -> None:
         super().__init__([])
         self.ring = Ring(memory, _LINE_BYTES, 1 + bounded, 0)
+        self._capacity_bytes = len(memory) - (1 + bounded) * _LINE_BYTES
 
     def read(self) -> bytes | None:
         return self.ring.read(_READ_BYTES)
@@ -40,5 +41,9 @@ class RingStream(ByteStream):
         return self.ring.wait(False, 0, 0, int(timeout_s * 1e9))
 
     def wait_writable(self, watch: Watch) -> None:
-        while not self.ring.wait(True, SPIN_NS, 0, SLICE_NS):
+        self.wait_drained(self._capacity_bytes - 1, watch)
+
+    def wait_drained(self, unread_bytes: int, watch: Watch) -> None:
+        """Until the ring holds no more than that."""
+        while not self.ring.wait(self._capacity_bytes - unread_bytes, SPIN_NS, 0, SLICE_NS):
             watch()

@@ -23,6 +23,8 @@ ALIAS = 2
 """The detail of a CONFIGURE that carries an alias, and the key that it stands for."""
 IN_BLOCK = 13
 """Wraps a call that is part of an `exclusive` block or an update, outside any other wrapping."""
+RECEIPT = 14
+"""To a relay: an empty frame which says that the controller has read `number` bytes from it."""
 BATCH = 15
 """To a relay: an empty frame which says that the next `number` bytes are commands of the stream `detail`."""
 # Replies. The detail is the worker's rank. The number is a fetch's id, or for the last three, a key.
@@ -61,6 +63,9 @@ A serving load fills it in about 3 s, so its driver is not blocked before a supe
 STAGED_WINDOW_BYTES = 64 << 20
 """A stream stages no more for a worker that has this much waiting, in two commands or more."""
 REPLY_CHUNK_BYTES = 1 << 19
+TURN_BYTES, RECENT_S = 1 << 17, 1.0
+"""While other streams have been at work so recently, a large reply goes in chunks of this size, and only a few
+are on their way at once. The controller sends a receipt each time that it has read this much."""
 
 _NUMBER_BITS = 48
 FIRST_ALIAS = 1 << _NUMBER_BITS - 1

@@ -20,6 +20,9 @@ class RingReplies:
         self._done = done
         self._rings = tuple(memory.reply_ring(index).ring for index in range(len(memory.replied_bytes)))
         self.late: dict[Channel, int] = {}
+        self._due = self._delivered = [0] * len(self._rings)
+        self.is_cut = False
+        """Whether `peek` has left replies behind. They go before any newer ones, so no worker is starved."""
 
     def collect(self) -> tuple[list[Frame], list[int]]:
         """Returns new replies and each worker's last finished command. Raises `ChannelError`."""
@@ -28,10 +31,14 @@ class RingReplies:
         (frames,) = map(self._rings[0].gather, [self._rings])
         return frames, done
 
-    def peek(self) -> tuple[Sequence[bytes | memoryview], list[int]]:
-        """Like `collect`, but the replies are still encoded, and may be used only until `release`."""
-        done = self._done.values()
-        return self._rings[0].peek(self._rings), done
+    def peek(self, room_bytes: int) -> tuple[Sequence[bytes | memoryview], list[int]]:
+        """Like `collect`, for about so many bytes. They are still encoded, and last only until `release`."""
+        if not self.is_cut:
+            self._due = self._done.values()
+        replies, self.is_cut = self._rings[0].peek(self._rings, room_bytes, self.is_cut)
+        if not self.is_cut:
+            self._delivered = self._due
+        return replies, self._delivered
 
     def release(self) -> None:
         self._rings[0].release(self._rings)
@@ -46,8 +53,14 @@ class ChannelReplies:
         """Each worker's last finished command whose replies have all been read."""
         self.late: dict[Channel, int] = {}
         """Those that lack bytes which their workers have written, and when they last brought any."""
+        self.is_cut = False
 
-    def peek(self) -> tuple[Sequence[bytes | memoryview], list[int]]:
+    def peek(self, room_bytes: int) -> tuple[Sequence[bytes | memoryview], list[int]]:
+        """Gives all that has come, if there is any room."""
+        self.is_cut = not room_bytes
+        if self.is_cut:
+            self.late = {}
+            return [], self._delivered
         done, counted = self._done.values(), self._replied_bytes.tolist()
         frames: list[Frame] = []
         was_late, self.late = self.late, {}

@@ -6,6 +6,7 @@ array in it is resized, or a tensor shrinks, the fetch fails.
 
 from __future__ import annotations
 
+import contextlib
 import marshal
 import os
 from typing import Any
@@ -14,13 +15,14 @@ import msgspec
 
 from oarlock._codec.flat import flatten, with_tail
 from oarlock._codec.values import Serialized
+from oarlock._health.bulk_work import BULK_BYTES
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.frames import encode
 from oarlock._io.ring import RingStream
 from oarlock._native import MARSHAL_VERSION, marshal_value
 from oarlock._protocol import commands
-from oarlock._protocol.commands import REPLY_CHUNK_BYTES, Raised
+from oarlock._protocol.commands import REPLY_CHUNK_BYTES, TURN_BYTES, Raised
 from oarlock._protocol.health import Wait
 from oarlock._queues.memory import QueueMemory
 
@@ -68,11 +70,26 @@ class Replier:
             self._write(commands.VALUE_CHUNK, fetch, prepared.whole())
         else:
             self._write(commands.VALUE_SIZE, fetch, size_bytes.to_bytes(8, "little"))
-            for start in range(0, size_bytes, REPLY_CHUNK_BYTES):
-                chunk = prepared.read(start, min(start + REPLY_CHUNK_BYTES, size_bytes))
-                self._write(commands.VALUE_CHUNK, fetch, chunk)
-                self._health.moved()
-                self.notify()
+            self.notify()
+            bulk, start = self._health.worker.bulk, 0
+            while start < size_bytes:
+                with bulk.piece() if size_bytes >= BULK_BYTES else contextlib.nullcontext():
+                    start = self._write_chunk(fetch, prepared, start)
+
+    def _write_chunk(self, fetch: int, value: Serialized, start: int) -> int:
+        """Returns where it ends. Beside other streams the ring stays shallow, as what is in it cannot pause."""
+        health = self._health
+        takes_turns = health.worker.bulk.is_beside_others(health.stream)
+        stop = min(start + (TURN_BYTES if takes_turns else REPLY_CHUNK_BYTES), value.size_bytes)
+        if takes_turns and isinstance(self._stream, RingStream):
+            self._stream.wait_drained(2 * TURN_BYTES, self._stall)
+        self._write(commands.VALUE_CHUNK, fetch, value.read(start, stop))
+        health.moved()
+        self.notify()
+        return stop
+
+    def _stall(self) -> None:
+        self._health.stall(Wait(self._health.command, "a reply", for_controller=True))
 
     def _write(self, kind: int, number: int, payload: bytes | memoryview | list[Any]) -> None:
         health = self._health
@@ -88,10 +105,9 @@ class Replier:
 
     def _write_rest(self, rest: memoryview) -> None:
         health = self._health
-        wait = Wait(health.command, "a reply", for_controller=True)
         while rest:
             self.notify()
-            self._stream.wait_writable(lambda: health.stall(wait))
+            self._stream.wait_writable(self._stall)
             health.moved()
             written = self._stream.write((rest,))
             self._replied_bytes[self._index] += written

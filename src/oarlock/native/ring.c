@@ -140,15 +140,16 @@ static PyObject *py_gather(Ring *self, ARGUMENTS) {
     return all;
 }
 
-/* Appends views of the whole frames that wait in a ring, and leaves `wanted` where they end. */
-static bool peek(Ring *self, PyObject *views) {
+/* Appends views of the whole frames before `seen` while there is room, and leaves `wanted` where they end. */
+static bool peek(Ring *self, PyObject *views, uint64_t *room_bytes, bool *is_cut) {
     Cursor c = cursor(self);
-    uint64_t end = self->seen = counter(self->counters, 0)->value;
+    uint64_t end = self->seen;
     Expected any = {.most = c.capacity - sizeof(Header)};
     for (Header header; end - c.at >= sizeof header; c.at += sizeof header + header.length) {
         Parsed parsed = take_header(&(Cursor){c.data, c.capacity, c.at}, &header, any);
         if (parsed != COMPLETE) return raise_corrupt(parsed, &header, any);
-        if (header.length > end - c.at - sizeof header) break;
+        if (header.length > end - c.at - sizeof header || (*is_cut = !*room_bytes)) break;
+        *room_bytes -= MIN(*room_bytes, sizeof header + header.length);
     }
     self->wanted = c.at;
     for (uint64_t at = self->position, size; at < c.at; at += size) {
@@ -163,11 +164,16 @@ static bool peek(Ring *self, PyObject *views) {
 
 static PyObject *py_peek(Ring *self, ARGUMENTS) {
     PyObject *rings;
-    PARSE("o", &rings);
+    uint64_t room_bytes, resumes;
+    PARSE("onn", &rings, &room_bytes, &resumes);
+    bool is_cut = false;
     PyObject *views = are_rings(self, rings) ? PyList_New(0) : NULL;
-    for (Py_ssize_t i = 0; views && i < PyTuple_GET_SIZE(rings); i++)
-        if (!peek((Ring *)PyTuple_GET_ITEM(rings, i), views)) Py_CLEAR(views);
-    return views;
+    for (Py_ssize_t i = 0; views && i < PyTuple_GET_SIZE(rings); i++) {
+        Ring *ring = (Ring *)PyTuple_GET_ITEM(rings, i);
+        if (!resumes) ring->seen = counter(ring->counters, 0)->value;
+        if (!peek(ring, views, &room_bytes, &is_cut)) Py_CLEAR(views);
+    }
+    return views ? Py_BuildValue("NN", views, PyBool_FromLong(is_cut)) : NULL;
 }
 
 static PyObject *py_release(Ring *self, ARGUMENTS) {
@@ -182,12 +188,13 @@ static PyObject *py_release(Ring *self, ARGUMENTS) {
 }
 
 static PyObject *py_wait(Ring *self, ARGUMENTS) {
-    uint64_t for_room, spin_ns, poll_ns, sleep_ns;
-    PARSE("nnnn", &for_room, &spin_ns, &poll_ns, &sleep_ns);
+    uint64_t room_bytes, spin_ns, poll_ns, sleep_ns;
+    PARSE("nnnn", &room_bytes, &spin_ns, &poll_ns, &sleep_ns);
+    bool for_room = room_bytes;
     REQUIRE(self->counters.stride >= 128 && for_room < self->counters.count &&
             poll_ns + sleep_ns < 1000000000);
     Counter *c = counter(self->counters, for_room);
-    int64_t target = for_room ? self->position + 1 - (int64_t)cursor(self).capacity
+    int64_t target = for_room ? self->position + (int64_t)room_bytes - (int64_t)cursor(self).capacity
                               : MAX(self->position + 1, self->wanted);
     bool polls_anyway = poll_ns && !spin_ns;
     if ((!for_room && self->seen >= target) || (!polls_anyway && c->value >= target)) Py_RETURN_TRUE;

@@ -8,6 +8,7 @@ that changes anything is a run of statements with none of those between, and the
 
 from __future__ import annotations
 
+import contextlib
 import threading
 from collections.abc import Callable
 from typing import Protocol
@@ -24,7 +25,7 @@ from oarlock._io.frames import HEADER_BYTES, MESSAGE, encode, unpack
 from oarlock._io.handshake import PeerExhausted
 from oarlock._io.loop import Loop
 from oarlock._os.locks import interruptible
-from oarlock._protocol.commands import BATCH, FROM_RELAY, REPLY_CHUNK_BYTES, Ack
+from oarlock._protocol.commands import BATCH, FROM_RELAY, RECEIPT, REPLY_CHUNK_BYTES, TURN_BYTES, Ack
 from oarlock._protocol.health import Ended
 from oarlock._protocol.spec import Node, Spec
 from oarlock._protocol.timing import LINK_SILENCE_S
@@ -67,7 +68,7 @@ class _Host:
     def __init__(self, node: Node, channel: Channel, health: ControllerHealth) -> None:
         self.node, self.channel = node, channel
         self.open, self.is_crowded = True, False
-        self.posted_bytes = self.acknowledged_bytes = 0
+        self.posted_bytes = self.acknowledged_bytes = self.receipted_bytes = 0
         self.written_bytes: int | None = None
         """Of the batches in hand, between writing what fits and queueing the rest."""
         silent = lost_link(node, f"no bytes got through for {LINK_SILENCE_S:g} s")
@@ -238,6 +239,8 @@ class CommandLinks:
     def _take_in(self, host: _Host) -> None:
         results, before = self._owner.results, host.channel.received_bytes
         frames = host.channel.receive(self._scratch)
+        if host.channel.received_bytes >= host.receipted_bytes + TURN_BYTES:
+            self._send_receipt(host)
         for frame in frames:
             if frame[0] != MESSAGE:
                 results.hear(frame)
@@ -259,6 +262,14 @@ class CommandLinks:
                 host.owes_ack_of_written.stop()
             elif count > sum(HEADER_BYTES + len(frame[3]) for frame in frames):
                 host.owes_ack_of_written.stop()  # A reply may have begun.
+
+    def _send_receipt(self, host: _Host) -> None:
+        """It is not acknowledged. If it cannot be written, reading on shows why."""
+        host.receipted_bytes = host.channel.received_bytes
+        with self._lock, contextlib.suppress(ChannelError):
+            self._post_batches()
+            if host.open and not host.channel.post(encode(RECEIPT, 0, host.receipted_bytes, b"")):
+                self._drain_when_writable(host)
 
     def tick(self) -> None:
         """Due at every ping, once all hosts have started. Lets the monitor notice a silent link."""
