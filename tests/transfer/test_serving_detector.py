@@ -42,7 +42,7 @@ def senders(monkeypatch):
 
 
 def test_a_neighbour_counts_as_serving_until_it_is_seen_to_be_idle_or_has_gone(neighbours, monkeypatch):
-    own, clock = Serving(lambda: 0, []), SimpleNamespace()
+    own, clock = Serving(list, []), SimpleNamespace()
     monkeypatch.setattr(serving_detector, "time", clock)
 
     def is_serving(now_s, used_s, may_look=True):
@@ -67,8 +67,8 @@ def test_a_session_is_found_by_its_mark_on_its_own_cores_and_is_not_its_own_neig
         assert mark not in marks.processes_by_mark(frozenset({max(cores) + 1}))
         monkeypatch.setattr(serving_detector, "processes_by_mark", lambda _: found)
         monkeypatch.setattr(serving_detector, "cpu_ns", marks.cpu_ns)
-        assert Serving(lambda: 0, []).anywhere(True)
-        assert not Serving(lambda: 0, pids).anywhere(True)
+        assert Serving(list, []).anywhere(True)
+        assert not Serving(list, pids).anywhere(True)
 
 
 @pytest.mark.parametrize("idle_neighbours", [0, 2])

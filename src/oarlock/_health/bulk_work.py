@@ -9,12 +9,15 @@ from __future__ import annotations
 
 import contextlib
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from typing import TypeAlias
 
 from oarlock._health.status_table import ENTERED_IN, IN_GROUPS, MOVED_NS, STREAMS, Row, StatusTable
 from oarlock._protocol.commands import RECENT_S
 from oarlock._protocol.timing import now_s
 
+Piece: TypeAlias = Callable[[], contextlib.AbstractContextManager[None]]
+"""`BulkWork.piece`, or `nullcontext` for a transfer that must not wait."""
 BULK_BYTES = 4 << 20
 """A smaller value never waits, as it is likely to be a step's own."""
 _WAIT_PER_WORK, _LONGEST_WAIT_S = 3, 0.15
@@ -61,5 +64,8 @@ def _still_s(row: Row) -> float:
 
 def _is_in_step(row: Row) -> bool:
     words = row.words
-    entered_in, finished = max([words[ENTERED_IN], *(row.pairs_entered_in if words[IN_GROUPS] else ())]), words[0]
+    entered_in, finished = (
+        max([words[ENTERED_IN], *(row.pairs_entered_in if words[IN_GROUPS] else ())]),
+        words[0],
+    )
     return entered_in > finished and _still_s(row) < _STILL_S

@@ -20,7 +20,9 @@ class Ring:
     def gather(self, rings: tuple[Ring, ...], /) -> Frames:
         """All the whole frames of each of `rings`, which need not include this one."""
 
-    def peek(self, rings: tuple[Ring, ...], room_bytes: int, resumes: bool, /) -> tuple[list[memoryview], bool]:
+    def peek(
+        self, rings: tuple[Ring, ...], room_bytes: int, resumes: bool, /
+    ) -> tuple[list[memoryview], bool]:
         """Like `gather`, but as bytes in place, with only the headers checked. They last until `release`.
 
         It stops after the frame that fills the room, and says whether it left any. If it `resumes`, it gives
@@ -31,7 +33,7 @@ class Ring:
         """Lets the writers reuse what the last `peek` gave."""
 
     def wait(self, room_bytes: int, spin_ns: int, poll_ns: int, sleep_ns: int, /) -> bool:
-        """Spins, then polls, then sleeps. Returns whether there is so much room, or with 0, something to read.
+        """Spins, then polls, then sleeps. Returns whether there is so much room, or with 0, any input.
 
         A poll is a timed sleep that only `wake` cuts short. A reader that has caught up, and does not spin,
         polls whatever has come since.

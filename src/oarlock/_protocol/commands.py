@@ -64,8 +64,8 @@ STAGED_WINDOW_BYTES = 64 << 20
 """A stream stages no more for a worker that has this much waiting, in two commands or more."""
 REPLY_CHUNK_BYTES = 1 << 19
 TURN_BYTES, RECENT_S = 1 << 17, 1.0
-"""While other streams have been at work so recently, a large reply goes in chunks of this size, and only a few
-are on their way at once. The controller sends a receipt each time that it has read this much."""
+"""While other streams have been at work so recently, a large reply goes in chunks of this size, and only a
+few are on their way at once. The controller sends a receipt each time that it has read this much."""
 
 _NUMBER_BITS = 48
 FIRST_ALIAS = 1 << _NUMBER_BITS - 1

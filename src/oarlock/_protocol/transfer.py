@@ -71,6 +71,8 @@ class ShardRequest(Struct, array_like=True):
     """One for each of `chunks`, if the shard has a name."""
     threads: int = 1
     """For each host, if there are several."""
+    gives_way: bool = False
+    """Whether the worker pauses between chunks for its steps."""
 
 
 class Arrived(Struct, array_like=True):

@@ -14,6 +14,7 @@ import threading
 import time
 from collections.abc import Callable, Sequence
 
+from oarlock._health.bulk_work import Piece
 from oarlock._io.byte_stream import SLICE_S, Watch
 from oarlock._os.threads import start_thread
 from oarlock._protocol.shard_cache import SourceBusy, digest_of
@@ -46,9 +47,15 @@ class _Silence:
 class Download:
     """One `ShardRequest`. Chunks that the controller sends meanwhile count towards it."""
 
-    def __init__(self, fetch: ShardRequest, staged: Staged, on_chunk: Callable[[int], None]) -> None:
+    def __init__(
+        self,
+        fetch: ShardRequest,
+        staged: Staged,
+        on_chunk: Callable[[int], None],
+        piece: Piece = contextlib.nullcontext,
+    ) -> None:
         self._staged, self._on_chunk, self._threads_a_source = staged, on_chunk, fetch.threads
-        self._digests = dict(zip(fetch.chunks, fetch.digests, strict=True))
+        self._digests, self._piece = dict(zip(fetch.chunks, fetch.digests, strict=True)), piece
         self._claimed: dict[threading.Lock, int] = {}
         """By the lock that a thread holds while it touches the shard."""
         self._stopped = self._moved = False
@@ -106,7 +113,9 @@ class Download:
                 if (index := self._claim(reader, contested)) is not None:
                     self._claimed[writing] = index
             if index is not None:
-                if self._read_chunk(reader, index, writing):
+                with self._piece():
+                    matched = self._read_chunk(reader, index, writing)
+                if matched:
                     mismatches_left += 1
                 else:
                     mismatches_left -= 1

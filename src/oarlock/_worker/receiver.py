@@ -16,6 +16,7 @@ from functools import partial
 
 import msgspec
 
+from oarlock._health.bulk_work import Piece
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.byte_stream import ByteStream, Inbound, read_frame, write_frame
 from oarlock._io.chunks import narrow, receive_chunks, send_chunks
@@ -156,11 +157,12 @@ class Receiver:
 
     def _fetch(self, connection: _Connection, request: ShardRequest) -> None:
         shard, source = request.shard, request.source
+        piece: Piece = self._health.worker.bulk.piece if request.gives_way else contextlib.nullcontext
         if isinstance(source, FromCache):
-            self._take_from_cache(connection, request)
+            self._take_from_cache(connection, request, piece)
         elif isinstance(source, FromController):
             staged = self._staging(shard)
-            with confined_to(source.cores):
+            with piece(), confined_to(source.cores):
                 self._receive(connection, request, staged)
         else:
             sources: list[Source] = (
@@ -171,7 +173,7 @@ class Receiver:
                     for address in source.addresses
                 ]
             )
-            download = Download(request, self._staging(shard), connection.arrived.append)
+            download = Download(request, self._staging(shard), connection.arrived.append, piece)
             download.run(sources, connection.keep_alive)
             return connection.report(True, sorted(download.failed), sorted(download.busy))
         connection.report(final=True)
@@ -214,7 +216,7 @@ class Receiver:
         staged.add(chunks)
         connection.arrived += chunks
 
-    def _take_from_cache(self, connection: _Connection, request: ShardRequest) -> None:
+    def _take_from_cache(self, connection: _Connection, request: ShardRequest, piece: Piece) -> None:
         """If the cache lacks the shard, this starts a new entry, for which other hosts can then wait."""
         shard, watch = request.shard, connection.keep_alive
         with self._cache.find(shard.name, watch) as fd:
@@ -222,7 +224,7 @@ class Receiver:
             if (
                 fd is not None
                 and found
-                and len(found.matching(request.chunks, request.digests, request.threads, watch))
+                and len(found.matching(request.chunks, request.digests, request.threads, watch, piece))
                 == len(request.chunks)
             ):
                 self._stage(shard, lambda: found)

@@ -77,7 +77,7 @@ class Replier:
                     start = self._write_chunk(fetch, prepared, start)
 
     def _write_chunk(self, fetch: int, value: Serialized, start: int) -> int:
-        """Returns where it ends. Beside other streams the ring stays shallow, as what is in it cannot pause."""
+        """Returns where it ends. Beside other streams the ring stays shallow, as its contents cannot wait."""
         health = self._health
         takes_turns = health.worker.bulk.is_beside_others(health.stream)
         stop = min(start + (TURN_BYTES if takes_turns else REPLY_CHUNK_BYTES), value.size_bytes)

@@ -7,6 +7,7 @@ import os
 import threading
 from collections.abc import Callable, Sequence
 
+from oarlock._health.bulk_work import Piece
 from oarlock._io.byte_stream import SLICE_S, Watch
 from oarlock._os.pages import Pages
 from oarlock._os.threads import start_thread
@@ -99,13 +100,21 @@ class Staged:
                 watch()
         return self.block[slice(*chunk_bounds(len(self.block), first, count))]
 
-    def matching(self, chunks: list[int], digests: list[bytes], threads: int, watch: Watch) -> list[int]:
+    def matching(
+        self,
+        chunks: list[int],
+        digests: list[bytes],
+        threads: int,
+        watch: Watch,
+        piece: Piece = contextlib.nullcontext,
+    ) -> list[int]:
         """Those of `chunks` that match their digests. Calls `watch` as the work gets on."""
         expected, good = dict(zip(chunks, digests, strict=True)), list[int]()
 
         def check(index: int) -> None:
-            if digest_of([self.block[slice(*chunk_bounds(len(self.block), index))]]) == expected[index]:
-                good.append(index)
+            with piece():
+                if digest_of([self.block[slice(*chunk_bounds(len(self.block), index))]]) == expected[index]:
+                    good.append(index)
 
         for_each_chunk(check, chunks, threads, watch)
         return good

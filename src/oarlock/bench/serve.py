@@ -47,7 +47,9 @@ class _Traffic:
     def push(self, turn: int) -> None:
         """To one worker after another."""
         target = self._stream.on(turn % self._workers)
-        require(target.call(sample, target.put(self._data)).get() == sample(self._data), "a shard was altered")
+        require(
+            target.call(sample, target.put(self._data)).get() == sample(self._data), "a shard was altered"
+        )
 
     def scatter(self, turn: int) -> None:
         samples = self._stream.call(sample, self._stream.scatter([self._part] * self._workers)).gather()

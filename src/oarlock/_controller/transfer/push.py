@@ -32,6 +32,7 @@ from oarlock._controller.transfer.routes import Holder, Round, Send, Target, Val
 from oarlock._controller.transfer.sender import Exchange
 from oarlock._controller.transfer.serving_detector import Serving
 from oarlock._controller.transfer.shard_names import CheckpointShare
+from oarlock._health.bulk_work import BULK_BYTES
 from oarlock._os.cpu_limits import usable_cores
 from oarlock._os.locks import interruptible
 from oarlock._os.thread_pool import Pool
@@ -59,6 +60,8 @@ _SHARE_WHILE_SERVING = 8
 """While a session on this machine is serving, a local push takes one core in this many. A step needs a core
 for each of its workers at once, and waits a time slice, at each of its sums, for any that a push is using."""
 _FAR_SENDERS, _COPYING_SENDERS, _SEARCHERS = 16, 8, 32
+_FAR_SENDERS_WHILE_SERVING = 2
+"""Each has a chunk on its way when a step begins, and a queue on the link that the step's bytes must join."""
 _HASHERS, _COPYING_HASHERS = 6, 8
 """Each takes the GIL between chunks. More only queue for it, and take longer."""
 _HOST_THREADS = 8
@@ -93,9 +96,8 @@ class Pusher:
         self.holders, self.is_far = HolderSearch(generation), routes.is_far(generation.spec)
         self.file_reads, self.transfers = FileReads(), itertools.count(1)
         self.saves: Saves = Saves(generation)
-        self.serving = Serving(lambda: sum(generation.health.issued()), (m.pid for m in generation.members))
-        if not self.is_far:
-            generation.soon(lambda: generation.loop.every(PING_S, self.serving.tick))
+        self.serving = Serving(lambda: generation.health.issued(), (m.pid for m in generation.members))
+        generation.soon(lambda: generation.loop.every(PING_S, self.serving.tick))
 
     def push(
         self,
@@ -144,18 +146,30 @@ class _Push:
         self._targets: list[Target] = []
         self._review_s, self._own_rate = _FIRST_REVIEW_S, 0.0
         self._choosing = interruptible(threading.Lock())
-        self._issued, self._is_long, self._total_bytes = pusher.serving.issued(), False, 0
+        self._issued, self._is_long, self._total_bytes = sum(pusher.serving.issued()), False, 0
+        self._stream, self._is_bulk = audience.stream, False
+
+    def _is_beside_steps(self) -> bool:
+        serving = self._pusher.serving
+        # Other threads are issuing commands. One alone may only be freeing a value.
+        if (issued := sum(serving.issued())) > self._issued + 1:
+            self._issued = issued
+            serving.note()
+        return serving.beside(self._stream)
+
+    def _gives_way(self) -> bool:
+        return self._is_bulk and self._is_beside_steps()
 
     def _cores(self) -> int:
         """How many threads the push may keep busy on this machine, from now on."""
         cores, serving = usable_cores(), self._pusher.serving
         if self._pusher.is_far:
             return cores
-        # Other threads are issuing commands. One alone may only be freeing a value.
-        if (issued := serving.issued()) > self._issued + 1:
-            self._issued = issued
-            serving.note()
-        return max(cores // _SHARE_WHILE_SERVING if serving.anywhere(self._is_long) else cores, 2)
+        is_shared = self._is_beside_steps() or serving.anywhere(self._is_long)
+        return max(cores // _SHARE_WHILE_SERVING if is_shared else cores, 2)
+
+    def _far_senders(self) -> int:
+        return _FAR_SENDERS_WHILE_SERVING if self._gives_way() else _FAR_SENDERS
 
     def _read(self, value: Serialized, job: Callable[[], _T]) -> _T:
         """Runs a job that reads the value. One that reads the caller's arrays must never be left behind."""
@@ -167,6 +181,7 @@ class _Push:
     def deliver(self, transfer: int, values: list[tuple[Serialized, list[int]]], keep: bool) -> None:
         self._total_bytes = sum(value.size_bytes * len(ranks) for value, ranks in values)
         self._is_long = self._total_bytes > _BRIEF_BYTES
+        self._is_bulk = any(value.size_bytes >= BULK_BYTES for value, _ in values)
         firsts: dict[Value, list[Target]] = {}
         others: list[Target] = []
         for value in self._named(transfer, values, keep):
@@ -270,7 +285,7 @@ class _Push:
         if not readers or (took_s := time.monotonic() - began) < self._review_s:
             return []
         self._review_s *= _REVIEW_GROWTH
-        rates, streams = {}, plan.streams(self._pusher.is_far)
+        rates, streams = {}, self._streams(plan)
         for value, targets in readers.items():
             if left := routes.unseen(targets):
                 holders, arrived = plan.holders_of(value), wanted[value] - len(left)
@@ -288,8 +303,11 @@ class _Push:
         self._carry_out(Round([Send(targets, few)]))
         return len(few) / (time.monotonic() - began)
 
+    def _streams(self, plan: Round) -> dict[Target, int]:
+        return plan.streams(self._pusher.is_far and not self._gives_way())
+
     def _carry_out(self, plan: Round) -> None:
-        streams, reviewed = plan.streams(self._pusher.is_far), plan.fed_by_holders()
+        streams, reviewed = self._streams(plan), plan.fed_by_holders()
 
         def read(target: Target) -> None:
             limit_s = self._review_s if target.value in reviewed else math.inf
@@ -322,7 +340,7 @@ class _Push:
             threads, longest = min(threads, cores), _NEAR_RUN_CHUNKS
         if any(send.targets[0].value.serialized.lazy for send in sends):
             threads, longest = min(threads, _COPYING_SENDERS), 1  # Each holds a copy of its run.
-        longest = min(longest, -(-chunks // threads))
+        longest = 1 if self._gives_way() else min(longest, -(-chunks // threads))
         jobs, core_sets = [], self._core_sets(threads) if chunks >= threads * _CONFINED_CHUNKS else []
         for targets, wanted in sends:
             # A host passes a run on only when all of it has come.
@@ -332,7 +350,9 @@ class _Push:
         # Across values first, so that the threads at work lead to different workers.
         in_turn: Iterable[Job | None] = itertools.chain(*itertools.zip_longest(*jobs))
         depth = min(len(sends), _SHORT_DEPTH) if threads == 1 else 1
-        return Batch(filter(None, in_turn), threads, depth, None if self._pusher.is_far else self._cores)
+        return Batch(
+            filter(None, in_turn), threads, depth, self._far_senders if self._pusher.is_far else self._cores
+        )
 
     def _core_sets(self, threads: int) -> list[list[int]]:
         """Cores for each sender and its receiver. Left alone, threads that wake each other crowd on a few."""
@@ -371,6 +391,7 @@ class _Push:
         exchange = Exchange(
             self._generation, connections, check, target.rank, hear or target.hear, self._moved
         )
+        request.gives_way = self._gives_way()
         exchange.start(request, pieces)
         return exchange
 

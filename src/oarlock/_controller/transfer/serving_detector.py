@@ -8,10 +8,12 @@ journal/one-path-for-pushes.md has the measurements.
 from __future__ import annotations
 
 import contextlib
+import itertools
 import math
 import os
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Iterable
 
 from oarlock._os.locks import interruptible
@@ -26,23 +28,31 @@ _LOOK_S, _STALE_S = 0.1, 1.0
 
 
 class Serving:
-    """`issued()` counts the session's commands. One thread calls `tick`, every `PING_S`."""
+    """`issued()` counts each stream's commands. One thread calls `tick`, every `PING_S`."""
 
-    def __init__(self, issued: Callable[[], int], worker_pids: Iterable[int]) -> None:
-        self.issued, self._at_last_tick, self._until_s = issued, 0, 0.0
+    def __init__(self, issued: Callable[[], list[int]], worker_pids: Iterable[int]) -> None:
+        self.issued, self._until_s = issued, 0.0
+        self._at_ticks = deque[list[int]]([issued()], maxlen=2)
         self._own_marks = set(map(mark_of, worker_pids))
         self._looking, self._looked_s = interruptible(threading.Lock()), -math.inf
         self._cpu_ns: dict[int, int] = {}
         self._neighbour_is_busy = False
 
     def tick(self) -> None:
-        before, self._at_last_tick = self._at_last_tick, self.issued()
-        if self._at_last_tick - before >= _SERVING_COMMANDS_S * PING_S:
+        self._at_ticks.append(counts := self.issued())
+        if sum(counts) - sum(self._at_ticks[0]) >= _SERVING_COMMANDS_S * PING_S:
             self.note()
 
     def note(self) -> None:
         """Records that this session is serving."""
         self._until_s = time.monotonic() + PING_S + _LINGER_S
+
+    def beside(self, stream: int) -> bool:
+        """Whether this session is serving, or has issued commands on another stream lately."""
+        counts = enumerate(itertools.zip_longest(self.issued(), self._at_ticks[0], fillvalue=0))
+        return time.monotonic() < self._until_s or any(
+            now > before + 1 and index != stream for index, (now, before) in counts
+        )
 
     def anywhere(self, may_look: bool) -> bool:
         """A look at the other sessions takes a few milliseconds. Without one, the last verdict stands."""
