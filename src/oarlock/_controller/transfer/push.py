@@ -66,7 +66,10 @@ _HASHERS, _COPYING_HASHERS = 6, 8
 """Each takes the GIL between chunks. More only queue for it, and take longer."""
 _HOST_THREADS = 8
 """That read or check a shard, shared among a host's workers."""
-_NEAR_RUN_CHUNKS, _FAR_RUN_CHUNKS = 32, 2
+_NEAR_RUN_CHUNKS, _FAR_RUN_CHUNKS = 32, 8
+"""A connection stands idle between runs, and each run takes the GIL several times."""
+_NEAR_PIECE_CHUNKS, _FAR_PIECE_CHUNKS = 4, 1
+"""A few milliseconds of work."""
 _SHORT_CHUNKS, _SHORT_DEPTH = 16, 8
 """For so few chunks, handing work to threads takes longer than the work. One thread asks several workers."""
 _SHARING_COST_BYTES, _SWARM_COST_BYTES = 8 << 20, 32 << 20
@@ -329,7 +332,8 @@ class _Push:
             return Batch([], 0)
         cores = usable_cores()
         if self._pusher.is_far:
-            threads, longest = _FAR_SENDERS, _FAR_RUN_CHUNKS
+            # Connections differ in speed, so each thread gets several runs.
+            threads, longest = _FAR_SENDERS, min(max(chunks // (4 * _FAR_SENDERS), 2), _FAR_RUN_CHUNKS)
         elif any(send.targets[0].value.shard.shared for send in sends):
             # A shared file is new memory, and faulting that in takes longer than anything else.
             threads, longest = min(chunks, cores), _NEAR_RUN_CHUNKS
@@ -340,13 +344,13 @@ class _Push:
             threads, longest = min(threads, cores), _NEAR_RUN_CHUNKS
         if any(send.targets[0].value.serialized.lazy for send in sends):
             threads, longest = min(threads, _COPYING_SENDERS), 1  # Each holds a copy of its run.
-        longest = 1 if self._gives_way() else min(longest, -(-chunks // threads))
+        longest = min(longest, -(-chunks // threads))
         jobs, core_sets = [], self._core_sets(threads) if chunks >= threads * _CONFINED_CHUNKS else []
         for targets, wanted in sends:
             # A host passes a run on only when all of it has come.
             runs = routes.runs(wanted, longest if len(targets) == 1 else 1)
             loads = dict.fromkeys(targets, 0)
-            jobs.append([partial(self._send, loads, core_sets, run) for run in runs])
+            jobs.append([partial(self._send_run, loads, core_sets, run) for run in runs])
         # Across values first, so that the threads at work lead to different workers.
         in_turn: Iterable[Job | None] = itertools.chain(*itertools.zip_longest(*jobs))
         depth = min(len(sends), _SHORT_DEPTH) if threads == 1 else 1
@@ -360,6 +364,14 @@ class _Push:
             return []
         cores = sorted(os.sched_getaffinity(0))
         return [cores[first::threads] for first in range(threads)]
+
+    def _send_run(self, loads: dict[Target, int], core_sets: list[list[int]], run: list[int]) -> Exchange:
+        """A worker gives way by holding its answer back, so beside steps a run goes in pieces."""
+        most = _FAR_PIECE_CHUNKS if self._pusher.is_far else _NEAR_PIECE_CHUNKS
+        while len(run) > most and self._gives_way():
+            self._send(loads, core_sets, run[:most]).finish()
+            run = run[most:]
+        return self._send(loads, core_sets, run)
 
     def _send(self, loads: dict[Target, int], core_sets: list[list[int]], run: list[int]) -> Exchange:
         """Sends to the target with the fewest runs under way, so that quick links carry more."""
