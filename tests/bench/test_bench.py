@@ -170,6 +170,15 @@ def test_each_benchmark_runs_on_a_real_session(arguments, figures):
     assert all(report[name] > 0 for name in figures.split())
 
 
+def test_steps_are_timed_beside_each_kind_of_traffic():
+    options = "--workers 3 --hosts 2 --size 16MiB --rate 2000 --duration 0.1 --json"
+    result = cli("bench", "beside", *options.split())
+    assert result.returncode == 0, result.stderr
+    report = json.loads(result.stdout)
+    for traffic in "fetch", "gather", "push", "scatter", "argument":
+        assert all(report[f"{traffic}_{figure}"] > 0 for figure in ("p99_ms", "call_p99_ms", "gb_per_s"))
+
+
 def test_loading_counts_the_bytes_that_leave_the_controller():
     result = cli("bench", "load", "--workers", "3", "--hosts", "3", "--size", "64MiB", "--json")
     assert result.returncode == 0, result.stderr

@@ -63,7 +63,7 @@ A serving load fills it in about 3 s, so its driver is not blocked before a supe
 STAGED_WINDOW_BYTES = 64 << 20
 """A stream stages no more for a worker that has this much waiting, in two commands or more."""
 REPLY_CHUNK_BYTES = 1 << 19
-TURN_BYTES, RECENT_S = 1 << 17, 1.0
+TURN_BYTES, RECENT_S = 1 << 17, 5.0
 """While other streams have been at work so recently, a large reply goes in chunks of this size, and only a
 few are on their way at once. The controller sends a receipt each time that it has read this much."""
 

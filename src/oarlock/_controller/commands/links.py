@@ -21,7 +21,7 @@ from oarlock._controller.exhaustion import ending_for
 from oarlock._controller.health import ControllerHealth
 from oarlock._io.byte_stream import ByteStream, Inbound, Watch, read_frame
 from oarlock._io.channel import Channel
-from oarlock._io.frames import HEADER_BYTES, MESSAGE, encode, unpack
+from oarlock._io.frames import HEADER_BYTES, MESSAGE, Frame, encode, unpack
 from oarlock._io.handshake import PeerExhausted
 from oarlock._io.loop import Loop
 from oarlock._os.locks import interruptible
@@ -219,28 +219,30 @@ class CommandLinks:
                 self._owner.loop.on_writable(host.channel.stream.write_fd, None)
 
     def _read(self, host: _Host) -> None:
-        with self._owner.results.lock:
-            try:
-                self._take_in(host)
-            except ChannelError as error:
-                self._stop_reading(host)
-                self._blame(host, str(error))
-            except BaseException as error:
-                # Under the lock, so that no acknowledgement is read after an error that was dropped here.
-                self._owner.end(ending_for(error, "the controller could not read replies", SessionEnded))
-                if not isinstance(error, MemoryError):
-                    raise
-                self._stop_reading(host)
+        try:
+            # Outside the lock, or callers would hardly ever get it while a large value is arriving.
+            before, frames = host.channel.received_bytes, host.channel.receive(self._scratch)
+            if host.channel.received_bytes >= host.receipted_bytes + TURN_BYTES:
+                self._send_receipt(host)
+            with self._owner.results.lock:
+                self._take_in(host, frames, host.channel.received_bytes - before)
+        except ChannelError as error:
+            self._stop_reading(host)
+            self._blame(host, str(error))
+        except BaseException as error:
+            # At once, so that no acknowledgement is read after an error that was dropped here.
+            self._owner.end(ending_for(error, "the controller could not read replies", SessionEnded))
+            if not isinstance(error, MemoryError):
+                raise
+            self._stop_reading(host)
 
     def _stop_reading(self, host: _Host) -> None:
         host.open = False
         self._owner.loop.on_readable(host.channel.stream.read_fd, None)
 
-    def _take_in(self, host: _Host) -> None:
-        results, before = self._owner.results, host.channel.received_bytes
-        frames = host.channel.receive(self._scratch)
-        if host.channel.received_bytes >= host.receipted_bytes + TURN_BYTES:
-            self._send_receipt(host)
+    def _take_in(self, host: _Host, frames: list[Frame], count: int) -> None:
+        """`count` bytes have come, and completed `frames`."""
+        results = self._owner.results
         for frame in frames:
             if frame[0] != MESSAGE:
                 results.hear(frame)
@@ -254,7 +256,7 @@ class CommandLinks:
                     host.owes_ack_of_written.stop()
             elif isinstance(message, Ended):
                 self._owner.hear_ending(message.cause)
-        if count := host.channel.received_bytes - before:
+        if count:
             host.owes_bytes.renew()
             # Acknowledgements that queue behind replies are old, and say nothing of the way down.
             if not frames or any(frame[0] != MESSAGE for frame in frames):

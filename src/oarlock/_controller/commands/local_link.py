@@ -7,6 +7,7 @@ import errno
 import os
 import socket
 import threading
+import time
 from collections import deque
 from collections.abc import Callable
 
@@ -25,6 +26,8 @@ _WATCH_NS = 1_000_000
 """How long a caller watches for its own answer before it leaves that to the loop's thread and sleeps."""
 _GLANCE_NS = 15_000
 """Some ranks that are still looking for work answer within this, and then the rest need not be woken."""
+_TURN_S, _HANDOVER_S = 300e-6, 10e-6
+"""The loop's thread pauses so often in a large value, or it would retake the lock before a caller woke."""
 
 
 class _SharedStream:
@@ -49,7 +52,7 @@ class LocalLink(CommandLinks):
         self._table: StatusTable | None = None
         self._streams: dict[int, _SharedStream] = {}
         """Replaced, and never changed. Empty once replies can no longer be read."""
-        self._was_interrupted = False
+        self._was_interrupted, self._turn_ends_s = False, 0.0
 
     def greet(self, stream: ByteStream, watch: Watch) -> int:
         stream.wait_readable(watch)
@@ -101,19 +104,24 @@ class LocalLink(CommandLinks):
             stream.watched[0] = 0
             stream.watching.release()
         # Covers every doorbell that workers left out meanwhile, whoever it was for.
-        self._collect()
+        self._collect(stream)
 
     def _answer_doorbell(self) -> None:
         with contextlib.suppress(BlockingIOError):
             os.eventfd_read(self._doorbell)
         self._collect()
+        if self._owner.results.arriving and len(self._streams) > 1 and time.monotonic() > self._turn_ends_s:
+            time.sleep(_HANDOVER_S)
+            self._turn_ends_s = time.monotonic() + _TURN_S
 
-    def _collect(self) -> None:
+    def _collect(self, only: _SharedStream | None = None) -> None:
         """Ctrl-C may land anywhere in here. The next call then hears the reply that was in hand again."""
         results = self._owner.results
         with results.lock:
             try:
                 for stream in self._streams.values():
+                    if only and stream is not only and not self._was_interrupted:
+                        continue
                     unheard = stream.unheard
                     frames, done = stream.replies.collect()
                     unheard += frames

@@ -112,7 +112,7 @@ class Results:
         self._ids = itertools.count(1)
         self._waiting: list[dict[Ranks, list[tuple[int, int]]]] = [{} for _ in range(MAX_STREAMS)]
         """By stream, heaps of a command's number and the id of a request that waits for it."""
-        self._arriving: dict[tuple[int, int], tuple[memoryview, int, Payload | None]] = {}
+        self.arriving: dict[tuple[int, int], tuple[memoryview, int, Payload | None]] = {}
         """Values that come in chunks, how much has come, and the last chunk, by request and rank."""
         self._sweep_at = KEPT_ERRORS
         self._cause: Cause | None = None
@@ -134,7 +134,7 @@ class Results:
 
     def end(self, cause: Cause) -> None:
         self._cause = cause
-        self._arriving.clear()
+        self.arriving.clear()
         for timeline in self.timelines:
             timeline.drop_unfinished()
         for request in list(self.requests.values()):
@@ -286,7 +286,7 @@ class Results:
         if kind == commands.RELEASED:
             return self._release(number)
         if not (request := self.requests.get(number)):
-            self._arriving.pop((number, rank), None)
+            self.arriving.pop((number, rank), None)
             if kind == commands.NO_VALUE:
                 self.failures.abandoned.append(self._failure(payload))
             return
@@ -296,19 +296,19 @@ class Results:
             self._add_chunk(request, rank, payload)
         elif kind == commands.VALUE_SIZE:
             try:
-                self._arriving[number, rank] = _room(int.from_bytes(payload, "little")), 0, None
+                self.arriving[number, rank] = _room(int.from_bytes(payload, "little")), 0, None
             except MemoryError as error:  # The chunks that follow find no request, and are dropped.
                 request.values.clear()
                 return self.settle(request, named(error))
         elif kind == commands.NO_VALUE:
-            self._arriving.pop((number, rank), None)
+            self.arriving.pop((number, rank), None)
             request.error = self._failure(payload)
         if request.met == len(request.needs):
             self.advance(request)
 
     def _add_chunk(self, request: Request, rank: int, chunk: Payload) -> None:
         """A chunk that no size came before is a whole value."""
-        if not (arriving := self._arriving.get(key := (request.id, rank))):
+        if not (arriving := self.arriving.get(key := (request.id, rank))):
             request.values.setdefault(rank, (VALUE_CHUNK, chunk))
             return
         block, start, last = arriving
@@ -317,10 +317,10 @@ class Results:
         stop = start + len(chunk)
         block[start:stop] = chunk
         if stop < len(block):
-            self._arriving[key] = block, stop, chunk
+            self.arriving[key] = block, stop, chunk
         else:
             request.values[rank] = VALUE_CHUNK, block
-            del self._arriving[key]
+            del self.arriving[key]
 
     def _failure(self, payload: Payload) -> Failure:
         raised = unpack(payload, commands.RAISED)
