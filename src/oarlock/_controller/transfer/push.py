@@ -66,7 +66,7 @@ _HASHERS, _COPYING_HASHERS = 6, 8
 """Each takes the GIL between chunks. More only queue for it, and take longer."""
 _HOST_THREADS = 8
 """That read or check a shard, shared among a host's workers."""
-_NEAR_RUN_CHUNKS, _FAR_RUN_CHUNKS = 32, 8
+_NEAR_RUN_CHUNKS, _FAR_RUN_CHUNKS = 32, 16
 """A connection stands idle between runs, and each run takes the GIL several times."""
 _NEAR_PIECE_CHUNKS, _FAR_PIECE_CHUNKS = 4, 1
 """A few milliseconds of work."""
@@ -201,9 +201,19 @@ class _Push:
         filed = [each for value, each in firsts.items() if isinstance(value.serialized, CheckpointShare)]
         self._fetch_on_host(itertools.chain(*filed), _from_files)
         self._spread(firsts)
-        self._fetch_on_host(others, lambda _: FromCache())
+        for wave in self._waves(others):
+            self._fetch_on_host(wave, lambda _: FromCache())
         self._carry_out(Round.direct(self._targets))
         self._report()
+
+    def _waves(self, targets: list[Target]) -> Iterable[Iterable[Target]]:
+        """Beside steps, a host's workers check their shared copy one after another."""
+        if not (self._pusher.is_far and self._gives_way()):
+            return [targets]
+        by_host: dict[str, list[Target]] = {}
+        for target in targets:
+            by_host.setdefault(target.host, []).append(target)
+        return (filter(None, wave) for wave in itertools.zip_longest(*by_host.values()))
 
     def _named(self, transfer: int, values: list[tuple[Serialized, list[int]]], keep: bool) -> list[Value]:
         """Names the values that could come from anywhere but the controller, and joins equal ones."""
