@@ -72,3 +72,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'The link from {{ $labels.instance }} to {{ $labels.peer }} is slow, or loses packets.'
+      - alert: OarlockSavedValuesLackCopies
+        expr: oarlock_saved_values_short > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Saved values on {{ $labels.instance }} lack a copy. oarlock status says why.'
+      - alert: OarlockSavedValuesNearQuota
+        expr: oarlock_saved_bytes > 0.9 * oarlock_saved_capacity_bytes
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Saved values take over 90% of their quota on {{ $labels.instance }}.'

@@ -118,3 +118,22 @@ tests:
             exp_annotations: {summary: 'The link from h1 to h2 is slow, or loses packets.'}
           - exp_labels: {severity: warning, instance: h1, peer: h4}
             exp_annotations: {summary: 'The link from h1 to h4 is slow, or loses packets.'}
+  - interval: 1m
+    input_series:
+      - {series: 'oarlock_saved_values_short{instance="h1"}', values: 0 3x4}
+      - {series: 'oarlock_saved_values_short{instance="h2"}', values: 0 9 0 0 9}
+      - {series: 'oarlock_saved_bytes{instance="h1"}', values: 0x5}
+      - {series: 'oarlock_saved_capacity_bytes{instance="h1"}', values: 0x5}
+      - {series: 'oarlock_saved_bytes{instance="h2"}', values: 95x5}
+      - {series: 'oarlock_saved_capacity_bytes{instance="h2"}', values: 100x5}
+    alert_rule_test:
+      - alertname: OarlockSavedValuesLackCopies
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: h1}
+            exp_annotations: {summary: 'Saved values on h1 lack a copy. oarlock status says why.'}
+      - alertname: OarlockSavedValuesNearQuota
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: h2}
+            exp_annotations: {summary: 'Saved values take over 90% of their quota on h2.'}

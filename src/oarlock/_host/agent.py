@@ -62,6 +62,8 @@ class Agent:
         self._quitting, self._version = False, _installed_version()
         self._history, self._certificate_fault = EventLog(quiet=bool(owner)), ""
         self._rejection = ""
+        self._is_hurried = False
+        """Otherwise it moves its saved values away before it stops."""
         self._saved = HoldServer(self._loop, secret, capacity_bytes("OARLOCK_SAVE_MIB"), self._generations)
         self._shard_cache = ShardCache(self._loop, self._saved)
         host_fds = {"shard cache": self._shard_cache.workers_end.fd}
@@ -103,7 +105,7 @@ class Agent:
         except OSError as error:
             sys.exit(f"oarlock agent: {error.strerror}")
         for number in (signal.SIGTERM, signal.SIGINT):
-            signal.signal(number, lambda *_: setattr(self, "_quitting", True))
+            signal.signal(number, self._hear_signal)
         on_child_exit(self._loop, self._reaped)  # It unblocks a SIGTERM that came during the start.
         if self._owner:
             self._loop.on_readable(self._owner.fd, self._read_owner)
@@ -116,6 +118,9 @@ class Agent:
         if os.environ.get("OARLOCK_CORES") != "shared":
             CoreShares(self._loop, lambda: [each.relay.mark for each in self._reservations if each.relay])
         run_through_shortages(self._loop.run, "the agent", self._launcher.suspend)
+
+    def _hear_signal(self, *_: object) -> None:
+        self._quitting, self._is_hurried = True, self._quitting
 
     def _watch_certificates(self) -> None:
         if (fault := tls.fault_in_files()) != self._certificate_fault:
@@ -147,6 +152,7 @@ class Agent:
             [each.status() for each in reservations if each.slots],
             SOFTWARE,
             list(self._history.endings),
+            self._saved.status(),
         )
 
     def _generations(self) -> set[str]:
@@ -162,7 +168,7 @@ class Agent:
             self._lose_owner()
             return self._tick()
         if message and message[0].route == "quit":
-            self._quitting = True
+            self._quitting = self._is_hurried = True
             self._tick()
         elif message and message[1]:
             admit = self._admit_at_limit if is_spare(max(message[1])) else self._admit
@@ -173,7 +179,7 @@ class Agent:
 
     def _lose_owner(self) -> None:
         """Its own sessions have lost their controller, although its links may close later or never."""
-        self._quitting = True
+        self._quitting = self._is_hurried = True
         for reservation in self._reservations:
             if reservation.controller.endswith(f":{self._parent}"):
                 self._reservations.end(reservation)
@@ -223,6 +229,10 @@ class Agent:
         if hello.route != "status":
             self._reservations.draining = draining = hello.route == "drain"
             self._history.note("draining" if draining else "no longer draining")
+            if draining:
+                self._saved.repairs.leave(hello.body.decode(errors="replace").split())
+            elif not self._quitting:
+                self._saved.repairs.stay()
         return Answer(), partial(self._tell, self._status)
 
     def _tell(self, message: Callable[[], object], stream: ByteStream) -> None:
@@ -238,6 +248,13 @@ class Agent:
     def _tick(self) -> None:
         if self._owner and os.getppid() != self._parent:
             self._lose_owner()
+        if self._quitting and not (self._is_hurried or self._saved.holds.is_closing):
+            self._saved.holds.is_closing = True
+            self._saved.repairs.leave()
+            if count := len(self._saved.holds.by_id):
+                self._history.note(
+                    f"moving {count} saved values to other hosts; a second signal stops at once"
+                )
         if self._quitting:
             for reservation in self._reservations:
                 if reservation.relay:
@@ -249,6 +266,10 @@ class Agent:
 
     def _stop_if_empty(self) -> None:
         if self._quitting and self._launcher.templates.is_empty and not list(self._reservations):
+            if (saved := self._saved.status()).values:
+                if not (self._is_hurried or (saved.is_stuck and self._saved.holds.is_closing)):
+                    return
+                self._history.note(f"stopping with {saved.values} saved values not moved. {saved.problem}")
             self._loop.stop()
 
 

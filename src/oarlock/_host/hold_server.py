@@ -17,6 +17,7 @@ from functools import partial
 from oarlock._host.copier import Copier, Copy
 from oarlock._host.holds import Hold, Holds
 from oarlock._host.part_files import PartFiles
+from oarlock._host.repairs import Repairs
 from oarlock._host.shard_server import Entry
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.callers import PING, SILENCE_S, Watchdog
@@ -24,7 +25,9 @@ from oarlock._io.channel import Channel
 from oarlock._io.frames import Frame, pack, unpack
 from oarlock._io.handshake import Admission, Answer, Hello
 from oarlock._io.loop import Connection, Loop
-from oarlock._protocol.holds import HOLD_REQUEST, OWN_FILE_BYTES, Confirm, Held, Keep, Release, Renew
+from oarlock._metrics.totals import KEPT_NAMES, OTHERS
+from oarlock._protocol.agent import SavedStatus
+from oarlock._protocol.holds import HOLD_REQUEST, OWN_FILE_BYTES, Confirm, Held, Keep, Release, Renew, Share
 from oarlock.errors import OarlockError
 
 _SWEEP_S = 0.5
@@ -49,6 +52,8 @@ class HoldServer:
         self._loop, self._generations, self._files = loop, generations, PartFiles()
         self.holds = Holds(capacity_bytes, resource.getrlimit(resource.RLIMIT_NOFILE)[1] // 4)
         self.copier = Copier(loop, secret, self._files)
+        self.repairs = Repairs(loop, secret, self.holds)
+        self._swept_s = time.monotonic()
         self.hear_workers: Callable[[], object] = bool
         """Takes in all that workers have sent so far."""
         self._offers: dict[str, _Offer] = {}
@@ -65,7 +70,20 @@ class HoldServer:
 
     def drop_damaged(self, name: str, damaged: int) -> None:
         if (entry := self.entry(name)) and os.path.sameopenfile(entry.fd, damaged):
-            self.holds.by_name[name].entry = None
+            for hold in [each for each in self.holds.by_id.values() if name in each.parts]:
+                self.holds.give_up(hold, [name])
+
+    def status(self) -> SavedStatus:
+        holds = self.holds
+        owners = dict(holds.owners_bytes.most_common(KEPT_NAMES))
+        if rest_bytes := holds.owners_bytes.total() - sum(owners.values()):
+            owners[OTHERS] = owners.get(OTHERS, 0) + rest_bytes
+        counts = holds.saved_bytes, holds.capacity_bytes, len(holds.by_id), len(holds.short)
+        return SavedStatus(*counts, owners, self.repairs.problem * bool(holds.short), self.repairs.is_stuck)
+
+    def share(self, news: Share) -> Held:
+        # If this process was paused, the message has waited since about the last sweep.
+        return self.holds.share(news, min(time.monotonic(), self._swept_s + 2 * _SWEEP_S))
 
     def offer(self, text: str, fd: int) -> None:
         """Offers have an allowance of their own, since a release may be on its way that makes room."""
@@ -100,7 +118,8 @@ class HoldServer:
         return offer
 
     def _sweep(self) -> None:
-        self.holds.expire(time.monotonic())
+        self._swept_s = time.monotonic()
+        self.holds.expire(self._swept_s)
         running = self._generations() if self._offers else ()
         for save, offer in list(self._offers.items()):
             offer.orphaned_s += _SWEEP_S * (offer.generation not in running)
@@ -114,6 +133,12 @@ class HoldServer:
         if not request.source:
             self.hear_workers()
             offer = self._take_offer(terms.id)
+        if self.holds.is_closing or (self.holds.departure and request.source and not request.is_last_resort):
+            return answer(
+                Held(
+                    problem="it is " + ("stopping" if self.holds.is_closing else "draining"), is_leaving=True
+                )
+            )
         if problem := self.holds.refusal(terms.id, request.parts) or offer.problem:
             return answer(Held(problem=problem, is_full=True))
         if not request.source and not names <= offer.entries.keys():
@@ -151,7 +176,7 @@ class HoldServer:
             self._given_up[request.id] = None
             if len(self._given_up) > _REMEMBERED_RELEASES:
                 del self._given_up[next(iter(self._given_up))]
-        return self.holds.release(request.id, request.claim)
+        return self.holds.release(request.id, request.claim, time.monotonic())
 
 
 class _Client:
@@ -176,16 +201,22 @@ class _Client:
     def _answer(self, number: int, held: Held) -> None:
         self._connection.post(pack(held, number))
 
-    def _carry_out(self, request: Keep | Confirm | Renew | Release, answer: Callable[[Held], None]) -> None:
+    def _carry_out(
+        self, request: Keep | Confirm | Share | Renew | Release, answer: Callable[[Held], None]
+    ) -> None:
         if isinstance(request, Keep):
             self._unconfirmed.add(request.terms.id)
             self._server.keep(request, answer)
+        elif isinstance(request, Share):
+            answer(held := self._server.share(request))
+            if held.names:
+                self._unconfirmed.discard(request.id)
         elif isinstance(request, Renew):
             answer(self._holds.renew(request.id, request.claim, time.monotonic()))
         else:
             self._unconfirmed.discard(request.id)
             if isinstance(request, Confirm):
-                answer(self._holds.confirm(request.id, request.places, time.monotonic()))
+                answer(self._holds.confirm(request.id, request.places, request.address, time.monotonic()))
             else:
                 answer(self._server.release(request))
 

@@ -76,6 +76,7 @@ class MetricsServer:
 
     def _collect(self) -> Iterator[Metric]:
         status, counts = self._status(), self._counts()
+        saved = status.saved
         for name, meaning, value in (
             ("slots", "Workers that this host allows.", status.slots),
             ("slots_leased", "Slots that controllers hold.", status.leased),
@@ -87,10 +88,17 @@ class MetricsServer:
                 sum(len(each.ranks) for each in status.leases),
             ),
             ("kept_bytes", "Size of the kept shards.", status.kept_bytes),
+            ("saved_bytes", "Memory that saved values take.", saved.size_bytes),
+            ("saved_capacity_bytes", "The quota for saved values.", saved.capacity_bytes),
+            ("saved_values", "Saved values with a part here.", saved.values),
+            ("saved_values_short", "Those of them that lack a copy.", saved.short_values),
             ("draining", "1 if the host has been drained.", status.draining),
             ("healthy", "1 if the agent can start workers.", not status.problem),
         ):
             yield family(name, meaning, "", [(value,)])
+        yield family(
+            "saved_owner_bytes", "Size of an owner's saved parts.", "owner", saved.owners_bytes.items()
+        )
         for name, meaning in _COUNTERS.items():
             yield family(f"{name}_total", meaning, "", [(counts[name],)])
         for what in ("computing", "waiting"):

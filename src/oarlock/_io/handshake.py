@@ -53,8 +53,8 @@ if TYPE_CHECKING:
 MAX_HELLO_BYTES = 1 << 16
 HANDSHAKE_TIMEOUT_S = 10
 """A listener drops a connection that has not said its hello by then."""
-ANY_VERSION_ROUTES = frozenset({"status", "drain", "undrain", "stack"})
-"""What an operator needs while a fleet is upgraded a host at a time. They carry no code and no pickles."""
+ANY_VERSION_ROUTES = frozenset({"status", "drain", "undrain", "stack", "holds", "shards"})
+"""What operators and saved values need while a fleet is upgraded a host at a time. They carry no code."""
 
 _MAGIC, _TLS_MAGIC = b"OARLOCK\n", b"OARLOCK+"
 _OLD_S = 0.25
@@ -127,6 +127,11 @@ def listen_nearby(name: str) -> socket.socket:
 def is_another_user(sock: socket.socket) -> bool:
     _, user, _ = struct.unpack("iII", sock.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))
     return bool(user != os.geteuid())
+
+
+def own_identity() -> str:
+    """This process's `Answer.listener`."""
+    return f"{_INSTANCE}-{os.getpid()}"
 
 
 def _greeting() -> bytes:
@@ -354,7 +359,7 @@ def examine(
         answer, taker = admit(hello)
     else:
         answer, taker = Answer(refusal=f"it runs {SOFTWARE}, but this end runs {software}"), None
-    _write_small(stream, pack(msgspec.structs.replace(answer, listener=f"{_INSTANCE}-{os.getpid()}")))
+    _write_small(stream, pack(msgspec.structs.replace(answer, listener=own_identity())))
     if answer.passed_on:
         takeover.hand_over(stream, listening=True)
     return taker

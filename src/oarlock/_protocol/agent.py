@@ -9,7 +9,7 @@ from __future__ import annotations
 import math
 from typing import Annotated
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 
 from oarlock._io.frames import decoder_for
 from oarlock._protocol.readings import Reading
@@ -117,6 +117,20 @@ class Ending(Struct):
     """In seconds since 1970, by the host's clock."""
 
 
+class SavedStatus(Struct):
+    size_bytes: int = 0
+    capacity_bytes: int = 0
+    values: int = 0
+    short_values: int = 0
+    """Those with fewer copies than they were saved with. A copy on a draining host is not counted there."""
+    owners_bytes: dict[str, int] = {}
+    """The largest, and the rest as one. Equal parts count for each save."""
+    problem: str = ""
+    """Why a missing copy has not been made."""
+    is_stuck: bool = False
+    """The host is draining, and has found no room for what is left."""
+
+
 class HostStatus(Struct):
     """Read by `oarlock status` and `drain` of any version. So here, and in what it holds, a field is never
     renamed, removed or given another type, and a new one needs a default."""
@@ -131,6 +145,7 @@ class HostStatus(Struct):
     version: str = ""
     endings: list[Ending] = []
     """The most recent, oldest first."""
+    saved: SavedStatus = field(default_factory=SavedStatus)
 
     @property
     def free(self) -> int:

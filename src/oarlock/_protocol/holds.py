@@ -2,6 +2,7 @@
 
 A *part* is one rank's value, as a named shard. A *hold* is one save's parts on one host. A worker offers its
 part to its own agent. The controller then has hosts `Keep` the parts, and confirms the holds once all have.
+Agents of different versions exchange these in a rolling upgrade, so a new field goes last, with a default.
 """
 
 from __future__ import annotations
@@ -16,6 +17,7 @@ from oarlock._protocol.shard_cache import DIGEST_BYTES, name_of
 ROUTE = "holds"
 """Of connections to the agent's port, which `_io/callers.py` makes. Each request is answered with `Held`."""
 SAVERS_CLAIM = ""
+MAX_SPARES = 72
 OWN_FILE_BYTES = 2 << 20
 """A larger part has a file of its own, which its host's workers can map."""
 
@@ -52,6 +54,8 @@ class Keep(Struct, tag=True, array_like=True):
     parts: list[Part]
     source: str = ""
     """The host to copy them from. If empty, this host's workers have offered them."""
+    is_last_resort: bool = False
+    """Otherwise a host that is draining takes no copy."""
 
 
 class Confirm(Struct, tag=True, array_like=True):
@@ -60,6 +64,22 @@ class Confirm(Struct, tag=True, array_like=True):
     id: str
     places: dict[str, list[str]]
     """By the name of each part that is here, the hosts that have it."""
+    address: str
+    """Which of those this host is."""
+
+
+class Share(Struct, tag=True, array_like=True):
+    """What one holder tells another, at `address`. It also confirms a copy that the sender has had made."""
+
+    id: str
+    address: str
+    sender: str
+    copies: int
+    places: dict[str, list[str]]
+    """By the name of each part that the sender has, any others that it has just seen to have it."""
+    claims: dict[str, float]
+    """The seconds that each has left."""
+    released: tuple[str, ...]
 
 
 class Renew(Struct, tag=True, array_like=True):
@@ -80,11 +100,14 @@ class Held(Struct, array_like=True):
     names: list[str] = []
     """Of the parts that this host has, whole, under that claim. After a `Release`, those that it had."""
     hosts: list[str] = []
-    """All that it believes to have them."""
+    """The others that it believes to have them."""
     problem: str = ""
     is_full: bool = False
+    is_leaving: bool = False
+    released: tuple[str, ...] = ()
+    """After a `Share`, the claims that it knows to have been released."""
 
 
-HOLD_REQUEST, HELD = decoder_for(Keep | Confirm | Renew | Release), decoder_for(Held)
+HOLD_REQUEST, HELD = decoder_for(Keep | Confirm | Share | Renew | Release), decoder_for(Held)
 offer: Callable[[object, str], Part]
 """In a worker: copies a value, and offers it to the agent under a save's id."""

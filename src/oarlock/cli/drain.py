@@ -8,13 +8,14 @@ from typing import Annotated
 import typer
 
 from oarlock._controller.placement.connectors import Connector
-from oarlock._controller.placement.host_list import parse_host
+from oarlock._controller.placement.host_list import hosts_in_setting, parse_host
 from oarlock._controller.placement.reservation import ANSWER_S
 from oarlock._io.handshake import Hello
 from oarlock._io.secret import load_secret
 from oarlock._protocol.agent import HOST_STATUS, HostStatus
 
 _POLL_S = 0.2
+_MOST_FURTHER_HOSTS = 64
 
 
 def drain(
@@ -22,16 +23,34 @@ def drain(
     undo: Annotated[bool, typer.Option("--undo", help="Give out slots again.")] = False,
     wait: Annotated[bool, typer.Option("--wait", help="Return only when the host is empty.")] = False,
     timeout: Annotated[float, typer.Option(min=0, help="Seconds after which --wait fails.")] = 3600,
+    to: Annotated[
+        str | None,
+        typer.Option(help="Further hosts for its saved values: host:port,host:port or a hosts file."),
+    ] = None,
 ) -> None:
-    """Stops a host from giving out slots, and has supervised sessions move off it. Other sessions stay."""
+    """Stops a host from giving out slots, and has saved values and supervised sessions move off it."""
     if undo and wait:
         raise typer.BadParameter("there is nothing to wait for after --undo", param_hint="--wait")
+    further = hosts_in_setting(to, "--to") if to is not None else []
+    if len(further) > _MOST_FURTHER_HOSTS or (further and undo):
+        raise typer.BadParameter(
+            f"name at most {_MOST_FURTHER_HOSTS} hosts, and none with --undo", param_hint="--to"
+        )
+    hello = Hello("undrain" if undo else "drain", body=" ".join(further).encode())
     connector, overdue = Connector(parse_host(host), load_secret()), time.monotonic() + timeout
-    now: HostStatus = connector.query(Hello("undrain" if undo else "drain"), HOST_STATUS, ANSWER_S)
-    while wait and now.leased:
+    now: HostStatus = connector.query(hello, HOST_STATUS, ANSWER_S)
+    while wait and (now.leased or now.saved.values):
         if not now.draining:
             raise ValueError(f"{connector.host} is no longer draining")
+        left = f"{now.saved.values} saved values of {now.saved.size_bytes} bytes"
+        if now.saved.is_stuck and not now.leased:
+            raise ValueError(
+                f"there is no room on other hosts for {connector.host}'s {left}: release them, or name "
+                f"further hosts with --to. {ascii(now.saved.problem)[1:-1]}"
+            )
         if time.monotonic() >= overdue:
+            if not now.leased:
+                raise TimeoutError(f"{connector.host} has yet to move {left}")
             holders = [each.name or each.controller for each in now.leases]
             raise TimeoutError(
                 f"{connector.host} still runs {holders!a}: a session moves only if it has a supervisor, "
@@ -40,4 +59,5 @@ def drain(
         time.sleep(_POLL_S)
         now = connector.query(Hello("status"), HOST_STATUS, ANSWER_S)
     state = "is draining" if now.draining else "takes sessions"
-    print(f"{connector.host} {state}; {now.leased} of its {now.slots} slots are leased")
+    saved = f", and it holds {now.saved.values} saved values" * bool(now.saved.values)
+    print(f"{connector.host} {state}; {now.leased} of its {now.slots} slots are leased{saved}")

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 import time
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from typing import Annotated, Any
 
@@ -19,7 +20,7 @@ from oarlock._io.addresses import listen_on_loopback
 from oarlock._io.frames import decoder_for
 from oarlock._io.handshake import Hello
 from oarlock._io.secret import load_secret
-from oarlock._protocol.agent import Ending
+from oarlock._protocol.agent import Ending, SavedStatus
 from oarlock._protocol.health import STATUS, MemberStatus, spans
 from oarlock.cli.survey import survey
 
@@ -37,6 +38,7 @@ class HostRow(msgspec.Struct):
     free: int = 0
     kept_bytes: int = 0
     version: str = ""
+    saved: SavedStatus = msgspec.field(default_factory=SavedStatus)
 
 
 class SessionRow(msgspec.Struct):
@@ -73,7 +75,7 @@ def query_fleet(hosts: Sequence[str], secret: bytes) -> Fleet:
             continue
         state = "unhealthy" if status.problem else "draining" if status.draining else "up"
         counts = status.slots, status.leased, status.free, status.kept_bytes
-        rows.append(HostRow(host, state, status.problem, *counts, status.version))
+        rows.append(HostRow(host, state, status.problem, *counts, status.version, status.saved))
         endings += status.endings
         for reservation in status.leases:
             new = SessionRow(
@@ -114,8 +116,20 @@ def _print_endings(endings: list[Ending]) -> None:
 def _print_fleet(fleet: Fleet) -> None:
     hosts, sessions = fleet.hosts, fleet.sessions
     _print_table(
-        ("host", "state", "slots", "leased", "free", "kept", "version"),
-        ((h.host, h.state, h.slots, h.leased, h.free, decimal(h.kept_bytes), h.version) for h in hosts),
+        ("host", "state", "slots", "leased", "free", "kept", "saved", "version"),
+        (
+            (
+                h.host,
+                h.state,
+                h.slots,
+                h.leased,
+                h.free,
+                decimal(h.kept_bytes),
+                decimal(h.saved.size_bytes),
+                h.version,
+            )
+            for h in hosts
+        ),
     )
     if sessions:
         print()
@@ -125,6 +139,11 @@ def _print_fleet(fleet: Fleet) -> None:
                 (s.generation or "(between generations)", s.controller, s.slots, len(s.ranks), s.name)
                 for s in sessions
             ),
+        )
+    if owners := sum((Counter(host.saved.owners_bytes) for host in hosts), Counter[str]()):
+        print()
+        _print_table(
+            ("owner", "saved, in all copies"), ((n, decimal(size)) for n, size in owners.most_common())
         )
     if fleet.endings:
         print()
@@ -137,6 +156,8 @@ def _print_fleet(fleet: Fleet) -> None:
     for host in hosts:
         if host.problem:
             print(_printable(f"{host.host}: {host.problem}"))
+        if count := host.saved.short_values:
+            print(_printable(f"{host.host}: {count} saved values lack a copy. {host.saved.problem}"))
 
 
 def _print_members(members: list[MemberStatus]) -> None:

@@ -13,7 +13,7 @@ import os
 import threading
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from oarlock._controller.commands.futures import CallbackThread
 from oarlock._io.callers import SILENCE_S, Callers
@@ -32,6 +32,8 @@ class HoldsClient:
         self.callbacks = CallbackThread()
         self.unfinished: set[object] = set()
         """Releases and renewals, which the program's exit waits for."""
+        self.latest_hosts: Sequence[str] = ()
+        """Of the session that last saved or restored. A drain may have moved older values there."""
         self._jobs: deque[Callable[[], object]] = deque()
         self._wake_fd = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
         self.loop.on_readable(self._wake_fd, self._run_jobs)

@@ -78,6 +78,7 @@ class Saved:
         on_change: Callable[[Search], object],
         *since_s: float,
     ) -> None:
+        holds_client().latest_hosts = hosts = hosts or holds_client().latest_hosts
         guesses = (host for each in (self._terms.spares, hosts) for host in each)
         holds_client().soon(Search(request, self._places, guesses, secret, on_change, *since_s).begin)
 

@@ -28,6 +28,11 @@ _PATIENCE_S = 15.0
 _AVOID_S = 60.0
 
 
+def _is_here(address: str) -> bool:
+    host = split_address(address)[0]
+    return host in ("localhost", "0.0.0.0", "::", "::1") or host.startswith("127.")
+
+
 class Fleet:
     """The hosts on which one generation saves. Its own come first, and the rest in an order of its own."""
 
@@ -39,6 +44,10 @@ class Fleet:
         self.hosts, self.secret = self.own + self.others, generation.secret
         self.identities = {host: each.agent or host for host, each in connectors.items()}
         """Of those that have answered. The list may have one agent under several names."""
+        self._own_names = [
+            host if _is_here(each.address) else each.address for host, each in connectors.items()
+        ]
+        """A host that restarts may keep its name and change its address."""
         self.failed_at_s: dict[str, float] = {}
 
     @property
@@ -46,7 +55,7 @@ class Fleet:
         return len(self.hosts) - len(self.identities) + len(set(self.identities.values()))
 
     def spares(self) -> list[str]:
-        return (self.others[: _SPARES - 2] + self.own + self.others[_SPARES - 2 : _SPARES])[:_SPARES]
+        return (self.others[: _SPARES - 2] + self._own_names + self.others[_SPARES - 2 : _SPARES])[:_SPARES]
 
     def candidates(self, source: str) -> Iterator[str]:
         at, failed = self.own.index(source), []
@@ -77,6 +86,7 @@ class Placing:
         self._rounds, self._is_over = self._plan(), False
 
     def begin(self) -> None:
+        holds_client().latest_hosts = self._fleet.hosts
         self._ask(next(self._rounds))
 
     def _plan(self) -> Generator[_Round, list[Held], Places]:
@@ -96,7 +106,10 @@ class Placing:
             for host in hosts:
                 held.setdefault(host, []).append(name)
         save = self._terms.id
-        answers = yield [(host, Confirm(save, {n: places[n] for n in names})) for host, names in held.items()]
+        answers = yield [
+            (host, Confirm(save, {n: places[n] for n in names}, self._address(host)))
+            for host, names in held.items()
+        ]
         for (host, names), answer in zip(held.items(), answers, strict=True):
             if not {*names} <= {*answer.names}:
                 raise _failure("lost a copy", {host: answer if answer.problem else Held(problem="it let go")})
@@ -107,6 +120,7 @@ class Placing:
     def _spread(self, sources: dict[str, list[Part]]) -> Generator[_Round, list[Held], None]:
         fleet, failures, overdue_s = self._fleet, dict[str, Held](), math.inf
         candidates = {host: iter([self._home]) if self._home else fleet.candidates(host) for host in sources}
+        draining: set[str] = set()
         while True:
             wanted = 2 if self._home else min(self._terms.copies, fleet.count)
             requests: list[tuple[str, Keep]] = []
@@ -120,12 +134,17 @@ class Placing:
                         )
                     needy = [part for part in needy if host not in self._holders[part].values()]
                     if needy and host not in failures:
-                        requests.append((host, Keep(self._terms, needy, self._address(source))))
+                        requests.append(
+                            (host, Keep(self._terms, needy, self._address(source), host in draining))
+                        )
                         lacking |= {part: lacking[part] - 1 for part in needy}
             if not requests:
                 return
             for (host, request), answer in zip(requests, (yield [*requests]), strict=True):
-                if answer.problem:
+                if answer.is_leaving and not request.is_last_resort:
+                    draining.add(host)
+                    candidates = {each: itertools.chain(rest, [host]) for each, rest in candidates.items()}
+                elif answer.problem:
                     failures[host], fleet.failed_at_s[host] = answer, time.monotonic()
                     overdue_s = min(overdue_s, time.monotonic() + _PATIENCE_S)
                 else:

@@ -1,7 +1,8 @@
 """Takes one request to the hosts that hold a saved value, wherever its copies are by now.
 
 It asks the hosts that had them when it was saved, and any that those name. If that soon leaves a part
-unaccounted for, it also asks the save's spares and some of the caller's own hosts.
+unaccounted for, it also asks the save's spares and some of the caller's own hosts. If a part is still
+missing, it asks once more: a copy may have moved from a host that answered late to one that answered early.
 """
 
 from __future__ import annotations
@@ -35,6 +36,7 @@ class Search:
         self._request, self._places, self._guesses, self._secret = request, places, guesses, secret
         self._on_change, self._since_s, self._client = on_change, since_s, holds_client()
         self._asked: set[str] = set()
+        self._may_ask_again = True
         self.pending: set[str] = set()
         self.found: dict[str, list[str]] = {name: [] for name in places}
         """By each part's name, the hosts that have said that they hold it."""
@@ -60,10 +62,13 @@ class Search:
             self.errors[host] = answer
         else:
             for name in self.found.keys() & answer.names:
-                self.found[name].append(host)
+                self.found[name] += [host] * (host not in self.found[name])
             self._ask(answer.hosts)
         if not self.pending:
             self._widen()
+        if not self.pending and self._may_ask_again and not all(self.found.values()):
+            answered, self._asked, self._may_ask_again = self._asked, {*self.errors}, False
+            self._ask(answered)
         self._on_change(self)
 
     def _widen(self) -> None:

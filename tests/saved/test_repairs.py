@@ -1,0 +1,218 @@
+"""Agents keep each saved value's number of copies by themselves, and operators see what they hold."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import sys
+import urllib.request
+
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+
+import oarlock
+from oarlock._controller.placement.connectors import Connector
+from oarlock._host.hold_server import HoldServer
+from oarlock._host.holds import Holds
+from oarlock._io import handshake
+from oarlock._io.loop import Loop
+from oarlock._io.secret import load_secret
+from oarlock._protocol.agent import HOST_STATUS
+from oarlock._protocol.holds import Part, Share, Terms
+from tests.saved.values import LARGE, SMALL, check, save, stored_bytes
+from tests.support.fleet import paused, until
+
+PATIENCE_S = 60
+
+
+def cli(*arguments):
+    return subprocess.run([sys.executable, "-m", "oarlock", *arguments], capture_output=True, text=True)
+
+
+class Agents(contextlib.ExitStack):
+    """As an operator starts them, so that one can come back at its address."""
+
+    def __init__(self):
+        super().__init__()
+        self.processes, self.pages = {}, {}
+
+    def start(self, *addresses, **environment):
+        command = [
+            sys.executable,
+            "-m",
+            "oarlock",
+            "agent",
+            "--slots",
+            "1",
+            "--http",
+            "127.0.0.1:0",
+            "--listen",
+        ]
+        options = dict(stdout=subprocess.PIPE, text=True, env=os.environ | environment)
+        started, hosts = (
+            [self.enter_context(subprocess.Popen([*command, at], **options)) for at in addresses],
+            [],
+        )
+        for process in started:
+            self.callback(process.kill)
+        for process in started:
+            hosts.append(host := process.stdout.readline().split()[-1])
+            self.processes[host], self.pages[host] = process, process.stdout.readline().split()[-1]
+        return hosts
+
+    def add(self, count, **environment):
+        return self.start(*["127.0.0.1:0"] * count, **environment)
+
+    def stop(self, host, number=signal.SIGKILL):
+        self.processes[host].send_signal(number)
+        self.processes[host].wait(PATIENCE_S)
+
+
+@pytest.fixture
+def agents(patient_placement):
+    with Agents() as started:
+        yield started
+
+
+def held(host, route="status"):
+    return Connector(host, load_secret()).query(handshake.Hello(route), HOST_STATUS, PATIENCE_S).saved
+
+
+def await_values(hosts, counts):
+    def is_settled():
+        return [(each.values, each.short_values) for each in map(held, hosts)] == [(n, 0) for n in counts]
+
+    until(is_settled, PATIENCE_S)
+
+
+def save_two(hosts, **options):
+    with oarlock.Session(1, hosts=hosts) as session:
+        return {size_bytes: save(session, 1, size_bytes, **options) for size_bytes in (SMALL, LARGE)}
+
+
+def check_on(host, saves):
+    with oarlock.Session(1, hosts=[host]) as session:
+        for size_bytes, saved in saves.items():
+            check(session.restore(saved), 1, size_bytes)
+
+
+def await_repair(survivor, target):
+    """The survivor counts a value as short from its loss until the new copy is confirmed."""
+    await_values([target, survivor], [2, 2])
+
+
+def test_a_lost_copy_is_made_again_and_is_found_and_released(agents):
+    saves = save_two(hosts := agents.add(3))
+    first, second = saves[LARGE].hosts
+    (third,) = {*hosts} - {first, second}
+    agents.stop(first)
+    await_repair(second, third)
+    agents.stop(second)
+    check_on(*agents.add(1), saves)
+    assert all(saved.release().result(PATIENCE_S) for saved in saves.values())
+    until(lambda: not stored_bytes(agents.processes[third].pid), PATIENCE_S)
+
+
+def test_an_agent_that_comes_back_empty_gets_its_copies_again(agents):
+    saves = save_two(hosts := agents.add(2))
+    agents.stop(hosts[0])
+    until(lambda: held(hosts[1]).short_values == 2, PATIENCE_S)
+    assert hosts[0] in held(hosts[1]).problem
+    agents.start(hosts[0])
+    await_repair(hosts[1], hosts[0])
+    agents.stop(hosts[1])
+    check_on(hosts[0], saves)
+
+
+def test_stopping_each_agent_in_turn_for_a_new_version_loses_not_even_a_single_copy(agents, tmp_path):
+    saves = save_two(hosts := agents.add(2), copies=1)
+    upgrade = "from oarlock._io import handshake; handshake.SOFTWARE = 'Oarlock 99'"
+    (tmp_path / "sitecustomize.py").write_text(upgrade)
+    for host in hosts:
+        agents.stop(host, signal.SIGTERM)
+        agents.start(host, PYTHONPATH=str(tmp_path))
+    assert "Oarlock 99" in cli("status", "--hosts", hosts[0]).stdout
+    check_on(*agents.add(1), saves)
+
+
+def test_a_drain_says_that_there_is_no_room_and_then_moves_all_to_a_new_host(agents):
+    hosts = agents.add(2)
+    with oarlock.Session(1, hosts=(small := agents.add(1, OARLOCK_SAVE_MIB="1"))):
+        saves = save_two(hosts + small)
+    refused = cli("drain", hosts[0], "--wait")
+    assert refused.returncode
+    assert "no room on other hosts" in refused.stderr
+    assert "OARLOCK_SAVE_MIB" in refused.stderr
+    assert held(hosts[0]).size_bytes > LARGE
+    (new,) = agents.add(1)
+    assert not cli("drain", hosts[0], "--wait", "--to", new).returncode
+    assert not held(hosts[0]).size_bytes
+    for host in hosts:
+        agents.stop(host)
+    check_on(new, saves)
+    assert all(saved.release().result(PATIENCE_S) for saved in saves.values())
+    await_values([new, *small], [0, 0])
+
+
+def test_hosts_that_drain_together_do_not_count_on_each_other(agents):
+    saves = save_two(hosts := agents.add(4))
+    for host in (old := saves[LARGE].hosts):
+        held(host, "drain")
+    await_values(hosts, [0 if host in old else 2 for host in hosts])
+
+
+def test_a_save_uses_a_draining_host_only_if_it_must(agents):
+    with oarlock.Session(1, hosts=(hosts := agents.add(3))) as session:
+        drained = next(host for host in save(session, 1).hosts if host != session.members[0].host)
+        held(drained, "drain")
+        assert drained not in save(session, 2).hosts
+        assert save(session, 3, copies=3).hosts == sorted(hosts)
+
+
+def test_a_host_that_missed_a_release_learns_of_it_and_revives_nothing(agents):
+    saves = save_two(hosts := agents.add(2))
+    with paused(agents.processes[hosts[0]].pid):
+        until(lambda: held(hosts[1]).short_values == 2, PATIENCE_S)
+        saves[LARGE].release().result(PATIENCE_S)
+    await_values(hosts, [1, 1])
+
+
+def test_status_and_metrics_show_saved_bytes_and_their_owners(agents):
+    (host,), name = agents.add(1), 'a "[red]" \\ chat'
+    with oarlock.Session(1, hosts=[host], name=name) as session:
+        size_bytes = save(session, 1, LARGE).size_bytes
+    (row,) = json.loads(cli("status", "--hosts", host, "--json").stdout)["hosts"]
+    assert row["saved"]["owners_bytes"] == {name: size_bytes}
+    lines = cli("status", "--hosts", host).stdout.splitlines()
+    assert all(any(line.startswith(first) and "9.4 MB" in line for line in lines) for first in (host, name))
+    with urllib.request.urlopen(f"http://{agents.pages[host]}/metrics") as page:
+        samples = {s.name: s for f in text_string_to_metric_families(page.read().decode()) for s in f.samples}
+    assert samples["oarlock_saved_owner_bytes"][1:3] == ({"owner": name}, size_bytes)
+    assert size_bytes <= samples["oarlock_saved_bytes"].value < samples["oarlock_saved_capacity_bytes"].value
+
+
+def test_any_number_of_owners_is_shown_as_33():
+    with contextlib.closing(Loop()) as loop:
+        server = HoldServer(loop, b"", 1 << 30, set)
+    for number in range(1, 101):
+        server.holds.add(Terms(str(number), f"owner {number}", 60, 2, []), [Part(number, bytes([number]))])
+    owners = server.status().owners_bytes
+    assert (len(owners), sum(owners.values()), owners["owner 100"]) == (33, 5050, 100)
+
+
+def test_a_new_copy_has_only_the_time_that_was_left_and_a_later_renewal_reaches_it():
+    holds = Holds(1 << 30, 8)
+
+    def hear(left_s, now_s):
+        holds.share(Share("save", "b:1", "a:1", 2, {}, {"": left_s}, ()), now_s)
+
+    holds.add(Terms("save", "owner", 600, 2, []), [Part(1, b"x")])
+    hear(10, now_s=0)
+    hear(20, now_s=5)
+    hear(1, now_s=6)
+    holds.expire(24)
+    assert holds.by_id
+    holds.expire(25)
+    assert not holds.by_id
+    assert not holds.owners_bytes
