@@ -7,7 +7,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from chaos import plan, planted_bugs, remote, sweep, updates
+from chaos import plan, planted_bugs, remote, saves, sweep, updates
 from chaos.checks import verdict
 from chaos.record import History
 
@@ -17,14 +17,21 @@ silence must end a generation on that host, and pause and stall must not. A sile
 off the controller. A destroyed host leaves no records, and the rest are checked without them."""
 
 
+def draw(seed, max_workers):
+    if seed >= saves.FIRST_SEED:
+        return saves.draw(seed)
+    return updates.draw(seed) if seed >= updates.FIRST_SEED else plan.draw(seed, max_workers)
+
+
 def run_sweep(options):
     seeds = options.seeds or range(options.seed, options.seed + options.runs)
     if not options.seeds and options.seed < updates.FIRST_SEED:
-        seeds = [*seeds, *(updates.FIRST_SEED + seed for seed in seeds[4::5])]
-    plans = [
-        plan.draw(seed, options.max_workers) if seed < updates.FIRST_SEED else updates.draw(seed)
-        for seed in seeds
-    ]
+        seeds = [
+            *seeds,
+            *(updates.FIRST_SEED + seed for seed in seeds[4::5]),
+            *(saves.FIRST_SEED + seed // 5 for seed in seeds[4::5]),
+        ]
+    plans = [draw(seed, options.max_workers) for seed in seeds]
     plans = [each for each in plans if options.only in plan.summary(each)]
     if options.plant:
         plans = [planted_bugs.BUGS[name].plan for name in options.plant]

@@ -23,6 +23,7 @@ from chaos.proxy import CONTROLLER
 
 ROOT = Path(__file__).resolve().parent.parent
 LINGER_S = 12
+SMALL_PARTS = "/memfd:oarlock-saved (deleted)"
 AGENTS_HELPERS = ("oarlock-templ",)
 
 
@@ -135,6 +136,8 @@ class Cluster:
             held = [
                 p for p in processes.holdings(pid) if p.startswith("/memfd:") and "oarlock-shard-" not in p
             ]
+            if SMALL_PARTS in held:  # One stays open. `save` runs check that it is empty.
+                held.remove(SMALL_PARTS)
             if len(held) > sum(
                 process.parent == pid for process in others
             ):  # Each template has its settings.

@@ -231,6 +231,10 @@ class Conductor:
         self.go.set()
         if any(f["kind"] == "kill" and f["target"] == "controller" for f in self.faults.struck.values()):
             await cluster.start_controller("second")
+        await self.await_exit()
+
+    async def await_exit(self):
+        cluster = self.cluster
         if not await until(lambda: cluster.controller.pid in cluster.exited, START_S):
             self.recorder.write("hung")
             cluster.signal([cluster.controller.pid], signal.SIGABRT)  # Its stacks go to output.txt.

@@ -9,7 +9,7 @@ from chaos import processes
 from chaos.proxy import CONTROLLER
 
 SIGNALS = {"kill": signal.SIGKILL, "freeze": signal.SIGSTOP, "pause": signal.SIGSTOP}
-SIGNALS["damage-cache"] = signal.SIGRTMAX
+SIGNALS |= {"stop": signal.SIGTERM, "damage-cache": signal.SIGRTMAX}
 STOPS = "freeze", "pause"
 LINK_KINDS = "silence", "one-way", "stall", "throttle", "flaky", "cut", "flip"
 LINK_GROUPS = {

@@ -140,7 +140,7 @@ class History:
         paths = [path for folder in folders for path in Path(folder).rglob("*.jsonl")]
         logs = {path.stem: Log(path, on_wall_clock=skew_s > 0) for path in paths}
         self.skew_s, self.conductor, self.supervisor = skew_s, logs["conductor"], logs.get("supervisor")
-        self.plan = self.conductor.events("plan")[0]["plan"]
+        self.logs, self.plan = logs, self.conductor.events("plan")[0]["plan"]
         started = [name for name in logs if name.endswith("-controller") and logs[name].calls("start")]
         self.generations = [
             Generation(epoch, logs) for epoch in sorted(int(n.split("-")[0]) for n in started)

@@ -24,7 +24,7 @@ def run(plan, folder, own_session=False):
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir(parents=True)
     (folder / "plan.json").write_text(json.dumps(plan, indent=1))
-    module = "chaos.updates" if plan["scenario"] == "update" else "chaos.conductor"
+    module = {"update": "chaos.updates", "save": "chaos.saves"}.get(plan["scenario"], "chaos.conductor")
     command = [sys.executable, "-m", module, str(folder)]
     options = dict(cwd=ROOT, env=os.environ | {"OPENBLAS_NUM_THREADS": "1"}, start_new_session=own_session)
     with (

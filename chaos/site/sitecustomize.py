@@ -21,7 +21,9 @@ _getpeername = socket.socket.getpeername
 
 def _route_being_dialled():
     """TLS hides it from the proxy."""
-    dials = (frame for frame, _ in traceback.walk_stack(None) if frame.f_code.co_name == "dial")
+    dials = (
+        frame for frame, _ in traceback.walk_stack(None) if frame.f_code.co_name in ("dial", "dial_from")
+    )
     return next((frame.f_locals["hello"].route for frame in dials), "")
 
 

@@ -1,0 +1,132 @@
+"""The checks of a `save` run. Each save has a version of its own."""
+
+import itertools
+
+from chaos.checks import MAX_SHOWN, run, summary
+
+BOUND_S = 10
+
+
+def _calls(history, *names):
+    logs = (log for name, log in history.logs.items() if name.startswith("saver"))
+    return sorted((call for log in logs for call in log.calls(*names)), key=lambda call: call["begin"])
+
+
+def _whole_at(history, call):
+    """When the fleet was last whole before the call."""
+    return max(
+        (each["t"] for each in history.conductor.events("whole") if each["t"] < call["begin"]), default=0
+    )
+
+
+def _fatal_faults(history, call):
+    since_s = _whole_at(history, call)
+    return [each for each in history.faults if each["expect"] == "ends" and since_s < each["t"] < call["end"]]
+
+
+def _lost_hosts(faults):
+    """An agent that is stopped or drained must lose nothing."""
+    on_hosts = (each for each in faults if not each["target"].startswith(("worker", "controller")))
+    return {each["host"] for each in on_hosts if each["kind"] not in ("stop", "drain")}
+
+
+def _meets(history, call, *targets):
+    return any(
+        f["target"] in targets and f["t"] < call["end"] and call["begin"] < f["healed"]
+        for f in history.faults
+    )
+
+
+def _earlier(history, call, *names):
+    return [
+        c for c in _calls(history, *names) if c["version"] == call["version"] and c["begin"] < call["begin"]
+    ]
+
+
+def _unavailable(history):
+    return [c for c in _calls(history, "restore") if c["error"] and c["error"]["type"] == "Unavailable"]
+
+
+def exactness(history):
+    """Every rank gets the bytes that it had when `save` was called."""
+    for call in _calls(history, "restore"):
+        if call["ok"] and call["digests"] != _earlier(history, call, "save")[0]["digests"]:
+            yield f"version {call['version']} was restored with other bytes"
+
+
+def durability(history):
+    """A value is restored unless it was released or may have expired, or as many hosts are lost as it has."""
+    for call in _unavailable(history):
+        save, *restores = _earlier(history, call, "save", "restore")
+        used_s = max(each["begin"] for each in [save, *(each for each in restores if each["ok"])])
+        is_live = call["end"] < used_s + save["ttl_s"] and not _earlier(history, call, "release")
+        has_copy = len(_lost_hosts(_fatal_faults(history, call))) < history.plan["copies"]
+        if is_live and has_copy and not _meets(history, call, "controller-links"):
+            yield f"version {call['version']} had a copy, but: {call['error']['text']}"
+
+
+def bound(history):
+    for call in _unavailable(history):
+        if (took_s := call["end"] - call["begin"]) > BOUND_S and not _meets(history, call, "controller"):
+            yield f"version {call['version']} was found unavailable only after {took_s:.1f} s"
+
+
+def revival(history):
+    """Once the fleet is whole again, a value is gone if one of its hosts can have heard of its release."""
+    for call in (each for each in _calls(history, "restore") if each["ok"]):
+        for release in _earlier(history, call, "release"):
+            faults = _fatal_faults(history, release | dict(end=call["begin"]))
+            is_heard = len(_lost_hosts(faults)) < history.plan["copies"]
+            is_heard &= not _meets(history, release, "controller-links")
+            if is_heard and release["end"] < _whole_at(history, call):
+                yield f"version {call['version']} was restored after its release"
+
+
+def alarms(history):
+    """A session ends, or a save fails, only of a fault in that session. There are always hosts to spare."""
+    for call in (each for each in _calls(history) if each["error"]):
+        error, faults = call["error"], _fatal_faults(history, call)
+        is_hit = any(
+            each["target"].startswith("controller")
+            or each["host"] in call["hosts"]
+            or {*each["pids"]} & {*call["pids"]}
+            for each in faults
+        )
+        if error["type"] == "Unavailable":  # A save also fails if a host that has taken a copy is lost.
+            is_excused = call["call"] == "restore" or bool(faults)
+        else:
+            is_excused = error["ending"] and is_hit
+        if not is_excused:
+            yield f"{call['call']} of version {call['version']} raised {error}"
+
+
+def repair(history):
+    yield from (f"the fleet was not whole again: {e['what']}" for e in history.conductor.events("unrepaired"))
+    for each in history.conductor.events("drained"):
+        others = (f for f in history.faults if f["round"] == each["round"] and f["kind"] != "drain")
+        if each["status"] and each["host"] not in (fault["host"] for fault in others):
+            yield f"the drain of {each['host']} failed: see output.txt"
+
+
+def leaks(history):
+    for each in history.conductor.events("leaked"):
+        yield f"agents kept {each['size_bytes']} bytes past every release and time to live"
+
+
+def verdict(history):
+    checks = (
+        exactness,
+        durability,
+        bound,
+        revival,
+        alarms,
+        repair,
+        leaks,
+        run.clean_exit,
+        run.leftovers,
+        run.secrecy,
+    )
+    found = {check.__name__: list(itertools.islice(check(history), MAX_SHOWN)) for check in checks}
+    checked = {f"{name}s": len(_calls(history, name)) for name in ("save", "restore")}
+    checked["failed saves and restores"] = sum(not each["ok"] for each in _calls(history, "save", "restore"))
+    return summary(history, {name: texts for name, texts in found.items() if texts}, checked)
