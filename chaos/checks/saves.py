@@ -30,6 +30,17 @@ def _lost_hosts(faults):
     return {each["host"] for each in on_hosts if each["kind"] not in ("stop", "drain")}
 
 
+def _may_be_destroyed(history, since_s, until_s):
+    """Whether as many agents as a value has copies died, between two moments at which the fleet was whole."""
+    for _, same_round in itertools.groupby(history.faults, lambda fault: fault["round"]):
+        faults = [each for each in same_round if each["t"] < until_s]
+        exits = [each for each in faults if each["kind"] in ("kill", "stop", "drain")]
+        dead = _lost_hosts(faults) & {each["host"] for each in exits if each["target"] in ("agent", "host")}
+        if len(dead) >= history.plan["copies"] and exits[-1]["t"] > since_s:
+            return True
+    return False
+
+
 def _meets(history, call, *targets):
     return any(
         f["target"] in targets and f["t"] < call["end"] and call["begin"] < f["healed"]
@@ -61,6 +72,7 @@ def durability(history):
         used_s = max(each["begin"] for each in [save, *(each for each in restores if each["ok"])])
         is_live = call["end"] < used_s + save["ttl_s"] and not _earlier(history, call, "release")
         has_copy = len(_lost_hosts(_fatal_faults(history, call))) < history.plan["copies"]
+        has_copy &= not _may_be_destroyed(history, used_s, call["end"])
         if is_live and has_copy and not _meets(history, call, "controller-links"):
             yield f"version {call['version']} had a copy, but: {call['error']['text']}"
 
