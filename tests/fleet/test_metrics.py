@@ -26,14 +26,19 @@ DOCUMENTED = re.findall(
 
 
 @pytest.fixture
-def host():
+def host(monkeypatch):
+    monkeypatch.setenv("OARLOCK_SAVE_MIB", "1")
     with agent("--slots", "4", "--http", "127.0.0.1:0") as process:
         yield process
 
 
 def becomes(host, **values):
     """Waits until these metrics have these values, and all others without labels those of a new agent."""
-    wanted = dict.fromkeys(DOCUMENTED, 0) | dict(slots=4, slots_free=4, healthy=1) | values
+    wanted = (
+        dict.fromkeys(DOCUMENTED, 0)
+        | dict(slots=4, slots_free=4, healthy=1, saved_capacity_bytes=1 << 20)
+        | values
+    )
 
     def shown():
         found = re.findall(r"^oarlock_(\w+) (.*)", get(host.http, "/metrics")[1], re.M)

@@ -185,7 +185,10 @@ def test_status_and_metrics_show_saved_bytes_and_their_owners(agents):
     (row,) = json.loads(cli("status", "--hosts", host, "--json").stdout)["hosts"]
     assert row["saved"]["owners_bytes"] == {name: size_bytes}
     lines = cli("status", "--hosts", host).stdout.splitlines()
-    assert all(any(line.startswith(first) and "9.4 MB" in line for line in lines) for first in (host, name))
+    assert all(
+        any(line.startswith(first) and f"{size_bytes / 1e6:.1f} MB" in line for line in lines)
+        for first in (host, name)
+    )
     with urllib.request.urlopen(f"http://{agents.pages[host]}/metrics") as page:
         samples = {s.name: s for f in text_string_to_metric_families(page.read().decode()) for s in f.samples}
     assert samples["oarlock_saved_owner_bytes"][1:3] == ({"owner": name}, size_bytes)
