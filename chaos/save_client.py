@@ -67,12 +67,13 @@ class Program:
 
         Callers.ask, Restore.adopt = asking, lambda restore: self.reach("adopt") or adopt(restore)
 
-    def session(self, role):
+    def session(self, role, avoided=()):
+        hosts = [host for host in self.hosts if host not in avoided]
         overdue_s = time.monotonic() + PATIENCE_S
         while role not in self.sessions or self.sessions[role].ending:
             self.close(role)
             try:
-                self.sessions[role] = oarlock.Session(self.plan["workers"], hosts=self.hosts)
+                self.sessions[role] = oarlock.Session(self.plan["workers"], hosts=hosts)
             except oarlock.OarlockError:
                 if time.monotonic() > overdue_s:
                     raise
@@ -138,7 +139,8 @@ class Program:
         self.close("saver", "reader")
 
     def play_round(self):
-        saver, _ = self.session("saver"), self.session("reader")
+        # A reader that had a copy on its own host would map it, and so have no stage of reading.
+        saver = self.session("saver", avoided=[each.host for each in self.session("reader").members])
         array = saver.call(np.zeros, self.plan["size_bytes"], np.uint8)
         _, released = self.save(array, LONG_LIFE_S), self.save(array, LONG_LIFE_S)
         version = self.save(array, self.plan["ttl_s"], is_staged=True)

@@ -41,7 +41,7 @@ PAST_ITS_LIFE_S = 12
 
 
 def blank(seed=FIRST_SEED, hosts=2, slots=1, **settings):
-    layout = dict(workers=slots * hosts, hosts=hosts, spare_hosts=hosts + 3)
+    layout = dict(workers=slots * hosts, hosts=hosts, spare_hosts=hosts + 4)
     defaults = dict(copies=2, size_bytes=5 << 20, ttl_s=20, duration_s=60)
     return plans.blank(seed, scenario="save", streams=1, **layout, **defaults | settings)
 
