@@ -100,12 +100,14 @@ class Server:
         """Waits for that many warmed sessions, and returns their workers' pids. The first one serves."""
 
         def living():
-            lines = re.findall("Workers are ready: (.*)", self.log)
-            logged = [list(map(int, re.findall(r"pid (\d+)", line))) for line in lines]
-            found = [pids for pids in logged if all(map(psutil.pid_exists, pids))]
+            lines = re.findall("Workers are ready in generation (.*?): (.*)", self.log)
+            logged = {name: list(map(int, re.findall(r"pid (\d+)", line))) for name, line in lines}
+            found = {name: pids for name, pids in logged.items() if all(map(psutil.pid_exists, pids))}
             return len(found) == count and found
 
-        return self.wait_for(living)
+        found = self.wait_for(living)
+        self.tokens("Who serves?", 1)
+        return [found.pop(re.findall(r"Requests now run on generation (\S+)", self.log)[-1]), *found.values()]
 
     def loading_workers(self):
         """The pids of all that have begun to load the model."""

@@ -29,8 +29,8 @@ def bindings(cores, workers, threads):
     return "|".join(",".join(cores[rank * threads :][:threads]) for rank in range(workers))
 
 
-def start_pair(layout, options, stack):
-    """vLLM's own server, and Oarlock's."""
+def start_servers(layout, options, stack):
+    """vLLM's own workers are always pinned, as it recommends."""
 
     def start(*flags, **more):
         flags += ("--enforce-eager",) * (not options.compiled)
@@ -42,9 +42,9 @@ def start_pair(layout, options, stack):
         for host in range(2)
     ]
     bound = {"VLLM_CPU_OMP_THREADS_BIND": "|".join(lists)}
-    ours = bound if options.bind else {"OMP_NUM_THREADS": str(options.threads)}
+    free = {"OMP_NUM_THREADS": str(options.threads)}
     if layout == "one-host":
-        return start(executor="mp", **bound), start(**ours)
+        return {"vLLM": start(executor="mp", **bound), "Oarlock": start(**free), "pinned": start(**bound)}
     nodes = [
         start(
             *("--nnodes=2", f"--node-rank={host}", f"--master-addr={socket.gethostbyname('host0')}"),
@@ -56,7 +56,7 @@ def start_pair(layout, options, stack):
         )
         for host in range(2)
     ]
-    return nodes[0], start(OARLOCK_HOSTS=hosts(each), **ours)
+    return {"vLLM": nodes[0], "Oarlock": start(OARLOCK_HOSTS=hosts(each), **free)}
 
 
 def generate(server, clients, count):
@@ -75,24 +75,21 @@ def summary(values, digits):
 
 def compare(layout, options):
     with contextlib.ExitStack() as stack:
-        own, ours = pair = start_pair(layout, options, stack)
-        for server, clients in itertools.product(pair, (1, 8)):
-            generate(server.ready(), clients, 8)
-        rates = {key: [] for key in itertools.product(pair, (1, 8))}
-        texts = {}
+        servers = start_servers(layout, options, stack)
+        rates, texts = {key: [] for key in itertools.product((1, 8), servers)}, {}
+        for clients, name in rates:
+            generate(servers[name].ready(), clients, 8)
         for turn in range(options.rounds):
-            for server in pair[:: (-1) ** turn]:
+            for name in list(servers)[:: (-1) ** turn]:
                 time.sleep(REST_S)
                 for clients in 8, 1:
-                    rate, texts[server] = generate(server, clients, options.tokens)
-                    rates[server, clients].append(rate)
-        for clients in 1, 8:
-            theirs, mine = rates[own, clients], rates[ours, clients]
-            ratio = summary([a / b for a, b in zip(mine, theirs, strict=True)], 2)
-            print(
-                f"{layout}, {clients} at once: vLLM {summary(theirs, 0)}, Oarlock {summary(mine, 0)}, {ratio}"
-            )
-        print(f"{layout}: one client's tokens are {'equal' if texts[own] == texts[ours] else 'different'}")
+                    rate, texts[name] = generate(servers[name], clients, options.tokens)
+                    rates[clients, name].append(rate)
+    for (clients, name), found in rates.items():
+        ratios = [mine / theirs for mine, theirs in zip(found, rates[clients, "vLLM"], strict=True)]
+        print(f"{layout}, {clients} at once, {name}: {summary(found, 0)}, over vLLM {summary(ratios, 2)}")
+    alike = [name for name in texts if texts[name] == texts["vLLM"]]
+    print(f"{layout}: one client gets the same tokens from {', '.join(alike)}")
 
 
 def longest_pause_s(server, pid, fault, count):
@@ -129,7 +126,6 @@ if __name__ == "__main__":
     parser.add_argument("--cases", nargs="+", choices=cases, default=cases)
     parser.add_argument("--model", default=GPT2)
     parser.add_argument("--compiled", action="store_true")
-    parser.add_argument("--bind", action="store_true", help="pin Oarlock's workers too, as vLLM's are")
     for name, default in {"workers": 4, "threads": 1, "rounds": 7, "tokens": 64}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     options = parser.parse_args()

@@ -92,11 +92,11 @@ def test_a_call_that_new_workers_would_miss_is_refused(server):
 @pytest.mark.parametrize(("fault", "rank"), [(signal.SIGKILL, 0), (signal.SIGSTOP, 1)], ids=["kill", "stop"])
 def test_requests_go_on_unchanged_on_the_standby(server, expected, fault, rank):
     serving, _ = server.sessions(2)
-    moves = server.log.count("Requests move")
+    moves = server.log.count("Requests now run")
     with requests_under_way(server) as texts:
         os.kill(serving[rank], fault)
     assert texts == expected
-    assert server.log.count("Requests move") > moves
+    assert server.log.count("Requests now run") > moves
     await_exit(server, serving)
 
 
@@ -122,9 +122,9 @@ def test_requests_survive_further_faults_during_recovery(server, expected):
     serving, standby = server.sessions(2)
     loaded = len(server.loading_workers())
     with requests_under_way(server) as texts:
-        moves = server.log.count("Requests move")
+        moves = server.log.count("Requests now run")
         os.kill(serving[1], signal.SIGKILL)
-        server.wait_for(lambda: server.log.count("Requests move") > moves)
+        server.wait_for(lambda: server.log.count("Requests now run") > moves)
         os.kill(standby[0], signal.SIGKILL)
         os.kill(server.wait_for(lambda: server.loading_workers()[loaded:])[0], signal.SIGKILL)
         assert server.health() == 503

@@ -94,7 +94,7 @@ class Executor(abstract.Executor):  # type: ignore[misc]
         self._catch_up(replica)
         self._call(replica, Worker.warm_up)
         places = ", ".join(f"pid {each.pid} on {each.host}" for each in replica.session.members)
-        log.info("Workers are ready: %s", places)
+        log.info("Workers are ready in generation %s: %s", replica.session.generation, places)
 
     def collective_rpc(
         self,
@@ -150,9 +150,10 @@ class Executor(abstract.Executor):  # type: ignore[misc]
 
     def _step_on(self, replica: _Replica, function: Callable[..., bytes], argument: object) -> Any:
         last, self._stepping = self._stepping, replica
-        if last and last is not replica:
-            log.warning("Requests move to generation %s", replica.session.generation)
-            return LOST
+        if last is not replica:
+            log.info("Requests now run on generation %s", replica.session.generation)
+            if last:
+                return LOST
         try:
             return self._await(
                 replica, replica.session.call(function, replica.worker, pickle.dumps(argument))
