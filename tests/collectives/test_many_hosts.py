@@ -5,6 +5,8 @@ import numpy as np
 import pytest
 
 import oarlock
+from oarlock._collectives import links
+from oarlock._collectives.context import current
 from tests.support import sessions as rig
 
 LAYOUT = 2, 3, 2, 2, 2
@@ -49,6 +51,23 @@ def test_an_overflow_in_any_hosts_part_is_raised_by_every_member(session):
         return count
 
     assert session.call(overflows).gather() == [20] * SIZE
+
+
+@pytest.mark.parametrize(("round_trip_us", "hops"), [(20, 2), (2000, 1)])
+def test_all_take_one_hop_once_one_hosts_links_are_long(round_trip_us, hops):
+    def bytes_sent():
+        measure, least_us = links.tcp_info, round_trip_us if oarlock.rank() < LAYOUT[0] else 20
+        links.tcp_info = lambda fd: measure(fd)._replace(least_round_trip_us=least_us, round_trip_us=least_us)
+        x, totals = np.full(256, oarlock.rank(), "f4"), current().resources.links.totals
+        for _ in range(3):
+            before = np.array(totals).reshape(-1, 2)
+            assert (oarlock.allreduce(x) == sum(range(SIZE))).all()
+        return int((np.array(totals).reshape(-1, 2) - before)[:, 1].sum())
+
+    with rig.open_session(SIZE, LAYOUT) as session:
+        arrays = sum(session.call(bytes_sent).gather()) / 1024
+    hosts = len(LAYOUT)
+    assert (arrays >= hosts * (hosts - 1)) == (hops == 1)
 
 
 def test_a_host_that_passes_another_size_ends_the_generation():

@@ -82,7 +82,7 @@ def test_every_member_gets_the_bits_of_a_plain_sum_whoever_leads(seed, many_host
             rows = {rank: random.standard_normal(items, "f4").astype(dtype) for rank in ranks}
             expected, runs = plain_sum(rows, hosts), []
             for rank in ranks:
-                planner = Planner(topologies[rank], groups.get(rank), links[rank], cores)
+                planner = Planner(topologies[rank], groups.get(rank), links[rank], seed % 3 * 4 << 16 | cores)
                 steps = tuple(allreduce_steps(planner, "sum", dtype, items))
                 assert rank in planner.leaders(planner.topology.host) or not planner.peers
                 for peer in (peer for peer in planner.peers if links[rank].rows[peer, 0] < 0):

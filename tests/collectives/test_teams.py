@@ -27,7 +27,7 @@ def undivided_cores(monkeypatch):
 
 def agree_on(count):
     """Sums until all plan for that many cores."""
-    while current().resources.cores[0] != count:
+    while current().resources.conditions[0] % (1 << 16) != count:
         oarlock.barrier()
 
 

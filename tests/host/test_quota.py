@@ -35,7 +35,7 @@ def set_quota(tmp_path, monkeypatch):
 
 def cores_of_a_sum():
     assert oarlock.allreduce(np.ones(1)) == oarlock.size()
-    return min(current().resources.cores[0], oarlock.size())
+    return min(current().resources.conditions[0] % (1 << 16), oarlock.size())
 
 
 def cpu_s_of_waiting():

@@ -27,7 +27,7 @@ class _Costs(NamedTuple):
     """How to plan for a kind of link."""
 
     hop_bytes: int
-    """What the link could carry in the time of one more hop."""
+    """What the link could carry in the time of one more hop, if its delay is short."""
     frame_bytes: int
     """And in the time that it takes to handle one more frame."""
     stripe_bytes: int
@@ -48,6 +48,8 @@ _ONE_MACHINE = _Costs(32 << 10, 32 << 10, 8 << 10, 32 << 10, packs=False, chunk_
 _PACKED_BYTES = 2.34
 """What an element of a partial sum packs into, on the activations of language models."""
 _STAGES = 3
+_FRAME_US, _LEAST_BYTES_PER_US = 30, 160
+"""What a leader takes to send a small frame and read one, and what a distant link is taken to carry."""
 _MANY_HOSTS, _LEAST_STRIPE_BYTES = 5, 8 << 10
 """journal/one-frame-for-each-pair-of-hosts.md has the measurements."""
 
@@ -109,8 +111,10 @@ class _Allreduce:
     def _goes_by_pairs(self, items: int) -> bool:
         """Whether stripes would make many small frames, which leaders that share memory can avoid."""
         topology, costs, leaders = self._planner.topology, self._costs, min(map(len, self._hosts))
+        hop_outlasts_frames = self._planner.delay_us > _FRAME_US * (len(self._hosts) - 1)
         return (
             len(self._hosts) >= _MANY_HOSTS
+            and not (hop_outlasts_frames and self._one_hop_is_cheaper(items, 1, False, 1))
             and leaders > 1
             and topology.nodes is topology.hosts
             and items * self._link_bytes
@@ -166,4 +170,5 @@ class _Allreduce:
         link_bytes = _PACKED_BYTES if self._packed else self._link_bytes
         one_hop = (items * link_bytes + costs.frame_bytes) * (hosts - 1)
         both_ways = items * (link_bytes + self._out_bytes) + 2 * owners * costs.frame_bytes
-        return (one_hop - both_ways * (hosts - 1) / hosts) * sharing <= (0 if pipelined else costs.hop_bytes)
+        hop_bytes = 0 if pipelined else max(costs.hop_bytes, self._planner.delay_us * _LEAST_BYTES_PER_US)
+        return (one_hop - both_ways * (hosts - 1) / hosts) * sharing <= hop_bytes

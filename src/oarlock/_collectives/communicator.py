@@ -47,6 +47,8 @@ _SHORT_BYTES = 256
 """Members' failures nearly always fit this, and so take one exchange to compare."""
 _STEPS_A_MOVE = 256
 """Planning so many steps is progress."""
+_MEASURE_EVERY_NS = 2_000_000_000
+"""A link that was made beside bulk traffic seems longer at first than it is."""
 _NETWORK_SPINS_NS = 5_000_000, 0
 """Alone, and beside another stream's collective. Sleeping adds three wake-ups in a row to each hop, but
 streams that spin together delay each other. journal/waiting-for-a-network.md has the measurements."""
@@ -91,8 +93,8 @@ class Resources:
     def __init__(self, health: StreamHealth, links: Links, memory: NodeMemory) -> None:
         self.health, self.memory, self.links = health, memory, LinkTable(health, links)
         self.in_collective = bytearray(1)
-        self.cores = np.array([fewest_shared_cores(health.spec)], np.int64).data
-        """The fewest that any machine's workers must share, as all last agreed. It decides who leads."""
+        self.conditions = np.array([fewest_shared_cores(health.spec), 0, 0], np.int64).data
+        """What all last agreed on, as `Planner` takes it; this worker's distance; and when to measure it."""
         self.command = -1
         self.used: list[memoryview] = []
         """The cursors of the groups that `command` has used, which must outlast their communicators."""
@@ -130,7 +132,7 @@ class Communicator(Runner):
         counts = health.row.pairs_entered if self._members else health.words[ENTERED:]
         members = np.array(self._members or [0], np.int64)
         self._is_comparing, self._gathers = False, dict[int, Plan]()
-        of_stream = resources.in_collective, resources.cores, health.ledger.version
+        of_stream = resources.in_collective, resources.conditions, health.ledger.version
         shared = health.words, health.table.head, *of_stream, self._cursor
         super().__init__(health, health.worker, *shared, counts, members, *spins_ns, bool(self._borrower))
 
@@ -145,22 +147,22 @@ class Communicator(Runner):
 
     def rename(self, plan: Plan, what: str) -> Plan:
         """A plan with the very same steps, which must not depend on who leads."""
-        ((steps, scratch, _, unlinked),), cores = plan.schedules.values(), self._resources.cores[0]
+        ((steps, scratch, _, unlinked),), conditions = plan.schedules.values(), self._resources.conditions[0]
 
         def same_steps(planner: Planner) -> tuple[Step, ...]:
             planner.peers, planner.scratch_bytes = unlinked, len(scratch)
             return steps
 
         what += self._suffix
-        schedule = Schedule(steps, scratch, self._fingerprint(what, cores), unlinked)
-        return Plan(what, same_steps, {cores: schedule}, False)
+        schedule = Schedule(steps, scratch, self._fingerprint(what, conditions), unlinked)
+        return Plan(what, same_steps, {conditions: schedule}, False)
 
-    def _fingerprint(self, what: str, cores: int) -> int:
-        return xxh3_64_intdigest(f"{self._identity} {what} {cores}".encode())
+    def _fingerprint(self, what: str, conditions: int) -> int:
+        return xxh3_64_intdigest(f"{self._identity} {what} {conditions}".encode())
 
     def _schedule(self, plan: Plan) -> Schedule:
-        resources, cores = self._resources, self._resources.cores[0]
-        planner = Planner(self._topology, self._node, resources.links, cores)
+        resources, conditions = self._resources, self._resources.conditions[0]
+        planner = Planner(self._topology, self._node, resources.links, conditions)
         steps: list[Step] = []
         for step in plan.make_steps(planner):
             steps.append(step)
@@ -168,8 +170,8 @@ class Communicator(Runner):
                 self.health.moved()
         scratch = resources.scratch(planner.scratch_bytes)
         plan.schedules.clear()
-        plan.schedules[cores] = schedule = Schedule(
-            tuple(steps), scratch, self._fingerprint(plan.what, cores), planner.peers
+        plan.schedules[conditions] = schedule = Schedule(
+            tuple(steps), scratch, self._fingerprint(plan.what, conditions), planner.peers
         )
         return schedule
 
@@ -189,13 +191,18 @@ class Communicator(Runner):
 
     def _prepare(self, tag: int) -> None:
         """For a plan that needs new links, or borrowed slots."""
-        if unlinked := self.running.schedules[self._resources.cores[0]].unlinked:
+        if unlinked := self.running.schedules[self._resources.conditions[0]].unlinked:
             # Higher ranks first: dialling them never waits, so no two workers wait for each other's call.
             for peer in sorted(unlinked, reverse=True):
                 self._resources.links.connect(peer, partial(self._show_wait, [peer]))
             unlinked.clear()
+            self._measure_links()
         if self._borrower:
             self._resources.memory.enter(self._borrower, tag)
+
+    def _measure_links(self) -> None:
+        conditions = self._resources.conditions
+        conditions[1], conditions[2] = self._resources.links.distance(), now_ns() + _MEASURE_EVERY_NS
 
     def _leave(self) -> None:
         """After borrowed slots or a wait, during a trace, without the lease, or off the command's thread."""

@@ -23,17 +23,24 @@ from oarlock._io.byte_stream import SLICE_S, ByteStream, Watch, pipe_pair, socke
 from oarlock._io.chunks import narrow
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.handshake import Hello, dial, split_address
+from oarlock._os.tcp_info import tcp_info
 from oarlock._protocol.health import Wait
 from oarlock._protocol.spec import Spec
 from oarlock.errors import ChannelError, Refused
 
 _COLLECTIVES, _MESSAGES, _LISTENS, _ALERT = "collectives", "messages", "listens", "alert"
+_NEAR_US = 64
 _MakePair = Callable[[], tuple[ByteStream, ByteStream]]
 
 
 def is_far(spec: Spec, rank: int) -> bool:
     """Whether a real network leads to `rank`."""
     return not ipaddress.ip_address(split_address(spec.node_of(rank).address)[0]).is_loopback
+
+
+def delay_us(distance: int) -> int:
+    """The least that a hop takes on the wire. A distance is coarse, so that it fits beside every frame."""
+    return distance and _NEAR_US << distance - 1
 
 
 @dataclass
@@ -183,6 +190,12 @@ class LinkTable:
             self.rows[peer, 4] = id(connection.tls) if connection.tls else 0
             self._connections.append(connection)
             self._health.words[HAS_LINKS] = 1
+
+    def distance(self) -> int:
+        """Of the longest link, by its quickest round trip. One with no sample yet counts as near."""
+        infos = filter(None, (tcp_info(connection.read_fd) for connection in self._connections))
+        longest_us = max((min(info.least_round_trip_us, info.round_trip_us) for info in infos), default=0)
+        return (longest_us // (2 * _NEAR_US)).bit_length()
 
     def awaited(self) -> tuple[list[int], dict[int, int]]:
         """Whom the last step waited for in vain, and when bytes last came from those that it reads."""

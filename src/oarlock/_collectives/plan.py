@@ -13,7 +13,7 @@ from collections.abc import Callable, Hashable, Iterable, Sequence
 from typing import NamedTuple
 
 from oarlock._collectives.intra_node import NodeGroup
-from oarlock._collectives.links import LinkTable
+from oarlock._collectives.links import LinkTable, delay_us
 from oarlock._collectives.regions import SCRATCH, Region
 from oarlock._collectives.topology import Topology
 from oarlock._native import Step, exchange_steps
@@ -23,7 +23,7 @@ Frames = Sequence[tuple[int, Region]]
 
 
 class Schedule(NamedTuple):
-    """A plan's steps for one count of cores. native/runner.c reads these by position, and a plan's too."""
+    """A plan's steps for one set of conditions. native/runner.c reads these by position, and a plan's."""
 
     steps: tuple[Step, ...]
     scratch: memoryview
@@ -37,16 +37,18 @@ class Plan(NamedTuple):
     """For people, such as "allreduce(sum) of float32 (8,)". It differs whenever members' calls do."""
     make_steps: Callable[[Planner], Iterable[Step]]
     schedules: dict[int, Schedule]
-    """The latest, under its count of cores. The count that applies is known only when the plan runs."""
+    """The latest, under its conditions. Those that apply are known only when the plan runs."""
     recounts: bool
-    """Whether all the session's workers learn each other's cores from it, and so can agree on a new count."""
+    """Whether all the session's workers learn each other's conditions from it, and so can agree anew."""
 
 
 class Planner:
     """Keeps track of the scratch memory and the links that one plan's steps use."""
 
-    def __init__(self, topology: Topology, node: NodeGroup | None, links: LinkTable, cores: int) -> None:
-        self.topology, self._links = topology, links
+    def __init__(self, topology: Topology, node: NodeGroup | None, links: LinkTable, conditions: int) -> None:
+        """`conditions` has the longest link's distance, above the fewest cores that workers must share."""
+        distance, cores = divmod(conditions, 1 << 16)
+        self.topology, self._links, self.delay_us = topology, links, delay_us(distance)
         self._cores, self.teams = cores, topology.teams(topology.host, cores)
         self.node = node
         """None if this member shares memory with no other."""

@@ -54,7 +54,7 @@ class Runner:
         words: Bytes,
         lease: Bytes,
         in_collective: Bytes,
-        cores: Bytes,
+        conditions: Bytes,
         version: Bytes,
         cursor: Bytes,
         counts: Bytes,
@@ -66,7 +66,7 @@ class Runner:
     ) -> None:
         """`cursor` is a command and its next serial number. Entering adds one to `counts[members]`.
 
-        `cores` chooses a plan's schedule, and a plan that `recounts` writes it.
+        The first word of `conditions` chooses a plan's schedule, and a plan that `recounts` writes it.
         If any member's `version` is not its `compared`, all call `_compare` after the plan.
         A run that begins while another stream is in a collective spins for `overlapping_spin_ns`.
         """

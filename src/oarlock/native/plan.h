@@ -30,6 +30,7 @@ typedef struct {
     bool flag; /* An integer overflowed. Steps pass it on to the other members, and never clear it. */
     bool doubt; /* Some member has failures that the group has yet to compare. It is passed on likewise. */
     uint32_t shortage; /* MAX_MEMBERS less the cores that workers must share. The greatest is passed on. */
+    uint32_t distance; /* Of this member's longest link, as in links.py. The greatest is passed on. */
     bool moved; /* A step that is not done sets this if it has made progress. */
     int phase; /* Zero when a step begins, and then the step's own. */
     int culprit;
@@ -40,11 +41,14 @@ typedef struct {
 } Call;
 
 /* What a member tells the others with each round and frame. It fits NEWS_BITS. */
-enum { NEWS_BITS = 11 };
-static inline uint32_t news(Call *call) { return call->shortage << 2 | call->doubt << 1 | call->flag; }
+enum { NEWS_BITS = 15 };
+static inline uint32_t news(Call *call) {
+    return call->shortage << 6 | call->distance << 2 | call->doubt << 1 | call->flag;
+}
 static inline void hear(Call *call, uint64_t news) {
     call->flag |= news & 1, call->doubt |= news >> 1 & 1;
-    call->shortage = MAX(call->shortage, news % (1 << NEWS_BITS) >> 2);
+    call->distance = MAX(call->distance, news >> 2 & 15);
+    call->shortage = MAX(call->shortage, news % (1 << NEWS_BITS) >> 6);
 }
 
 typedef struct Step {

@@ -9,6 +9,7 @@
 
 enum { WHAT, MAKE_STEPS, SCHEDULES, RECOUNTS, PLAN_FIELDS }; /* As in plan.py. */
 enum { STEPS, SCRATCH_MEMORY, FINGERPRINT, UNLINKED, SCHEDULE_FIELDS };
+enum { AGREED, OWN_DISTANCE, MEASURE_AT_NS }; /* As in `Resources.conditions`. */
 /* As in status_table.py. */
 enum { MOVED_NS = 8, IDLE = 9, WAITING = 10, THREAD = 26, RUNS_ALONE = 27, IN_COLLECTIVE = 47 };
 enum { DTYPE, SHAPE, COMMAND, PENDING, SPANS, CAUSE, NAMES };
@@ -16,7 +17,7 @@ static PyObject *names[NAMES];
 
 typedef struct {
     PyObject_HEAD
-    Py_buffer words, lease, in_collective, cores, version, cursor, counts, members;
+    Py_buffer words, lease, in_collective, conditions, version, cursor, counts, members;
     PyObject *health, *worker, *running;
     long long spin_ns, overlapping_spin_ns, entered_ns, compared;
     int borrows_slots;
@@ -25,8 +26,9 @@ typedef struct {
 static int init(Runner *self, PyObject *args, PyObject *keywords) {
     PyObject *health, *worker;
     if (!PyArg_ParseTuple(args, "OOw*y*w*w*w*w*w*y*LLp", &health, &worker, &self->words, &self->lease,
-                          &self->in_collective, &self->cores, &self->version, &self->cursor, &self->counts,
-                          &self->members, &self->spin_ns, &self->overlapping_spin_ns, &self->borrows_slots))
+                          &self->in_collective, &self->conditions, &self->version, &self->cursor,
+                          &self->counts, &self->members, &self->spin_ns, &self->overlapping_spin_ns,
+                          &self->borrows_slots))
         return -1;
     self->health = Py_NewRef(health), self->worker = Py_NewRef(worker);
     return 0;
@@ -67,8 +69,8 @@ static bool run_alone(Runner *self, PyObject *const *plan, Py_buffer *source, Py
     Owned *command = PyObject_GetAttr(self->health, names[COMMAND]);
     int64_t *cursor = self->cursor.buf, *members = self->members.buf;
     volatile int64_t *words = self->words.buf, *counts = self->counts.buf;
-    int64_t *cores = self->cores.buf;
-    Owned *key = command ? PyLong_FromLongLong(*cores) : NULL;
+    int64_t *conditions = self->conditions.buf;
+    Owned *key = command ? PyLong_FromLongLong(conditions[AGREED]) : NULL;
     if (!key) return false;
     Owned *schedule = Py_XNewRef(PyDict_GetItem(plan[SCHEDULES], key))
                           ?: PyObject_CallMethod((PyObject *)self, "_schedule", "(O)", self->running);
@@ -92,13 +94,16 @@ static bool run_alone(Runner *self, PyObject *const *plan, Py_buffer *source, Py
         Owned *tag = PyLong_FromUnsignedLongLong(call.tag);
         if (!tag || !call_hook(self, "_prepare", tag)) return break_off(self);
     }
+    if (self->entered_ns > conditions[MEASURE_AT_NS] && !call_hook(self, "_measure_links", NULL))
+        return break_off(self);
     static _Thread_local int64_t left_ns;
     call.shortage = MAX_MEMBERS - begin_collective(self->entered_ns, self->entered_ns - left_ns);
+    call.distance = MIN(conditions[OWN_DISTANCE], 15);
     call.doubt = *(int64_t *)self->version.buf != self->compared;
     if (!run_call(fields[STEPS], (Py_buffer *[]){source, result, &scratch}, &call, (PyObject *)self,
                   "_report"))
         return break_off(self);
-    if (plan[RECOUNTS] == Py_True) *cores = MAX_MEMBERS - call.shortage;
+    if (plan[RECOUNTS] == Py_True) conditions[AGREED] = call.distance << 16 | (MAX_MEMBERS - call.shortage);
 
     int64_t now = left_ns = set_stopwatch(words, BLOCKED_NS, false);
     bool is_commands =
