@@ -1,6 +1,6 @@
 """Times a value's way from one session to another, beside bare sockets, and many small saves and restores.
 
-    python benchmarks/saved.py [--plain] [--workers 4] [--mib 384] [--pages 250] [--page-kib 180]
+    python benchmarks/saved.py [--plain] [--gbit 10] [--workers 4] [--mib 384] [--pages 250] [--page-kib 180]
 
 The two sessions run on the first two hosts of OARLOCK_HOSTS, or else on a rack, which `--plain` leaves
 without TLS. Every round has new data, and is checked.
@@ -111,9 +111,10 @@ def main():
     for name, default in {"workers": 4, "mib": 384, "rounds": 3, "pages": 250, "page-kib": 180}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--plain", action="store_true")
+    parser.add_argument("--gbit", type=float, default=0, help="Limits what each host sends.")
     options = parser.parse_args()
     if "OARLOCK_HOSTS" not in os.environ:
-        rack = Rack(hosts=2, cores=8, slots=options.workers, agents="plain" if options.plain else "tls")
+        rack = Rack(2, 8, options.workers, options.gbit, "plain" if options.plain else "tls")
         if not rack.fits():
             sys.exit("The rack needs 16 cores.")
         sys.exit(subprocess.call([*rack.prefix(), sys.executable, *sys.argv]))
