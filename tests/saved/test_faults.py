@@ -10,6 +10,7 @@ import threading
 import pytest
 
 import oarlock
+from oarlock._controller.saved import restore
 from tests.saved.values import LARGE, SMALL, check, noise, save, stored_bytes
 from tests.support.fleet import dead_host, paused, until
 from tests.support.proxy import Proxy
@@ -88,6 +89,17 @@ def test_a_host_that_answers_but_never_gives_the_bytes_is_given_up_in_time(proxi
         errors = restore_all(reader, [saved] * 20)
         raise errors[0]
     assert all("could not read" in str(each) for each in errors)
+
+
+def test_hosts_that_are_all_slow_cost_only_time(fleet, reader, monkeypatch):
+    monkeypatch.setattr(restore, "_SLOW_CHUNK_S", 0.05)
+    monkeypatch.setattr(restore, "_GIVE_UP_S", 0.05)
+    with Proxy(fleet.hosts[0]) as first, Proxy(fleet.hosts[1]) as second:
+        with oarlock.Session(1, hosts=[first.address, second.address]) as session:
+            saved = save(session, 1, 1 << 20)
+        for proxy in (first, second):
+            proxy.crawl(60, 2_000_000)
+        check(reader.restore(saved), 1, 1 << 20)
 
 
 def test_a_restore_holds_up_no_command_and_can_be_cancelled(proxied, reader):

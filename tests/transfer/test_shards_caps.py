@@ -86,4 +86,4 @@ def test_the_default_cache_is_a_quarter_of_the_lowest_memory_limit(
 ):
     control_groups(groups, files, tmp_path, monkeypatch)
     monkeypatch.delenv("OARLOCK_KEEP_MIB", raising=False)
-    assert shard_cache._capacity_bytes() == limit_bytes // 4
+    assert shard_cache.capacity_bytes("OARLOCK_KEEP_MIB") == limit_bytes // 4

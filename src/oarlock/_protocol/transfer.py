@@ -51,6 +51,8 @@ class FromHosts(Struct, tag=True):
     """The worker then stops, and reports what it has."""
     keeps_connections: bool = False
     """More shards are likely to follow from the same hosts."""
+    patience_s: float = 0
+    """If set, a host that takes longer over a chunk counts as busy, and none fails for being slow."""
 
 
 class FromController(Struct, tag=True):

@@ -60,6 +60,7 @@ class Download:
         """By the lock that a thread holds while it touches the shard."""
         self._stopped = self._moved = False
         self._limit_s = fetch.source.limit_s if isinstance(fetch.source, FromHosts) else math.inf
+        self._patience_s = fetch.source.patience_s if isinstance(fetch.source, FromHosts) else 0
         self.failed: set[str] = set()
         self.busy: set[str] = set()
 
@@ -89,11 +90,10 @@ class Download:
         def on_slice(moved: bool) -> None:
             self._check()
             self._moved |= moved and writing.locked()
-            if (
-                silence.lasted_s(moved) > SOURCE_TIMEOUT_S
-                or chunk_time.lasted_s(not writing.locked()) > _CHUNK_TIMEOUT_S
-            ):
-                raise ChannelTimeout("the source is silent, or too slow")
+            if silence.lasted_s(moved) > SOURCE_TIMEOUT_S:
+                raise ChannelTimeout("the source is silent")
+            if chunk_time.lasted_s(not writing.locked()) > (self._patience_s or _CHUNK_TIMEOUT_S):
+                raise SourceBusy if self._patience_s else ChannelTimeout("the source is too slow")
 
         try:
             with source.open(on_slice) as reader:

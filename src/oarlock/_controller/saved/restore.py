@@ -41,8 +41,9 @@ _GRACE_S = 0.05
 """Once every part has a source, a better one is waited for this long."""
 _GIVE_UP_S, _PAUSE_S = 4.5, 0.1
 """For a host that answers the controller, but gives workers nothing."""
+_SLOW_CHUNK_S = 3.0
 _MOST_SOURCES, _MOST_REQUESTS, _SHORT_DEPTH, _HOST_THREADS = 4, 64, 8, 8
-_LARGE_BYTES = 8 << 20
+_LARGE_BYTES, _CHUNKS_A_THREAD = 8 << 20, 4
 
 
 class _Target:
@@ -181,11 +182,11 @@ class Restore:
         self, jobs: Jobs, targets: list[_Target], sources: dict[str, list[str]]
     ) -> dict[str, list[str]]:
         """Returns the latest sources."""
-        self._run(jobs, targets, sources)
+        self._run(jobs, targets, sources, retries := 0)
         while any(each.missing for each in targets):
             time.sleep(_PAUSE_S)
             sources = self._sources(self._find_again(jobs))
-            self._run(jobs, targets, sources, is_retry=True)
+            self._run(jobs, targets, sources, retries := retries + 1)
         return sources
 
     def _find_again(self, jobs: Jobs) -> Search:
@@ -201,31 +202,50 @@ class Restore:
         return searches[0]
 
     def _run(
-        self, jobs: Jobs, targets: list[_Target], sources: dict[str, list[str]] | None, is_retry: bool = False
+        self, jobs: Jobs, targets: list[_Target], sources: dict[str, list[str]] | None, retries: int = 0
     ) -> None:
         """One request to each target, to read from those hosts, or with None to map its own host's copy."""
-        targets = [each for each in targets if each.missing]
-        crowd, failures, requests = Counter(each.host for each in targets), self._saves.failures, []
-        for each in targets:
-            source: Source = FromCache()
-            threads = _HOST_THREADS // crowd[each.host]
-            if sources:
-                hosts = sorted(
-                    sources[each.shard.name], key=lambda host: (host in failures, host != each.host)
-                )
-                is_alone = not is_retry and (not self._is_large or hosts[0] == each.host)
-                source = FromHosts(
-                    hosts[: 1 if is_alone else _MOST_SOURCES], math.inf, keeps_connections=True
-                )
-                threads //= len(source.addresses)
-            threads = max(1, min(threads, len(each.missing) // 4))
-            requests.append(partial(self._start, jobs, each, source, threads))
+        targets, began_s = [each for each in targets if each.missing], time.monotonic()
+        crowd = Counter(each.host for each in targets)
+
+        def start(target: _Target) -> Exchange | None:
+            threads = _HOST_THREADS // crowd[target.host]
+            if not sources:
+                return self._start(jobs, target, FromCache(), threads)
+            # Or with more targets than connections, each would wait in turn for the same host.
+            hosts = [
+                each
+                for each in sources[target.shard.name]
+                if self._failures[0].get(each, (0, 0))[1] < began_s
+            ]
+            if not hosts:
+                return None
+            source = self._choose(hosts, target, retries)
+            return self._start(jobs, target, source, threads // len(source.addresses))
+
         depth = 1 if self._is_large else _SHORT_DEPTH
-        jobs.run(Batch(requests, -(-min(len(requests), _MOST_REQUESTS) // depth), depth))
+        jobs.run(
+            Batch(
+                [partial(start, each) for each in targets],
+                -(-min(len(targets), _MOST_REQUESTS) // depth),
+                depth,
+            )
+        )
+
+    def _choose(self, hosts: list[str], target: _Target, retries: int) -> FromHosts:
+        """Patience with slow hosts grows, since all of them may be slow."""
+        hosts.sort(key=lambda host: (host in self._saves.failures, host != target.host))
+        is_alone = not retries and (not self._is_large or hosts[0] == target.host)
+        patience_s = _SLOW_CHUNK_S * 2 ** min(retries, 20) if hosts[1:] else math.inf
+        return FromHosts(
+            hosts[: 1 if is_alone else _MOST_SOURCES], keeps_connections=True, patience_s=patience_s
+        )
 
     def _start(self, jobs: Jobs, target: _Target, source: Source, threads: int) -> Exchange:
         moved_s, chunks = time.monotonic(), sorted(target.missing)
         hosts = source.addresses if isinstance(source, FromHosts) else []
+        gives_way = self._is_large and self._pusher.serving.beside(self._ranks.stream)
+        threads = 1 if gives_way else max(1, min(threads, len(chunks) // _CHUNKS_A_THREAD))
 
         def hear(answer: Arrived) -> None:
             nonlocal moved_s
@@ -245,7 +265,7 @@ class Restore:
         connections = self._pusher.connections
         exchange = Exchange(self._generation, connections, jobs.check, target.rank, hear, on_progress)
         exchange.start(
-            ShardRequest(target.shard, source, chunks, [*map(target.part.digest, chunks)], threads)
+            ShardRequest(target.shard, source, chunks, [*map(target.part.digest, chunks)], threads, gives_way)
         )
         return exchange
 
