@@ -5,12 +5,14 @@
 - `overload`: finds how many requests a second the server can answer, and then offers it twice as many.
 - `mixed`: times short prompts alone, and beside eight long ones.
 - `resume`: four long chats run undisturbed, lose a worker, and lose a host. It runs only with `--rack`.
+- `saving`: what saving cache pages costs. It drives the engine itself, to turn saving on and off.
 
 Requests are greedy, and never retried unless a run says so. Equal requests must get equal answers.
 """
 
 import argparse
 import asyncio
+import gc
 import itertools
 import os
 import random
@@ -382,9 +384,54 @@ async def resume(options: list[str], losses: list[str], notes: int) -> None:
     print(f"Each run: {sizes} tokens, with the CRC {zlib.crc32(repr(texts).encode()):08x}.")
 
 
+async def saving(model: str | None, hosts: str | None) -> None:
+    """Runs differ by more than saving costs, so on and off take turns, of one page's worth of steps."""
+    from examples.chat.checkpoint import DEFAULT_MODEL, Checkpoint
+    from examples.chat.engine import Engine
+    from examples.chat.model import PAGE_TOKENS, Sampling
+    from examples.chat.replica import Settings, supervise
+
+    async def write(length: int, count: int, waits_s: dict[bool, list[float]] | None = None) -> None:
+        nonlocal is_on
+        tokens = engine.generate(random.choices(range(1000), k=length), count, Sampling())
+        for number in range(count):
+            start_s = time.perf_counter()
+            await anext(tokens)
+            begun.add(asyncio.current_task())
+            if waits_s and (number or count == 1):
+                waits_s[is_on].append(time.perf_counter() - start_s)
+                is_on = is_on if number % PAGE_TOKENS else next(turns)
+
+    print("| Work | Tokens/s: off | on | Ratio | p99 of a step or prompt, ms: off | on |")
+    print("|---" * 6 + "|")
+    turns = itertools.cycle([False, True, True, False])  # Texts grow, which must favour neither.
+    checkpoint, is_on = Checkpoint(model or DEFAULT_MODEL), next(turns)
+    with supervise(checkpoint, Settings(hosts=hosts)) as supervisor:
+        engine = Engine(supervisor, 600, (), Settings.saved_tokens)
+        engine.saved.has_room = lambda pages: is_on
+        gc.freeze()
+        for name, texts, length in (
+            ("4 long chats", 4, 1800),
+            ("32 short chats", 32, 30),
+            ("Prompts", 0, 1024),
+        ):
+            waits_s, begun = {False: [], True: []}, set()
+            # Their pages fill in different steps. They begin before the one that is timed, and outlast it.
+            others = [asyncio.create_task(write(length + n * 32 // texts, 1000)) for n in range(1, texts)]
+            while not all(each in begun or each.done() for each in others):
+                await asyncio.sleep(0.05)
+            for count in [8 * PAGE_TOKENS + 1] if texts else [1] * 8:
+                await write(length, count, waits_s)
+            assert all([each.cancel() for each in others]), "a text ended early"
+            off, on = ((texts or length) / np.mean(each) for each in waits_s.values())
+            p99s = (f"{1000 * np.percentile(each, 99):.0f} |" for each in waits_s.values())
+            print(f"| {name} | {off:.1f} | {on:.1f} | {on / off:.3f} |", *p99s, flush=True)
+        print(f"{engine.saved.saved_tokens()} tokens were saved.")
+        await engine.saved.close()
+
+
 def rerun_on_rack(model: str | None) -> int:
     """The rack cannot reach the model hub, so it gets the model as a folder."""
-    sys.path.insert(0, str(ROOT))
     from examples.chat.checkpoint import DEFAULT_MODEL, Checkpoint
 
     if not RACK.fits():
@@ -398,8 +445,9 @@ def rerun_on_rack(model: str | None) -> int:
 
 
 if __name__ == "__main__":
+    sys.path.insert(0, str(ROOT))
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to the server.")
-    parser.add_argument("--only", choices=["load", "recover", "overload", "mixed", "resume"])
+    parser.add_argument("--only", choices=["load", "recover", "overload", "mixed", "resume", "saving"])
     parser.add_argument("--rack", action="store_true", help="Give each worker a host of its own, with TLS.")
     parser.add_argument("--model")
     parser.add_argument(
@@ -432,3 +480,5 @@ if __name__ == "__main__":
         asyncio.run(mixed(others))
     if arguments.only in (None, "resume") and arguments.rack:
         asyncio.run(resume(others, arguments.lose, arguments.notes))
+    if arguments.only in (None, "saving"):
+        asyncio.run(saving(arguments.model, os.environ["OARLOCK_HOSTS"] if arguments.rack else None))
