@@ -410,7 +410,7 @@ def test_pages_are_released_to_make_room_and_when_idle_or_closed(llama, prefille
             assert await kept_after(0, 1, 2, 0, 3) == [0, 2, 3]
             with monkeypatch.context() as patch:
                 patch.setattr(Workers, "save", refuse)
-                assert await kept_after(8) == [3]
+                assert (await kept_after(8), engine.saved.failed_saves) == ([3], 1)
             with monkeypatch.context() as patch:
                 patch.setattr("examples.chat.saved_pages.IDLE_S", 0)
                 assert engine.saved.saved_tokens() == 0

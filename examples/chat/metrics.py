@@ -37,6 +37,7 @@ class Metrics:
         saved = self._saved
         yield GaugeMetricFamily("chat_saved_tokens", "Tokens in saved cache pages.", saved.saved_tokens())
         yield CounterMetricFamily("chat_restored_tokens", "Tokens in restored pages.", saved.restored_tokens)
+        yield CounterMetricFamily("chat_failed_saves", "Saves of pages that failed.", saved.failed_saves)
 
     def text(self) -> str:
         return generate_latest(self._registry).decode()

@@ -23,7 +23,7 @@ from .workers import Result, Workers
 IDLE_S = 600
 """A run is released once no text has used it for this long."""
 RENEW_S = 60
-"""A run that is in use renews its time to live this often. That frees it if this process dies."""
+"""A run that is in use is renewed this often. If this process dies, its time to live frees it."""
 STALL_S = 1
 """A text stops waiting for its runs once none has come for this long, nor any that was asked for earlier."""
 
@@ -55,7 +55,7 @@ class SavedPages:
         self._run_of: dict[bytes, Run] = {}
         self._saves: set[asyncio.Task[None]] = set()
         self._restores: set[asyncio.Task[oarlock.Ref | None]] = set()
-        self.restored_tokens = 0
+        self.restored_tokens = self.failed_saves = 0
 
     def saved_tokens(self) -> int:
         self._make_room()
@@ -113,10 +113,10 @@ class SavedPages:
     async def _save(self, workers: Workers, version: bytes, keys: list[bytes], result: Result) -> None:
         try:
             run = Run(await workers.save(result, IDLE_S + RENEW_S), version, keys)
-        except oarlock.Refused:  # A host's quota is full, and later pages matter more than the oldest.
-            self._shrink(self._saved_pages * 3 // 4)
-            return
-        except oarlock.OarlockError:
+        except oarlock.OarlockError as error:
+            self.failed_saves += 1
+            if isinstance(error, oarlock.Refused):  # A host is full. Later pages matter more than the oldest.
+                self._shrink(self._saved_pages * 3 // 4)
             return
         finally:
             self._saving_pages -= len(keys)
