@@ -58,17 +58,18 @@ def test_some_ranks_save_and_the_same_or_others_restore(local):
     check(local.on(0).restore(local.on(2).save(local.call(noise, 3, SMALL)).result(60)), 3, ranks=[2])
 
 
-def test_another_controller_restores_and_releases_and_the_bytes_pass_through_neither(fleet):
+def test_another_controller_restores_without_carrying_the_bytes_and_its_child_releases(fleet):
     with oarlock.Session(2, hosts=fleet.hosts[:1]) as session:
         saved = save(session, 4, LARGE)
     program = """
-        import pickle, sys, oarlock
+        import multiprocessing, pickle, sys, warnings, oarlock
         from tests.saved.values import LARGE, check
         saved = pickle.loads(bytes.fromhex(sys.argv[1]))
         with oarlock.Session(2, hosts=sys.argv[2:]) as session:
             check(session.restore(saved), 4, LARGE)
             assert session._streams.pusher.connections.sent_bytes < 1000
-        saved.release()
+        warnings.simplefilter("ignore", DeprecationWarning)
+        multiprocessing.get_context("fork").Process(target=saved.release).start()
     """
     run(program, pickle.dumps(saved).hex(), fleet.hosts[2])
     until(lambda: not stored_bytes(*fleet.pids))

@@ -6,7 +6,6 @@ which a finalizer may do too. It never blocks or runs user code.
 
 from __future__ import annotations
 
-import atexit
 import contextlib
 import logging
 import os
@@ -16,6 +15,7 @@ from collections import deque
 from collections.abc import Callable, Sequence
 
 from oarlock._controller.commands.futures import CallbackThread
+from oarlock._controller.program_exit import AtExit
 from oarlock._io.callers import SILENCE_S, Callers
 from oarlock._io.loop import Loop
 from oarlock._os.limits import naming_limits
@@ -40,7 +40,7 @@ class HoldsClient:
         self.loop.every(PING_S, self._run_jobs)  # `soon` may be interrupted before it wakes the loop.
         self.loop.every(PING_S, self.callbacks.tick)
         start_thread("oarlock-holds", self._run)
-        atexit.register(self.finish)
+        AtExit(self.finish).register()
 
     def soon(self, job: Callable[[], object]) -> None:
         self._jobs.append(job)
