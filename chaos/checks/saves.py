@@ -21,7 +21,9 @@ def _whole_at(history, call):
 
 def _fatal_faults(history, call):
     since_s = _whole_at(history, call)
-    return [each for each in history.faults if each["expect"] == "ends" and since_s < each["t"] < call["end"]]
+    return [
+        each for each in history.faults if each["expect"] != "passes" and since_s < each["t"] < call["end"]
+    ]
 
 
 def _lost_hosts(faults):

@@ -26,9 +26,8 @@ DOCUMENTED = re.findall(
 
 
 @pytest.fixture
-def host(monkeypatch):
-    monkeypatch.setenv("OARLOCK_SAVE_MIB", "1")
-    with agent("--slots", "4", "--http", "127.0.0.1:0") as process:
+def host():
+    with agent("--slots", "4", "--save-mib", "1", "--http", "127.0.0.1:0") as process:
         yield process
 
 

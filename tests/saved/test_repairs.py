@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import urllib.request
+from types import SimpleNamespace
 
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
@@ -15,11 +16,12 @@ import oarlock
 from oarlock._controller.placement.connectors import Connector
 from oarlock._host.hold_server import HoldServer
 from oarlock._host.holds import Holds
+from oarlock._host.repairs import _Check
 from oarlock._io import handshake
 from oarlock._io.loop import Loop
 from oarlock._io.secret import load_secret
 from oarlock._protocol.agent import HOST_STATUS
-from oarlock._protocol.holds import Part, Share, Terms
+from oarlock._protocol.holds import Held, Part, Share, Terms
 from tests.saved.values import LARGE, SMALL, check, save, stored_bytes
 from tests.support.fleet import paused, until
 
@@ -219,3 +221,40 @@ def test_a_new_copy_has_only_the_time_that_was_left_and_a_later_renewal_reaches_
     holds.expire(25)
     assert not holds.by_id
     assert not holds.owners_bytes
+
+
+def confirmed(holds, save, part, *spares):
+    hold = holds.add(Terms(save, "owner", 600, 2, [*spares]), [part])
+    hold.parts[part.name].entry = "its bytes"
+    holds.confirm(save, {part.name: ["a:1", "b:1"]}, "a:1", 0)
+    return hold
+
+
+def test_a_holder_that_is_out_of_reach_stays_known_to_the_old_copy_and_the_new():
+    hold = confirmed(holds := Holds(1 << 30, 8), "save", part := Part(1, b"x"), "c:1")
+    rounds = _Check(holds, hold, {"b:1": (float("-inf"), "silent")}).rounds
+    has_it = [(SimpleNamespace(address="c:1", identity="c"), Held([part.name]))]
+    next(rounds)
+    ((host, share),) = rounds.send(has_it)
+    with pytest.raises(StopIteration):
+        rounds.send(has_it)
+    assert (host, share.places, hold.peers) == ("c:1", {part.name: ["b:1"]}, {"b:1", "c:1"})
+
+
+def test_a_released_claim_is_not_revived_by_a_holder_that_missed_the_release():
+    hold = confirmed(holds := Holds(1 << 30, 8), "save", Part(1, b"x"))
+    holds.renew("save", "update", 1)
+    holds.release("save", "", 2)
+    assert holds.share(Share("save", "a:1", "b:1", 2, {}, {"": 900}, ()), 3).released == ("",)
+    assert hold.claims == {"update": 601}
+
+
+def test_equal_parts_take_room_once_until_the_last_save_of_them_goes():
+    holds, part = Holds(1 << 20, 8), Part(1 << 20, b"x")
+    for name in "ab":
+        assert not holds.refusal(name, [part])
+        confirmed(holds, name, part)
+    for name in "aab":
+        assert "no room" in holds.refusal("c", [Part(1, b"y")])
+        holds.release(name, "", 0)
+    assert not (holds.saved_bytes or holds.by_name or holds.by_peer)

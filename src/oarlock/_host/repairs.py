@@ -41,7 +41,7 @@ class _Check:
         self._holders: dict[str, dict[str, str]] = {name: {} for name in hold.held().names}
         """For each part here, the identities of its other holders, by address."""
         self._leaving = {own_identity()} if self.departure else set()
-        self._asked: set[str] = set()
+        self._answered: set[str] = set()
         self._named: set[str] = set()
         self._refusals: dict[str, str] = {}
         self.problem, self.has_copied = "", False
@@ -51,18 +51,21 @@ class _Check:
         hold = self.hold
         yield from self._share(hold.peers)
         if self._lacking():
-            yield from self._share(self._named - self._asked - {hold.address})
+            yield from self._share(self._named - self._answered - {hold.address})
         if self._lacking() and (self.departure or not any(map(self._is_in_grace, hold.peers))):
             yield from self._copy()
         if lacking := self._lacking():
             told = "; ".join(f"{host}: {why}" for host, why in itertools.islice(self._refusals.items(), 4))
             self.problem = told or "its save knows of no further host"
         for name in self._holders.keys() & hold.parts:
-            # One that is out of reach is still watched for, while its copy is missed.
-            gone = {host for host in self._asked if name not in lacking or host not in self._down}
-            self._holds.place(hold, name, {*hold.places.get(name, ())} - gone | {*self._holders[name]})
+            self._holds.place(hold, name, self._places(name))
         if self.departure and self.departure is self._holds.departure:
             self._holds.give_up(hold, self._holders.keys() - lacking)
+
+    def _places(self, name: str) -> list[str]:
+        """They include hosts that are out of reach. One that was forgotten could come back and make copies
+        of its own, and a release would then free only one of two groups that know nothing of each other."""
+        return [*{*self.hold.places.get(name, ())} - self._answered | {*self._holders.get(name, ())}]
 
     def _is_in_grace(self, host: str) -> bool:
         return host in self._down and self._down[host][0] > time.monotonic() - _GRACE_S
@@ -88,10 +91,10 @@ class _Check:
                 yield host
 
     def _share(self, hosts: set[str], names_holders: bool = False) -> _Rounds:
-        hold, self._asked = self.hold, self._asked | hosts
+        hold = self.hold
         if not (reachable := list(self._reachable(hosts))):
             return
-        places = {name: [*self._holders.get(name, ())] * names_holders for name in hold.held().names}
+        places = {name: self._places(name) if names_holders else [] for name in hold.held().names}
         claims = {claim: expiry_s - time.monotonic() for claim, expiry_s in hold.claims.items()}
         news = hold.address, hold.terms.copies, places, claims, self._holds.released(hold.terms.id)
         answers = yield [(host, Share(hold.terms.id, host, *news)) for host in reachable]
@@ -104,6 +107,8 @@ class _Check:
                 self._leaving.add(caller.identity)
             if held.problem or held.is_leaving:
                 self._refusals[host] = held.problem or "it is draining"
+            if not held.problem:
+                self._answered.add(host)
             self._named.update(held.hosts)
 
     def _keep(self, name: str) -> Keep:

@@ -56,6 +56,9 @@ def agent(
     keep_mib: Annotated[
         int | None, typer.Option(min=0, help="MiB for kept shards. Default: a quarter of memory.")
     ] = None,
+    save_mib: Annotated[
+        int | None, typer.Option(min=0, help="MiB for saved values. Default: a quarter of memory.")
+    ] = None,
     http: Annotated[
         str | None, typer.Option(help="Serve /metrics, /healthz and /readyz here, as host:port.")
     ] = None,
@@ -67,8 +70,8 @@ def agent(
     if http:
         os.set_inheritable(http_fd, True)
     command, environment = agent_command(listener, slots or 0, slots or 0, http_fd=http_fd)
-    if keep_mib is not None:
-        environment["OARLOCK_KEEP_MIB"] = str(keep_mib)
+    quotas_mib = {"OARLOCK_KEEP_MIB": keep_mib, "OARLOCK_SAVE_MIB": save_mib}
+    environment |= {name: str(mib) for name, mib in quotas_mib.items() if mib is not None}
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])  # Until the new program has its handler.
     os.execve(command[0], command, environment)
 
