@@ -90,6 +90,19 @@ def _bulk_on_rack():
     return _on_rack(Case("bulk", 16, lines, duration_s=5, sizes=sizes), hosts=2, cores=8)
 
 
+def _beside_on_rack():
+    lines = [
+        Line("`serve` p99 with no bulk traffic, 16 workers on 2 hosts of 8 cores, TLS", "quiet_p99_ms", "ms")
+    ]
+    for name in "fetch", "gather", "push", "scatter", "argument":
+        lines += [
+            Line(f"… beside a 384 MiB {name}", f"{name}_p99_ms", "ms"),
+            Line(f"… the {name}'s rate", f"{name}_gb_per_s", "GB/s"),
+        ]
+    case = Case("beside", 16, lines, duration_s=_P99_S, sizes={"transfer": 384 * MIB})
+    return replace(_on_rack(case, hosts=2, cores=8), peers=(), timeout_s=15 * _P99_S)
+
+
 def _sums(workers, sizes, times=None, **options):
     where = f"{workers} workers" + ", input rewritten" * options.get("rewrite", False)
     lines = [Line(f"Sum of {name}, {where}", name, "µs", times) for name in sizes]
@@ -131,6 +144,7 @@ CASES = {
     "rack-small": _serve_on_rack(16, hosts=2, cores=2, steps_times=2),
     "rack-64": _serve_on_rack(64, hosts=8, cores=4, limit=100, steps_times=1.25),
     "rack-bulk": _bulk_on_rack(),
+    "rack-beside": _beside_on_rack(),
     "serve": _serve("16 workers on 2 simulated hosts", 16, times=2, cpu_times=3, hosts=2),
     "serve-rewritten": _serve("the same, input rewritten", 16, hosts=2, rewrite=True),
     "serve-streams": _serve("the same, on 4 streams", 16, hosts=2, streams=4),

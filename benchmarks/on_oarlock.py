@@ -14,8 +14,9 @@ from bench import oarlock_measures, oarlock_tasks
 from bench.layout import Layout
 from bench.meters import memory_mib, process_tree
 from bench.recover import recover
+from bench.serve import TRAFFIC, beside
 from bench.workload import MIB, Reduction, digest, require, shard
-from trials import TRIALS, read_spec
+from trials import TRIALS, load, read_spec
 
 import oarlock
 
@@ -48,6 +49,10 @@ def memory(system, spec):
     require(digests == [digest(data)], "a shard was altered")
     in_push[session.members[-1].pid] -= data.nbytes / MIB
     return {"allreduce_mib": max(in_allreduce.values()), "push_mib": max(in_push.values())}
+
+
+def beside_traffic(system, spec):
+    return beside(system, load(spec), TRAFFIC, spec.sizes["transfer"])
 
 
 def _reduce_until_ended(folder):
@@ -103,7 +108,7 @@ def run(spec):
     if trial := {"faults": faults, "recovery": recovery, "from_agents": from_agents}.get(spec.trial):
         return trial(layout, spec)
     with layout.system() as system:
-        return (TRIALS | {"memory": memory})[spec.trial](system, spec)
+        return (TRIALS | {"memory": memory, "beside": beside_traffic})[spec.trial](system, spec)
 
 
 if __name__ == "__main__":

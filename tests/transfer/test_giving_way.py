@@ -122,10 +122,10 @@ def test_a_transfer_waits_until_a_step_ends_or_stalls(worker, event, resumes_s):
     assert worker.now_s == before_s + 0.002
 
 
-def test_a_transfer_has_a_quarter_of_the_time_beside_endless_steps(worker):
+def test_a_transfer_has_an_eighth_of_the_time_beside_endless_steps(worker):
     for _ in range(1000):
         worker.work(0.002)
-    assert worker.now_s == pytest.approx(8, abs=0.16)
+    assert worker.now_s == pytest.approx(16, abs=0.16)
     before_s = worker.now_s
     worker.work(5)
     assert worker.now_s < before_s + 5.16

@@ -20,8 +20,8 @@ Piece: TypeAlias = Callable[[], contextlib.AbstractContextManager[None]]
 """`BulkWork.piece`, or `nullcontext` for a transfer that must not wait."""
 BULK_BYTES = 4 << 20
 """A smaller value never waits, as it is likely to be a step's own."""
-_WAIT_PER_WORK, _LONGEST_WAIT_S = 3, 0.15
-"""So a transfer has a quarter of the time even if steps leave no gaps, and is never taken for silent."""
+_WAIT_PER_WORK, _LONGEST_WAIT_S = 7, 0.15
+"""So a transfer has an eighth of the time even if steps leave no gaps, and is never taken for silent."""
 _STILL_S = 0.03
 """A command that has finished no collective for this long is computing, or waiting for something else."""
 _LOOK_S = 0.001
