@@ -17,7 +17,7 @@ def main() -> None:
     os.environ["HF_HUB_ETAG_TIMEOUT"] = "120"  # The hub's client reads it as it is imported.
     from huggingface_hub import snapshot_download
 
-    for model in GPT2, SMOL:
+    for model in os.environ.get("BENCH_MODEL", f"{GPT2} {SMOL}").split():
         snapshot_download(model, allow_patterns=["*.json", "*.txt", "*.safetensors"], ignore_patterns="*/*")
     openmp = Path(sys.prefix, "lib/libiomp5.so")
     recommended = find_library("tcmalloc_minimal"), openmp.exists() and str(openmp)

@@ -1,5 +1,6 @@
 # Options: make vllm VLLM='-k standby', make bench-vllm BENCH='--workers 4 --compiled'
 VLLM_VENV ?= .venv-vllm
+MODEL ?= openai-community/gpt2
 
 .PHONY: vllm bench-vllm
 
@@ -16,4 +17,4 @@ vllm: $(VLLM_VENV)/installed
 	$(VLLM_VENV)/bin/python -m vllm_checks.isolated -m pytest -q vllm_checks $(VLLM)
 
 bench-vllm: $(VLLM_VENV)/installed
-	$(VLLM_VENV)/bin/python -m vllm_checks.isolated -m vllm_checks.speed $(BENCH)
+	BENCH_MODEL=$(MODEL) $(VLLM_VENV)/bin/python -m vllm_checks.isolated -m vllm_checks.speed --model $(MODEL) $(BENCH)
