@@ -72,8 +72,8 @@ def test_a_skipped_command_is_a_wrong_answer(monkeypatch):
     assert record.wrong_answers
 
 
-def serve_for_a_second(serving, end, serve=fleet_driver._Serving.serve):
-    serve(serving, time.monotonic() + 1)
+def serve_for_a_second(serving, end, is_serving, serve=fleet_driver._Serving.serve):
+    return serve(serving, time.monotonic() + 1, is_serving)
 
 
 @pytest.mark.parametrize(("host", "passed"), [("lost", True), ("sound", False)])

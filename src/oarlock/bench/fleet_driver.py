@@ -7,10 +7,10 @@ Times that are compared between machines are Unix times.
 
 from __future__ import annotations
 
-import contextlib
 import math
 import socket
 import time
+from collections.abc import Callable
 from concurrent.futures import Future
 from functools import partial
 from pathlib import Path
@@ -49,6 +49,9 @@ class Generation(Struct):
     first_answer_at: float | None = None
     last_answer_at: float | None = None
     commands: int = 0
+    name: str = ""
+    left_at: float | None = None
+    """When the load moved to the next, although this one lived."""
 
 
 class Failure(Struct):
@@ -103,18 +106,15 @@ class _Serving:
     def __init__(self, load: Load, record: Record, waits_s: list[float], session: oarlock.Session) -> None:
         self._load, self._record, self._waits_s, self._session = load, record, waits_s, session
         first_ranks = {member.host: member.rank for member in reversed(session.members)}
-        self._generation = Generation(list(reversed(first_ranks)), time.time())
+        self._generation = Generation(list(reversed(first_ranks)), time.time(), name=session.generation)
         record.generations.append(self._generation)
         self._one_a_host = session.on(first_ranks.values())
-        # Small seeds keep the sums within 64 bits.
-        seeds = [
-            (load.seed + 512 * (record.index % load.models) + rank) % (1 << 13)
-            for rank in range(record.workers)
-        ]
-        self._shards = session.scatter(
-            (shard(load.shard_bytes, seed).view("i8") for seed in seeds), keep=True
-        )
-        self._sum_of_firsts = sum(int(shard(8, seed).view("i8")[0]) for seed in seeds)
+        # Shards are windows on one array, so all are pushed at once, as a checkpoint's are, from little memory.
+        seed = (load.seed + record.index % load.models) % (1 << 13)  # That keeps the sums within 64 bits.
+        words = shard(load.shard_bytes + 8 * record.workers, seed).view("i8")
+        windows = [words[rank : rank - record.workers] for rank in range(record.workers)]
+        self._shards = session.scatter(windows, keep=True)
+        self._sum_of_firsts = sum(int(window[0]) for window in windows)
         self._ledgers, self._expected = session.call(Ledger), Ledger()
         self._keys = zipf_keys(load.seed, 1 << 16)
 
@@ -146,18 +146,16 @@ class _Serving:
             send(Ledger.note, ledgers, number, key)
             expect(number, key)
 
-    def serve(self, end: float) -> None:
-        """Holds the load until `end`, on the monotonic clock. Raises the generation's ending."""
+    def serve(self, end: float, is_serving: Callable[[_Serving], bool]) -> bool:
+        """Holds the load until `end`, on the monotonic clock. False after a switch. Raises any ending."""
         load, session = self._load, self._session
         self._start_step(time.monotonic()).result()
         before = self._one_a_host.call(_read_machine).gather()
         start, steps = time.monotonic(), 1
-        while (now := time.monotonic()) < end:
+        while (now := time.monotonic()) < end and is_serving(self):
             step_due = start + steps * load.step_ms / 1000
             commands_due = int((min(now, step_due) - start) * load.rate)
             self._send_commands(min(commands_due, self._expected.count + _MAX_BATCH))
-            if ending := session.ending:
-                raise ending
             if self._expected.count < commands_due:
                 continue
             if now >= step_due:
@@ -169,19 +167,24 @@ class _Serving:
         after = self._one_a_host.call(_read_machine).gather(_GRACE_S)
         for (machine, then_s, then_cpu_s, _), (_, now_s, cpu_s, used_mib) in zip(before, after, strict=True):
             self._record.machines[machine] = Usage((cpu_s - then_cpu_s) / (now_s - then_s), used_mib)
+        if now < end:
+            self._generation.left_at = time.time()
+        return now >= end
 
 
 def drive(load: Load, hosts: list[str], index: int, workers: int) -> Record:
     """Waits for the start, then serves under a supervisor until the end. Errors go into the record."""
     record, waits_s = Record(index, workers), list[float]()
+    noted: dict[object, Failure] = {}
 
     def note(error: Exception) -> None:
-        latest = len(record.generations) - 1
-        ended = latest < 0 or any(failure.generation == latest for failure in record.failures)
+        """Both the load and the supervisor hear of an ending. The first to do so dates it."""
+        name = getattr(error, "generation", None)
+        number = next((at for at, each in enumerate(record.generations) if each.name == name), None)
         cause, host = str(getattr(error, "cause", error)), getattr(error, "host", None)
-        record.failures.append(
-            Failure(time.time(), type(error).__name__, cause, host, None if ended else latest)
-        )
+        failure = Failure(time.time(), type(error).__name__, cause, host, number)
+        if noted.setdefault(name or error, failure) is failure:
+            record.failures.append(failure)
 
     time.sleep(max(0, load.start_at - time.time()))
     start, cpu_s = time.monotonic(), time.process_time()
@@ -197,10 +200,12 @@ def drive(load: Load, hosts: list[str], index: int, workers: int) -> Record:
     try:
         with supervisor:
             while True:
-                serving = supervisor.current()
-                with contextlib.suppress(oarlock.SessionEnded):  # The supervisor reports it.
-                    serving.serve(end)
-                    break
+                with supervisor.use() as serving:
+                    try:
+                        if serving.serve(end, supervisor.is_serving):
+                            break
+                    except oarlock.SessionEnded as error:
+                        note(error)
                 if time.monotonic() > end + load.duration_s:
                     raise TimeoutError("the session kept failing")
     except (oarlock.OarlockError, OSError, MemoryError) as error:

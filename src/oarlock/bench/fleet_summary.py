@@ -52,7 +52,8 @@ def _was_hit(record: Record, fault: Fault) -> bool:
     """Whether a generation that was live at or after the fault was on a lost host, or was starting on one."""
     ended_at = {failure.generation: failure.at for failure in record.failures}
     return any(
-        ended_at.get(number, fault.at) >= fault.at and set(generation.hosts) & set(fault.hosts)
+        ended_at.get(number, generation.left_at or fault.at) >= fault.at
+        and set(generation.hosts) & set(fault.hosts)
         for number, generation in enumerate(record.generations)
     ) or any(
         failure.generation is None and failure.at >= fault.at and failure.host in fault.hosts
@@ -134,6 +135,7 @@ def summarize(parts: Sequence[Results], fault: Fault | None) -> Figures:
         **_spread("commands_per_s", [record.commands_per_s for record in records], min),
         **_spread("step_p50_ms", [record.step_ms["p50"] for record in records if record.step_ms]),
         **_spread("step_p99_ms", [record.step_ms["p99"] for record in records if record.step_ms]),
+        "moves": sum(bool(each.left_at) for record in records for each in record.generations),
         "steps": sum(record.steps for record in records),
         "steps_lost_to_errors": sum(record.failed_steps for record in records),
         "wrong_answers": sum(record.wrong_answers for record in records),

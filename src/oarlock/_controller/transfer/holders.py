@@ -30,7 +30,7 @@ from oarlock.errors import ChannelError, ChannelTimeout, Refused, ResourceExhaus
 ANSWER_TIMEOUT_S = 1.0
 _BUDGET_S = 3.0
 """For one search."""
-_FREE_LOOKUPS = 128
+_FREE_LOOKUPS = 32
 _BYTES_A_LOOKUP = 2 << 20
 """Asking one host costs the controller about as much as sending this."""
 _SKIP_SILENT_S = 30.0
