@@ -57,6 +57,8 @@ from oarlock.errors import Cause, ChannelError, HostLost, OutOfResources, Refuse
 
 AIO_THREAD, PUSH_THREAD = _HANDING_ON = "oarlock-aio", "oarlock-push"
 """They hand their errors to a caller, who may have stopped waiting."""
+_LAUNCHES = 8
+"""Hosts that start at a time. More would only queue at the store, where each has but seconds to get in."""
 _suppressing: ContextVar[bool] = ContextVar("oarlock_suppressing", default=False)
 
 
@@ -130,7 +132,7 @@ class Generation:
         store_port = self._launch(spec.nodes[0], self._reservations[0])
         spec.store = join_address(split_address(spec.nodes[0].address)[0], store_port)
         self._connect_to_monitor()  # Before anything else, since the store has begun to wait for a heartbeat.
-        with Pool(32, "oarlock-launch") as pool:
+        with Pool(_LAUNCHES, "oarlock-launch") as pool:
             try:
                 others = pool.map(self._start_node, spec.nodes[1:], self._reservations[1:])
                 self._start_node(spec.nodes[0], self._reservations[0])

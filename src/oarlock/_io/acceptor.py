@@ -36,8 +36,9 @@ MAX_UNAUTHENTICATED = 512
 _CROWDED_TIMEOUT_S = 2.0
 """How long a handshake may take while others wait for its descriptor."""
 _PAUSE_S = 0.02
-_TURN_S = 0.005
-"""Past this much work, handshakes wait for the loop's next turn, so that a crowd delays no heartbeat."""
+_SHORTEST_TURN_S, _LONGEST_TURN_S = 0.005, 0.5
+"""Handshakes get as much of each turn of the loop as its other work took in the last, within these bounds.
+So a crowd delays no heartbeat, and the heartbeats of a wide session keep no newcomer out."""
 
 
 def _refuse(hello: Hello) -> Admission:
@@ -67,6 +68,7 @@ class Acceptor:
         self._contexts: list[Context] = []
         """One for each connection that was already in the listener's queue when the folder was read."""
         self._admit_at_limit, self.dropped, self._worked_s = admit_at_limit, 0, 0.0
+        self._turn_s = _SHORTEST_TURN_S
         self._held = HeldDescriptors(2 if self._tls_folder else 1)  # The second is to read certificates.
         listener.setblocking(False)
         self._resume()
@@ -120,13 +122,17 @@ class Acceptor:
         return self._contexts.pop()
 
     def _step(self, stream: ByteStream, steps: Examination) -> None:
-        if self._worked_s > _TURN_S:
+        if self._worked_s > self._turn_s:
             return
-        if not self._worked_s:
-            self._loop.after(0, lambda: setattr(self, "_worked_s", 0.0))
         began = time.monotonic()
+        if not self._worked_s:
+            self._loop.after(0, lambda: self._end_turn(began))
         self._advance(stream, steps)
         self._worked_s += time.monotonic() - began
+
+    def _end_turn(self, began: float) -> None:
+        others_s = time.monotonic() - began - self._worked_s
+        self._turn_s, self._worked_s = min(max(others_s, _SHORTEST_TURN_S), _LONGEST_TURN_S), 0.0
 
     def _advance(self, stream: ByteStream, steps: Examination) -> None:
         try:
