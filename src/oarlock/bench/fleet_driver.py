@@ -109,7 +109,7 @@ class _Serving:
         self._generation = Generation(list(reversed(first_ranks)), time.time(), name=session.generation)
         record.generations.append(self._generation)
         self._one_a_host = session.on(first_ranks.values())
-        # Shards are windows on one array, so all are pushed at once, as a checkpoint's are, from little memory.
+        # Shards are windows on one array, so that all can be pushed at once, as a checkpoint's are.
         seed = (load.seed + record.index % load.models) % (1 << 13)  # That keeps the sums within 64 bits.
         words = shard(load.shard_bytes + 8 * record.workers, seed).view("i8")
         windows = [words[rank : rank - record.workers] for rank in range(record.workers)]
@@ -148,7 +148,7 @@ class _Serving:
 
     def serve(self, end: float, is_serving: Callable[[_Serving], bool]) -> bool:
         """Holds the load until `end`, on the monotonic clock. False after a switch. Raises any ending."""
-        load, session = self._load, self._session
+        load = self._load
         self._start_step(time.monotonic()).result()
         before = self._one_a_host.call(_read_machine).gather()
         start, steps = time.monotonic(), 1
