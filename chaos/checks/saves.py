@@ -43,11 +43,14 @@ def _may_be_destroyed(history, since_s, until_s):
     return False
 
 
-def _meets(history, call, *targets):
-    return any(
-        f["target"] in targets and f["t"] < call["end"] and call["begin"] < f["healed"]
-        for f in history.faults
-    )
+def _met(history, call, *targets):
+    during = (each for each in history.faults if each["t"] < call["end"] and call["begin"] < each["healed"])
+    return [each for each in during if each["target"] in targets]
+
+
+def _is_reader_cut_off(history, call):
+    own = (f for f in _met(history, call, "peer-links", "host-links") if f["host"] in call["hosts"])
+    return any(each["kind"] == "silence" for each in [*own, *_met(history, call, "controller-links")])
 
 
 def _earlier(history, call, *names):
@@ -75,13 +78,13 @@ def durability(history):
         is_live = call["end"] < used_s + save["ttl_s"] and not _earlier(history, call, "release")
         has_copy = len(_lost_hosts(_fatal_faults(history, call))) < history.plan["copies"]
         has_copy &= not _may_be_destroyed(history, used_s, call["end"])
-        if is_live and has_copy and not _meets(history, call, "controller-links"):
+        if is_live and has_copy and not _is_reader_cut_off(history, call):
             yield f"version {call['version']} had a copy, but: {call['error']['text']}"
 
 
 def bound(history):
     for call in _unavailable(history):
-        if (took_s := call["end"] - call["begin"]) > BOUND_S and not _meets(history, call, "controller"):
+        if (took_s := call["end"] - call["begin"]) > BOUND_S and not _met(history, call, "controller"):
             yield f"version {call['version']} was found unavailable only after {took_s:.1f} s"
 
 
@@ -91,7 +94,7 @@ def revival(history):
         for release in _earlier(history, call, "release"):
             faults = _fatal_faults(history, release | dict(end=call["begin"]))
             is_heard = len(_lost_hosts(faults)) < history.plan["copies"]
-            is_heard &= not _meets(history, release, "controller-links")
+            is_heard &= not _met(history, release, "controller-links")
             if is_heard and release["end"] < _whole_at(history, call):
                 yield f"version {call['version']} was restored after its release"
 
