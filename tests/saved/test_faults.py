@@ -6,6 +6,8 @@ import os
 import pickle
 import signal
 import threading
+import time
+from functools import partial
 
 import pytest
 
@@ -100,6 +102,26 @@ def test_hosts_that_are_all_slow_cost_only_time(fleet, reader, monkeypatch):
         for proxy in (first, second):
             proxy.crawl(60, 2_000_000)
         check(reader.restore(saved), 1, 1 << 20)
+
+
+def test_three_hosts_that_never_give_the_bytes_are_given_up_together(patient_placement):
+    def stall_bulk(stalled, delay_s, piece, direction, number):
+        if direction == "out" and len(piece) > 8192:
+            stalled.add(number)
+        time.sleep(delay_s * (number not in stalled))  # So that the same host always answers first.
+        return b"" if number in stalled else piece
+
+    with oarlock.local_fleet(4, 1) as fleet, contextlib.ExitStack() as stack:
+        proxies = [stack.enter_context(Proxy(host)) for host in fleet.hosts[:3]]
+        with oarlock.Session(1, hosts=[each.address for each in proxies]) as session:
+            saved = save(session, 1, 1 << 20, copies=3)
+        for at, proxy in enumerate(proxies):
+            proxy.filter = partial(stall_bulk, set(), 0.005 * at)
+        with (
+            oarlock.Session(1, hosts=fleet.hosts[3:]) as session,
+            raises_within(PROMISE_S, oarlock.Unavailable),
+        ):
+            session.restore(saved)
 
 
 def test_a_restore_holds_up_no_command_and_can_be_cancelled(proxied, reader):

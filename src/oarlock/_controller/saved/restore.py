@@ -37,8 +37,8 @@ from oarlock._protocol.shard_cache import chunk_count
 from oarlock._protocol.transfer import Arrived, FromCache, FromHosts, Shard, ShardRequest, Source
 from oarlock.errors import Unavailable
 
-_GRACE_S = 0.05
-"""Once every part has a source, a better one is waited for this long."""
+_GRACE_S, _RETRY_GRACE_S = 0.05, 0.25
+"""Once every part has a source, others are waited for this long. A retry must try them all at once."""
 _GIVE_UP_S, _PAUSE_S = 4.5, 0.1
 """For a host that answers the controller, but gives workers nothing."""
 _SLOW_CHUNK_S = 3.0
@@ -122,11 +122,13 @@ class Restore:
             if not search.pending:
                 end(search)
             elif callbacks and all(any(map(self._is_usable, hosts)) for hosts in search.found.values()):
-                if not self._is_large and own.isdisjoint(search.pending):
+                if not (self._is_large or self._failures[0]) and own.isdisjoint(search.pending):
                     end(search)
                 elif not is_waiting:
                     is_waiting = True
-                    holds_client().loop.after(_GRACE_S, partial(end, search))
+                    holds_client().loop.after(
+                        _RETRY_GRACE_S if self._failures[0] else _GRACE_S, partial(end, search)
+                    )
 
         hosts, secret = self._saves.fleet.hosts, self._generation.secret
         self._saved._search(self._request, hosts, secret, look, self._called_s)
@@ -254,8 +256,10 @@ class Restore:
             for host in hosts if answer.final else ():
                 for failures in self._failures:
                     if host in answer.failed or (target.missing and host not in answer.busy):
-                        earlier = failures.get(host) if len(target.missing) == len(chunks) else None
-                        failures[host] = earlier[0] if earlier else moved_s, time.monotonic()
+                        # Hosts that fail this restore together share one wait.
+                        alike = map(failures.get, hosts if failures is self._failures[0] else [host])
+                        earlier = [each[0] for each in alike if each and len(target.missing) == len(chunks)]
+                        failures[host] = min(earlier, default=moved_s), time.monotonic()
                     elif host in answer.busy:
                         failures[host] = (time.monotonic(),) * 2  # It stays usable, but is asked last.
                     elif hosts == [host]:  # Of several, a silent one may only have been outrun.
