@@ -70,6 +70,14 @@ def test_a_host_whose_quota_ran_out_is_crowded_although_its_cores_are_idle(judge
     assert judge(20, 20) == [CROWDED, LIGHT]
 
 
+def test_a_session_that_is_given_other_cores_does_not_take_their_past_for_steal_time(monkeypatch):
+    ticks = [(9000, 5000, 0, {b"cpu0"}), (9050, 5040, 300, {b"cpu1"}), (9100, 5080, 300, {b"cpu1"})]
+    monkeypatch.setattr(cpu_load, "_read_ticks", lambda: cpu_load._Ticks(*ticks.pop(0)))
+    monkeypatch.setattr(cpu_load, "quota", Quota)
+    meter = cpu_load.CpuLoad()
+    assert [meter.update() or (meter.load, meter.stolen) for _ in range(3)] == [(LIGHT, 0)] * 3
+
+
 def test_this_machine_can_be_read():
     ticks = cpu_load._read_ticks()
     assert 0 < ticks.idle < ticks.total - ticks.stolen

@@ -31,6 +31,7 @@ class _Ticks(NamedTuple):
     total: int = 0
     idle: int = 0
     stolen: int = 0
+    cores: frozenset[bytes] = frozenset()
 
 
 def _read_ticks() -> _Ticks:
@@ -44,7 +45,7 @@ def _read_ticks() -> _Ticks:
                 total, idle, stolen = total + sum(ticks), idle + sum(ticks[3:5]), stolen + sum(ticks[7:])
             elif not name.startswith(b"cpu"):
                 break
-    return _Ticks(total, idle, stolen)
+    return _Ticks(total, idle, stolen, frozenset(names))
 
 
 class CpuLoad:
@@ -68,8 +69,8 @@ class CpuLoad:
         if is_throttled := self._quota.throttled > old.throttled:
             self._throttled_until = self._period + _MEMORY_PERIODS
         before, self._ticks = self._ticks, _read_ticks()
-        total, idle, stolen = (now - then for now, then in zip(self._ticks, before, strict=True))
-        if not before.total or total <= 0:
+        total, idle, stolen = (now - then for now, then in zip(self._ticks[:3], before[:3], strict=True))
+        if not before.total or before.cores != self._ticks.cores or total <= 0:
             return
         used = total - idle
         self.used, self.stolen = used / total, max(stolen, 0) / max(used, stolen + 1, 1)
