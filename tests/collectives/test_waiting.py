@@ -29,14 +29,14 @@ def start_computing(count):
     return [subprocess.Popen([sys.executable, "-c", "while True: pass"]) for _ in range(count)]
 
 
-@pytest.mark.parametrize("wait", ["", "sleep"])
+@pytest.mark.parametrize(("wait", "loops"), [("", 1), ("", 2), ("sleep", 2)])
 @pytest.mark.parametrize("workers", [2, 5])
-def test_sums_go_on_beside_processes_that_never_yield(workers, wait, monkeypatch):
+def test_sums_go_on_beside_processes_that_never_yield(workers, wait, loops, monkeypatch):
     cores = set(sorted(os.sched_getaffinity(0))[:2])
     monkeypatch.setenv("OARLOCK_CORES", "shared")
     with oarlock.Session(workers, env={"OARLOCK_WAIT": wait}) as session:
         session.call(os.sched_setaffinity, 0, cores).gather()
-        computing = session.on(0).call(start_computing, 2)
+        computing = session.on(0).call(start_computing, loops)
         results = session.call(sum_for, 1.0).gather(60)
         session.on(0).call(lambda processes: [each.kill() for each in processes], computing).gather()
     assert len({count for count, _ in results}) == 1

@@ -34,7 +34,9 @@ enum {
     HOMING_GAP_NS = 500000,
     HOME_TRIAL_NS = 8000000,
     HOME_LOST_AFTER_NS = 7000000,
-    HOME_AVOIDED_NS = 1000000000,
+    LEAST_AVOIDED_NS = 1 << 25,
+    MOST_AVOIDED_NS = 1 << 30,
+    LOST_AGAIN_WITHIN_NS = 200000000,
     RECOUNT_NS = 20000000,
     LONG_COMPUTE_NS = 300000,
     FREE_SPIN_NS = 20000,
@@ -58,10 +60,10 @@ static _Thread_local struct {
     bool stays; /* Linux evens out long work better than homes do, since they take no account of it. */
     size_t shared; /* How many of the latest yields let another thread run. */
     size_t first, place, workers; /* See set_home's stub. No workers means no home. */
-    size_t allowed_count;
+    size_t allowed_count, refuges_lost;
     int home;
     int64_t yielded_at_ns, lost_ns, lost_at_ns, contended_since_ns, contended_until_ns;
-    int64_t counted_at_ns, sought_home_at_ns, moved_at_ns, home_avoided_until_ns, charged_at_ns;
+    int64_t counted_at_ns, sought_home_at_ns, moved_at_ns, avoided_ns, home_avoided_until_ns, charged_at_ns;
 } core;
 
 int64_t now_ns(void) {
@@ -99,12 +101,17 @@ static void set_contended(int64_t now, int64_t until_ns) {
     if (!core.has_short_turns) core.has_short_turns = true, ask_for_short_turns();
 }
 
-/* Workers get consecutive cores, or consecutive workers one core. _collectives/topology.py relies on that. */
+/* Workers get consecutive cores, or consecutive workers one core. _collectives/topology.py relies on that.
+   While its own is avoided, a thread's home is a *refuge*: another team's, and not the same as its
+   teammates'. */
 static bool find_home(cpu_set_t *allowed, int64_t now) {
     core.counted_at_ns = now;
     if (!core.workers || sched_getaffinity(0, sizeof *allowed, allowed)) return false;
     size_t count = core.allowed_count = CPU_COUNT(allowed);
-    size_t before = (core.first + core.place * MIN(count, core.workers) / core.workers) % count;
+    size_t homes = MIN(count, core.workers), index = core.place * homes / core.workers;
+    if (homes > 1 && core.contended_until_ns < now && now < core.home_avoided_until_ns)
+        index = (index + 1 + (core.place + core.refuges_lost) % (homes - 1)) % homes;
+    size_t before = (core.first + index) % count;
     for (core.home = 0; !CPU_ISSET(core.home, allowed) || before--;) core.home++;
     return true;
 }
@@ -115,12 +122,16 @@ static bool find_home(cpu_set_t *allowed, int64_t now) {
  */
 static void go_home(int64_t now) {
     cpu_set_t allowed, chosen = {0};
-    if (core.stays || now < core.sought_home_at_ns + HOMING_GAP_NS ||
+    /* Just after contention, no home is likely to be free. */
+    bool has_none = core.contended_until_ns < now && now < core.contended_until_ns + LOST_AGAIN_WITHIN_NS;
+    if (core.stays || has_none || now < core.sought_home_at_ns + HOMING_GAP_NS ||
         !find_home(&allowed, core.sought_home_at_ns = now))
         return;
     CPU_SET(core.home, &chosen);
-    if (core.home != sched_getcpu() && !sched_setaffinity(0, sizeof chosen, &chosen))
-        sched_setaffinity(0, sizeof allowed, &allowed), core.moved_at_ns = now;
+    if (core.home == sched_getcpu() || sched_setaffinity(0, sizeof chosen, &chosen)) return;
+    sched_setaffinity(0, sizeof allowed, &allowed);
+    /* The wait for the new core must not count as a time without long yields. */
+    core.lost_at_ns += now_ns() - (core.moved_at_ns = now);
 }
 
 size_t begin_collective(int64_t now, int64_t computed_ns) {
@@ -130,6 +141,15 @@ size_t begin_collective(int64_t now, int64_t computed_ns) {
     return cores && cores < core.workers ? cores : MAX_MEMBERS;
 }
 
+/* The first absence is short, since the cause may have been a teammate or a hypervisor. Each ends at a
+   multiple of its length, so that teammates try their home again together. */
+static void avoid_home(int64_t now) {
+    if (now < core.home_avoided_until_ns) return (void)core.refuges_lost++;
+    bool again = now < core.home_avoided_until_ns + LOST_AGAIN_WITHIN_NS;
+    core.avoided_ns = again ? MIN(8 * core.avoided_ns, MOST_AVOIDED_NS) : LEAST_AVOIDED_NS;
+    core.home_avoided_until_ns = (now + core.avoided_ns / 2) | (core.avoided_ns - 1);
+}
+
 /* One pause, however long, counts as no more than a time slice. Time between long yields counts against them.
  */
 static void yield(int64_t start_ns) {
@@ -137,16 +157,18 @@ static void yield(int64_t start_ns) {
     int64_t end_ns = core.yielded_at_ns = now_ns(), took_ns = end_ns - start_ns;
     core.shared = took_ns > SWITCH_NS ? core.shared + 1 : 0;
     if (took_ns < LONG_YIELD_NS) {
-        if (core.shared >= SHARED_YIELDS && end_ns > core.home_avoided_until_ns) go_home(end_ns);
+        if (core.shared >= SHARED_YIELDS) go_home(end_ns);
         return;
     }
     core.lost_ns = MAX(0, core.lost_ns - 4 * MAX(0, start_ns - core.lost_at_ns)) + MIN(took_ns, 4000000);
     core.lost_at_ns = end_ns;
     /* Linux was keeping the home clear for a thread that computes. In a team, one long yield may be only a
        teammate's backlog. */
-    if (core.allowed_count < core.workers ? core.lost_ns >= HOME_LOST_AFTER_NS && sched_getcpu() == core.home
-                                          : start_ns < core.moved_at_ns + HOME_TRIAL_NS)
-        core.home_avoided_until_ns = end_ns + HOME_AVOIDED_NS;
+    bool is_on_trial = core.allowed_count >= core.workers && start_ns < core.moved_at_ns + HOME_TRIAL_NS;
+    if (!is_on_trial && core.lost_ns < HOME_LOST_AFTER_NS) return;
+    if (sched_getcpu() == core.home) avoid_home(end_ns);
+    /* Past that, moving has not helped. */
+    if (core.lost_ns < CONTENDED_AFTER_NS - STILL_CONTENDED_AFTER_NS) go_home(end_ns);
     if (core.lost_ns >= CONTENDED_AFTER_NS) set_contended(end_ns, 0);
 }
 
@@ -264,10 +286,7 @@ long await_round(CounterArray members, int64_t round, Barrier *barrier, int64_t 
     if (contended && contended_until_ns < core.contended_until_ns)
         barrier->contended_until_ns = core.contended_until_ns;
     if (contended && members.count > core.allowed_count) spin_ns = 0;
-    else if (contended) go_home(now);
-    else if (core.allowed_count < core.workers && core.home != sched_getcpu() &&
-             now > core.home_avoided_until_ns)
-        go_home(now);
+    else if (contended || (core.allowed_count < core.workers && core.home != sched_getcpu())) go_home(now);
     if (!spin(look_at_counters, &goal, MIN(spin_ns, until_ns - now)))
         sleep_for(&goal, &barrier->sleepers[round & 1], ASLEEP, until_ns);
     return goal.late;
