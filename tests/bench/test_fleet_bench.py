@@ -72,6 +72,19 @@ def test_a_skipped_command_is_a_wrong_answer(monkeypatch):
     assert record.wrong_answers
 
 
+def test_the_load_follows_a_session_that_moves(monkeypatch):
+    def drain_and_serve(serving, end, is_serving, serve=fleet_driver._Serving.serve):
+        monkeypatch.setattr(fleet_driver._Serving, "serve", serve_for_a_second)
+        cli("drain", serving._generation.hosts[0])
+        return serve(serving, end, is_serving)
+
+    monkeypatch.setattr(fleet_driver._Serving, "serve", drain_and_serve)
+    with oarlock.local_fleet(2, 1) as fleet:
+        record = fleet_driver.drive(Load(1, time.time(), 60, 100, 100, 1024, 1 << 20), fleet.hosts, 0, 1)
+    assert [bool(each.left_at) for each in record.generations] == [True, False]
+    assert (record.wrong_answers, record.failed_steps, record.failures) == (0, 0, [])
+
+
 def serve_for_a_second(serving, end, is_serving, serve=fleet_driver._Serving.serve):
     return serve(serving, time.monotonic() + 1, is_serving)
 
