@@ -112,6 +112,19 @@ def test_a_controller_with_no_time_to_spare_does_not_take_the_fleet_for_full(see
     assert slots_of(fleet, placements) == [8] * 40
 
 
+def test_a_search_that_heard_few_hosts_does_not_speak_for_others(monkeypatch):
+    def start():
+        with pytest.raises(oarlock.FleetFull):
+            fleet.placement(8).acquire()
+
+    fleet, controller = SimulatedFleet(monkeypatch, 3), Controller()
+    fill(fleet)
+    lose(fleet, 4500)
+    fleet.start(controller, start)
+    fleet.run()
+    assert not controller.view.last_failure
+
+
 def find_the_only_room(fleet, lost_keepers=0, timeout_s=5):
     """One controller frees two hosts of a full fleet. Returns how many dials another needs to find them."""
 

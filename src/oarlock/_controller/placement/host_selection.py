@@ -309,7 +309,8 @@ class SlotSearch:
             probe.settle(self._unheard, ANSWER_S)
             probe.give_up_on_pending()
             yield True
-        if most > _LATER_PASS and not (self._replacing or self._caps or self._is_too_small):
+        is_telling = most > _LATER_PASS and len(probe.capacities) >= min(_LEAST_SEEN, len(self._hosts) / 2)
+        if is_telling and not (self._replacing or self._caps or self._is_too_small):
             self._view.last_failure = Failure(
                 time.monotonic(), self._slots, self._place.urgency, self._hosts.keys()
             )
