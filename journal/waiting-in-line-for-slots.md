@@ -21,7 +21,7 @@ These were weighed, and not built:
 **Among recoveries the smallest goes first.** By age, a wide session that can no longer fit would keep many small ones down. There is no endless stream of recoveries to starve it.
 
 **A supervisor keeps its place between attempts,** since an attempt for a further replica does not wait at all, and its back-off is up to 5 s. It tries again as soon as enough is set aside.
-That ends after 5 minutes, or a replica that never fits would keep the last free slots from everybody.
+That ends once 30 s have brought it no more slots, or a replica that never fits would keep the last free ones from everybody. A fixed 5 minutes was too long for that, and too short for a slow fleet.
 
 ## What went wrong
 
