@@ -148,3 +148,21 @@ But sessions that multiply matrices on 16 cores were as slow without it, in one 
 
 The division did harm in another way. It could give 64 workers of 4 streams one core, with their relay and store, which then missed their
 heartbeats. Cores are now left undivided if any share would have over 16 runnable threads to a core.
+
+## Eight sessions on hosts of their own
+
+We had planned to let a session keep the very same cores for life. We first measured eight `serve` sessions of 16 workers on 2 hosts of 16 cores and 64 slots, with TLS,
+on a quiet Zen 3. Each session fits one host, and gets 4 cores. The controllers run on any of the 32. Cells are the range of the sessions' p99, in ms.
+
+| | Three alternating runs of 175 steps | One of 750 |
+|---|---|---|
+| 0.6.0 | 54-90, 57-127, 47-107 | |
+| Now | 39-45, 40-65, 37-56 | 36-46 |
+| One session alone, with its controller on its 4 cores; twice | | 37, 42 |
+| Eight such at once, each confined for life; one run | 48-71 | |
+
+A session's cores changed at most three times in a run, its start and end included, and fixed shares did no better. So we left the division as it was.
+Dividing from a twentieth of the load made no clear difference to two sessions on 16 cores: 22 to 26 ms, against 25 to 31.
+
+Two things did change, and we did not time them apart from the faster TLS and sums. Workers now wait for commands by the cores of their share, and not those of their agent.
+And a relay no longer subtracts its old cores' times from its new cores', which could look like steal time.

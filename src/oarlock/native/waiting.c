@@ -142,7 +142,8 @@ size_t begin_collective(int64_t now, int64_t computed_ns) {
 }
 
 /* The first absence is short, since the cause may have been a teammate or a hypervisor. Each ends at a
-   multiple of its length, so that teammates try their home again together. */
+   multiple of its length, so that teammates try their home again together. See
+   journal/leaving-a-taken-core.md. */
 static void avoid_home(int64_t now) {
     if (now < core.home_avoided_until_ns) return (void)core.refuges_lost++;
     bool again = now < core.home_avoided_until_ns + LOST_AGAIN_WITHIN_NS;
