@@ -48,6 +48,26 @@ In another session on 2 × 8, 8 KiB gave 68, 79 and 96 µs for sums of 8, 16 and
 | Followers that sleep in teams of two | 272, 391, 491, 1,189 against 271, 365, 412, 1,276 |
 | Not packing | 267, 355 and 1,460 against 255, 343 and 1,431, at 8, 32 and 256 KiB |
 
+## Fewer owners for a small sum
+
+With every host an owner, each leader sends and reads two frames in each hop. With as many owners as a host has leaders, most send and read one. Median ms for a step on 8 × 4 Zen 3 cores:
+
+| Owners | 8 KiB | 24 | 48 | 80 |
+|---|---|---|---|---|
+| 8 | 24.5 | 29.3 | 35.6 | 47.7 |
+| 4 | 23.8 | 27.1 | 34.8 | 46.9 |
+| 2 | 23.3 | 29.2 | 36.9 | 49.2 |
+
+That is 2 to 8%, and near the noise. A Zen 5 gave 8% at 8 KiB, 13% at 32 and 3% at 96. So owners come in multiples of the leaders, with up to 24 KiB of partial sums each. Reno in place of BBR went both ways.
+
+## One hop on a long link
+
+These links have almost no delay. By the first table, one hop costs a leader 23 to 38 µs more than two for each other host. So a small sum takes one hop where the wire's delay is over 30 µs for each.
+
+Members plan without talking, so they need one figure for that delay. The controller's own links say nothing of those between workers. So each worker asks the kernel for its links' quickest round trips,
+and the longest rides in four bits of every round and frame, as the count of cores does. We first measured only when a link was made, but one made behind a push would have seemed long for good. It is now read every 2 s.
+
 ## What we do not know
 
-These links have almost no delay. Small sums among many hosts used to take one hop and now take two, which by these figures loses where a hop takes over about 0.1 to 0.3 ms. The planner does not yet ask the link.
+That threshold is worked out, and not timed: our machines could not add delay to a link. The planner also does not know a link's rate, since the kernel's estimate says little until the link has been full.
+It takes a hop to be worth 160 KiB, or the delay at 160 MB/s if that is more.

@@ -44,6 +44,23 @@ None was kept. Spinning on the read gained nothing at other sizes, and as tried 
 Reading in place made that 2.0, and finding the exponents in a pass of their own 1.4. Sums of random activations went from 5.7 to 3.0. With AVX-512, compiling for all of `x86-64-v4` took packing from 1.3 to 0.85,
 and unpacking from 1.7 to 0.45. In the sum above, packing went from 16 µs to 8. The bytes are the same.
 
-## Not yet tried
+## What else we tried
 
-Checking, folding and packing in one pass; collecting from whoever is ready; and sending half a stripe while the other half is folded.
+Each is by itself, against the same session's other turns, as a median step.
+
+| Change | Result | Kept |
+|---|---|---|
+| [Checking and adding in one pass](one-pass-over-a-slot.md) | 6% off the largest steps on Zen 3, and nothing on Zen 5 | Without AVX-512 |
+| Spinning for 2 ms after an answer, behind a relay | Back to back on 2 × 8 Zen 3 cores, batches of 2, 3 and 8: from 7.4, 8.3 and 10.9 ms to 6.8, 7.2 and 9.9. On 2 × 2, 1 to 4%. | With a core each |
+| Collecting from whoever is ready | 2 to 6% alone, but nothing on top of the one pass: 24.1 ms against 23.9. The last member to post still has all to collect. | No |
+| Spinning on the read, 40 times | 25.2 ms against 25.4 | No |
+| Two chunks in a pipeline, so that folding overlaps sending | At 10 Gbit/s, 30.1 ms against 30.7 for batch 30, and 26.1 against 22.8 for batch 22. At 1 Gbit/s, 141 against 143. Four chunks took half as long again on Zen 5. | No |
+| A native `allreduce` with one Python frame around it, and not four | 4 to 6% on 2 × 2 Zen 5 cores, and 1% on 2 × 8. With no frame and no check at all, 10 to 13% and 3%. | No |
+| Leaders that yield only to a member whom they wait for | Nothing on 2 × 2 | No |
+
+The spin was the surprise. A host whose workers have a core each counted as crowded by their own sums, so they slept between steps. Staying awake also made the sums after it 5 to 9% quicker.
+
+A step's way there and back has no one cause. For batch 4 on a busy Zen 5, in µs: 350 until a relay wakes, 250 more until the first worker starts, and 400 until the last has.
+Then 220 until the relay wakes, 170 for it to send, 195 to wake the controller, 110 to read, and 240 to reach the callbacks' thread. All of it is wake-ups, and code that the sums have pushed out of the caches.
+
+So every part that is left is worth a few percent, and the gap to Intel MPI is larger than all of them together.

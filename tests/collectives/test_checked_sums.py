@@ -1,7 +1,10 @@
 """Sums that are checksummed as they are added up give the bits of the plain kernels."""
 
 import ctypes
+import os
 import platform
+import subprocess
+import sys
 
 import ml_dtypes
 import numpy as np
@@ -65,3 +68,11 @@ def test_every_damaged_byte_is_refused(dtype):
             node.slots[at] ^= 1
             assert outcome([add], rows[0].view("u1"), out.view("u1")) == (CORRUPT, member)
             node.slots[at] ^= 1
+
+
+def test_the_same_holds_without_avx_512():
+    command = [sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider", __file__, "-k", "not avx_512"]
+    done = subprocess.run(
+        command, env=os.environ | {"OARLOCK_CRC_BITS": "256"}, capture_output=True, text=True
+    )
+    assert done.returncode == 0, done.stdout

@@ -23,6 +23,8 @@ _SHORT_POLLS, _SHORT_POLL_NS = range(20), 80_000
 _POLL_NS, _CROWDED_POLL_NS = 1_000_000, 5_000_000
 _RELAYED_POLL_NS = 10_000_000
 """A relay wakes its workers for every batch. A poll that ended before the next would waste a wake-up."""
+_RELAYED_SPIN_NS = 2_000_000
+"""Long enough for an answer to reach the controller, and for its next command to come back."""
 _STOLEN_SPIN_NS = 50_000_000
 """Long enough to keep a core from one step of a model to the next."""
 _CROWDED, _STOLEN = int(Load.CROWDED), int(Load.STOLEN)
@@ -60,11 +62,14 @@ class RingSource(ChannelSource):
 
     def wait(self, is_eager: bool) -> None:
         wait, is_crowded = self._wait, (load := self._load[0]) == _CROWDED
-        # Behind a relay the next command is too far off to spin for, if others want the core.
-        spin_ns = SPIN_NS if is_eager and not (is_crowded and self._is_relayed) else 0
+        spin_ns = SPIN_NS if is_eager else 0
+        if is_eager and self._is_relayed:
+            # The next command is far off. But with a core each, a host is crowded by its own collectives.
+            has_own_core = self._streams() * self._workers <= self._head[CORES]
+            spin_ns = _RELAYED_SPIN_NS if has_own_core else 0 if is_crowded else SPIN_NS
         # With no more than this in each worker, every stream has a core, and one is to spare.
         most_streams = (self._head[CORES] - 1) // self._workers
-        if load == _STOLEN and (self._process_words[STREAMS] | 1).bit_count() <= most_streams:
+        if load == _STOLEN and self._streams() <= most_streams:
             spin_ns = _STOLEN_SPIN_NS
         for _ in _SHORT_POLLS if most_streams and not is_crowded else ():
             if wait(False, spin_ns, _SHORT_POLL_NS, 0):
@@ -73,3 +78,6 @@ class RingSource(ChannelSource):
         poll_ns = _RELAYED_POLL_NS if self._is_relayed else _CROWDED_POLL_NS if is_crowded else _POLL_NS
         if not wait(False, spin_ns, poll_ns, 0):
             super().wait(False)
+
+    def _streams(self) -> int:
+        return (self._process_words[STREAMS] | 1).bit_count()

@@ -1,15 +1,15 @@
 /* Adds up the members' pieces and checksums them in one pass, for the two types that models sum most.
 
    The pieces come from memory. Reading all side by side overlaps their misses, and the processor's CRC
-   instruction runs beside the additions. The bits are those of kernels.c. journal/one-pass-over-a-slot.md has
-   the measurements. */
+   instruction runs beside the additions. The bits are those of kernels.c. With few sources, or with AVX-512,
+   two passes are quicker. journal/one-pass-over-a-slot.md has the measurements. */
 #include "crc.h"
 #include "kernels.h"
 
 #if defined(__x86_64__)
 #include <immintrin.h>
 
-enum { LINE = 64, AHEAD = 1024, STRIP_BYTES = 4096 };
+enum { LINE = 64, AHEAD = 512, LEAST_SOURCES = 4, STRIP_BYTES = 4096 };
 
 __attribute__((target("avx2"), always_inline)) static inline void add_lines(bool is_narrow, float *to,
                                                                             const char **sources,
@@ -57,7 +57,8 @@ __attribute__((target("avx2"))) static void add_strips(uint64_t kernel, char *ou
 size_t add_and_check(uint64_t kernel, char *out, const char **sources, uint32_t *sums, size_t count,
                      size_t size) {
     uint16_t kind = kernel & ~WIDE_OUT;
-    if ((kind != BF16_SUM && kind != F32_SUM) || !__builtin_cpu_supports("avx2")) return 0;
+    if ((kind != BF16_SUM && kind != F32_SUM) || count < LEAST_SOURCES) return 0;
+    if (crc_bits > 256 || !__builtin_cpu_supports("avx2")) return 0;
     fenv_t callers;
     bool changed = enter_default_mode(&callers);
     add_strips(kernel, out, sources, sums, count, size -= size % LINE);

@@ -1,6 +1,7 @@
 /* CRC32C. Long inputs are folded by carry-less multiplication, at the widest width this processor has. */
 #include "crc.h"
 
+int crc_bits;
 static uint32_t table[256];
 
 static uint32_t by_table(uint32_t state, const uint8_t *from, size_t size, uint8_t *to) {
@@ -83,11 +84,11 @@ ON_IMPORT(module) {
     __attribute__((unused)) int bits = getenv("OARLOCK_CRC_BITS") ? atoi(getenv("OARLOCK_CRC_BITS")) : 512;
 #if defined(__x86_64__)
     if (bits >= 128 && __builtin_cpu_supports("sse4.2") && __builtin_cpu_supports("pclmul"))
-        best = by_128_bits, best_past_cache = by_128_bits_past_cache;
+        crc_bits = 128, best = by_128_bits, best_past_cache = by_128_bits_past_cache;
     if (bits >= 256 && __builtin_cpu_supports("avx2") && __builtin_cpu_supports("vpclmulqdq"))
-        best = by_256_bits, best_past_cache = by_256_bits_past_cache;
+        crc_bits = 256, best = by_256_bits, best_past_cache = by_256_bits_past_cache;
     if (bits >= 512 && __builtin_cpu_supports("avx512f") && __builtin_cpu_supports("vpclmulqdq"))
-        best = by_512_bits, best_past_cache = by_512_bits_past_cache;
+        crc_bits = 512, best = by_512_bits, best_past_cache = by_512_bits_past_cache;
 #elif defined(WORDS)
     if (bits >= 64 && getauxval(AT_HWCAP) & HWCAP_CRC32) best = best_past_cache = by_words;
 #endif

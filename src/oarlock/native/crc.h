@@ -11,6 +11,9 @@ uint32_t crc(uint32_t seed, const void *from, size_t size, void *to);
 uint32_t crc_past_cache(uint32_t seed, const void *from, size_t size, void *to);
 enum { HUGE_BYTES = 8 << 20 };
 
+/* The width of the vectors that the checksum is folded in, or 0. */
+extern int crc_bits;
+
 /* Asks for the PREFETCH_BYTES at `at`, which another core wrote. */
 enum { PREFETCH_BYTES = 1024 };
 static inline void prefetch(const char *data, size_t at, size_t size) {
