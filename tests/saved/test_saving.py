@@ -58,6 +58,23 @@ def test_some_ranks_save_and_the_same_or_others_restore(local):
     check(local.on(0).restore(local.on(2).save(local.call(noise, 3, SMALL)).result(60)), 3, ranks=[2])
 
 
+def test_each_rank_gets_its_own_part_in_whatever_order_they_were_saved(local):
+    saved = local.on([2, 0, 3, 1]).save(local.call(oarlock.rank)).result(60)
+    assert local.restore(saved).gather(60) == [0, 1, 2, 3]
+
+
+def test_a_save_is_also_ordered_on_the_stream_that_made_its_value(local, gate):
+    maker = local.stream()
+    ref = maker.call(list)
+    maker.send(lambda items: [time.sleep(0.1), items.append("earlier")], ref)
+    local.send(gate.wait, [1])
+    future = local.save(ref)
+    maker.send(list.append, ref, "later")
+    time.sleep(0.3)
+    gate.open()
+    assert local.restore(future.result(60)).gather(60) == [["earlier"]] * 4
+
+
 def test_another_controller_restores_without_carrying_the_bytes_and_its_child_releases(fleet):
     with oarlock.Session(2, hosts=fleet.hosts[:1]) as session:
         saved = save(session, 4, LARGE)

@@ -8,7 +8,7 @@ import pytest
 
 import oarlock
 from tests.saved.values import LARGE, SMALL, check, save, stored_bytes
-from tests.support.fleet import until
+from tests.support.fleet import cli, until
 
 
 def after_a_fault(supervisor, session):
@@ -49,3 +49,19 @@ def test_what_the_latest_update_restores_outlives_its_time_to_live_and_its_relea
         check(server.current()["weights"], 2)
         server.close()
         until(lambda: not stored_bytes(*fleet.pids))
+
+
+def test_an_updates_value_is_kept_alive_on_a_host_that_was_listed_later(tmp_path):
+    with oarlock.local_fleet(3, 1) as fleet:
+        old, serving, new = fleet.hosts
+        (hosts := tmp_path / "hosts.txt").write_text(serving)
+        with oarlock.Supervisor(lambda each: {"session": each}, 1, hosts=hosts, on_failure=bool) as server:
+            server.current()
+            hosts.write_text(f"{serving}\n{new}")
+            with oarlock.Session(1, hosts=[old]) as trainer:
+                saved = save(trainer, 1, ttl_s=5)
+                server.update(lambda state: state.update(weights=state["session"].restore(saved)))
+            assert not cli("drain", old, "--wait", "--to", new).returncode
+            os.kill(fleet.pids[0], signal.SIGKILL)
+            time.sleep(6)
+            check(after_a_fault(server, server.current()["session"])["weights"], 1)

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import contextlib
+import random
 import secrets
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
@@ -12,7 +14,9 @@ from oarlock._controller.commands.futures import Fetch
 from oarlock._controller.saved.client import holds_client
 from oarlock._controller.saved.search import Search
 from oarlock._io.secret import load_secret
+from oarlock._os.threads import start_thread
 from oarlock._protocol.holds import Part, Release, Renew, Terms
+from oarlock.errors import OarlockError, ResourceExhausted
 
 if TYPE_CHECKING:
     from oarlock._controller.saved.cuts import Layout
@@ -97,26 +101,46 @@ class Claim:
     """Keeps values alive until it is closed, even if their savers release them. Any thread may use it."""
 
     id: str = field(default_factory=partial(secrets.token_hex, 8))
-    _tellers: dict[str, Callable[[Renew | Release], object]] = field(default_factory=dict)
+    read_hosts: Callable[[], Sequence[str]] = tuple
+    """Gives the fleet as it is now, to which copies may have moved. It may block."""
+    _claimed: dict[Saved, bytes] = field(default_factory=dict)
+    _holders: dict[Saved, list[str]] = field(default_factory=dict)
+    """Where each was last found."""
     _is_closed: bool = False
 
-    def add(self, saved: Saved, hosts: Sequence[str], secret: bytes) -> None:
+    def add(self, saved: Saved, secret: bytes) -> None:
         """The caller makes the first renewal."""
-        tell = partial(saved._tell, hosts=hosts, secret=secret)
-        if self._tellers.setdefault(saved._terms.id, tell) is tell:
-            holds_client().soon(partial(self._renew_later, saved._terms))
+        is_new, self._claimed[saved] = saved not in self._claimed, secret
+        if is_new:
+            holds_client().soon(partial(self._renew_later, saved))
 
-    def _renew_later(self, terms: Terms) -> None:
-        gap_s = min(terms.ttl_s / _RENEWALS_A_LIFE, _LONGEST_GAP_S)
-        holds_client().loop.after(gap_s, partial(self._renew, terms))
+    def _renew_later(self, saved: Saved) -> None:
+        gap_s = min(saved._terms.ttl_s / _RENEWALS_A_LIFE, _LONGEST_GAP_S)
+        holds_client().loop.after(gap_s, partial(self._renew, saved))
 
-    def _renew(self, terms: Terms) -> None:
+    def _renew(self, saved: Saved) -> None:
         if not self._is_closed:
-            self._tellers[terms.id](Renew(terms.id, self.id))
-            self._renew_later(terms)
+            self._look(saved, self._holders.get(saved, ()), may_widen=True)
+            self._renew_later(saved)
+
+    def _look(self, saved: Saved, hosts: Sequence[str], may_widen: bool) -> None:
+        def note(search: Search) -> None:
+            if all(search.found.values()):
+                self._holders[saved] = list({host for each in search.found.values() for host in each})
+            elif may_widen and not search.pending:
+                with contextlib.suppress(ResourceExhausted):  # The next renewal tries again.
+                    start_thread("oarlock-lookup", self._look_in_fleet, saved)
+
+        saved._search(Renew(saved._terms.id, self.id), hosts, self._claimed[saved], note)
+
+    def _look_in_fleet(self, saved: Saved) -> None:
+        with contextlib.suppress(OarlockError, OSError, ValueError):
+            random.Random().shuffle(hosts := list(self.read_hosts()))  # One search asks only so many.
+            if not self._is_closed:
+                self._look(saved, hosts, may_widen=False)
 
     def close(self) -> None:
         """Never blocks."""
         self._is_closed = True
-        for save, tell in self._tellers.copy().items():
-            tell(Release(save, self.id))
+        for saved, secret in self._claimed.copy().items():
+            saved._tell(Release(saved._terms.id, self.id), self._holders.get(saved, ()), secret)

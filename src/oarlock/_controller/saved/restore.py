@@ -78,6 +78,12 @@ class Restore:
                     f"{len(saved.ranks)} ranks saved this value, so {len(order)} cannot restore it: choose "
                     f"{len(saved.ranks)} with on(ranks), or save it with an axis along which to cut it anew"
                 )
+        elif (
+            not is_chosen
+            and {*order} == {*saved.ranks}
+            and (saved._workers == len(order) or not saved._layout)
+        ):
+            order = list(saved.ranks)
         self._order, self._ranks = order, queue.sets.of(order)
         self._is_large = max(part.size_bytes for part in saved._parts) > _LARGE_BYTES
         self._called_s, self._ticket = time.monotonic(), Ticket()
@@ -87,7 +93,7 @@ class Restore:
         """Its own, and those of all restores. Otherwise those in line would each wait for the same host."""
         self._request = Renew(saved._terms.id, claim.id if (claim := self._saves.claim) else SAVERS_CLAIM)
         if claim:
-            claim.add(saved, self._saves.fleet.hosts, self._generation.secret)
+            claim.add(saved, self._generation.secret)
 
     @property
     def is_one_command(self) -> bool:

@@ -21,7 +21,7 @@ from oarlock._controller.saved.placing import Places, Placing
 from oarlock._controller.saved.state import Saves
 from oarlock._controller.saved.taking import take_part
 from oarlock._controller.transfer.checkpoint_rules import Split
-from oarlock._protocol.commands import CALL
+from oarlock._protocol.commands import CALL, identity
 from oarlock._protocol.holds import Part, Release, Terms
 from oarlock.errors import OarlockError
 
@@ -54,8 +54,14 @@ class Save:
             self._give_up()
 
     def issue(self, ref: Ref) -> Ref:
-        arguments = ref, self._terms.id, self._axis
-        taken: Ref = self._queue.command(CALL, self._ranks, take_part, arguments, {})
+        """The stream that made `ref` may use it too. If that is another, the two meet for the copy."""
+        self._queue.check([ref], self._ranks)
+        maker = self._queue.streams.queues[ref.holders.stream]
+        if maker is not self._queue:
+            ref = maker.command(CALL, maker.sets.of(self._order), identity, (ref,), {})
+        taken: Ref = self._queue.command(CALL, self._ranks, take_part, (ref, self._terms.id, self._axis), {})
+        if maker is not self._queue:
+            maker.command(CALL, maker.sets.of(self._order), identity, (taken,), {})
         return taken
 
     def follow(self, taken: Ref) -> Fetch:

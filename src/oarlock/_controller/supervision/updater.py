@@ -11,6 +11,7 @@ from contextvars import ContextVar, copy_context
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
+from oarlock._controller.placement.placement import FleetPlacement
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.replica import Replica, Update
 from oarlock._controller.supervision.rollout import Rollout
@@ -30,6 +31,9 @@ def apply(update: Update, session: Session, value: object) -> None:
     streams, results = session._streams, session._generation.results
     earlier = dict(enumerate(each.number for each in streams.sequencers()))
     has_requests = bool(streams.exclusive.callers_block)
+
+    if isinstance(session._placement, FleetPlacement):
+        update.claim.read_hosts = session._placement._host_list.read
 
     def is_earlier(key: int) -> bool:
         stream, command = split_key(key)
