@@ -276,12 +276,15 @@ class SlotSearch:
             batch = self._listed(self._place.renew()) + self._order.first_batch(time.monotonic())
             most = FIRST_BATCH if self._has_another_failed else most
             late_at = max(overdue, self._first_turn_at + ANSWER_S)
+        must_go_on = most > _LATER_PASS
         while True:
             batch, seen = batch[: max(0, MOST_DIALS - len(self._view.dials))], len(probe.capacities)
             for host in batch:
                 probe.ask(host)
                 self._asked.setdefault(host, len(self._asked))
             asked.update(batch)
+            if must_go_on:
+                late_at = max(late_at, time.monotonic() + ANSWER_S)
             is_late = time.monotonic() >= late_at and (len(self._hosts) > _ENOUGH_SEEN or not batch)
             is_last = is_late or len(asked) >= min(most, len(self._hosts))
             awaited = {host for host in batch if host not in self._suspected}
@@ -297,8 +300,7 @@ class SlotSearch:
             if is_last:
                 break
             is_cut_off = seen >= len(probe.capacities) and len(probe.problems) > seen
-            if most > _LATER_PASS and len(probe.capacities) < _LEAST_SEEN and not is_cut_off:
-                late_at = max(late_at, time.monotonic() + ANSWER_S)
+            must_go_on = most > _LATER_PASS and len(probe.capacities) < _LEAST_SEEN and not is_cut_off
             self._view.ask_for_turn(self, -math.inf, time.monotonic())
             self._hints.ask()
             if len(self._hosts) <= most:  # Searches that go through the same hosts divide the work.
