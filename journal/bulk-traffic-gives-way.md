@@ -48,6 +48,17 @@ Beside a local gather on a busy machine, freeing the lock by itself took an empt
 
 One more set of runs, with the bound at three, fell on a machine that lost up to four cores to its hypervisor. There quiet steps at 10 Gbit/s had a p99 of 214 ms, and fell behind by 0.8 to 4.9 s beside any traffic. The run with no limit timed out.
 
+## A step's own values
+
+At first, size alone decided what pauses. So a step that returned 8 MiB of logits paused for another stream's steps. Raising the size for all values would let a swap of many small weights disturb steps again.
+Instead, an argument or result does not pause if its own stream has just made a collective. A bound of 64 MiB limits the harm of a wrong guess, as after a warm-up.
+
+These are the median ms of 21 steps of 8 sums on 2 workers, beside another stream's gapless steps. The machine was busy, and its load changed between the two sets.
+
+| | Result, local | Result, on the rack | Argument, local | Argument, on the rack |
+|---|---|---|---|---|
+| No pauses; by size alone | 17; 130 | 45; 120 | 54; 87 | 76; 287 |
+| No pauses; **by the stream's collectives,** twice each | 15, 15; 11, 13 | 18, 21; 20, 31 | 22, 27; 17, 27 | 20, 36; 30, 39 |
 ## What is left
 
 - The bold figures are over three times quiet. An empty call makes no collective, so nothing pauses for it. At 1 Gbit/s its floor is the window's 384 KiB, or 3 ms, and it takes 3.7 beside a fetch.

@@ -1,5 +1,6 @@
 """Bulk traffic lets steps pass, and is never starved by them. These count bytes, and time nothing real."""
 
+import contextlib
 import os
 import threading
 import time
@@ -9,6 +10,7 @@ import numpy as np
 import pytest
 
 import oarlock
+from oarlock._collectives.context import current
 from oarlock._controller.transfer import routes, serving_detector
 from oarlock._controller.transfer.sender import Exchange
 from oarlock._health import bulk_work
@@ -150,3 +152,34 @@ def test_a_push_between_hosts_gives_way_only_beside_another_stream(monkeypatch, 
     threads, chunks, gives_way = map(set, zip(*seen, strict=True))
     assert (chunks, gives_way) == ({1 if beside_steps else 2}, {beside_steps})
     assert len(threads) <= (2 if beside_steps else 16)
+
+
+def test_a_steps_own_argument_and_result_do_not_wait_for_other_streams(monkeypatch):
+    def count_pieces():
+        bulk, pieces = current().health.worker.bulk, []
+        bulk.piece = lambda: pieces.append(None) or contextlib.nullcontext()
+        return pieces
+
+    def gives_way(transfer, *args):
+        stream.call(list.clear, pieces).gather()
+        transfer(*args)
+        return any(stream.call(bool, pieces).gather())
+
+    def echo(size_bytes):
+        assert digest(stream.call(np.copy, array := pattern(size_bytes)).get()) == digest(array)
+
+    monkeypatch.setattr(serving_detector.Serving, "beside", lambda *_: True)
+    with oarlock.Session(2) as session:
+        pieces = (stream := session.stream()).call(count_pieces)
+        session.call(oarlock.barrier).get()
+        assert gives_way(stream.call, len, pattern(9 << 20))
+        assert gives_way(stream.call(pattern, 9 << 20).get)
+        stream.call(oarlock.barrier).gather()
+        assert not gives_way(echo, 9 << 20)
+        stream.call(oarlock.barrier).gather()
+        assert gives_way(stream.put, pattern(9 << 20))
+        stream.call(oarlock.barrier).gather()
+        assert gives_way(stream.call(np.zeros, 65 << 20, "u1").get)
+        for _ in range(32):
+            stream.send(int)
+        assert gives_way(echo, 9 << 20)

@@ -20,6 +20,8 @@ Piece: TypeAlias = Callable[[], contextlib.AbstractContextManager[None]]
 """`BulkWork.piece`, or `nullcontext` for a transfer that must not wait."""
 BULK_BYTES = 4 << 20
 """A smaller value never waits, as it is likely to be a step's own."""
+_MOST_OWN_BYTES, _OWN_COMMANDS = 64 << 20, 32
+"""So is an argument or result up to this size, within so many commands of its stream's last collective."""
 _WAIT_PER_WORK, _LONGEST_WAIT_S = 7, 0.15
 """So a transfer has an eighth of the time even if steps leave no gaps, and is never taken for silent."""
 _STILL_S = 0.03
@@ -45,6 +47,13 @@ class BulkWork:
             time.sleep(_LOOK_S)
             self._count(began_s, -1)
 
+    def piece_for(self, stream: int, size_bytes: int) -> Piece:
+        """For an argument or result of that stream. Pausing a step's own would only delay that step."""
+        row = self._table.row(self._rank, stream)
+        has_steps = _entered_in(row) > max(row.words[0] - _OWN_COMMANDS, 0)
+        is_own = size_bytes < BULK_BYTES or (has_steps and size_bytes <= _MOST_OWN_BYTES)
+        return contextlib.nullcontext if is_own else self.piece
+
     def is_beside_others(self, stream: int) -> bool:
         """Whether any other stream of this worker has been at work lately."""
         return any(row.stream != stream and _still_s(row) < RECENT_S for row in self._rows())
@@ -62,10 +71,9 @@ def _still_s(row: Row) -> float:
     return now_s() - row.words[MOVED_NS] / 1e9
 
 
+def _entered_in(row: Row) -> int:
+    return max([row.words[ENTERED_IN], *(row.pairs_entered_in if row.words[IN_GROUPS] else ())])
+
+
 def _is_in_step(row: Row) -> bool:
-    words = row.words
-    entered_in, finished = (
-        max([words[ENTERED_IN], *(row.pairs_entered_in if words[IN_GROUPS] else ())]),
-        words[0],
-    )
-    return entered_in > finished and _still_s(row) < _STILL_S
+    return _entered_in(row) > row.words[0] and _still_s(row) < _STILL_S

@@ -75,6 +75,8 @@ class ShardRequest(Struct, array_like=True):
     """For each host, if there are several."""
     gives_way: bool = False
     """Whether the worker pauses between chunks for its steps."""
+    call_stream: int | None = None
+    """If the shard is a call's arguments, that call's stream."""
 
 
 class Arrived(Struct, array_like=True):

@@ -156,8 +156,10 @@ class Receiver:
                 self._health.worker.pushes_in_hand.pop(stream, None)
 
     def _fetch(self, connection: _Connection, request: ShardRequest) -> None:
-        shard, source = request.shard, request.source
-        piece: Piece = self._health.worker.bulk.piece if request.gives_way else contextlib.nullcontext
+        shard, source, bulk = request.shard, request.source, self._health.worker.bulk
+        piece: Piece = bulk.piece if request.gives_way else contextlib.nullcontext
+        if request.gives_way and request.call_stream is not None:
+            piece = bulk.piece_for(request.call_stream, shard.size_bytes)
         if isinstance(source, FromCache):
             self._take_from_cache(connection, request, piece)
         elif isinstance(source, FromController):

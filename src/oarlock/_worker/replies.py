@@ -6,7 +6,6 @@ array in it is resized, or a tensor shrinks, the fetch fails.
 
 from __future__ import annotations
 
-import contextlib
 import marshal
 import os
 from typing import Any
@@ -15,7 +14,6 @@ import msgspec
 
 from oarlock._codec.flat import flatten, with_tail
 from oarlock._codec.values import Serialized
-from oarlock._health.bulk_work import BULK_BYTES
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.frames import encode
@@ -71,9 +69,9 @@ class Replier:
         else:
             self._write(commands.VALUE_SIZE, fetch, size_bytes.to_bytes(8, "little"))
             self.notify()
-            bulk, start = self._health.worker.bulk, 0
+            piece, start = self._health.worker.bulk.piece_for(self._health.stream, size_bytes), 0
             while start < size_bytes:
-                with bulk.piece() if size_bytes >= BULK_BYTES else contextlib.nullcontext():
+                with piece():
                     start = self._write_chunk(fetch, prepared, start)
 
     def _write_chunk(self, fetch: int, value: Serialized, start: int) -> int:

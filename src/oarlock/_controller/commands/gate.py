@@ -310,7 +310,7 @@ class Gate:
                     with contextlib.suppress(_MustPush):
                         return self.submit(prepared._replace(payload=b""))
                 with queue.transfer() as transfer:
-                    staged = Staged(transfer, queue.stage(transfer, payload, prepared.ranks))
+                    staged = Staged(transfer, queue.stage(transfer, payload, prepared.ranks, prepared.detail))
                     detail, name = prepared.detail | commands.STAGED, marshal.dumps(transfer)
                     return self.submit(prepared._replace(detail=detail, payload=name, staged=staged))
             prepared = prepared._replace(payload=payload.whole())

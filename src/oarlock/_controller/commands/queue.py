@@ -330,15 +330,15 @@ class CommandQueue:
             parts = payload.pieces(0, size_bytes)
             return issue(kind, form, parts if len(parts) < MAX_PARTS else b"".join(parts), ranks)
         with self.transfer() as transfer:
-            staged_bytes = self.stage(transfer, payload, ranks)
+            staged_bytes = self.stage(transfer, payload, ranks, form)
             number = issue(kind, form | commands.STAGED, marshal.dumps(transfer), ranks)
         self.note_staged(number, staged_bytes)
         return number
 
-    def stage(self, transfer: int, payload: Serialized, ranks: Ranks) -> dict[int, int]:
+    def stage(self, transfer: int, payload: Serialized, ranks: Ranks, detail: int) -> dict[int, int]:
         """Returns how many bytes each rank has got."""
         self.await_staging_room(ranks.order)
-        self.streams.pusher.push(transfer, ranks, [(payload, ranks.order)])
+        self.streams.pusher.push(transfer, ranks, [(payload, ranks.order)], is_call=not detail & commands.PUT)
         return dict.fromkeys(ranks.order, payload.size_bytes)
 
     @contextlib.contextmanager

@@ -109,6 +109,7 @@ class Pusher:
         values: Iterable[tuple[Serialized, list[int]]],
         keep: bool = False,
         progress: Progress | None = None,
+        is_call: bool = False,
     ) -> None:
         """Stages each value on its ranks, for a command to `audience`.
 
@@ -119,7 +120,7 @@ class Pusher:
             try:
                 _this_thread.pushing = own.is_pushing = True
                 own.check()
-                _Push(self, audience, progress).deliver(transfer, values, keep)
+                _Push(self, audience, progress, is_call).deliver(transfer, values, keep)
             finally:
                 _this_thread.pushing, own.is_pushing = outer, False
 
@@ -142,7 +143,7 @@ class Pusher:
 
 
 class _Push:
-    def __init__(self, pusher: Pusher, audience: Ranks, progress: Progress | None) -> None:
+    def __init__(self, pusher: Pusher, audience: Ranks, progress: Progress | None, is_call: bool) -> None:
         self._pusher, self._generation, self._progress = pusher, pusher.generation, progress
         self._moved = partial(pusher.generation.health.note_push, audience.stream, audience.members)
         self._jobs = Jobs(pusher.generation, pusher.threads, pusher.connections, progress and self._report)
@@ -151,6 +152,7 @@ class _Push:
         self._choosing = interruptible(threading.Lock())
         self._issued, self._is_long, self._total_bytes = sum(pusher.serving.issued()), False, 0
         self._stream, self._is_bulk = audience.stream, False
+        self._call_stream = audience.stream if is_call else None
 
     def _is_beside_steps(self) -> bool:
         serving = self._pusher.serving
@@ -413,7 +415,7 @@ class _Push:
         exchange = Exchange(
             self._generation, connections, check, target.rank, hear or target.hear, self._moved
         )
-        request.gives_way = self._gives_way()
+        request.gives_way, request.call_stream = self._gives_way(), self._call_stream
         exchange.start(request, pieces)
         return exchange
 
