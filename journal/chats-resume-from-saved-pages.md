@@ -1,0 +1,43 @@
+# Chats resume from saved pages
+
+## The problem
+
+The manual gave 0.10 s from a kill to the next token with a standby, which was measured on one short prompt. Four chats of 2,000 tokens were silent for 18 s, because the standby
+computed their 370 MB of keys and values again. A next turn waited about 4 s for the same reason. [The benchmarks](../docs/benchmarks.md#the-chat-server) have the figures now.
+
+The floor is the time to notice the fault, to move the bytes, and to run one step. A silent host takes about 0.7 s to notice. Each of three hosts takes in 123 MB, which is about 0.1 s with TLS,
+and a step takes 0.1 s. That makes 0.2 s for a worker and 0.9 s for a host. The medians are 0.6 s above both. A restore alone takes 0.3 s of that. The rest was not timed, but
+the four unfinished pages are computed again, and decoding waits for them.
+
+## Decisions
+
+| Question | Chosen | Other options |
+|---|---|---|
+| What is one save? | The pages that one step fills for one text: up to 8 of a prompt, or 1 of an answer | One page each is simpler. See the table below. |
+| When is a page copied? | Inside the step that fills it, before the step's last collective | A later command could read a page that another text has taken by then. Texts would have to hold their pages until it had run. Not built. |
+| When is a restored page written? | Inside the text's first step | A command of its own would need the same care on cancellation. Now a late restore touches nothing, so a text can simply stop waiting. Not built. |
+| Where does a next turn find pages? | Among the saved ones, as after a fault | Keeping them in the workers' cache would spare the restore, but needs counts of users, a second eviction order, and routing to one replica. Not built. |
+| What names a page? | A hash of the tokens up to its end, and of a random version for each reading of the weights | File sizes and dates would let pages outlast a SIGHUP that changes nothing, but cannot prove that. |
+| A restore fails | The text computes those pages, and their new save replaces the old | Releasing them at once would discard good pages when it is the reader that is cut off. |
+| How long to wait for a restore? | While it, or one that was asked for before it, finishes each second | A fixed limit would send most of 64 long texts back to computing. Not built. |
+
+248 pages of 1.5 MB, from three workers to three others, on the rack with TLS. Three runs each, on a machine that other jobs kept busy:
+
+| Pages in a save | Restoring all, s | Processor time to save a page, ms: controller | Agents | Workers and the rest |
+|---|---|---|---|---|
+| 1 | 0.78 to 1.08 | 4.7 to 4.9 | 14 to 16 | 10 to 14 |
+| 8 | 0.32 to 0.40 | 0.9 to 1.0 | 8 to 9 | 5 to 8 |
+
+So a chat that is mostly answer, and not prompt, resumes about half a second later. Merging its pages into longer runs would save every byte twice, and is not done.
+
+## What went wrong
+
+- **Separate runs could not show what saving costs.** The first pair gave 39 tokens a second with it and 50 without, while the GPT-2 example, run just before each, gave 84 and 98.
+  The benchmark now turns saving on and off while the same texts run.
+- **`cancel()` returned `False` for a step that it had withdrawn,** if one of the step's commands needed another's result. A chat step now has such a second command, which picks out the tokens. That is fixed in Oarlock.
+- **The benchmark took the first session in the log for the one that serves.** But an update loads standbys first, so that need not hold. It now strikes the session that uses the most processor time.
+
+## A check under faults
+
+Eight clients held three-turn conversations with two replicas and a standby, on the rack with TLS, with a small random model and room for 8,192 saved tokens. Workers were killed, hosts cut off and
+drained, agents paused, and the weights reloaded. All 1,335 answers equalled those of a server that saves nothing, and the longest wait for a token was 1.2 s. After the server's exit, the agents held only the weights.
