@@ -1,6 +1,7 @@
 """A supervisor recovers in the background, switches to standbys, and moves with no failed step."""
 
 import asyncio
+import atexit
 import concurrent.futures
 import contextlib
 import itertools
@@ -282,6 +283,23 @@ def test_a_discarded_standbys_workers_exit_cleanly(tmp_path):
         pid = await_standby(supervisor).members[0].pid
         supervisor.replace()
         assert (tmp_path / str(pid)).read_text() == "loaded"
+
+
+def test_a_request_for_the_next_session_does_not_cut_a_close_short(tmp_path):
+    """As when a health check's thread goes on while the program exits."""
+
+    def save():
+        time.sleep(3)
+        (tmp_path / "saved").touch()
+
+    with oarlock.Supervisor(Model(), 1) as supervisor, concurrent.futures.ThreadPoolExecutor() as pool:
+        old = supervisor.current()[0]
+        old.call(lambda: atexit.register(save) and None).get()
+        closing = pool.submit(old.close, 60)
+        until(lambda: old.ending, 30)
+        assert served_weights(supervisor) == 1
+        closing.result()
+        assert (tmp_path / "saved").exists()
 
 
 def test_a_retiring_session_stays_while_it_is_used_but_not_for_ever():

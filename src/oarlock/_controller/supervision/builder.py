@@ -33,6 +33,7 @@ from oarlock.errors import (
     OarlockError,
     Refused,
     ResourceExhausted,
+    SessionClosed,
     SessionEnded,
     Unavailable,
 )
@@ -265,7 +266,8 @@ class Builder(Generic[_T]):
     def _start(self, old: Session | None) -> Session:
         if not old or old._replaced:  # The program may have restarted it.
             return Session(self._workers, **self._options)
-        if not old.ending:  # A restart would kill its workers, and lose what they have not flushed.
+        # A restart would kill its workers, even in somebody's close, and lose what they have not flushed.
+        if not old.ending or isinstance(old.ending, SessionClosed):
             old._end("the supervisor no longer needs the session", keep_slots=True)
         return old.restart()
 
