@@ -59,6 +59,7 @@ These are the median ms of 21 steps of 8 sums on 2 workers, beside another strea
 |---|---|---|---|---|
 | No pauses; by size alone | 17; 130 | 45; 120 | 54; 87 | 76; 287 |
 | No pauses; **by the stream's collectives,** twice each | 15, 15; 11, 13 | 18, 21; 20, 31 | 22, 27; 17, 27 | 20, 36; 30, 39 |
+
 ## What is left
 
 - The bold figures are over three times quiet. An empty call makes no collective, so nothing pauses for it. At 1 Gbit/s its floor is the window's 384 KiB, or 3 ms, and it takes 3.7 beside a fetch.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A fault lost every worker's KV cache. Four chats of 2,000 tokens then went silent for 16 to 29 s, even with a standby. Moving such a 184 MB cache by hand took 0.4 to 0.8 s, against 12.7 s to compute it again.
+A fault lost every worker's KV cache. Four chats of 2,000 tokens then went silent for 16 to 29 s, even with a standby. A program that moved such a 184 MB cache itself took 0.4 to 0.8 s, against 12.7 s to compute it again.
 But that had to pass through the controller, as a trainer's weights did, and took up to twice their size in its memory.
 
 Kept shards already had most of the answer: sealed memory files in the agent, names from digests, a server, and workers that read from sources which they do not trust.

@@ -1,0 +1,573 @@
+# Journal
+
+Why Oarlock is as it is. Each entry describes the code and the figures of its own time, so a bug that it calls open may have been fixed since.
+[The manual](../README.md#manual) has the present, and [the known issues](../docs/known-issues.md) have what is still open.
+
+[Design decisions](#design-decisions) come first, and then the records of [checks and measurements](#checks-and-measurements) and of [bugs](#bugs).
+
+## Design decisions
+
+### Detecting failures
+
+| Entry | In short |
+|---|---|
+| [One judge per generation, fed from shared memory](one-judge.md) | One monitor judges a generation, so all name the same cause. [Leases](leases-carry-the-deadline.md) replaced its deputies. |
+| [Leases carry the deadline](leases-carry-the-deadline.md) | A member ends by itself unless its lease is renewed, so a second fault cannot delay the error. |
+| [Naming the first cause, and two silences that nobody timed](the-first-cause.md) | How a fault's consequences are kept from being reported before it. The next entry replaced its way of timing a wait. |
+| [Telling a paused process from a held thread](paused-or-held.md) | A stopped process counts toward a deadline, and a thread that only waits for the GIL does not. |
+| [Finding the slow rank](finding-the-slow-rank.md) | Two stopwatches for each rank tell computing from waiting. |
+
+### When a command fails
+
+| Entry | In short |
+|---|---|
+| [When a command's error reaches its caller](errors-at-once.md) | An error waits briefly for an ending that it may cause, but not for the other ranks to finish. |
+| [No collective spans an error that the program has not seen](no-collective-spans-an-unseen-error.md) | Members that differ over such an error refuse the collective. |
+| [A failure revokes messages](a-failure-revokes-messages.md) | Until `recover()`, a value reaches only a receive in the command that sent it. |
+| [How `recover()` knows that it is between steps](recover-knows-whether-it-is-between-steps.md) | `step()` blocks mark the steps, and the workers say which other commands moved messages. |
+| [Telling a bad step from half a swap](a-bad-step-or-half-a-swap.md) | Each message lists its sender's new failures, and the receiver judges them. |
+| [Communication belongs to a running command](communication-belongs-to-a-command.md) | A thread or task needs its command's permit, which expires with that command. |
+| [A signal's handler waits for its collective](a-handler-waits-for-its-collective.md) | So it never sees a half-written array. |
+
+### Commands and results
+
+| Entry | In short |
+|---|---|
+| [The path of a command](commands.md) | Commands that nobody waits for go in batches. [One path for a result](one-path-for-results.md) removed several of its shortcuts. |
+| [A relay process, or relaying in a worker](relay.md) | Each host has a process of its own to carry commands. |
+| [Streams, and what orders them](streams.md) | A session has several ordered queues on one link to each host, and `exclusive` orders a change in all of them. |
+| [Small commands: for the least delay, or the least CPU time](batches-and-polls.md) | What batches and short polls gain, and how a host's load chooses between them. |
+| [Where a step's commands spend their time](command-path.md) | The time of each hop to the workers and back, and its floor. |
+| [One path for a result](one-path-for-results.md) | Five forms of reply became one, and what that cost. |
+| [Sending a small result ahead of its `get`](prefetch.md) | This halves a local round trip. |
+| [Arguments just over a mebibyte](arguments-just-over-a-mebibyte.md) | The size up to which an argument travels inside its command. |
+| [A value is taken at its call: never earlier, and never later](values-are-taken-at-the-call.md) | A `get` never reuses an older fetch, and an `aio` call captures its arguments at once. |
+| [The floor of a small command](the-floor-of-a-small-command.md) | Issuing moved to C, and one system call is the limit. |
+| [A repeated call keeps the start of its pickle](a-repeated-call-keeps-its-start.md) | If nothing else has changed, only the arguments are pickled again. |
+| [Commands wait in the controller, where they can be withdrawn](commands-wait-in-the-controller.md) | Deadlines and cancellation apply before a command is numbered, so workers cannot disagree. |
+| [Frees pass the backlog](frees-pass-the-backlog.md) | A slow worker reads ahead for results that it can free. |
+
+### Sending code
+
+| Entry | In short |
+|---|---|
+| [Cache code, never state](cache-code-never-state.md) | Code is sent once, and what it captures is sent with each call. |
+| [One native check that code is unchanged](guards.md) | A check by identity shows that a function or class is still as it was sent. |
+| [Streams and a method's globals](streams-and-a-methods-globals.md) | Each stream had its own view of them. The next entry replaced that. |
+| [What streams share changes only between commands](shared-state-changes-between-commands.md) | A change to a class, its variables, the directory or the path goes between two barriers. |
+| [A global that is also a class's attribute](a-global-that-is-a-classs-attribute.md) | A dict, list or set with both names arrives as one object. |
+| [A variable that holds its own class](a-variable-that-holds-its-own-class.md) | A worker stores such a variable only once it is whole. |
+| [Only tested class hooks travel](only-tested-class-hooks-travel.md) | A script's class is refused if a library's untested hook took part in making it. |
+| [A module that travels by value has no state](a-copied-module-has-no-state.md) | One with an assigned or mutable global is refused. |
+| [Modules are sent as files](modules-sent-as-files.md) | With `py_modules`, a module keeps its state and its data files. |
+
+### Collectives and messages
+
+| Entry | In short |
+|---|---|
+| [Collectives: one planner, and why a root waits too](collectives-one-planner.md) | Broadcast, scatter, the gathers and all-to-all are one algorithm. |
+| [One plan, and one native driver](one-plan-one-driver.md) | Python makes a list of steps, and C runs them without the GIL. |
+| [Moving bytes between cores](islands.md) | How to write and read the slots in shared memory. [Later work](slots-through-memory.md) changed both. |
+| [Sums on one host: the roofline, and steps for the plan driver](rounds-in-shared-memory.md) | How far a sum is from the same rounds in bare C. |
+| [Slots go through memory, and are read whole](slots-through-memory.md) | What suited one processor was slow on another. |
+| [One pass over a slot](one-pass-over-a-slot.md) | Pieces are checksummed as they are added, on processors where that is quicker. |
+| [Keeping a worker's memory flat](worker-memory.md) | Two causes of growth. The next entry replaced its slots for groups. |
+| [Slots that belong to the worker, not the group](collectives-berths.md) | A worker's groups draw their slots from one pool. |
+| [One hop or two between hosts, and over how many streams](crossing.md) | The first routes between hosts. The next entry replaced their rules. |
+| [How a sum crosses between hosts](between-hosts.md) | Routes chosen beside bare sockets on real links. [A later entry](waiting-for-a-network.md) replaced its rule for spinning. |
+| [Packing partial sums without loss](packing-partial-sums.md) | The float32 partial sums of 16-bit floats cross a link in fewer bytes. |
+| [One frame for each pair of hosts, and finer stripes](one-frame-for-each-pair-of-hosts.md) | A host's leaders divide the other hosts among them, and a link's delay chooses one hop or two. |
+| [Unequal parts use a plan that is cut to fit](plans-cut-to-fit-unequal-parts.md) | `alltoallv` and its like reuse a plan for equal parts. |
+| [A usual message takes one native call](a-message-in-one-native-call.md) | Between neighbours, C moves a message whole or leaves it to the general path. |
+
+### Cores and waiting
+
+| Entry | In short |
+|---|---|
+| [How long to yield before sleeping](waiting.md) | A waiting worker yields for a while, and then sleeps. The entries below refine that. |
+| [Sharing a machine: own cores, and waits that notice a contended one](sharing-cores.md) | Busy sessions divide the cores, and waits change on a core that others want. |
+| [A home core for each waiter](a-home-for-each-waiter.md) | Workers return to their own cores, so that Linux does not leave them crowded on a few. |
+| [Teams: one leader for each shared core](teams.md) | Where workers outnumber cores, one on each core does the reducing. |
+| [Leaving a core that a foreign thread holds](leaving-a-taken-core.md) | A worker moves when another program keeps its home busy. |
+| [Under a busy hypervisor, workers keep their cores](steal-time.md) | Workers spin between commands while the host loses time to its hypervisor. |
+| [Waiting for a network](waiting-for-a-network.md) | Why sums on real links were behind bare sockets, and how long to spin for one. |
+| [Waiting under a CPU quota](waiting-under-a-quota.md) | Spinning is rationed where a container pays for it. |
+
+### Shards and checkpoints
+
+| Entry | In short |
+|---|---|
+| [Kept shards](kept-shards.md) | The agent holds shards in sealed memory files, so a restart need not push them again. |
+| [Staging buffers against reading the sender's memory](push-staging-or-direct.md) | Local workers read the controller's memory. [One request for every source](shards-from-the-nearest-source.md) replaced that. |
+| [Reading a pushed byte from memory once](push-in-cache.md) | A native loop for those reads, which were later replaced. |
+| [Shards from the nearest source](shards-from-the-nearest-source.md) | A worker reads from its cache, its files, other hosts or the controller. |
+| [Pushing while serving](push-beside-steps.md) | A push narrowed to one connection while commands flowed. The next entry reworked that. |
+| [Pushes leave cores to steps](pushes-leave-cores-to-steps.md) | A push took a fixed quarter of the cores. The next entry replaced that. |
+| [Pushes use idle cores](pushes-use-idle-cores.md) | A push takes them all while no session serves. The next entry replaced its lock and its shortcuts. |
+| [One path for pushes](one-path-for-pushes.md) | Pushes on one machine take the same path as those between machines. |
+| [Bulk traffic gives way to steps](bulk-traffic-gives-way.md) | Transfers pause for collectives, and each stream has a window on the link of replies. |
+| [Checkpoint rules that know about heads](checkpoint-rules.md) | A rule states the counts of heads, so that a split cuts none. |
+| [Choosing a folder's files](choosing-a-folders-files.md) | A folder means the files that transformers would load. |
+| [Splits of quantized layers](splits-of-quantized-layers.md) | A table of formats checks each split of a weight and its scales against their logical shape. |
+
+### Saved values
+
+| Entry | In short |
+|---|---|
+| [Saved values](saved-values.md) | Agents keep workers' values in memory, on several hosts, and no byte passes through a controller. |
+| [Who makes a lost copy again](repairing-saved-values.md) | The holders do, with no controller or directory. |
+
+### Placement and supervision
+
+| Entry | In short |
+|---|---|
+| [Placement without a master](placement.md) | A controller asks hosts for their free slots, and then takes them. The next two entries changed how it searches and waits. |
+| [Placement in a large fleet](placement-in-a-large-fleet.md) | A search's work follows the size of the session, and not of the fleet. |
+| [Waiting in line for slots](waiting-in-line-for-slots.md) | Agents order waiting sessions alike, so a small one cannot starve a large one. |
+| [Wide sessions in a full fleet](wide-sessions-in-a-full-fleet.md) | Starts and recoveries of wide sessions on crowded machines. |
+| [Make before break](standby.md) | The supervisor prepares the next session before it gives up the last. |
+| [A failover brought back the old weights](a-failover-brought-back-old-weights.md) | Why `Supervisor.update` applies a swap to every session, now and later. |
+| [One supervisor keeps several replicas](replicas.md) | They share standbys, keep to different hosts, and divide the requests. |
+| [Finding the healthy hosts](finding-the-healthy-hosts.md) | How a service gets past a bad link, a silent nameserver or an expired certificate. |
+| [Leaving a slow host](leaving-a-slow-host.md) | Which signals tell a slow host from a busy one. |
+| [Metrics of serving](metrics-of-serving.md) | The controller times commands, and agents publish the figures. |
+
+### Processes and their limits
+
+| Entry | In short |
+|---|---|
+| [Starting 64 workers](start.md) | Workers are forked side by side. |
+| [Workers fork from a template](templates.md) | Workers no longer fork from the agent. [A later rule](only-tested-libraries-are-shared.md) narrowed what a template imports. |
+| [What a template depends on](what-a-template-depends-on.md) | A template is dropped when a file that it read changes. The next entry took users' modules out of templates. |
+| [Only tested libraries are imported before the fork](only-tested-libraries-are-shared.md) | Each worker imports any other preload itself. |
+| [Finding everything that a generation started](containment.md) | A resource limit marks a generation's processes, so that all can be killed. |
+| [Workers end as Python programs do](worker-exit.md) | Exit handlers run and files are flushed. |
+| [What a worker's end keeps, and counts](what-a-workers-end-keeps-and-counts.md) | A worker finishes the files that plain Python would, and lost output is counted. |
+| [Output never affects liveness](output.md) | Printing is not progress, and output that nobody reads is dropped and counted. |
+| [Short writes of workers' output](short-writes-of-output.md) | How the controller writes to a file that could lose part of a long write. |
+| [Hosts at their limits](hosts-at-their-limits.md) | A host's processes keep enough in reserve to name the limit. |
+| [A worker at its limits](a-worker-at-its-limits.md) | A push that lacks memory, a thread or a descriptor fails with that cause. |
+| [The controller at a limit, and how that is tested](testing-exhausted-limits.md) | A limit fails only the call, unless something was half done. |
+
+### Connections and the store
+
+| Entry | In short |
+|---|---|
+| [One resumable, checksummed codec for every channel](channels.md) | Pipes and sockets share one framing, which survives a cut at any byte. |
+| [One parser for frames](one-frame-parser.md) | One native parser makes every reader's checks. |
+| [Addresses and host files](addresses-and-host-files.md) | One module parses, listens and dials, and a name's addresses race. |
+| [Encryption: where TLS ends](encryption.md) | TLS ran in tunnel processes. The next entry replaced them. |
+| [The process that owns a link encrypts it](the-owner-of-a-link-encrypts-it.md) | C calls OpenSSL directly, and an agent passes a link on with a key. |
+| [Store: writes that count once](store-exactly-once.md) | Requests are numbered, so a retry is not applied twice. |
+| [Store: where a request's time goes](store-throughput.md) | System calls cost more than decoding does. The next entry has the later work. |
+| [Store: the cost of waking a client](store-speed.md) | A Unix socket, and clients that sleep on a timer, make replies cheaper. |
+| [The store clients' timed sleep stays](store-reply-delay.md) | It was taken out, measured and put back. |
+
+### PyTorch and servers
+
+| Entry | In short |
+|---|---|
+| [A torch.distributed backend in Python](torch-backend.md) | A Python `ProcessGroup`, which an import hook registers, is tied to no one build of torch. |
+| [Who runs a nonblocking operation](nonblocking-operations.md) | Whoever waits for it, or else a background thread. |
+| [A stream for each of a script's process groups](a-stream-for-each-process-group.md) | Each group has its own order of collectives, as with gloo. |
+| [Taking Python from around a sum](cold-python-around-a-sum.md) | A model's weights push Python out of the caches, so a sum's checks moved to C. |
+| [What a backend can still gain in a model's step](the-roofline-of-a-model-step.md) | Oarlock's own work is a few percent of a step, so it was left as it is. |
+| [`torch.compile` and a script's globals](torch-compile-and-a-scripts-globals.md) | Beside a `torch.nn.Module`, a script's functions share the globals of its methods. |
+| [The chat server](chat-server.md) | The design of the tensor-parallel example. |
+| [The chat server under overload](the-chat-server-under-overload.md) | It sheds what it cannot answer in time, and short prompts pass long ones. |
+| [Chats resume from saved pages](chats-resume-from-saved-pages.md) | Cache pages are saved as they fill, and restored after a fault or for a next turn. |
+
+### Testing and documenting
+
+| Entry | In short |
+|---|---|
+| [The history check](history-check.md) | Fault runs that were written from the manual alone. The next entry replaced their judge. |
+| [A history check with no excuses](history-check-without-excuses.md) | The judge has one deadline and no exceptions. |
+| [Updates under faults](updates-under-faults.md) | Seeded runs strike in the middle of an update. |
+| [Making rare races common](making-rare-races-common.md) | Holding threads at random finds races that repeated runs do not. |
+| [Which MPI to race](peers.md) | Why the benchmarks compare with Intel MPI. |
+| [Benchmarks on a rack](benchmarks-on-a-rack.md) | Hosts are network namespaces with their own cores, so TLS is on. |
+| [What the manual holds, and what it leaves to the code](what-the-manual-holds.md) | Subjects moved to where their readers already are. |
+
+## Checks and measurements
+
+- **Checks:**
+  [Flaws that the checks found](flaws.md) ·
+  [Passing the suite on two cores](passing-on-two-cores.md) ·
+  [Landing 0.4](landing-0.4.md) ·
+  [What the checks of 0.6.0's fixes left open](what-the-checks-of-0.6-left-open.md) ·
+  [A template had six descriptors, and then five](the-sixth-descriptor.md) ·
+  [Two rules at once: what a mixed load found](barriers-under-a-mixed-load.md) ·
+  [Why the rules did not shrink the source](why-the-rules-did-not-shrink-the-source.md)
+- **Speed, by release:**
+  [The baseline](baseline.md) ·
+  [What stands between us and the targets](targets.md) ·
+  [What the fixes of 0.6.0 cost](what-the-fixes-of-0.6-cost.md) ·
+  [What the rules of 0.7.0 cost](what-the-rules-of-0.7-cost.md)
+- **Where time goes:**
+  [Collectives beside MPI: what was tried, and what still loses](collectives-speed.md) ·
+  [`serve` after the redesign: what was slow, and what still is](serve-after-the-redesign.md) ·
+  [TCP only, and 64 workers on one machine](tcp-only-and-many-hosts.md) ·
+  [Where a slow step goes](where-a-slow-step-goes.md)
+- **Real hosts:**
+  [What grows with hosts and with sessions](scale.md) ·
+  [What real links allow](what-real-links-allow.md) ·
+  [Stolen time in a hop](stolen-time-in-a-hop.md)
+
+## Bugs
+
+Most of these say how the bug showed, its cause, the fix and its test.
+
+### Calls on the controller
+
+- **Order and errors:**
+  [A definition travelled outside the order](definitions-outside-the-order.md) ·
+  [Changes of logging levels were applied out of order](log-levels-out-of-order.md) ·
+  [A nested `exclusive` block excluded nothing](nested-exclusive-blocks.md) ·
+  [One rank's use of a ref held up every rank](one-ranks-ref-stalled-all-ranks.md) ·
+  [`sync` returned before its commands had run](sync-returned-early.md) ·
+  [`sync` missed errors after the first thousand](errors-after-the-first-thousand.md) ·
+  [`sys.exit` in an async command derailed later ones](async-exit-derailed-later-commands.md) ·
+  [An odd exception killed its worker](bug-an-odd-exception-killed-its-worker.md) ·
+  [An exception group with its own constructor did not travel](bug-an-exception-group-did-not-travel.md) ·
+  [A callback that waited for another future hung every future](callback-waited-for-a-future.md) ·
+  [Fetches and frees counted as a worker's backlog](fetches-counted-as-a-backlog.md) ·
+  [A full queue held a `CommandError` back](a-full-queue-held-an-error-back.md) ·
+  [The commands of a target that a finalizer had rescued were not counted](a-rescued-target-was-forgotten.md)
+- **Refs and memory:**
+  [A buffer that was resized during a fetch gave another value](bug-a-buffer-resized-during-a-fetch.md) ·
+  [A dropped class kept its refs](a-dropped-class-kept-its-refs.md) ·
+  [A small reply carried the weights](a-small-reply-carried-the-weights.md) ·
+  [A ref that clean-up code still held was freed, and its `get` hung](ref-freed-under-a-finalizer.md) ·
+  [A failed async command kept its arguments](a-failed-async-command-kept-its-arguments.md) ·
+  [A helper function keeps dropped values (open)](a-helper-function-kept-dropped-values.md)
+- **Polls,** before [a later rule](values-are-taken-at-the-call.md) replaced these fixes:
+  [Timed-out `get`s piled up on the workers](timed-out-gets-piled-up.md) ·
+  [Polls never got a finished value while another stream worked](polls-that-never-ended.md) ·
+  [A `get` after a timeout missed a change that the program knew of](a-resumed-poll-was-stale.md)
+- **asyncio:**
+  [An `aio` call blocked the event loop](aio-call-blocked-the-loop.md) ·
+  [A cancelled `aio` call was issued later](cancelled-aio-calls.md) ·
+  [An error was lost in `asyncio.wrap_future`](wrapped-future-lost-its-error.md) ·
+  [`close` returned over lost work after a cancelled `aio` call](a-cancelled-call-hid-a-fault.md) ·
+  [A cancelled `aio.put` went on reading its array](a-cancelled-push-read-on.md) ·
+  [An `aio` call captured what other tasks did after it](an-aio-call-captured-late.md) ·
+  [An `aio` push holds up other tasks' commands](an-aio-push-holds-up-commands.md)
+- **Ctrl-C and forks:**
+  [Ctrl-C left futures pending for ever](ctrl-c-left-futures-pending.md) ·
+  [After Ctrl-C in `send`, later sends did not run](ctrl-c-stranded-later-sends.md) ·
+  [Ctrl-C or a finalizer left a session half closed](shutdown-on-the-users-thread.md) ·
+  [Ctrl-C in a call ended the generation](ctrl-c-ended-the-generation.md) ·
+  [Ctrl-C left an `exclusive` block open, or a stream half opened](ctrl-c-left-a-block-open.md) ·
+  [Ctrl-C in `Session()` kept the fleet's slots](ctrl-c-in-a-start-kept-slots.md) ·
+  [Ctrl-C was lost in a finalizer](ctrl-c-lost-in-a-finalizer.md) ·
+  [Ctrl-C in a wait for a full queue only began another](ctrl-c-waited-for-a-full-queue.md) ·
+  [A forked child's exit stopped its parent's `local_fleet`](forked-child-stopped-the-local-fleet.md) ·
+  [A forked child hid a dead controller](fork-hid-a-dead-controller.md)
+
+### Code and values
+
+- **Classes:**
+  [A class's constant arrived as two objects](a-classs-constant-arrived-as-two.md) ·
+  [A function went stale once a class held it](a-function-that-a-class-holds.md) ·
+  [A rank silently missed a class's change](a-rank-silently-missed-a-classs-change.md) ·
+  [A script's `msgspec.Struct` failed with no remedy](a-struct-failed-with-no-remedy.md) ·
+  [Changes inside what a class holds were not sent](changes-inside-a-class-were-not-sent.md) ·
+  [A class's attributes arrived in another order](class-attributes-out-of-order.md) ·
+  [A script's flags were wrong across patch releases](enums-across-patch-releases.md) ·
+  [One global that could not be pickled left the others stale](one-unpicklable-global-left-the-others-stale.md) ·
+  [Reading a class's tensor reset the workers' copies](reading-a-classs-tensor-reset-it.md) ·
+  [A class lost its registration with an abstract class](registered-classes-were-not-registered.md) ·
+  [A scatter skipped a class's globals](scatter-skipped-a-classs-globals.md) ·
+  [Reading a cached property reset a class's data](reading-a-cached-property-reset-a-class.md) ·
+  [Assigning the same constant to a class was not sent](assigning-the-same-constant.md) ·
+  [A change to an equal value did not arrive](an-equal-value-was-not-sent.md) ·
+  [An assignment skipped the worker that had made the class](an-assignment-skipped-the-classs-maker.md) ·
+  [Noting assignments broke a controller's subinterpreters](noting-assignments-broke-subinterpreters.md) ·
+  [The standard pickle refuses a script's class on a worker](plain-pickle-on-workers.md)
+- **Classes on several streams,** before [changes went between commands](shared-state-changes-between-commands.md):
+  [A class did not wait for another stream's ref](a-class-did-not-wait-for-another-streams-ref.md) ·
+  [A new stream read a half-filled cell](a-new-stream-read-a-half-filled-cell.md) ·
+  [A replaced method could be called half built](a-replaced-method-was-half-built.md) ·
+  [A closure kept the cells of the stream that made it](closures-kept-one-streams-cells.md) ·
+  [Replacing a method could crash a worker](replacing-a-method-crashed-a-worker.md) ·
+  [Variables changed under a running command](variables-changed-under-a-running-command.md) ·
+  [A decorated method's closure went stale](a-decorated-methods-closure-went-stale.md) ·
+  [A second stream hid a method's parameters](a-second-stream-hid-parameters.md)
+- **Class hooks,** before [a later rule](only-tested-class-hooks-travel.md) replaced these fixes:
+  [A subclass took its parent's key in a library's registry](a-subclass-took-its-parents-key.md) ·
+  [A library skipped a class's set-up on workers](a-library-skipped-a-classs-set-up.md)
+- **Functions and modules:**
+  [A keyword's name failed at the second call](keyword-names-failed-at-the-second-call.md) ·
+  [Type hints and dispatching functions blocked calls](type-hints-blocked-calls.md) ·
+  [Importable things travelled as copies](importable-things-travelled-as-copies.md) ·
+  [Workers kept the old directory and path](workers-kept-the-old-directory.md) ·
+  [Workers ran another file than the controller's module](workers-ran-another-module.md) ·
+  [Workers ran the agent's checkout of a package](workers-used-the-agents-editable-package.md) ·
+  [A refused module changed later pickles](a-refused-module-changed-later-pickles.md)
+- **Arrays and tensors:**
+  [Arrays, tensors and exceptions lost part of their state](bug-reducers-dropped-state.md) ·
+  [A parameter with state hooks lost its class](bug-a-tensors-state-hooks-lost-its-class.md) ·
+  [A tensor's strides](a-tensors-strides.md) ·
+  [Gradient hooks were dropped in silence](gradient-hooks-were-dropped-in-silence.md)
+
+### Communication
+
+- **Collectives and links:**
+  [A NumPy integer as a tag ended the generation](a-numpy-tag.md) ·
+  [A reduction's result had an earlier call's metadata](a-plans-dtype-in-later-results.md) ·
+  [`alltoall` ran in place when its input wrapped `out`](alltoall-into-its-wrapped-input.md) ·
+  [A worker in 17 groups on one host deadlocked](many-pair-groups.md) ·
+  [A mask was dropped inside a container](masks-in-a-container.md) ·
+  [A collective of values matched one of bytes](values-matched-bytes.md) ·
+  [Small pipes deadlocked a swap of 32 KiB](bug-small-pipes-deadlocked-a-swap.md) ·
+  [An average of finite numbers was infinite](an-average-that-overflowed.md) ·
+  [Packing partial sums trapped on underflow](packing-in-the-callers-mode.md) ·
+  [Autograd missed a write to `out`](autograd-missed-a-write-to-out.md) ·
+  [Twelve streams on a narrow link starved one connection](many-streams-starved-a-connection.md) ·
+  [Collectives crawled after a link had been slow](collectives-crawled-after-congestion.md) ·
+  [Links piled up behind a late relay](links-piled-up-behind-a-late-relay.md)
+- **Threads and tasks,** before [permits](communication-belongs-to-a-command.md):
+  [A kept group paired the sums of two streams](a-group-that-streams-share.md) ·
+  [A shared pool of threads paired the sums of two streams](a-pool-that-streams-share.md) ·
+  [A failed async step went on inside the next one](a-failed-async-step-went-on-in-the-next.md) ·
+  [A failed step's job entered the next step's sum](a-failed-steps-job-entered-the-next-sum.md)
+- **Signals,** before [handlers waited](a-handler-waits-for-its-collective.md):
+  [A signal handler that raised lost a message, or repeated a sum](a-signal-inside-a-collective.md) ·
+  [A signal's handler saw half a collective](a-handler-saw-half-a-collective.md)
+- **Pipelines,** before [revocation](a-failure-revokes-messages.md) replaced these fixes:
+  [A pipeline's values shifted by one after a failure](a-pipeline-that-shifted.md) ·
+  [A link's first value was refused after an unread error](a-links-first-value-was-refused.md) ·
+  [A pipeline shifted when the failed command's `send` could not be seen](a-send-that-no-search-saw.md) ·
+  [An old tag passed for a new one](an-old-tag-passed-for-new.md) ·
+  [An error that was only logged shifted a batch](a-logged-error-shifted-a-batch.md) ·
+  [A first step that would have sent from a thread shifted a pipeline](a-step-that-sent-from-a-thread-shifted.md)
+- **Swaps,** before [the rule for unseen errors](no-collective-spans-an-unseen-error.md):
+  [A swap applied on some workers only](bug-a-swap-applied-on-some-workers.md)
+
+### Failure detection
+
+- **Hangs that were missed:**
+  [Another thread's messages hid a hung command](threads-that-hid-a-hang.md) ·
+  [Threads' sums hid a cycle of commands](threads-that-hid-a-cycle.md) ·
+  [Other ranks' commands hid a hang](other-ranks-commands-hid-a-hang.md) ·
+  [Waits for a `send` that nobody can foresee](a-send-that-nobody-could-foresee.md) ·
+  [A command that nobody could load hid another rank's hang](a-failed-load-hid-a-hang.md) ·
+  [A hung rank blocked the controller, and nobody was told](a-hung-rank-blocked-the-queue-unreported.md) ·
+  [A script waited 30 minutes for a rank that had finished, or in a cycle](hangs-of-scripts-that-can-be-known.md)
+- **Silent links that were missed or late:**
+  [A GIL that was taken again and again hid a silent link](a-gil-that-hid-a-silent-link.md) ·
+  [Other work hid a silent link between two workers](work-that-hid-a-link-between-workers.md) ·
+  [A reader that keeps losing its GIL dates a silent link late](a-held-reader-dates-a-silence-late.md) ·
+  [A worker's holds of the GIL delay the error of a silent push](a-workers-holds-delay-a-silent-push.md)
+- **False alarms:**
+  [A dialler that was held by the GIL blamed the link](bug-a-held-dialler-blamed-the-link.md) ·
+  [A held GIL failed a start, and a healthy host was blamed](held-gil-failed-a-start.md) ·
+  [`status()` ended a healthy session](status-ended-the-session.md) ·
+  [A host 300 ms away failed every start](a-far-host-could-not-start.md) ·
+  [Oarlock's own copying and planning were taken for a hang](copying-and-planning-called-stuck.md) ·
+  [A slow link got a healthy worker called stuck](slow-links-that-got-a-worker-blamed.md) ·
+  [A worker that had just woken was taken for one that held its GIL](a-worker-that-woke-looked-held.md) ·
+  [A GIL that was held inside `busy` got another stream called stuck](busy-and-the-other-streams.md) ·
+  [A message that ended a long wait could blame its link](a-late-message-blamed-its-link.md) ·
+  [A session on a crowded core was taken for frozen](a-crowded-core-looks-frozen.md) ·
+  [A slow start ended with a silent link for output](output-was-owed-during-a-start.md) ·
+  [A rank was called stuck while its command's argument was being pushed](a-push-got-its-rank-called-stuck.md) ·
+  [A command that waited in a `ThreadPool` was called stuck](a-wait-in-a-thread-pool-was-not-seen.md) ·
+  [The controller's GIL got a replying worker called stuck](the-controllers-gil-timed-a-reply-out.md) ·
+  [A command that waited for a moving backlog timed out](waiting-for-a-backlog-timed-out.md) ·
+  [A rank was called stuck while its `send` waited for room behind a rank in `busy`](a-send-behind-a-busy-ranks-queue.md)
+- **Wrong causes:**
+  [After a pause, a command's error overtook the ending that it caused](a-pause-let-an-error-overtake-its-ending.md) ·
+  [An array at a bad address got a link blamed](a-bad-address-got-a-link-blamed.md) ·
+  [A writer that had finished was blamed for its silent link](a-finished-writer-was-blamed-for-its-link.md) ·
+  [A local start raised `ChannelError`](local-agent-death-was-a-channel-error.md)
+
+### Endings
+
+- **After a fault:**
+  [An old worker started a command after the end](command-started-after-the-end.md) ·
+  [`restart()` killed survivors before they had the error](survivors-killed-untold.md) ·
+  [Old workers started commands after `restart()` had returned](the-fence-on-a-slow-link.md) ·
+  [A start that failed late raised while its workers remained](late-failure-of-a-start-kept-slots.md) ·
+  [A controller that died during `close` kept its slots](lost-controller-kept-slots-while-closing.md) ·
+  [A worker's child outlived a killed agent and relay](template-missed-the-process-group.md) ·
+  [A detached child that changed `ulimit -x` outlived its generation](unmarked-detached-child-survived.md)
+- **`close`:**
+  [`close` reported success over lost work](close-hid-lost-work.md) ·
+  [`close(math.inf)` crashed the relay](close-without-a-limit.md) ·
+  [A program that never closed its session exited with 0 over lost work](unclosed-program-exited-with-zero.md) ·
+  [`close` raised for healthy workers on a crowded machine](a-crowded-machine-failed-close.md) ·
+  [`close` waited for a lost host, and not for a slow link](close-waited-for-a-lost-host.md) ·
+  [Lost packets shortened `close`'s time](lost-packets-shortened-a-close.md)
+- **A worker's exit:**
+  [A worker's threads had half of `close`'s time](threads-had-half-of-closes-time.md) ·
+  [Threads that a later stream started were killed at close](threads-of-later-streams.md) ·
+  [`close` broke off a worker's thread, and returned](close-broke-off-a-thread.md) ·
+  [A worker in a long command lost its buffered files after a fault](a-long-command-lost-its-buffers.md) ·
+  [A worker crashed as it exited](a-worker-crashed-as-it-exited.md) ·
+  [`close` succeeded over an abandoned thread on Python 3.13 and 3.14](abandoned-thread-on-python-3.13.md) ·
+  [A finalizer's work was lost behind a `close` that returned](a-finalizers-work-was-lost-at-close.md) ·
+  [An annotation kept a class from closing its file](an-annotation-kept-a-file-open.md) ·
+  [`close` lost what a worker's task or asynchronous generator had written](close-lost-what-async-code-held.md) ·
+  [A process pool broke off a worker's wait for its threads](a-process-pool-broke-off-an-exit.md)
+- **Output:**
+  [Workers' output was lost](bug-workers-output-was-lost.md) ·
+  [A slow reader of output ended a healthy session](a-slow-reader-ended-a-session.md) ·
+  [An exit abandoned waiting output in silence](output-was-abandoned-in-silence.md) ·
+  [A fault cut output short in silence](a-fault-cut-output-in-silence.md)
+
+### Data
+
+- **The store:**
+  [A copied store client lost acknowledged writes](bug-a-copied-store-client.md) ·
+  [A controller's child waited for ever on the session's store](bug-a-forked-child-waited-for-a-dead-store.md) ·
+  [A signal handler's `TimeoutError` was swallowed](bug-a-handlers-timeout-was-swallowed.md) ·
+  [A healthy store was called lost](bug-a-healthy-store-was-called-lost.md) ·
+  [An add raised "nothing was half done", and had been counted](bug-a-refused-add-was-counted.md) ·
+  [A wait missed a key that came and went, and a crowd of waits was refused](bug-a-wait-missed-a-key.md) ·
+  [A wait misses a key while its first request is lost](a-waits-first-request-was-lost.md) ·
+  [A store write that got Ctrl-C undid a later one](bug-an-interrupted-store-write-landed-late.md) ·
+  [64 large reads livelocked the store](bug-large-store-transfers-livelocked.md) ·
+  [Under TLS, a burst of store connections ended a healthy session](bug-a-burst-of-store-connections-under-tls.md)
+- **Pushes and kept shards:**
+  [Kept values copied shared tuples, and equal arrays got two names](bug-kept-values-and-identity.md) ·
+  [Remembered digests served old weights](bug-remembered-digests-served-old-weights.md) ·
+  [`keep=True` kept nothing beside a plain load of the same bytes](bug-keep-beside-a-plain-load.md) ·
+  [Steps that keep the GIL ended a session during a swap](bug-steps-that-keep-the-gil-ended-a-swap.md) ·
+  [A kept value could not be deep](a-kept-value-could-not-be-deep.md) ·
+  [A slow search for huge pages looked like a silent link](huge-pages-looked-like-silence.md)
+- **Checkpoints:**
+  [A bare axis cut attention heads](bug-a-bare-axis-cut-heads.md) ·
+  [The check for cut heads refused a good split of a vision tower](bug-a-vision-tower-was-refused.md) ·
+  [A damaged config.json turned off the check for cut heads](a-damaged-config-turned-off-a-check.md) ·
+  [An index in a subfolder gave other weights than transformers loads](bug-an-index-in-a-subfolder.md) ·
+  [A download with holes loaded as zeros](bug-holes-loaded-as-zeros.md) ·
+  [A damaged checkpoint loaded although its list of checksums had its line](checksums-of-a-moved-folder.md) ·
+  [Three arguments that were taken wrongly](bug-keep-and-dtype-arguments.md) ·
+  [A checkpoint whose path is not UTF-8 could not be loaded](bug-a-path-that-is-not-utf8.md) ·
+  [A stalled checkpoint disk held up errors, `restart()` and `close()`](bug-a-stalled-disk-held-up-the-end.md) ·
+  [A checkpoint with very many tensors ended a healthy session](bug-many-tensors-looked-like-silence.md) ·
+  [A scale became zero](a-scale-that-became-zero.md)
+
+### Fleets
+
+- **Recovery:**
+  [A `set_up` that hung stopped recovery, `patience_s` and `close`](hung-set-up-blocked-the-supervisor.md) ·
+  [Restarts and `replace()` ignored an edited hosts file](placement-ignored-the-edited-hosts-file.md) ·
+  [One host's refusal made a supervisor give up](refusal-ended-the-supervisors-patience.md) ·
+  [`Supervisor.close()` in a signal handler hung the program](supervisor-close-in-a-signal-handler.md) ·
+  [A supervisor stayed on hosts that could not work together](supervisor-stayed-on-bad-hosts.md) ·
+  [An ending was never reported if the supervisor closed first](ending-unreported-at-close.md) ·
+  [A preload that hung on one host stopped all recovery](hung-preload-blocked-the-supervisor.md) ·
+  [A `set_up` that was only slower than the first ran twice at once](a-slow-set-up-ran-twice-at-once.md) ·
+  [With a standby, a supervisor went back and forth between two bad hosts](a-standby-hid-two-bad-hosts.md)
+- **Drains and switches:**
+  [A drain restarted a session for ever](drain-restarted-for-ever.md) ·
+  [A `set_up` that failed blocked a drain](failed-set-up-blocked-a-drain.md) ·
+  [No standby was kept while the other hosts were drained or full](no-standby-beside-a-drained-host.md) ·
+  [A switch cut off a request that paused for a second](retiring-session-closed-after-a-second.md) ·
+  [Work that was killed on a retiring session was reported to nobody](retiring-session-lost-work-in-silence.md) ·
+  [Draining two hosts in a row ended the serving session](second-drain-caused-an-outage.md) ·
+  [Nobody watched a retired session's exit](a-retired-sessions-exit-was-unwatched.md) ·
+  [A drain stopped the serving session, because its successor was slow](a-slow-successor-caused-a-restart.md) ·
+  [A request that was older than `retire_timeout_s` was cut after a pause of a second](an-old-request-was-cut-after-a-second.md) ·
+  [A drain gave up a healthy session for a host that could not run it](a-drain-restarted-onto-an-unfit-host.md)
+- **Agents, names and `status`:**
+  [A name lookup could outlast any deadline](bug-a-name-lookup-outlasted-its-deadline.md) ·
+  [`oarlock status NAME` showed another session](bug-status-showed-another-session.md) ·
+  [An agent could not start with its log on a full disk](bug-a-full-log-disk-stopped-the-agent.md) ·
+  [Looking at a stack killed the worker](a-look-at-a-stack.md) ·
+  [Looking at a stack killed a worker that was exiting](a-look-killed-an-exiting-worker.md) ·
+  [A host that was upgraded but not restarted refused every session](upgraded-host-attracted-sessions.md)
+- **TLS and secrets:**
+  [By default, whoever could change traffic could run code](bug-traffic-in-the-clear-by-default.md) ·
+  [A supervisor never read a changed secret](supervisor-kept-the-old-secret.md) ·
+  [A wait for a host kept the old secret](a-wait-for-a-host-kept-the-old-secret.md) ·
+  [Under TLS, an agent dropped a session's own connections](bug-a-crowd-of-dials-was-dropped.md) ·
+  [Renewing a certificate ended sessions](bug-a-renewal-ended-sessions.md) ·
+  [A second authority was not trusted](bug-a-second-authority-was-not-trusted.md) ·
+  [A second renewal fell back on the first certificate](a-second-renewal-used-a-stale-certificate.md) ·
+  [A stalled certificate folder ended sessions, or hung the controller](a-stalled-certificate-folder.md) ·
+  [Writing `ca.crt` in place ended sessions](writing-the-authority-ended-sessions.md) ·
+  [A damaged handshake was blamed on the secret, or on a certificate](a-damaged-handshake-blamed-the-secret.md) ·
+  [An agent said nothing of a renewal that it could not read](an-unreadable-renewal-went-unnoticed.md)
+- **TLS tunnels,** which [are gone](the-owner-of-a-link-encrypts-it.md):
+  [A frozen TLS tunnel stopped every later session](frozen-tunnel-was-never-replaced.md) ·
+  [A tunnel that ran out of memory was called a failed link](a-tunnel-out-of-memory.md)
+- **Limits, and versions of Python:**
+  [A hard limit left no descriptor to answer with](a-hard-limit-left-no-descriptor.md) ·
+  [No session started under a limit on file size](a-limit-on-file-size.md) ·
+  [No room for NumPy](no-room-for-numpy.md) ·
+  [Oarlock could not be imported on older conda builds of Python](bug-older-builds-of-python.md) ·
+  [Three small faults on Python 3.13 and 3.14](small-faults-on-newer-pythons.md)
+- **Preloads,** before [a later rule](only-tested-libraries-are-shared.md) replaced most of these fixes:
+  [One session's exit handlers removed another's files](preload-exit-handlers-hit-other-sessions.md) ·
+  [A preload served old weights, configuration and paths](preload-served-old-data.md) ·
+  [Workers shared a preloaded module's locks and values](preload-shared-memory.md) ·
+  [Workers read each other's answers from a preloaded module's pipe](preload-shared-pipes.md) ·
+  [Workers drew the same numbers from a preloaded `SeedSequence`](preload-shared-seed-sequence.md) ·
+  [One session's preload made a host unhealthy for everybody](bad-preload-took-hosts-out.md) ·
+  [A preload that printed was refused when the agent's log was full](preload-failed-on-a-full-log.md) ·
+  [A preload's file was not flushed after a fault](preload-file-not-flushed.md) ·
+  [A process that a preload detached outlived every generation](preload-left-a-detached-process.md) ·
+  [Workers lost a preload's signal handlers](preload-lost-signal-handlers.md) ·
+  [A preload's generators lost the states that they were given](preload-reseeded-a-restored-generator.md) ·
+  [A preloaded module took every worker for rank 0 of 1](preload-saw-no-rank.md) ·
+  [Workers shared a preload's socket pairs and event loops](preload-shared-socket-pairs.md) ·
+  [Workers overwrote each other's files in a preload's temporary folder](preload-shared-a-temporary-folder.md) ·
+  [A preload's own `gc.freeze` hid its generators](preload-froze-its-generators.md) ·
+  [A preload's native threads were lost](preload-left-native-threads.md) ·
+  [A preload's redirection of its output was undone](preload-lost-its-redirection.md) ·
+  [All of a host's workers held a preload's file lock at once](preload-shared-a-file-lock.md) ·
+  [Workers aborted after a preload had used Arrow](preload-replaced-its-pipe-at-a-fork.md) ·
+  [A preload that loaded a model was refused](preload-refused-for-a-progress-bar.md) ·
+  [A preload's copy of standard output led to the agent's log](preload-copied-its-standard-output.md) ·
+  [After a preload, a spawned child could not return a script's class](a-preload-hid-a-scripts-classes.md) ·
+  [A lock that a preload found taken was reported as `RLIMIT_NPROC`](a-preloads-lock-was-taken-for-a-limit.md)
+
+### PyTorch and the examples
+
+- **The backend:**
+  [A collective in a future's callback was summed with another](a-callback-jumped-the-queue.md) ·
+  [A destroyed process group's sums and messages met those of the next](a-destroyed-groups-operations.md) ·
+  [A script's own `RANK` and `WORLD_SIZE` were ignored](a-scripts-own-world-size.md) ·
+  [`init_process_group` did not wait for the other ranks](init-process-group-did-not-wait.md) ·
+  [Ranks that split a `reduce_scatter` differently both succeeded](reduce-scatter-in-other-parts.md) ·
+  [`wait_tensor` did not wait for an eager collective](wait-tensor-did-not-wait.md) ·
+  [Survivors in DDP's `backward()` died of SIGSEGV](a-failed-future-crashed-ddp.md) ·
+  [A failed asynchronous collective was reported as success](an-asynchronous-error-was-dropped.md) ·
+  [`batch_isend_irecv` failed with torch 2.14](torch-2-14.md) ·
+  [A tensor-parallel layer's output was sent before its sum, and never freed](a-lazy-result-was-sent-unfinished.md) ·
+  [Calls that gloo allows, and the backend refused](calls-that-gloo-allows.md) ·
+  [`destroy_process_group` returned before the group's sum](destroy-did-not-wait.md) ·
+  [In a session, `async_save` ended the generation](async-save-beside-commands.md) ·
+  [An `irecv` was filled only by its wait](an-irecv-was-filled-only-by-its-wait.md) ·
+  [Another stream took a sum's wait](another-stream-took-a-sums-wait.md) ·
+  [A coalescing block's wait returned before its `irecv` had data](a-coalescing-block-forgot-its-messages.md) ·
+  [Autograd missed a collective's write to a saved tensor](autograd-missed-a-collectives-write.md) ·
+  [An asynchronous reduce-scatter read its input late](a-reduce-scatter-read-its-input-late.md) ·
+  [A script's `except RuntimeError` missed a failed collective](a-failed-collective-was-no-runtime-error.md) ·
+  [Callbacks that use each other's process groups deadlock](callbacks-on-each-others-groups.md)
+- **Compiling and tracing:**
+  [`torch.compile` compiled Oarlock's own code](the-compiler-traced-the-backend.md) ·
+  [Two copies of a function could not both be compiled](compiling-two-copies-of-a-function.md) ·
+  [A decorated `forward` could not be compiled](compiling-a-decorated-forward.md) ·
+  [A method with a closure did not compile to one graph beside another stream](one-graph-beside-another-stream.md) ·
+  [A traced or exported graph lacked its collectives](a-recorded-graph-lacked-its-collectives.md)
+- **`oarlock run`:**
+  [A script that failed left its gzip and zip files unreadable](a-failed-script-lost-its-files.md) ·
+  [A script was no longer `__main__` at its exit, and its `__file__` was relative](a-scripts-main-module.md) ·
+  [A script that had ended, or called `os._exit(0)`, went on running](os-exit-did-not-end-a-script.md) ·
+  [SIGTERM and Ctrl-C never reached a script](signals-did-not-reach-scripts.md) ·
+  [The exception that failed a job was printed nowhere](a-scripts-own-error-was-hidden.md) ·
+  [`--max-restarts` gave up when a host was away for 5 s](restarts-gave-up-on-a-missing-host.md) ·
+  [Ctrl-C in DDP's `backward()` became a `RuntimeError`](an-interrupt-in-backward-changed-its-type.md) ·
+  [A script that ended by `os.execv` or C's `exit` counts as a lost rank](a-script-that-replaced-itself.md) ·
+  [A finished script kept its file locks](a-finished-script-kept-its-locks.md) ·
+  [A restart changed `TORCHELASTIC_RUN_ID`](a-restart-changed-the-run-id.md) ·
+  [A script's piped input was empty](a-scripts-input-was-empty.md) ·
+  [A daemon thread's sum ended the job during its final save](a-daemons-sum-ended-the-final-save.md)
+- **Example servers:**
+  [The chat server gave a 500 for a stray byte](a-stray-byte-failed-a-chat.md) ·
+  [The GPT-2 example served nonsense from a replaced or damaged file](the-gpt2-example-read-stale-offsets.md)
