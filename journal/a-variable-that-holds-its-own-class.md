@@ -44,3 +44,7 @@ This is the caller's CPU time for a `send`, in µs, on a busy machine, with the 
 
 - We expected to have to keep serving a hook that reads the earlier keys of its own dict. Pickle sets a small dict's items all at once, so that had always raised `KeyError`.
 - The first version counted all of a call's functions as one user of the class's globals. Any table of lambdas would then have been circular, so each function now counts by itself.
+- We refused a hook as soon as its code named the variable. Of 28 ordinary programs, that broke 4 that 0.6.0 ran, such as a config whose `__getattr__` falls back to a global default: pickle calls it to look for `__setstate__`.
+  The trace now refuses only the instruction that uses the variable. Tracing lines would still refuse `DEFAULT.size if size is None else size`. The tests pass on Python 3.11 to 3.14.
+- We took constants to be safe. A new helper function or frozen dataclass is also made before it is filled, and a probe at each call and return read a field's default in place of its value.
+  Constants are now withheld too, but only when they change. A `send` with a new dataclass each time went from 119-124 to 116-181 µs, and one with an unchanged helper from 35-41 to 34-58.

@@ -104,6 +104,9 @@ The caller's CPU time for a `send` of a method that reads a global dict, in µs,
 | An array of 8 kB | 53-65 | 47-56 | 112-163 | 173-221 |
 | An array of 4 MiB | 1,033-1,313 | 931-1,025 | 3,794-4,047 | 4,080-4,948 |
 
+Two cases were missed at first. The second pickle lacked the attributes of a plain function that a class holds. And where all variables were constants, one that was a withdrawn `Ref` made workers undo them all,
+and leave the error to a command that never came. That variable now refuses to be used, and the others are stored, as they are beside a mutable one.
+
 ## What began before the first depth
 
 A step's commands form a unit only once its stream has a line. In a step that was open at that moment, a `send` ran and its `recv` was withdrawn as if it were the whole step, so the next step got its value.

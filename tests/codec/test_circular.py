@@ -97,3 +97,51 @@ def test_a_table_of_functions_that_do_not_use_it_is_not_circular(session):
             return LAYERS[0].action(3), LAYERS[0].is_first(), list(ACTIONS)
     """)
     assert session.call(script["step"]).get() == (7, True, ["double"])
+
+
+@pytest.mark.parametrize("scope", ["global default", "pass"])
+@pytest.mark.parametrize("other_names", [0, 300])  # Past 255, an instruction has a prefix.
+def test_a_hook_is_refused_only_if_it_reaches_the_variable(session, scope, other_names):
+    script = run(f"""
+        def make():
+            {scope}
+            class Config:
+                def __init__(self, size=None):
+                    if size == "never": return [{", ".join(f"self.a{n}" for n in range(other_names))}]
+                    self.size = default.size if size is None else size
+                def __reduce__(self): return Config, (self.size,)
+            default = Config(4)
+            return default
+    """)
+    default = script["make"]()
+    for default.size in (5, 6):
+        assert session.call(lambda default: type(default)().size, default).gather() == [default.size] * 2
+    default.size = None
+    with pytest.raises(oarlock.CommandError, match="uses 'default', which is not whole"):
+        session.call(id, default).get()
+
+
+@pytest.mark.parametrize("make", ["helper", "Options"])
+def test_a_new_constant_that_names_its_class_is_never_seen_unfilled(session, make):
+    script = run("""
+        import sys
+        class Model:
+            def watch(self):
+                self.seen = set()
+                sys.setprofile(self.look)  # At each call and return, as a thread might.
+            def look(self, *_):
+                try: self.seen.add(current())
+                except NameError as error: self.seen.add(str(error))
+        def helper(size): return lambda: Model and size
+        @dataclass(frozen=True)
+        class Options:
+            size: int = -1
+            model: type = Model
+            def __call__(self): return self.size
+    """)
+    script["current"] = script[make](0)
+    session.send(script["Model"].watch, model := session.call(script["Model"]))
+    for size in range(1, 5):
+        script["current"] = script[make](size)
+        session.send(id, script["current"])
+    assert session.call(lambda model: sys.setprofile(None) or model.seen, model).get() == {*range(5)}

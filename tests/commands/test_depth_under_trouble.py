@@ -174,6 +174,54 @@ def test_a_withdrawn_command_brings_a_mutable_variable_and_the_constants_beside_
             assert reader.call(lambda model: model.read(), model).gather(60) == [(turn, turn, turn)] * 2
 
 
+@pytest.mark.parametrize("ranks", [[0, 1], [0]])
+def test_withdrawn_commands_bring_the_attributes_of_functions_that_a_class_holds(gate, ranks):
+    functions = [lambda: 0, lambda: 1]
+    for function in functions:
+        function.seen = ["the controller's"]
+
+    class Model:
+        first, second = map(staticmethod, functions)
+
+        def take(self):
+            return self.first.seen.pop(), self.second.seen.pop()
+
+    with oarlock.Session(2, depth=1) as session:
+        session.call(Model.take, model := session.call(Model)).gather()
+        session.send(gate.wait)
+        session.send(int)  # It waits, and so does all that follows.
+        for function in functions:
+            assert session.on(ranks).call(function).fetch().cancel()
+        gate.open()
+        assert session.call(lambda model: model.take(), model).gather(60) == [("the controller's",) * 2] * 2
+
+
+@pytest.mark.parametrize("has_streams", [False, True])
+def test_a_variable_that_is_a_withdrawn_ref_does_not_keep_its_old_value(gate, has_streams):
+    class Model:
+        def read(self, both):
+            return (version, weights[0]) if both else version
+
+    def read(model, both):
+        return model.read(both)
+
+    with oarlock.Session(2, depth=1) as session:
+        reader = session.stream() if has_streams else session
+        version, weights = 0, session.call(list, [0])
+        model = session.call(Model)
+        session.sync()
+        session.send(gate.wait)
+        version, weights = 1, session.call(list, [1])
+        session.call(id, Model)
+        assert weights.fetch().cancel()
+        gate.open()
+        assert reader.call(read, model, False).gather(60) == [1, 1]
+        with pytest.raises(oarlock.CommandError, match="a method used a Ref"):
+            reader.call(read, model, True).get(timeout_s=60)
+        weights = session.call(list, [2])
+        assert reader.call(Model.read, model, True).gather(60) == [(1, 2)] * 2
+
+
 def test_commands_that_are_withdrawn_in_a_row_leave_one_copy_of_each_variable(gate):
     first, second = [0], [0]
 

@@ -23,7 +23,7 @@ from oarlock._codec import (
 from oarlock._codec.blocks import Block, Body
 from oarlock._codec.decoder import seeds
 from oarlock._codec.definitions import Definitions, SentClass
-from oarlock._codec.marks import NO_CALL, Brought, LastCall, Marker, Marks, has_token
+from oarlock._codec.marks import NO_CALL, Brought, Known, LastCall, Marker, Marks, has_token
 from oarlock._codec.names import look_up, name_of
 from oarlock._codec.namespaces import kept
 from oarlock._codec.pickler import Call, Handle, Pickler, reduce_member
@@ -97,8 +97,8 @@ class CallPickler(Pickler):
         self.constants: dict[int, Any] | None = None
         """By id, the objects that are also in its classes' data."""
         self.has_variables = self.named_a_method = self.methods_alone = False
-        self.with_attributes = ""
-        """A function in a class, whose attributes get fresh copies."""
+        self.with_attributes: tuple[FunctionType, ...] = ()
+        """Functions in classes, whose attributes get fresh copies."""
         self.text.clear()
         if self.buffers:
             self.buffers.clear()
@@ -206,12 +206,12 @@ class CallPickler(Pickler):
             by_slot = [(uid, slot, value) for uid, slot, value in captured[1]]
             captured = [(others, values.copy()) for others, values in captured[0]], by_slot, captured[2]
         if method and (attributes := methods.attributes_if_only_held(cls, method)) is not None:
-            self.with_attributes = f"{method}.__dict__" if attributes else self.with_attributes
+            self.with_attributes += (methods.method_in(cls, method),) if attributes else ()
             return *find, (captured, attributes), None, None, methods.bind_with_attributes
         # As its state, the variables are in place before any instance is unpickled.
         return find[0], find[1], captured, None, None, methods.bind
 
-    def pickle(self, value: Any) -> Brought | None:
+    def pickle(self, value: Any, known: Known | None = None) -> Brought | None:
         """A function's meaning can depend on the classes beside it. If so, it goes round again."""
         class_changes, methods_alone = self._sent.class_changes, False
         try:
@@ -256,14 +256,17 @@ class CallPickler(Pickler):
             last = first.last = self._find_marks(last, first.earlier)
         elif last.changes:
             first.last = last._replace(changes=0)
-        if last.brought.mutable:
-            self.prelude = self._prelude(last.brought.marks)
+        changed = known.changed_names(last.brought.marks) if known and last.tokens else []
+        if last.brought.mutable or changed:
+            self.prelude = self._prelude(last.brought.marks, changed)
         if self.prelude or last.tokens != self.used_tokens:
             self.tokens = last.tokens
             self._again(value, methods_alone, shared, self.constants)
-        return last.brought._replace(mutable=self.with_attributes) if self.with_attributes else last.brought
+        if self.with_attributes:
+            return last.brought._replace(mutable=f"{self.with_attributes[-1].__name__}.__dict__")
+        return last.brought
 
-    def _prelude(self, marks: Marks) -> list[Any] | None:
+    def _prelude(self, marks: Marks, changed: list[str]) -> list[Any] | None:
         by_owner: dict[Any, methods.Values] = {}
         slots = []
         for sent in self.classes:
@@ -274,7 +277,7 @@ class CallPickler(Pickler):
             by_owner |= {
                 id(each): shared_globals([self.captures[id(each)]], shared) for each in self.functions
             }
-        return circular.prelude(by_owner, self._owners_in, slots, marks)
+        return circular.prelude(by_owner, self._owners_in, slots, marks, changed)
 
     def _owners_in(self, value: Any) -> set[Any]:
         probe = CallPickler(self._sent)
@@ -331,10 +334,8 @@ class CallPickler(Pickler):
 
     def variables_alone(self, classes: list[SentClass]) -> tuple[bytes, list[Any]]:
         """After `pickle`: a block that only stores the same values in their variables, and the refs in it."""
-        pins, value = (
-            self.pins,
-            ([sent.cls for sent in classes], self.also and Call(methods.bind, None, self.also)),
-        )
+        pins, also = self.pins, self.also and Call(methods.bind, None, self.also)
+        value = [sent.cls for sent in classes], also, self.with_attributes
         self._again(value, self.methods_alone, self.shared, self.constants)
         pins += self.pins
         return Block(self.written()).whole(), self.handles

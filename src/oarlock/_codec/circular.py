@@ -1,5 +1,6 @@
-"""Keeps a *circular* variable from being stored half filled: a mutable one that leads to code which uses it.
+"""Keeps a *circular* variable from being stored half filled.
 
+That is a mutable variable, or a constant with a new value, which leads to code that uses it.
 Pickle makes a container before its items, and a class among those stores its methods' variables at once. So
 such a call first loads the variables that lead to no cycle. Then it loads the circular ones, which the worker
 withholds until all are whole.
@@ -77,6 +78,7 @@ def prelude(
     owners_in: Callable[[Any], set[Any]],
     slots: Iterable[tuple[bytes, FunctionType, int | str]],
     marks: Marks,
+    changed: list[str],
 ) -> list[Any] | None:
     """What must be unpickled ahead of a call, if any of its variables is circular."""
     variables = [
@@ -92,7 +94,7 @@ def prelude(
     circular, names, owners = {}, set(), set()
     for owner, key, value in variables:
         name = codes[key].co_freevars[key[1]] if isinstance(key[1], int) else key[1]
-        if name in mutable and owner in graph.owners_behind(value):
+        if (name in mutable or name in changed) and owner in graph.owners_behind(value):
             circular[key] = value
             names.add(codes[key].co_qualname if name in DEFAULTS else name)
             owners.add(owner)

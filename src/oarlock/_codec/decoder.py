@@ -111,7 +111,8 @@ class Unavailable:
 
     def _refuse(self, *_: object) -> NoReturn:
         raise ValueError(
-            "a method used a Ref whose result this worker does not hold, or whose command failed"
+            "a method used a Ref whose result this worker does not hold, "
+            "or whose command failed or was withdrawn"
         )
 
     __repr__ = __format__ = __bool__ = __eq__ = __call__ = __len__ = __getitem__ = _refuse
@@ -141,10 +142,12 @@ class Decoder:
     def __init__(
         self,
         resolve: Callable[[int], Any],
+        is_withdrawal: Callable[[Exception], bool],
         on_progress: Progress | None = None,
         before_call: Callable[[], object] = bool,
     ) -> None:
         self._resolve, self._on_progress, self._before_call = resolve, on_progress, before_call
+        self._is_withdrawal = is_withdrawal
         self.on_call: Callable[[Any], object] | None = None
         """Gets each function just before it runs."""
         self._definitions, self._classes = _Definitions(), _Classes()
@@ -206,7 +209,7 @@ class Decoder:
         A worker need not be able to load a class that it never uses.
         """
         records, failure = [self._classes.records[uid][0] for uid in uids], ""
-        resolve = self._resolve_if_held if is_final else self._resolve
+        resolve = partial(self._resolve_variable, is_final)
         try:
             load_or_undo(
                 load, block, self._on_progress, seeds(self._definitions, self._classes.refresh, resolve)
@@ -221,11 +224,14 @@ class Decoder:
             record.failure = failure if uids[record.uid] else ""
         return []
 
-    def _resolve_if_held(self, key: int) -> Any:
+    def _resolve_variable(self, is_final: bool, key: int) -> Any:
+        """Raises only if the command will, here. One that needs a withdrawn result may never come."""
         try:
             return self._resolve(key)
-        except Exception:
-            return Unavailable()
+        except Exception as error:
+            if is_final or self._is_withdrawal(error):
+                return Unavailable()
+            raise
 
     def _function(self, name: str | int) -> Any:
         return functions.build(self._definitions, name, {}, 0, ()) if isinstance(name, int) else look_up(name)

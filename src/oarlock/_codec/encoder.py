@@ -114,7 +114,7 @@ class Encoder:
         except IndexError:
             pickler = CallPickler(self._sent)
         try:
-            brought = pickler.pickle((fn, args, kwargs))
+            brought = pickler.pickle((fn, args, kwargs), self._known)
             text, handles, pins, named = pickler.text, pickler.handles, pickler.pins, pickler.classes
             payload: bytes | Serialized
             if not pickler.buffers and len(text) == 1 and len(whole := PREFIX + text[0]) <= limit_bytes:
@@ -153,8 +153,8 @@ class Encoder:
 
         An only stream does not pay for that again and again, unless the command may be withdrawn.
         """
-        if called := self._known.called:
-            return bool(called.differences(brought.marks) or self._known.differences(brought.marks))
+        if self._known.called:
+            return bool(self._known.changed_names(brought.marks))
         if self._known.has(brought) or (first.last.changes > 1 and not self._known.has_streams):
             return False
         return bool(self._known.differences(brought.marks))
@@ -194,7 +194,7 @@ class Encoder:
         pickler = _CanonicalSharePickler() if canonical else _SharePickler()
         serialized = Serialized.of(pickler.write(bundled(value)), pickler.handles, canonical)
         if pickler.classes:
-            brought = (own := CallPickler(self._sent)).pickle(pickler.classes)
+            brought = (own := CallPickler(self._sent)).pickle(pickler.classes, self._known)
             serialized.handles, serialized.pins, named = pickler.handles + own.handles, own.pins, own.classes
             if ahead := self._variables(own, brought, True):
                 self._define(ahead)
@@ -203,7 +203,7 @@ class Encoder:
 
     def _variables(self, pickler: CallPickler, brought: Brought | None, is_final: bool) -> Payload | None:
         """A definition that gives all workers the variables which `pickler` has just captured."""
-        captures, also = pickler.captures, pickler.also
+        captures, also = pickler.captures, pickler.also or pickler.with_attributes
         due = [
             sent for sent in pickler.classes if captures.get(sent.version) or also or not sent.is_confirmed
         ]
@@ -223,5 +223,11 @@ class Encoder:
         about = [each for sent in due for each in sent.family]
         payload = self._sent.payload(variables=(has_variables, block, is_final), handles=handles, about=about)
         of_functions = pickler.also and [(others, *values) for others, values in pickler.also[0]]
-        payload.brought, payload.stores = brought, ([sent.version for sent in due], of_functions, is_final)
+        payload.brought = brought
+        payload.stores = (
+            [sent.version for sent in due],
+            of_functions,
+            is_final,
+            *map(id, pickler.with_attributes),
+        )
         return payload

@@ -88,6 +88,10 @@ class Known:
                 found += [(holder, name) for name, mark in new.items() if table.get(name, mark) != mark]
         return found
 
+    def changed_names(self, marks: Marks) -> list[str]:
+        """Whether or not the commands that wait have been issued by then."""
+        return [name for each in (self, self.called) if each for _, name in each.differences(marks)]
+
     def has_a_copy(self, marks: Marks, mutable: str) -> bool:
         """Of any mutable variable among them. If `mutable` is none of those, they may have one of that."""
         fresh = [(each, name) for each, new in marks.items() for name, mark in new.items() if mark is UNKNOWN]

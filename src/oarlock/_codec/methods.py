@@ -244,6 +244,10 @@ def _unwrapped(attribute: Any) -> Any:
     return attribute.__func__ if isinstance(attribute, _WRAPPERS) else attribute
 
 
+def method_in(cls: type, name: str) -> Any:
+    return _unwrapped(vars(cls)[name])
+
+
 def method_of(class_for: Callable[[bytes], type], uid: bytes, name: str) -> Any:
     attribute = class_for(uid).__dict__[name]
     return attribute if type(attribute) is FunctionType else _unwrapped(attribute)
@@ -251,7 +255,7 @@ def method_of(class_for: Callable[[bytes], type], uid: bytes, name: str) -> Any:
 
 def attributes_if_only_held(cls: type, name: str) -> dict[str, Any] | None:
     """Those of a function that was not written in a class. A call that names it gets a fresh copy of them."""
-    function = _unwrapped(vars(cls)[name])
+    function = method_in(cls, name)
     if function.__qualname__.rpartition(".")[0][-1:] not in ">" or is_fixed(function):
         return None
     return {key: value for key, value in vars(function).items() if key[:2] != "__"}

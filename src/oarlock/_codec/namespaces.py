@@ -11,10 +11,11 @@ import sys
 import threading
 import weakref
 from collections.abc import Callable
+from functools import lru_cache, partial
 from types import FrameType
 from typing import Any
 
-from oarlock._compat.bytecode import variables_of
+from oarlock._compat.bytecode import variables_by_offset
 
 KEY = "__oarlock_namespace__"
 """Under which a worker's copy of the globals holds its `Namespace`."""
@@ -48,10 +49,20 @@ class _Withheld:
             code.co_names + code.co_freevars + (code.co_qualname,)
         ):
             return
-        if used := self._names & {*variables_of(code)[0], *code.co_freevars, code.co_qualname}:
+        self._check(frame, code.co_qualname)  # That is the name of its defaults.
+        frame.f_trace = partial(self._trace_instruction, _variables_by_offset(code))
+        frame.f_trace_opcodes = True
+
+    def _trace_instruction(self, variables: dict[int, str], frame: FrameType, event: str, _: object) -> None:
+        """A hook such as `__getattr__` may name a variable only on a path that unpickling does not take."""
+        if event == "opcode" and _loading.held is self:
+            self._check(frame, variables.get(frame.f_lasti))
+
+    def _check(self, frame: FrameType, name: str | None) -> None:
+        if name in self._names:
             self.refusal = RuntimeError(
-                f"{code.co_qualname} runs as a variable is unpickled, and uses {min(used)!r}, which is not "
-                "whole yet. Move its class to a module, or keep that class's objects out of its methods' "
+                f"{frame.f_code.co_qualname} runs as a variable is unpickled, and uses {name!r}, which is "
+                "not whole yet. Move its class to a module, or keep that class's objects out of its methods' "
                 "variables."
             )
             raise self.refusal
@@ -64,6 +75,7 @@ class _Loading(threading.local):
 
 
 _loading = _Loading()
+_variables_by_offset = lru_cache(256)(variables_by_offset)
 _kept: weakref.WeakValueDictionary[bytes, Any] = weakref.WeakValueDictionary()
 
 
@@ -85,6 +97,7 @@ def load_or_undo(load: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
 
 def withhold(keys: set[Any], names: set[str]) -> None:
     _loading.held = held = _Withheld(keys, names)
+    sys._getframe().f_trace_opcodes = True  # Python 3.12 traces no instruction unless some frame asks first.
     sys.settrace(held.trace)
 
 

@@ -41,6 +41,21 @@ def variables_of(code: types.CodeType) -> tuple[tuple[str, ...], frozenset[str]]
     return tuple(mentioned), frozenset(assigned)
 
 
+def variables_by_offset(code: types.CodeType) -> dict[int, str]:
+    """The global or free variable that each instruction uses. A tracer may see only its prefix."""
+    found, start = {}, None
+    for instruction in dis.get_instructions(code):
+        action, name = instruction.opname, instruction.argval
+        start = instruction.offset if start is None else start
+        if action in _GLOBAL_READS | _GLOBAL_WRITES or (
+            action.endswith("DEREF") and name in code.co_freevars
+        ):
+            found[start] = found[instruction.offset] = name
+        if action != "EXTENDED_ARG":
+            start = None
+    return found
+
+
 def attributes_of(code: types.CodeType) -> set[tuple[str, str]]:
     """The attributes that `code` reads or sets, each after the global that has it, or else after ""."""
     found = set()
