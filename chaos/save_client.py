@@ -98,12 +98,13 @@ class Program:
         session, plan = self.sessions["saver"], self.plan
         self.version = version = self.version + 2
         digests = [digest(content(version, plan["size_bytes"], rank)) for rank in range(plan["workers"])]
-        with self.call("save", session, is_staged, version=version, ttl_s=ttl_s, digests=digests):
+        with self.call("save", session, is_staged, version=version, ttl_s=ttl_s, digests=digests) as outcome:
             session.send(overwrite, array, version)
             future = session.save(array, 1 if plan["bug"] == "single_copy" else plan["copies"], ttl_s=ttl_s)
             self.reach("offer")
             session.send(overwrite, array, version + 1)
             saved = future.result(PATIENCE_S)
+            outcome["holders"] = saved.hosts
             (draft := self.files / "draft").write_bytes(pickle.dumps(saved))
             draft.rename(self.files / f"{version}.saved")
         return version

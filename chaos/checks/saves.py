@@ -26,10 +26,19 @@ def _fatal_faults(history, call):
     ]
 
 
+def _struck_hosts(faults):
+    return {each["host"] for each in faults if not each["target"].startswith(("worker", "controller"))}
+
+
 def _lost_hosts(faults):
     """An agent that is stopped or drained must lose nothing."""
-    on_hosts = (each for each in faults if not each["target"].startswith(("worker", "controller")))
-    return {each["host"] for each in on_hosts if each["kind"] not in ("stop", "drain")}
+    return _struck_hosts(each for each in faults if each["kind"] not in ("stop", "drain"))
+
+
+def _has_a_first_copy(history, save, call):
+    """Whether each part must still be on a host that took it at the save, however many others are lost."""
+    struck = _struck_hosts(_fatal_faults(history, save | dict(end=call["end"])))
+    return save["ok"] and len(struck.intersection(save["holders"])) < history.plan["copies"]
 
 
 def _may_be_destroyed(history, since_s, until_s):
@@ -78,6 +87,7 @@ def durability(history):
         is_live = call["end"] < used_s + save["ttl_s"] and not _earlier(history, call, "release")
         has_copy = len(_lost_hosts(_fatal_faults(history, call))) < history.plan["copies"]
         has_copy &= not _may_be_destroyed(history, used_s, call["end"])
+        has_copy = has_copy or _has_a_first_copy(history, save, call)
         if is_live and has_copy and not _is_reader_cut_off(history, call):
             yield f"version {call['version']} had a copy, but: {call['error']['text']}"
 
