@@ -47,6 +47,10 @@ Saves a second were within the noise: 1,140 to 1,409 without, and 1,224 to 1,303
 - **That a search which asks every possible host finds a live copy.** A copy can move from a host that answers late to one that answered early. A search that fails now asks once more. This came from reading, not from a run.
 - **That a restore's retry reads from every holder.** It began as soon as one had answered, so holders were given up one after another. Seed 2000044 cut the reader off from both, and `Unavailable` took 10.8 s.
   A retry now waits 0.25 s for the others, and hosts that fail together share one wait.
+- **That 3 s in which every value lacks a copy means that there is no room.** With two hosts, one got SIGTERM while the other restarted. It began to copy a second later, and exited in the middle.
+  On an 80 Mbit link that lost the last copy of one 64 MiB value, and of 58 of 64 small ones. Now any new copy restarts the 3 s, and a check that began within them is waited for.
+- **That another holder makes a part safe.** Two holders that stopped together each passed over a draining host. Now only a holder that stays counts.
+- **That a repair's copy is always confirmed, or goes with its connection.** One that expired on the way got no claim, on a connection that other values kept open. It stayed for good, and blocked that host's drain. Now it is freed.
 
 ## The checker was wrong three times
 

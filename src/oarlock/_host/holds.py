@@ -163,6 +163,8 @@ class Holds:
                     self.changed[news.id] = hold
             for claim in news.released:
                 self.release(news.id, claim, sent_s)
+            if not hold.claims:  # It expired while it was being copied here.
+                self.remove(hold, hold.parts)
         held = hold.held() if hold and hold.claims else Held()
         held.is_leaving, held.released = bool(self.departure), self.released(news.id)
         return held

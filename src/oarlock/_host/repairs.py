@@ -112,7 +112,10 @@ class _Check:
             self._named.update(held.hosts)
 
     def _keep(self, name: str) -> Keep:
-        is_last_resort = self._holds.is_closing and not self._holders[name]
+        """Holders that are leaving may be about to stop too, so a part that only they have is at risk."""
+        others = {*self._holders[name].values()}
+        is_at_risk = others <= self._leaving and len(others) <= self.hold.terms.copies
+        is_last_resort = self._holds.is_closing and is_at_risk
         return Keep(self.hold.terms, [self.hold.parts[name].part], self.hold.address, is_last_resort)
 
     def _copy(self) -> _Rounds:
@@ -126,8 +129,12 @@ class _Check:
             if problem := max(held.problem for _, held in answers):
                 self._refusals[host] = problem
             if kept := {caller.address for caller, held in answers if not held.problem}:
-                self.has_copied = True
+                before = self._count_copies()
                 yield from self._share(kept, names_holders=True)
+                self.has_copied |= self._count_copies() > before  # A holder may have several names.
+
+    def _count_copies(self) -> int:
+        return sum(len({own_identity(), *holders.values()}) for holders in self._holders.values())
 
 
 class Repairs:
@@ -140,7 +147,8 @@ class Repairs:
         self._recent: dict[str, Hold] = {}
         """They wait a tick, in which a controller's request reaches the other holders too."""
         self._due = OrderedDict[str, Hold]()
-        self._running: set[str] = set()
+        self._running: dict[str, float] = {}
+        """When each check that is under way began."""
         self._has_mended, self._stuck_since_s = False, math.inf
         self._further_hosts: Sequence[str] = ()
         self.problem = ""
@@ -162,8 +170,11 @@ class Repairs:
 
     @property
     def is_stuck(self) -> bool:
-        """Whether this host is leaving, and has for some time found no room for any hold that is left."""
-        return self._stuck_since_s < time.monotonic() - _GRACE_S
+        """Whether this host is leaving, and has for some time found no room for any hold that is left.
+
+        A check that began within that time is waited for, since it may be making a copy.
+        """
+        return self._stuck_since_s + _GRACE_S < min(self._running.values(), default=time.monotonic())
 
     def _tick(self) -> None:
         holds = self._holds
@@ -223,7 +234,7 @@ class Repairs:
                 if self._further_hosts:
                     spares = [*dict.fromkeys([*hold.terms.spares, *self._further_hosts])][-MAX_SPARES:]
                     hold.terms = replace(hold.terms, spares=spares)
-                self._running.add(save)
+                self._running[save] = time.monotonic()
                 check = _Check(self._holds, hold, self._down)
                 self._advance(check, check.rounds.__next__)
         if self._due and not self._running:
@@ -252,12 +263,12 @@ class Repairs:
 
     def _end(self, check: _Check) -> None:
         holds, save = self._holds, check.hold.terms.id
-        self._running.remove(save)
+        del self._running[save]
+        if check.has_copied:
+            self._has_mended, self._stuck_since_s = True, math.inf
         if check.departure is not holds.departure:
             self._recent[save] = check.hold
         elif check.problem:
             holds.short[save], self.problem = check.hold, check.problem
         else:
             holds.short.pop(save, None)
-            self._has_mended |= check.has_copied
-            self._stuck_since_s = math.inf if check.has_copied else self._stuck_since_s
