@@ -1,10 +1,13 @@
 """What is not supported is refused by name, before any worker starts."""
 
+import asyncio
 import subprocess
 import sys
 
 import pytest
-from vllm import EngineArgs
+from vllm import AsyncEngineArgs, EngineArgs, SamplingParams
+from vllm.engine.protocol import StreamingInput
+from vllm.v1.engine.async_llm import AsyncLLM
 
 import oarlock
 from oarlock.vllm import Executor
@@ -47,3 +50,24 @@ def test_another_version_of_vllm():
 def test_oarlock_alone_never_imports_vllm():
     code = "import sys; from oarlock import *; assert 'vllm' not in sys.modules"
     subprocess.run([sys.executable, "-c", code], check=True)
+
+
+@pytest.mark.timeout(1800)
+def test_streaming_input_fails_alone(monkeypatch, capfd):
+    async def pieces():
+        yield StreamingInput("Hello")
+
+    async def reasons(engine, *prompts):
+        params = SamplingParams(max_tokens=3, ignore_eos=True)
+        streams = [engine.generate(prompt, params, str(index)) for index, prompt in enumerate(prompts)]
+        return [[each async for each in stream][-1].outputs[0].finish_reason for stream in streams]
+
+    monkeypatch.setenv("OMP_NUM_THREADS", "1")
+    engine = AsyncLLM.from_engine_args(
+        AsyncEngineArgs(GPT2, distributed_executor_backend=OARLOCK, enforce_eager=True)
+    )
+    try:
+        assert asyncio.run(reasons(engine, pieces(), "Hello")) == ["error", "length"]
+    finally:
+        engine.shutdown()
+    assert "does not support streaming input" in capfd.readouterr().out
