@@ -6,6 +6,7 @@ These run in float32. In bfloat16, a cache that is computed again differs enough
 import contextlib
 import json
 import os
+import shutil
 import signal
 import subprocess
 import urllib.error
@@ -15,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 import openai
 import psutil
 import pytest
+from huggingface_hub import hf_hub_download
 
 from vllm_checks.isolated import GPT2
 from vllm_checks.server import Server, hosts
@@ -153,3 +155,23 @@ def test_a_server_that_cannot_get_workers_gives_up(tmp_path):
         server.process.wait(120)
         assert "no workers have served for 3 s" in server.log
         assert not any(map(psutil.pid_exists, pids))
+
+
+def test_requests_never_go_on_with_other_weights(tmp_path):
+    def flip_a_bit():
+        data = bytearray((path := model / "model.safetensors").read_bytes())
+        data[-4] ^= 1
+        path.unlink()
+        path.write_bytes(data)
+
+    model = shutil.copytree(os.path.dirname(hf_hub_download(GPT2, "config.json")), tmp_path / "model")
+    with Server(str(model), 2, *FLAGS, OMP_NUM_THREADS="1") as server:
+        (pids,) = server.ready().sessions(1)
+        expected = [server.tokens(count=COUNT, **request) for request in REQUESTS]
+        flip_a_bit()
+        with requests_under_way(server) as texts:
+            os.kill(pids[0], signal.SIGKILL)
+            server.wait_for(lambda: "differ from those that this server first loaded" in server.log)
+            assert server.health() == 503
+            flip_a_bit()
+        assert texts == expected

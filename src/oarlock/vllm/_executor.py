@@ -58,6 +58,7 @@ class Executor(abstract.Executor):  # type: ignore[misc]
         self._load_timeout_s = envs.VLLM_ENGINE_READY_TIMEOUT_S
         self._patience_s = _settings.count_from_env("OARLOCK_VLLM_PATIENCE_S", self._load_timeout_s)
         self._start_calls: list[bytes] = []
+        self._checksum = 0
         self._session_numbers = itertools.count()
         self._stepping: _Replica | None = None
         """The one whose cache the scheduler describes."""
@@ -78,7 +79,13 @@ class Executor(abstract.Executor):  # type: ignore[misc]
     def _load(self, session: oarlock.Session) -> _Replica:
         with session.busy(self._load_timeout_s):
             worker = session.call(Worker, self._first_config, next(self._session_numbers))
-        session.sync()
+        checksums = session.call(getattr, worker, "checksum").gather()
+        self._checksum = self._checksum or checksums[0]
+        if hosts := {each.host for each in session.members if checksums[each.rank] != self._checksum}:
+            raise oarlock.Refused(
+                f"on {', '.join(sorted(hosts))}, the weights of {self.model_config.model} differ from those "
+                "that this server first loaded: restore them, or restart the server"
+            )
         return _Replica(session, worker)
 
     def _call(self, replica: _Replica, function: Callable[..., object], *args: Any) -> list[Any]:

@@ -12,6 +12,7 @@ from vllm.platforms import CpuArchEnum, current_platform
 import oarlock
 
 _DEFAULT_CACHE_BYTES = 4 << 30
+_CHECKSUMMED_FORMATS = "auto", "hf", "mistral", "pt", "safetensors"
 _FORWARDED = "VLLM_", "HF_", "TORCHINDUCTOR_", "OMP_", "KMP_", "LD_PRELOAD", "DO_NOT_TRACK"
 
 
@@ -34,6 +35,7 @@ def refuse_unsupported(config: Any) -> None:
         "--api-server-count": parallel._api_process_count > 1,
         "--worker-cls": parallel.worker_cls != "vllm.v1.worker.cpu_worker.CPUWorker",
         "--scheduler-cls": config.scheduler_config.scheduler_cls,
+        "this --load-format": config.load_config.load_format not in _CHECKSUMMED_FORMATS,
         "--enable-lora": config.lora_config,
         "--enable-sleep-mode": model.enable_sleep_mode,
         "--use-fp64-gumbel": model.use_fp64_gumbel,

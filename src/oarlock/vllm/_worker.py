@@ -21,7 +21,9 @@ from vllm.v1.serial_utils import run_method
 from vllm.v1.worker import cpu_worker, gpu_input_batch, worker_base  # noqa: F401 - The first adapts the rest.
 
 import oarlock
+from oarlock._os.process_control import move_heap_to_huge_pages
 from oarlock.vllm._communicator import connect
+from oarlock.vllm._weights import load_and_checksum
 
 
 class Worker:
@@ -36,7 +38,7 @@ class Worker:
         place = {"rank": rank, "local_rank": local_rank, "is_driver_worker": rank == 0}
         self._worker.init_worker([{"vllm_config": config, "distributed_init_method": "env://", **place}])
         self._worker.init_device()
-        self._worker.load_model()
+        self.checksum = load_and_checksum(self._worker)
         current_platform.update_block_size_for_backend(config)
         envs.enable_envs_cache()
         self._runner = self._worker.model_runner
@@ -65,6 +67,7 @@ class Worker:
             self.execute(pickle.dumps(end))
         torch.manual_seed(self._seed)
         freeze_gc_heap()
+        move_heap_to_huge_pages()  # The Python between layers then runs faster: see journal/vllm.md.
 
     def execute(self, pickled_step: bytes) -> bytes:
         """Also samples, unless that needs a grammar's mask from the engine."""
