@@ -51,6 +51,8 @@ Saves a second were within the noise: 1,140 to 1,409 without, and 1,224 to 1,303
   On an 80 Mbit link that lost the last copy of one 64 MiB value, and of 58 of 64 small ones. Now any new copy restarts the 3 s, and a check that began within them is waited for.
 - **That another holder makes a part safe.** Two holders that stopped together each passed over a draining host. Now only a holder that stays counts.
 - **That a repair's copy is always confirmed, or goes with its connection.** One that expired on the way got no claim, on a connection that other values kept open. It stayed for good, and blocked that host's drain. Now it is freed.
+- **That any copy can answer for a release.** In 5,347 saves under rolling drains, one outlived its release. An unconfirmed copy, which knows no other holder, could end the search. Now it does not count.
+- **That one release frees a failed save.** An agent that was paused for 11 s missed it, and kept the offer while the session ran. Now the controller asks until it answers.
 
 ## The checker was wrong three times
 

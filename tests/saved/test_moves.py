@@ -6,11 +6,15 @@ from types import SimpleNamespace
 
 import pytest
 
+import oarlock
 from oarlock._host import repairs
 from oarlock._host.holds import Holds
+from oarlock._io import callers
 from oarlock._io.loop import Loop
 from oarlock._protocol.holds import Held, Keep, Part, Share, Terms
 from tests.saved.test_repairs import PATIENCE_S, Agents, check_on, held, save_two
+from tests.saved.values import save, stored_bytes
+from tests.support.fleet import until
 
 
 class Leaver:
@@ -73,6 +77,30 @@ def test_a_copy_of_a_value_that_expired_on_the_way_is_freed():
     holds.add(Terms("save", "owner", 600, 2, []), [Part(1, b"x")])
     holds.share(Share("save", "b:1", "a:1", 2, {}, {}, ()), 0)
     assert not (holds.by_id or holds.saved_bytes)
+
+
+def test_a_copy_that_is_not_confirmed_does_not_end_the_search_of_a_release():
+    holds, part = Holds(1 << 30, 8), Part(1, b"x")
+    holds.add(Terms("save", "owner", 600, 2, []), [part]).parts[part.name].entry = "its bytes"
+    assert not holds.release("save", "", 0).names
+    assert not holds.by_id
+
+
+def test_a_save_that_failed_while_its_agent_was_out_of_reach_keeps_nothing(patient_placement, monkeypatch):
+    dialled = []
+
+    def fail(loop, address, secret, hello, on_done):
+        dialled.append(address)
+        loop.after(0, lambda: on_done(oarlock.errors.ChannelTimeout("it was silent")))
+
+    with oarlock.local_fleet(1, 1) as fleet, oarlock.Session(1, hosts=fleet.hosts) as session:
+        with monkeypatch.context() as patch:
+            patch.setattr(callers, "dial_from", fail)
+            with pytest.raises(oarlock.Unavailable):
+                save(session, 1)
+            until(lambda: len(dialled) > 1 and stored_bytes(*fleet.pids), PATIENCE_S)
+        until(lambda: not stored_bytes(*fleet.pids), PATIENCE_S)
+        assert not session.ending
 
 
 def test_holders_that_stop_together_leave_a_copy_on_a_draining_host(patient_placement):

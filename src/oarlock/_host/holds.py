@@ -188,7 +188,7 @@ class Holds:
     def release(self, save: str, claim: str, now_s: float) -> Held:
         if not (hold := self.by_id.get(save)):
             return Held()
-        had = hold.held()
+        had = hold.held() if hold.claims else Held()  # Or the search would end short of the real holders.
         if claim in hold.claims:
             self._released[save] = now_s + hold.terms.ttl_s, (*self.released(save)[-64:], claim)
             self.changed[save] = hold

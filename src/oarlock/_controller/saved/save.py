@@ -26,6 +26,7 @@ from oarlock._protocol.holds import Part, Release, Terms
 from oarlock.errors import OarlockError
 
 MAX_COPIES = 16
+_RETRY_S = 1.0
 
 
 class Save:
@@ -73,8 +74,16 @@ class Save:
 
     def _give_up(self) -> None:
         for host in {self._saves.hosts[rank] for rank in self._order}:
-            secret = self._saves.generation.secret
-            self._client.soon(partial(self._client.hosts.ask, host, secret, Release(self._terms.id), bool))
+            self._client.soon(partial(self._release_offer, host))
+
+    def _release_offer(self, host: str) -> None:
+        """Asks until the host answers. It would keep the offer for as long as the generation runs."""
+
+        def hear(answer: object) -> None:
+            if isinstance(answer, OarlockError) and not self._saves.generation.cause:
+                self._client.loop.after(_RETRY_S, partial(self._release_offer, host))
+
+        self._client.hosts.ask(host, self._saves.generation.secret, Release(self._terms.id), hear)
 
     def _place(self, fetch: Fetch, future: Fetch) -> None:
         settle = self._client.callbacks.submit
@@ -99,6 +108,7 @@ class Save:
 
         def end(outcome: Places | OarlockError) -> None:
             if isinstance(outcome, OarlockError):
+                self._give_up()
                 return settle(partial(future.set_exception, outcome))
             saved = Saved(self._terms, tuple(self._order), len(self._saves.hosts), parts, outcome, layout)
             settle(partial(future.set_result, saved))
