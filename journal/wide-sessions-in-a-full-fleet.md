@@ -1,9 +1,82 @@
 # Wide sessions in a full fleet
 
-## The question for real machines
+Sessions had been tried with 64 workers, and large fleets without TLS. The aim is 1,000 sessions of up to 256 workers on 5,000 hosts. docs/scale.md has today's figures.
+"Here" below is a shared 32-core machine at a load of 10 to 120, so trust its counts more than its times.
 
-On 12 busy cores, 32 sessions on 160 agents took 31 s to serve and 18 s to recover, and a start of 144 workers timed out. Is that the crowding, or the design?
+## What grows with width
+
+One session with TLS, on hosts of 8 slots, here. One run each, before any change.
+
+| Workers | 16 | 64 | 144 | 256 |
+|---|---|---|---|---|
+| Start, on 12 cores | 0.3 s | 0.7 s | 1.5 s | 2.8 s |
+| Processor time for it: store; controller | 0.08; 0.08 s | 0.26; 0.13 s | 0.60; 0.19 s | 1.08; 0.33 s |
+| Idle cores: store; controller | 0.02; 0.04 | 0.04; 0.06 | 0.07; 0.10 | 0.11; 0.12 |
+| Descriptors: store; controller; a worker after a sum | 32; 21; 24 | 92; 45; 27 | 192; 85; 40 | 332; 141; 54 |
+| From a kill to the error; from a frozen host | 0.02; 5.0 s | 0.04; 5.1 s | 0.5; 5.0 s | 0.2; 5.2 s |
+
+All of it is linear, and the store's profile is flat. The controller's figures include the measuring. Two things were worse than linear.
+
+**A scatter of kept shards from an iterator** asked every host that had ever held a shard for each later one. A host is now asked outside the budget only while its last answer had one.
+The free budget fell from 128 lookups to 32 too, since under TLS 128 cost about as much as a small session's start. Neither gain was timed by itself.
+
+**A relay has 5 s to reach the store, however long the queue there.** With 32 hosts launched at a time, their relays' handshakes shared the store with some hundred workers'. On a machine with no cores to spare,
+every start of a wide session failed, and each retry added load. These are starts of 256 workers on 64 hosts, held to 6 cores of a quiet machine:
+
+| | Beside 12 busy loops | Beside 28 |
+|---|---|---|
+| As it was | 1 of 2 started | 0 of 3 |
+| Handshakes get up to half of each turn of the store's loop, in place of 5 ms | 2 of 2 | 0 of 3 |
+| 8 hosts at a time | 2 of 2 | 1 of 1, in 26 s |
+| Both, as now | 2 of 2 | 1 of 1, in 20 s |
+
+So the smaller launch is what mends it, and the evidence for the other is weak. With free cores, a start takes 1.8 to 2.2 s with 8 at a time, and 1.8 to 2.9 s with 32.
+
+## The questions for real machines
+
+Here, 32 sessions on 160 agents took 31 s to serve and 18 s to recover, and a start of 144 workers timed out. Is that the crowding, or the design?
 And does `oarlock bench fleet` work when its agents and controllers are on several machines, of which one is killed and another cut off? One machine cannot show either.
-Ten can, with as many agents on each core as 5,000 hosts have on 64 machines of 8 cores.
+Ten can, with as many agents on each core as 5,000 hosts have on 64 machines of 8 cores. The first run left a second question: with the start mended, and a lighter load, how many agents can a core carry?
 
-At 100 commands a second, the ten were saturated, and no wide session started. That leaves a second question: with the start mended, and a lighter load, how many agents can a core carry?
+| 130 sessions on 650 hosts, one run each | Cores in use, of 8 | Last session serves | Last recovery | Other errors |
+|---|---|---|---|---|
+| 100 commands a second | 7.2 | Seven never did | Two never did | 41 |
+| 1 a second, the mended start, shards pushed at once, fewer lookups | 5.5 | 41 s | 23 s | 1 |
+| And `OARLOCK_CORES=shared` | 4.6 | 35 s | 16 s | 0 |
+
+The second row changes four things, and says nothing of each. These were our wrong guesses:
+
+- **That 100 commands a second is light.** They go out every 10 ms, so they make as many wake-ups as 20,000 do.
+- **That an agent costs nothing.** Each watches the whole machine's sessions, for up to 2% of a core, and 78 took two cores.
+- **That 64 machines would do for 120 busy sessions.** At that crowding the median step waited 0.5 s and the worst 7 s, and sessions left hosts that their neighbours had made slow. With 9 agents in place of 14, the load held.
+- **That the benchmark measured the system.** It pushed 256 shards one after another, in 22 s. It stayed on a session that the supervisor had left. It dated an error by `on_failure`, which once waited 34 s behind a set-up.
+  And a host list in the order of machines put most stores on the first.
+
+## Status
+
+For each host under TLS, here:
+
+| | Processor time |
+|---|---|
+| 256 threads, as it was | 6.2 ms |
+| 4 threads | 5.1 ms |
+| 256 threads held to one core | 2.6 ms |
+| And the certificates read only once; not built | 2.3 ms |
+
+Passing the GIL between cores cost more than TLS. So a large fleet is shared among processes, each held to a core. Rich took another 3.7 s to lay out 5,000 rows, and plain padding replaced it. On 8 quiet cores, asking 5,000 addresses had taken 16 s, without the table.
+The aim of 5 s is missed when hosts are silent, since the last may be dialled just as the rest are done. A first sweep of bare connections could find them early, but agents would count each as refused.
+
+## False reports of a full fleet
+
+**A busy controller.** With 40 starts at once, on 300 empty agents and 4 cores, 2 were refused after asking 16 hosts. A search's time ran out while it waited for the GIL, and queued searches took its word.
+Now a first pass hears 128 hosts unless most fail, and only such a pass speaks for others. That took three tries: the last cause was that starting 16 threads could itself outlast the 3 s. Then 80 of 80 served.
+
+**A line that was still moving.** Sixteen starts waited for 16 hosts that came free within 1 s of their timeout. Up to 4 were refused while those ahead took their shares: 10 in 5 trials. A waiter now stays while enough is free
+and what is set aside keeps changing, and agents tell it of such changes. Then none was refused, in 5 trials.
+
+## Fifty replicas
+
+On a quiet machine, in two runs each, 50 replicas idled at 0.50 and 0.53 of a core before, and 0.36 and 0.41 after. They closed in 3.1 s before, in the one run that was timed, and in 0.5 s after. Starting takes 10 to 11 s either way.
+
+They closed one after another, so workers that used their 7 s to exit would have taken six minutes. All are now asked first. Idle, each session's timers woke its thread separately, and each read the certificates
+four times a second, on a new thread. Timers of one period now share a wake-up, and a process reads once for all. They still start one at a time: `set_up` is promised to run alone, and a real one takes far longer than a start.
