@@ -25,3 +25,19 @@ Every rank samples its own next input, and vLLM trusts them to agree. Unlike pro
 - **vLLM rewinds a seeded request's generator after each part of a long prompt,** with a call that only GPUs' generators have. Recovery makes such parts likely, so the worker hides those generators from the sampler.
 - **Its tensor-parallel group opens a ZeroMQ socket between hosts,** besides gloo. Without that queue it falls back to torch, and so to Oarlock.
 - **The first session to be warm need not be the one that serves,** because `update` begins with a standby. The log now names both.
+- **New workers loaded whatever the model's folder now held,** so a deploy followed by a fault continued texts on another model. Workers now checksum the tensors as they read them. Afterwards is too late, since vLLM packs them into native objects.
+
+## The speed on one host
+
+The aim was 5% from vLLM's own, and it is missed: [the manual](../docs/vllm.md#speed) has the figures. The workers compute the same, so the roofline is vLLM's speed.
+
+| Change | Effect |
+|---|---|
+| The heap on huge pages, after warming up | On a quiet Zen 3, 50 (46 to 51) tokens a second became 55 (50 to 55) for one client, and 96 became 99 for eight. Kept. |
+| Pinning, as vLLM does | 50 became 51 there, and 55 became 56 on the busy Zen 5. Not the default. |
+| One command for both the forward pass and sampling, as a plain pickle; the sum at the tensor's address | Not measured by themselves |
+
+The only machine with both AVX-512 and time for the comparison was overloaded. In a profile of a compiled worker there, about 40% of the samples were waits in collectives, and 11% waits for a command.
+Oarlock's waits yield their core, and vLLM's spin, so a quiet machine may close some of the gap. That is untested. The compiled graph also calls back into Python for each sum, where vLLM's stays in C++. Try those two next.
+
+The comparison between hosts has 2 workers, because vLLM's own executor failed an assertion at its start with 4.

@@ -126,7 +126,7 @@ if __name__ == "__main__":
     parser.add_argument("--cases", nargs="+", choices=cases, default=cases)
     parser.add_argument("--model", default=GPT2)
     parser.add_argument("--compiled", action="store_true")
-    for name, default in {"workers": 4, "threads": 1, "rounds": 7, "tokens": 64}.items():
+    for name, default in {"workers": 2, "threads": 1, "rounds": 7, "tokens": 64}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     options = parser.parse_args()
     for case in options.cases:
