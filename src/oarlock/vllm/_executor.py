@@ -79,13 +79,8 @@ class Executor(abstract.Executor):  # type: ignore[misc]
     def _load(self, session: oarlock.Session) -> _Replica:
         with session.busy(self._load_timeout_s):
             worker = session.call(Worker, self._first_config, next(self._session_numbers))
-        checksums = session.call(getattr, worker, "checksum").gather()
-        self._checksum = self._checksum or checksums[0]
-        if hosts := {each.host for each in session.members if checksums[each.rank] != self._checksum}:
-            raise oarlock.Refused(
-                f"on {', '.join(sorted(hosts))}, the weights of {self.model_config.model} differ from those "
-                "that this server first loaded: restore them, or restart the server"
-            )
+        self._checksum = self._checksum or session.call(getattr, worker, "checksum").get()
+        session.call(Worker.check_weights, worker, self._checksum).get()
         return _Replica(session, worker)
 
     def _call(self, replica: _Replica, function: Callable[..., object], *args: Any) -> list[Any]:
@@ -174,13 +169,16 @@ class Executor(abstract.Executor):  # type: ignore[misc]
             return LOST
 
     def _await(self, replica: _Replica, result: oarlock.Ref) -> Any:
+        """`get` is the quicker, but each one fetches anew, so a large result would never arrive."""
+        fetch: Future[Any] | None = None
         while True:
             try:
-                return pickle.loads(result.get(timeout_s=_POLL_S))
+                return pickle.loads(fetch.result(_POLL_S) if fetch else result.get(timeout_s=_POLL_S))
             except TimeoutError:
                 # The supervisor leaves a silent worker seconds before its session ends.
                 if not self._supervisor.is_serving(replica):
                     return LOST
+                fetch = fetch or result.fetch()
 
     def _watch(self) -> None:
         """Reading `serving` also makes the supervisor try again after a failed set-up, even while idle."""

@@ -44,6 +44,14 @@ class Worker:
         self._runner = self._worker.model_runner
         self._runner.sampler.register_forward_hook(_agree_on_tokens)
 
+    def check_weights(self, first_checksum: int) -> None:
+        """An error that is raised here makes the supervisor try other hosts."""
+        if self.checksum != first_checksum:
+            raise ValueError(
+                "the model's weights on this host differ from those that this server first loaded: "
+                "restore them, or restart the server"
+            )
+
     def call(self, pickled_call: bytes) -> Any:
         return run_method(self._worker, *pickle.loads(pickled_call))
 
