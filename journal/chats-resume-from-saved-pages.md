@@ -37,6 +37,15 @@ So a chat that is mostly answer, and not prompt, resumes about half a second lat
 - **`cancel()` returned `False` for a step that it had withdrawn,** if one of the step's commands needed another's result. A chat step now has such a second command, which picks out the tokens. That is fixed in Oarlock.
 - **The benchmark took the first session in the log for the one that serves.** But an update loads standbys first, so that need not hold. It now strikes the session that uses the most processor time.
 
+## What is left
+
+The aim was for saving to cost under 5% of steady speed. From the workers' processor time we expected 2 to 3%. On the rack it cost 5.4% for four long chats and 9.0% for 32 short ones, in one run, and with
+local workers 1 to 5%. Where that time goes is not known. Saves share each worker's GIL with its steps, and a pause in one worker holds up all at the next sum. Saving an answer's pages two at a time
+would halve the number of saves, and leave up to 63 tokens to compute after a fault. It was not tried.
+
+Under load, the server gives as many tokens a second as 0.6.0's, within 2%. Its first token comes in half the time, but the gap between tokens is a fifth longer, and half of that rise is from saving.
+The GPT-2 example has not slowed: 84 tokens a second (79-102), against 83 (76-96) in 0.6.0, in six runs each, by turns.
+
 ## A check under faults
 
 Eight clients held three-turn conversations with two replicas and a standby, on the rack with TLS, with a small random model and room for 8,192 saved tokens. Workers were killed, hosts cut off and
