@@ -124,7 +124,7 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | [Placement without a master](placement.md) | A controller asks hosts for their free slots, and then takes them. The next two entries changed how it searches and waits. |
 | [Placement in a large fleet](placement-in-a-large-fleet.md) | A search's work follows the size of the session, and not of the fleet. |
 | [Waiting in line for slots](waiting-in-line-for-slots.md) | Agents order waiting sessions alike, so a small one cannot starve a large one. |
-| [Wide sessions in a full fleet](wide-sessions-in-a-full-fleet.md) | Starts and recoveries of wide sessions on crowded machines. |
+| [Wide sessions in a full fleet](wide-sessions-in-a-full-fleet.md) | Hosts are launched eight at a time, `status` uses every core, and a busy controller no longer takes the fleet for full. |
 | [Make before break](standby.md) | The supervisor prepares the next session before it gives up the last. |
 | [A failover brought back the old weights](a-failover-brought-back-old-weights.md) | Why `Supervisor.update` applies a swap to every session, now and later. |
 | [One supervisor keeps several replicas](replicas.md) | They share standbys, keep to different hosts, and divide the requests. |
@@ -176,6 +176,7 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | [The chat server](chat-server.md) | The design of the tensor-parallel example. |
 | [The chat server under overload](the-chat-server-under-overload.md) | It sheds what it cannot answer in time, and short prompts pass long ones. |
 | [Chats resume from saved pages](chats-resume-from-saved-pages.md) | Cache pages are saved as they fill, and restored after a fault or for a next turn. |
+| [Running vLLM's workers](vllm.md) | An executor runs them under a supervisor, and new workers compute each request's cache again from its tokens. |
 
 ### Testing and documenting
 

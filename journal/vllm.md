@@ -21,7 +21,7 @@ Every rank samples its own next input, and vLLM trusts them to agree. Unlike pro
 ## What turned up
 
 - **Intel's OpenMP pins a forked child to the first core.** With PyTorch preloaded, four workers, their relay and the store shared one core, and made 4 to 14 tokens a second, against 46 to 78 when they were bound by hand.
-  I first blamed the machine's load. Restoring the affinity after the fork still left OpenMP's threads pinned. Templates now set `KMP_INIT_AT_FORK=FALSE`, for every session that preloads a library.
+  We first blamed the machine's load. Restoring the affinity after the fork still left OpenMP's threads pinned. Templates now set `KMP_INIT_AT_FORK=FALSE`, for every session that preloads a library.
 - **vLLM rewinds a seeded request's generator after each part of a long prompt,** with a call that only GPUs' generators have. Recovery makes such parts likely, so the worker hides those generators from the sampler.
 - **Its tensor-parallel group opens a ZeroMQ socket between hosts,** besides gloo. Without that queue it falls back to torch, and so to Oarlock.
 - **The first session to be warm need not be the one that serves,** because `update` begins with a standby. The log now names both.
@@ -37,7 +37,7 @@ The aim was 5% from vLLM's own, and it is missed: [the manual](../docs/vllm.md#s
 | Pinning, as vLLM does | 50 became 51 there, and 55 became 56 on the busy Zen 5. Not the default. |
 | One command for both the forward pass and sampling, as a plain pickle; the sum at the tensor's address | Not measured by themselves |
 
-The only machine with both AVX-512 and time for the comparison was overloaded. In a profile of a compiled worker there, about 40% of the samples were waits in collectives, and 11% waits for a command.
+The only comparison with AVX-512 ran on an overloaded machine. In a profile of a compiled worker there, about 40% of the samples were waits in collectives, and 11% waits for a command.
 Oarlock's waits yield their core, and vLLM's spin, so a quiet machine may close some of the gap. That is untested. The compiled graph also calls back into Python for each sum, where vLLM's stays in C++. Try those two next.
 
 The comparison between hosts has 2 workers, because vLLM's own executor failed an assertion at its start with 4.

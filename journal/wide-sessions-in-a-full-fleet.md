@@ -1,11 +1,11 @@
 # Wide sessions in a full fleet
 
 Sessions had been tried with 64 workers, and large fleets without TLS. The aim is 1,000 sessions of up to 256 workers on 5,000 hosts. docs/scale.md has today's figures.
-"Here" below is a shared 32-core machine at a load of 10 to 120, so trust its counts more than its times.
+The *busy machine* below had 32 cores and a load of 10 to 120, so trust its counts more than its times.
 
 ## What grows with width
 
-One session with TLS, on hosts of 8 slots, here. One run each, before any change.
+One session with TLS, on the busy machine, with hosts of 8 slots. One run each, before any change.
 
 | Workers | 16 | 64 | 144 | 256 |
 |---|---|---|---|---|
@@ -34,7 +34,7 @@ So the smaller launch is what mends it, and the evidence for the other is weak. 
 
 ## The questions for real machines
 
-Here, 32 sessions on 160 agents took 31 s to serve and 18 s to recover, and a start of 144 workers timed out. Is that the crowding, or the design?
+On the busy machine, 32 sessions on 160 agents took 31 s to serve and 18 s to recover, and a start of 144 workers timed out. Is that the crowding, or the design?
 And does `oarlock bench fleet` work when its agents and controllers are on several machines, of which one is killed and another cut off? One machine cannot show either.
 Ten can, with as many agents on each core as 5,000 hosts have on 64 machines of 8 cores. The first run left a second question: with the start mended, and a lighter load, how many agents can a core carry?
 
@@ -54,7 +54,7 @@ The second row changes four things, and says nothing of each. These were our wro
 
 ## Status
 
-For each host under TLS, here:
+For each host under TLS, on the busy machine:
 
 | | Processor time |
 |---|---|
