@@ -18,6 +18,7 @@ import psutil
 import pytest
 from huggingface_hub import hf_hub_download
 
+from benchmarks.rack import INTERFACE
 from vllm_checks.isolated import GPT2
 from vllm_checks.server import Server, hosts
 
@@ -175,3 +176,23 @@ def test_requests_never_go_on_with_other_weights(tmp_path):
             assert server.health() == 503
             flip_a_bit()
         assert texts == expected
+
+
+def test_a_result_may_take_many_polls_to_arrive():
+    def prompt_logprobs():
+        answer = server.client.completions.create(
+            model=GPT2, prompt=list(range(1000)), max_tokens=0, echo=True, logprobs=20
+        )
+        return answer.choices[0].logprobs.token_logprobs[:1000]
+
+    qdisc = [*os.environ["BENCH_ENTER_host0"].split(), "tc", "qdisc"]  # noqa: SIM112
+    with Server(GPT2, 1, *FLAGS, OMP_NUM_THREADS="1", OARLOCK_HOSTS=hosts(1).split(",")[0]) as server:
+        server.ready()
+        expected = prompt_logprobs()
+        limit = "tbf", "rate", "2mbit", "burst", "16kb", "latency", "100ms"
+        subprocess.run([*qdisc, "add", "dev", INTERFACE, "root", *limit], check=True)
+        try:
+            assert prompt_logprobs() == expected
+        finally:
+            subprocess.run([*qdisc, "del", "dev", INTERFACE, "root"], check=True)
+        assert server.log.count("Requests now run") == 1
