@@ -65,7 +65,7 @@ STAGED_WINDOW_BYTES = 64 << 20
 REPLY_CHUNK_BYTES = 1 << 19
 TURN_BYTES, RECENT_S = 1 << 17, 5.0
 """While other streams have been at work so recently, a large reply goes in chunks of this size, and only a
-few are on their way at once. The controller sends a receipt each time that it has read this much."""
+few are on their way at once. With several streams, the controller sends a receipt for each chunk."""
 
 _NUMBER_BITS = 48
 FIRST_ALIAS = 1 << _NUMBER_BITS - 1

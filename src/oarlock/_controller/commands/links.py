@@ -33,6 +33,8 @@ from oarlock.errors import Cause, ChannelError, LinkFailed, Refused, SessionEnde
 
 _BATCH_S, _CROWDED_BATCH_S = 0.001, 0.005
 """How long a command that nobody waits for may be held back to share a packet with later ones."""
+_LONE_RECEIPT_BYTES = 16 << 20
+"""A session's only stream waits for no receipt, so one just lets the relay forget what it has sent."""
 _JOIN_BYTES, _JOIN_FRAMES = 1 << 15, 200
 """A batch of more bytes in fewer frames is written from them, since copying it would cost more."""
 
@@ -91,6 +93,7 @@ class CommandLinks:
         self._in_hand: list[bytes] = []
         """Batches that have been taken, and that some host may not have been posted yet."""
         self._taken_bytes = 0
+        self._receipt_bytes = _LONE_RECEIPT_BYTES
         self._lock = interruptible(threading.RLock())
         self.is_writing = holding(self._lock)
         self._batch_s = _BATCH_S
@@ -104,6 +107,8 @@ class CommandLinks:
     def open_stream(self, index: int) -> Callable[[bytes], object]:
         """Returns the native function that takes the stream's frames."""
         self._pending = {**self._pending, index: []}
+        if index:
+            self._receipt_bytes = TURN_BYTES
         self._announce(index)
         return self._pending[index].append
 
@@ -222,7 +227,7 @@ class CommandLinks:
         try:
             # Outside the lock, or callers would hardly ever get it while a large value is arriving.
             before, frames = host.channel.received_bytes, host.channel.receive(self._scratch)
-            if host.channel.received_bytes >= host.receipted_bytes + TURN_BYTES:
+            if host.channel.received_bytes >= host.receipted_bytes + self._receipt_bytes:
                 self._send_receipt(host)
             with self._owner.results.lock:
                 self._take_in(host, frames, host.channel.received_bytes - before)
