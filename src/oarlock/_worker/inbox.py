@@ -41,6 +41,8 @@ class Inbox:
         self._poller = select.poll()
         self._opening: dict[int, Iterator[None]] = {}
         """By descriptor, what is left to do for each connection whose handshake awaits its dialler."""
+        self._lent: set[int] = set()
+        """Those of them that have taken the reserve's places. It takes those back, and no others."""
         self._refill()
 
     def run(self) -> None:
@@ -56,8 +58,9 @@ class Inbox:
                         else:
                             self._poller.unregister(fd)
                             self._advance(fd, self._opening.pop(fd))
+                            self._poller.register(self._inbox.fd, select.POLLIN)
+                        self._refill()
                     del in_hand[self]
-                    self._refill()
             except SessionEnded:
                 raise
             except ChannelError:
@@ -71,15 +74,20 @@ class Inbox:
             while self._reserve:
                 os.close(self._reserve.pop())
             if not self._next_fits():
+                if self._lent:  # One that is refused after its handshake makes room.
+                    return self._poller.unregister(self._inbox.fd)
                 raise _no_descriptors()
         if message := self._inbox.receive():
             stream = takeover.inherit(message[1], message[0].key)
+            if is_short:
+                self._lent.add(stream.read_fd)
             self._advance(stream.read_fd, self._open(message[0], stream, is_short))
 
     def _advance(self, fd: int, steps: Iterator[None]) -> None:
         for _ in steps:
             self._opening[fd] = steps
             return self._poller.register(fd, select.POLLIN)
+        self._lent.discard(fd)
 
     def _open(self, hello: Hello, stream: ByteStream, is_short: bool) -> Iterator[None]:
         try:
@@ -115,5 +123,5 @@ class Inbox:
 
     def _refill(self) -> None:
         with contextlib.suppress(OSError):
-            while len(self._reserve) < _FDS_A_CONNECTION:
+            while len(self._reserve) + len(self._lent) < _FDS_A_CONNECTION:
                 self._reserve.append(os.eventfd(0))
