@@ -54,3 +54,7 @@ On a busy machine, two agents took 100,000 saves of 1 KiB in 97 s. Each then had
 - That a forked sender could go on with the agent's TLS session. The TLS layer rightly refuses that, since nonces could repeat. The sender takes the connection over with a fresh key, as a worker does.
 - That a host which had not failed in a download had worked. A silent one may only have been outrun, so only a host that served alone clears its record.
 - That `atexit` is enough to send a last release. A child of `multiprocessing` skips it.
+
+## With repairs in place
+
+On c08a880, 384 MiB among 4 workers, plain, took 134 ms on bare sockets, 140 saved with one copy, 280 with two, and 409 through the controller. Under a hypervisor that stole time, those were 211, 344, 621 and 695.

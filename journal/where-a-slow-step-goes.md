@@ -64,3 +64,29 @@ A step's way there and back has no one cause. For batch 4 on a busy Zen 5, in µ
 Then 220 until the relay wakes, 170 for it to send, 195 to wake the controller, 110 to read, and 240 to reach the callbacks' thread. All of it is wake-ups, and code that the sums have pushed out of the caches.
 
 So every part that is left is worth a few percent, and the gap to Intel MPI is larger than all of them together.
+
+## What it all cost elsewhere
+
+71233f4 (0.6.0) and 017f0bc took three turns each on a quiet machine. Cells are the range in ms, for a step back to back with rewritten inputs unless they say otherwise.
+
+| | 0.6.0 | 017f0bc |
+|---|---|---|
+| One host: 3, 13 and 64 workers | 2.5-3.2, 4.5-5.4, 20-41 | 2.5-2.7, 4.5-4.7, 18-20 |
+| 8 workers on 2 cores; on 8 cores beside two busy loops | 10.7-11.6; 7.1-21.6 | 9.8-10.3; 6.0-6.3 |
+| Two uneven hosts with TLS: 3 and 13 workers | 26-37, 28-33 | 15-17, 10-11 |
+| Two hosts, plain: 13 workers; 16 on 2 cores each | 9.2-10.8; 17-21 | 8.1-9.5; 15-18 |
+| 10 Gbit/s: TLS, plain | 30-37, 12.2-12.6 | 14.1-14.4, 12.2-13.0 |
+| 1 Gbit/s: TLS, plain | 57-58, 54 | 55-59, 54-55 |
+| A 512 MiB sum: one host; two, plain | 228-244; 650-747 | 204-283; 585-715 |
+| `serve` on loopback, p99 of 150 steps | 25.0-25.6 | 22.6-25.4 |
+| A 64 MiB fetch: one host; two, plain | 16-31; 33-39 | 17-27; **40-44** |
+| … just after another stream's command | 21-34; 34-47 | **40-46; 55-71** |
+
+The last row is the price of [streams taking turns](bulk-traffic-gives-way.md). For the one before it, a session's only stream now gets few receipts. Two turns then took 30 and 49 ms against 30 and 42, which settles nothing.
+
+## Under a hypervisor that steals time
+
+We have no quiet run of 2 × 8 cores with all these changes. Three tries fell on a machine whose cores waited 490 to 1,300 s in all for their host, and two did not finish in 140 s.
+In the third, 714 of 750 steps failed with TLS, plain had a p99 of 1.8 s, and Intel MPI 0.33 s. They ran in turn, so the steal may have differed, but we seem to suffer more than Intel does.
+
+On 2 × 2 cores, one quiet round gave 56 steps a second with TLS, 71 plain and 45 for Intel, with a p99 of 65 and 41 ms for the first two. Two rounds under steal gave 5 and 12 with TLS, against Intel's 15 and 36.
