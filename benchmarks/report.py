@@ -134,12 +134,13 @@ def headline_table(results):
 def table(results, only_targets=False):
     """Markdown: the table, then where it was measured, what failed, what was not measured, and each rack."""
     header = _HEADER + ["Baseline"] * any(BASELINE in result["runs"] for result in results.values())
-    main_job = CASES["serve"].lines
-    shown = [
-        each
-        for each in outcomes(results)
-        if not only_targets or any(each.verdicts) or any(each.line is line for line in main_job)
-    ]
+    shown = list(outcomes(results))
+    if only_targets:
+        lines = [*CASES["serve"].lines, *(each.line for each in shown if any(each.verdicts))]
+        wanted = set(map(id, lines))
+        details = {id(line) for line in lines if line.detail}  # Each needs the line that it adds to.
+        wanted |= {id(case.lines[0]) for case in CASES.values() if details & set(map(id, case.lines))}
+        shown = [each for each in shown if id(each.line) in wanted]
     rows = [header, *(_cells(each)[: len(header)] for each in shown)]
     notes = sorted({f"Measured on {result['setup']}." for result in results.values()})
     for name, result in results.items():

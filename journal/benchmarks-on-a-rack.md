@@ -48,6 +48,23 @@ algorithm 4 ("tuned") or not. The first table has it pinned for `rack`, and othe
 The trial used to pick by the median wait. On crowded hosts every setting falls behind, and many medians are infinite, so that could pick whichever came
 first. Where all fall behind, it now picks by steps a second.
 
+## On Zen 5
+
+All tuning was timed on Zen 3, whose AES is slower. We guessed that Zen 5 would bring `rack` close to its target. It did not: Intel MPI gained as much as we did.
+These are rounds of 750 steps on b039b3b, on an idle machine with almost no steal.
+
+| | TLS | Plain | Intel MPI |
+|---|---|---|---|
+| `rack`: p99, ms | 19.1, 20.1, 19.7 | 17.3, 17.0, 17.4 | 12.5, 13.7, 14.0 |
+| … steps a second | 148, 146, 159 | 166, 154, 180 | 187, 203, 212 |
+| `rack-small`: p99, ms | 37, 88, 66 | 34, 44, 57 | Falls behind: medians of 2.8, 0.5 and 7.6 s |
+| … steps a second | 73, 58, 50 | 98, 79, 60 | 102, 77, 45 |
+| `rack-64`, one round: p50; p99, ms | 430; 1,881 | 50; 269 | Falls behind |
+| … steps a second | 33.5 | 39.4 | 36.5, and 37.5 in a second run |
+
+The machine's speed halved during `rack-small`, for all three. There Intel's trial chose *pinned* and tuned, which made 1.3 to 1.4 times our steps in the two faster rounds.
+The earlier lead of 1.2 to 2.0 times was on Zen 3, over the unpinned setting, and does not carry over. Yet on both crowded racks only Oarlock has a finite p99, once the small commands run too.
+
 ## What a rack does not show
 
 Its links have no delay and no card, and the kernel's work for a packet is done on the sender's core. With 8 hosts of 4 cores on 32, the controller shares the hosts' cores.
