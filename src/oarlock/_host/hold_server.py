@@ -166,9 +166,10 @@ class HoldServer:
 
         if not names:
             answer(hold.held())
-        for name in names:
-            is_wanted = partial(hold.parts.__contains__, name)
-            self.copier.add(Copy(hold.parts[name].part, source, is_wanted, partial(note, name)))
+        is_wanted = hold.parts.__contains__
+        self.copier.add(
+            [Copy(hold.parts[n].part, source, partial(is_wanted, n), partial(note, n)) for n in names]
+        )
 
     def release(self, request: Release) -> Held:
         self._take_offer(request.id)

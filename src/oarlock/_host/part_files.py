@@ -42,22 +42,27 @@ def _free(file: Entry, start: int, size_bytes: int) -> None:
 
 
 class Draft:
-    """A part that is being filled, and that nobody else sees yet. Its methods raise `OSError`."""
+    """A part that is being filled, and that nobody else sees yet. Forked children may each write some of it.
 
-    def __init__(self, entry: Entry, pages: Pages | None = None) -> None:
-        self._entry, self._pages = entry, pages
+    Its methods raise `OSError` or `MemoryError`.
+    """
+
+    def __init__(self, entry: Entry) -> None:
+        self._entry, self.fd, self._has_own_file = entry, entry.fd, entry.size_bytes > OWN_FILE_BYTES
 
     def write(self, at: int, data: memoryview) -> None:
-        if self._pages:
-            self._pages.enlarge(at, at + len(data))
+        """Of one chunk."""
+        if self._has_own_file:
+            pages = Pages(len(data))
+            pages.share(self.fd, at)
+            pages.enlarge(0, len(data))
         while data:
-            count = os.pwrite(self._entry.fd, data, self._entry.start + at)
+            count = os.pwrite(self.fd, data, self._entry.start + at)
             at, data = at + count, data[count:]
 
     def finish(self) -> Entry:
-        if self._pages:
-            self._pages.unshare()
-            seal(self._entry.fd)
+        if self._has_own_file:
+            seal(self.fd)
         return self._entry
 
 
@@ -80,9 +85,8 @@ class PartFiles:
             return Draft(self._new_range(name, size_bytes))
         entry = _adopt(name, memory_file(f"oarlock-saved-{name}", sealable=True))
         os.ftruncate(entry.fd, size_bytes)
-        entry.size_bytes, pages = size_bytes, Pages(size_bytes)
-        pages.share(entry.fd)
-        return Draft(entry, pages)
+        entry.size_bytes = size_bytes
+        return Draft(entry)
 
     def take(self, name: str, fd: int) -> Entry:
         """Of a worker's sealed file, which stays the caller's."""

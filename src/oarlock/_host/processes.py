@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterable
 
 import msgspec
 
-from oarlock._io.byte_stream import ByteStream
+from oarlock._io.byte_stream import ByteStream, socket_pair
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.handshake import Hello
 from oarlock._io.loop import Loop
@@ -81,6 +81,18 @@ def fork(name: str, keep: Iterable[int], main: Callable[[], object], *, guardian
                 file.flush()
         flush_c_streams()
         os._exit(status)
+
+
+def fork_helper(name: str, keep: Iterable[int], main: Callable[[ByteStream], object]) -> ByteStream:
+    """Returns a stream to a child that dies with this process. It hangs up when the child exits."""
+    near, far = socket_pair()
+    with contextlib.closing(far):
+        try:
+            fork(name, [*keep, *far.fds], lambda: main(far), guardian=os.getpid())
+        except OSError:
+            near.close()
+            raise
+    return near
 
 
 def _stat(pid: int) -> list[bytes]:

@@ -16,7 +16,7 @@ from collections.abc import Callable
 from functools import partial
 
 from oarlock._compat.finalizers import Finalizer
-from oarlock._host.processes import fork
+from oarlock._host.processes import fork_helper
 from oarlock._io import takeover
 from oarlock._io.byte_stream import ByteStream, deadline, finish
 from oarlock._io.chunks import narrow
@@ -123,25 +123,20 @@ class ShardServer:
         return Answer(), partial(self.serve, request)
 
     def _fork_sender(self, request: Read, entry: Entry, stream: ByteStream) -> None:
-        """The child's pipe closes when it exits."""
         try:
-            with contextlib.ExitStack() as undo:
-                ended, running = os.pipe()
-                undo.callback(os.close, ended)
-                with contextlib.closing(ByteStream([running])):
-                    send = partial(_send_alone, entry, stream)
-                    fork("oarlock-sender", [*stream.fds, entry.fd, running], send, guardian=os.getpid())
-                undo.pop_all()
+            child = fork_helper(
+                "oarlock-sender", [*stream.fds, entry.fd], lambda _: _send_alone(entry, stream)
+            )
         except OSError:  # Only speed is lost.
             return takeover.take_over_on(self._loop, stream, partial(self.serve, request))
         stream.close()
         self._senders += 1
-        self._loop.on_readable(ended, partial(self._end_sender, ended))
+        self._loop.on_readable(child.read_fd, partial(self._end_sender, child))
 
-    def _end_sender(self, pipe: int) -> None:
+    def _end_sender(self, child: ByteStream) -> None:
         self._senders -= 1
-        self._loop.on_readable(pipe, None)
-        os.close(pipe)
+        self._loop.on_readable(child.read_fd, None)
+        child.close()
 
     def _end_reader(self, reader: _Reader, finished: ByteStream | None) -> None:
         self._readers.discard(reader)

@@ -35,7 +35,7 @@ _TICK_S, _LOOKUP_POLL_S = 0.25, 0.005
 _IDLE_S = 5.0
 
 
-def _as_error(error: Exception) -> OarlockError:
+def as_error(error: Exception) -> OarlockError:
     return error if isinstance(error, OarlockError) else exhaustion(error) or ChannelError(str(error))
 
 
@@ -86,7 +86,7 @@ class Steps(Generic[_T]):
         except StopIteration as finished:
             self._end(finished.value)
         except (OarlockError, OSError, MemoryError) as error:
-            self._end(_as_error(error))
+            self._end(as_error(error))
 
     def _end(self, outcome: _T | OarlockError) -> None:
         self._watchdog.stop()
@@ -97,11 +97,12 @@ class Steps(Generic[_T]):
 
 
 def _open(
-    stream: ByteStream, secret: bytes, hello: Hello
+    stream: ByteStream, secret: bytes, hello: Hello, meets_owner: bool
 ) -> Generator[None, None, tuple[ByteStream, Answer]]:
     _, answer = yield from dialling(stream, secret, hello, deadline(0, "writing a hello"))
     if answer.passed_on:
         takeover.hand_over(stream, listening=False)
+    if meets_owner:
         yield from takeover.meet_owner(stream)
     return stream, answer
 
@@ -112,15 +113,20 @@ def dial_from(
     secret: bytes,
     hello: Hello,
     on_done: Callable[[tuple[ByteStream, Answer] | OarlockError], object],
+    *,
+    meets_owner: bool = True,
 ) -> None:
-    """`dial` for a loop. Only a name takes a thread, as its lookup does anyway."""
+    """`dial` for a loop. Only a name takes a thread, as its lookup does anyway.
+
+    Without `meets_owner`, `takeover.meet_owner` is left to whichever process will use the stream.
+    """
     connected: list[socket.socket | OarlockError] = []
 
     def attempt(step: Callable[[], socket.socket | None]) -> None:
         try:
             connected.extend(filter(None, [step()]))
         except (OarlockError, OSError, MemoryError, ValueError, RuntimeError) as error:
-            connected.append(_as_error(error))
+            connected.append(as_error(error))
 
     def connect_on_a_thread() -> None:
         start_thread("oarlock-lookup", attempt, partial(connect, address, deadline(SILENCE_S, "connecting")))
@@ -132,7 +138,7 @@ def dial_from(
             on_done(connected[0])
         else:
             stream = ByteStream.of(connected[0])
-            Steps(loop, stream, _open(stream, secret, hello), on_done)
+            Steps(loop, stream, _open(stream, secret, hello, meets_owner), on_done)
 
     attempt(partial(begin_connecting, address))
     if not connected:
@@ -171,7 +177,7 @@ class Caller:
         try:
             self.own_ip, ip = stream.ends()
         except (OarlockError, OSError) as error:
-            return self._end(_as_error(error))
+            return self._end(as_error(error))
         self.address = join_address(ip, split_address(dialled)[1])
         self._tick()
 

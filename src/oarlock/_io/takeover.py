@@ -43,11 +43,11 @@ def hand_over(stream: ByteStream, *, listening: bool) -> None:
         _rekey(stream, openssl.next_key(stream.tls), listening=listening)
 
 
-def inherit(fds: Sequence[int], key: bytes) -> ByteStream:
+def inherit(fds: Sequence[int], key: bytes, *, listening: bool = True) -> ByteStream:
     """The stream that another process has passed here, with its `key`."""
     stream = ByteStream(fds)
     if key:
-        _rekey(stream, key, listening=True)
+        _rekey(stream, key, listening=listening)
     return stream
 
 
