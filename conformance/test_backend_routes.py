@@ -1,4 +1,6 @@
-"""`dist.send` and `dist.recv` mean the same when they skip torch's own code."""
+"""Messages of tensors mean the same when they skip the general path, and torch's own code."""
+
+import itertools
 
 import pytest
 import torch
@@ -67,3 +69,42 @@ def test_a_view_of_a_freed_storage_is_refused(workers):
             dist.send(view, 2)
 
     workers[0].on(1).call(use_freed).gather()
+
+
+def test_oarlocks_own_calls_need_no_general_path_for_tensors(workers):
+    def pass_on():
+        dtypes = torch.bool, torch.bfloat16, torch.float8_e5m2, torch.int64
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(current().p2p, "send", None)
+            patch.setattr(current().p2p, "_receive", None)
+            for dtype, shape in itertools.product(dtypes, [(), (5,), (3, 1, 700)]):
+                x = torch.randint(5, shape, generator=torch.manual_seed(len(shape))).to(dtype)
+                for _ in range(2 * (oarlock.rank() == 1)):
+                    oarlock.send(x, 2)
+                oarlock.barrier()
+                if oarlock.rank() == 2:
+                    assert oarlock.recv(1, out=(out := torch.empty_like(x))) is out and out._version == 1
+                    for got in (out, oarlock.recv(1)):
+                        assert (got.dtype, got.stride(), got.tolist()) == (dtype, x.stride(), x.tolist())
+                        assert got.untyped_storage().resizable()
+
+    workers[0].call(pass_on).gather()
+
+
+def test_a_tensor_that_is_more_than_its_bytes_keeps_the_rest(workers):
+    def facts(x):
+        dense = torch.cat(x.unbind()) if x.is_nested else x.to_dense()
+        return type(x), x.layout, x.requires_grad, vars(x), dense.stride(), dense.tolist()
+
+    def pass_on():
+        x, z = torch.arange(6.0).view(2, 3), torch.tensor([1 + 2j])
+        (noted := x.clone()).note = "kept"
+        odd = [x.t(), x[:1].t(), x.clone().requires_grad_(), torch.nn.Parameter(x, False), noted, x[:0]]
+        odd += [z, z.conj(), x._neg_view(), x.to_sparse(), x.to_sparse_csr(), torch.nested.nested_tensor([x])]
+        for due in odd:
+            if oarlock.rank() == 1:
+                oarlock.send(due, 2)
+            else:
+                assert facts(oarlock.recv(1)) == facts(due)
+
+    workers[0].on([1, 2]).call(pass_on).gather()

@@ -9,7 +9,7 @@ import ctypes
 import functools
 import sys
 from collections.abc import Callable
-from typing import Any
+from typing import Any, TypeAlias
 
 import numpy as np
 
@@ -25,6 +25,10 @@ from oarlock._compat.torch_tensors import (
 
 _BITS = {1: "|u1", 2: "=u2", 4: "=u4", 8: "=u8", 16: "=c16"}
 """By size, a dtype that NumPy copies quickly and exactly."""
+_NO_OFFSET = 1 << 45
+"""A view of a freed storage gives its offset as its address. No offset is this large."""
+Elements: TypeAlias = tuple[int, int, tuple[int, ...], np.dtype, Any]
+"""The address, bytes, shape and dtype of a tensor, and the tensor. native/routes.c reads it too."""
 
 
 def is_tensor(value: object) -> bool:
@@ -62,15 +66,42 @@ def _view(tensor: Any, dtype: np.dtype) -> np.ndarray:
         tensor = as_plain_tensor(tensor)
     if tensor.is_conj() or tensor.is_neg():
         tensor = tensor.resolve_conj().resolve_neg()  # A copy.
-    address, storage = tensor.data_ptr(), tensor.untyped_storage()
-    if not address or not storage.nbytes():
+    if not (address := tensor.data_ptr()) or not tensor.untyped_storage().nbytes():
         if tensor.numel():
             raise TypeError("the tensor's storage has been freed")
         return np.empty(tensor.shape, dtype)
-    memory = Memory.from_address(address)
-    memory.storage = storage
     strides = None if tensor.is_contiguous() else [dtype.itemsize * stride for stride in tensor.stride()]
-    return np.ndarray(tensor.shape, dtype, memory, 0, strides)
+    return array_at((address, 0, tensor.shape, dtype, tensor), strides)
+
+
+def array_at(elements: Elements, strides: list[int] | None = None) -> np.ndarray:
+    address, _, shape, dtype, tensor = elements
+    memory = Memory.from_address(address)
+    memory.storage = tensor.untyped_storage()
+    return np.ndarray(shape, dtype, memory, 0, strides)
+
+
+def plain_elements(value: Any, flat: bool = False) -> Elements | None:
+    """For an ordinary tensor of real numbers that lie in order, unless a graph is being recorded.
+
+    This is far quicker than `to_array`, to which callers leave everything else, and every error.
+    """
+    if type(value) is not getattr(sys.modules.get("torch"), "Tensor", None) or recording_test()():
+        return None
+    try:
+        if (
+            value.is_cpu
+            and value.is_contiguous()
+            and not (value.is_neg() or value.is_nested)
+            and (dtype := _dtype_for(value.dtype)).kind != "c"
+            and (address := value.data_ptr())
+            and (address >= _NO_OFFSET or value.untyped_storage().nbytes())
+        ):
+            size_bytes = value.nbytes
+            return address, size_bytes, (size_bytes // dtype.itemsize,) if flat else value.shape, dtype, value
+    except (RuntimeError, TypeError):  # It has no memory of its own, or NumPy lacks its dtype.
+        pass
+    return None
 
 
 def _bits_of(tensor: Any) -> np.ndarray:

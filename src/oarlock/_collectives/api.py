@@ -6,12 +6,14 @@ from collections.abc import Iterable, Sequence
 from contextlib import AbstractContextManager
 from typing import Any
 
+from oarlock._codec.tensors import plain_elements
+from oarlock._collectives.buffers import is_like_new
 from oarlock._collectives.context import current as current
 from oarlock._collectives.context import current_health, this_worker
 from oarlock._collectives.group import Group
 from oarlock._collectives.handles import communicating, handle_for
 from oarlock._collectives.matching import OWN_SCOPE
-from oarlock._native import recv_array, send_array
+from oarlock._native import recv_array, send_array, send_at
 from oarlock._store.client import Store
 
 
@@ -161,7 +163,9 @@ def barrier() -> None:
 @communicating
 def send(x: Any, to: int, *, tag: int = 0) -> None:
     """Sends any value to one worker. Blocks only while their link is full; afterwards `x` may be reused."""
-    if not send_array(to, x, tag, OWN_SCOPE, "array"):  # Going through the group would add a tenth.
+    if send_array(to, x, tag, OWN_SCOPE, "array"):  # Going through the group would add a tenth.
+        return
+    if not ((found := plain_elements(x)) and is_like_new(x) and send_at(to, found, tag, OWN_SCOPE, "tensor")):
         (context := current()).p2p.send(x, context.world._member(to, "to"), tag)
 
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import sys
 from array import ArrayType
 from collections.abc import Callable
@@ -53,11 +54,24 @@ def is_plain(value: Any) -> bool:
     if not is_tensor(value) or type(value) is not sys.modules["torch"].Tensor:
         return False
     try:
-        array = to_array(value)
+        to_array(value)
     except TypeError:
         return False
-    is_fresh = value.untyped_storage().resizable() and not value.requires_grad and not vars(value)
-    return is_fresh and value.stride() == value.new_empty(array.shape, device="meta").stride()
+    return is_like_new(value)
+
+
+def is_like_new(tensor: Any) -> bool:
+    """Whether a dense tensor differs only in its elements from one that `new_tensor` makes."""
+    is_fresh: bool = tensor.untyped_storage().resizable() and not tensor.requires_grad and not vars(tensor)
+    return is_fresh and tensor.stride() == _new_strides(tensor.shape)
+
+
+@functools.lru_cache(512)
+def _new_strides(shape: tuple[int, ...]) -> tuple[int, ...]:
+    strides = [1] * len(shape)
+    for axis in range(len(shape) - 1, 0, -1):
+        strides[axis - 1] = strides[axis] * (shape[axis] or 1)
+    return tuple(strides)
 
 
 def array_in(value: Any) -> np.ndarray | None:
@@ -70,9 +84,15 @@ def array_in(value: Any) -> np.ndarray | None:
 
 def new_tensor(shape: tuple[int, ...], dtype: np.dtype) -> Any:
     """Torch allocates it, so that it can be resized like any other."""
+    return _tensor_maker(dtype)(size=shape)
+
+
+@functools.cache
+def _tensor_maker(dtype: np.dtype) -> Callable[..., Any]:
+    """NumPy takes longer to name a dtype than torch takes to make a tensor."""
     import torch
 
-    return torch.empty(shape, dtype=getattr(torch, dtype.name), device="cpu")
+    return functools.partial(torch.empty, dtype=getattr(torch, dtype.name), device=torch.device("cpu"))
 
 
 def describe(dtype: np.dtype, shape: tuple[int, ...]) -> str:

@@ -200,7 +200,7 @@ class Reader(_Direction):
         super().__init__(health, links, peer)
         self.is_only_draining: Callable[[], bool] = bool
         self.made_an_object = False
-        """Whether the last value was a pickle or a new tensor. Trying a route would slow down the next."""
+        """Whether the last value was a pickle. Trying a route would slow down the next."""
 
     def moved(self) -> None:
         """What no receive wants is no progress, or a peer could hide this worker's hang."""
@@ -237,7 +237,7 @@ class Reader(_Direction):
     def read_body(self, header: Header, into: np.ndarray | None) -> Any:
         """The array, the tensor or a pickle's bytes. That is `into`, if it can be filled directly."""
         assert self.stream is not None
-        self.made_an_object = into is None and header.kind != "array"
+        self.made_an_object = into is None and header.kind == "pickle"
         try:
             if header.kind == "pickle":
                 value = array = np.asarray(allocate(header.shape[0]))

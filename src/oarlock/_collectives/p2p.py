@@ -4,7 +4,7 @@ Messages from one worker to another are written and read in order. Nothing is re
 receive wants that peer, or a command has failed (notices.py).
 
 A blocking call with nothing ahead of it uses the connection directly, since queueing would triple a small
-message's time. For an array, callers first try a route (routes.py).
+message's time. For an array or a tensor, callers first try a route (routes.py).
 """
 
 from __future__ import annotations
@@ -20,7 +20,7 @@ from typing import Any, NoReturn
 
 import numpy as np
 
-from oarlock._codec.tensors import to_array
+from oarlock._codec.tensors import plain_elements, to_array
 from oarlock._codec.values import Serialized, load
 from oarlock._collectives.agreement import check_message, refuse_value
 from oarlock._collectives.buffers import array_in, deliver, describe, is_plain, to_overwrite
@@ -33,13 +33,14 @@ from oarlock._collectives.peer import Peer
 from oarlock._collectives.revocation import Doubts, Revocation, Stamp, Targets
 from oarlock._collectives.ring_transport import RingTransport
 from oarlock._collectives.routes import Inlet, Outlet
+from oarlock._compat.torch_tensors import note_write
 from oarlock._health.ledger import Entry
 from oarlock._health.pair_ledger import News, PairLedger
 from oarlock._health.status_table import IDLE, RUNS_ALONE
 from oarlock._health.stream_health import StreamHealth
 from oarlock._health.thread_waits import on_helper_thread
 from oarlock._io.byte_stream import SLICE_S
-from oarlock._native import recv_array, routes_by_stream, send_array
+from oarlock._native import recv_at, routes_by_stream
 from oarlock._protocol.commands import key_of
 from oarlock._protocol.health import Wait
 from oarlock._protocol.timing import now_ns
@@ -80,8 +81,6 @@ class PointToPoint:
             kind, value = "pickle", Serialized(value, on_progress=peer.writer.moved)
         elif type(value) is not np.ndarray:
             kind, value = "tensor", to_array(value)
-            if send_array(rank, value, tag, OWN_SCOPE, kind):
-                return
         stamp, news = self._stamp(rank), peer.ledger.tell(self._first_key + health.command)
         if not peer.writing.acquire_idle():
             transfer = Transfer(True, (rank,), OWN_SCOPE, tag, kind, value)
@@ -97,9 +96,12 @@ class PointToPoint:
         health.leave_exchange("send", entered_ns, peer.writer.note_caller())
 
     def receive(self, rank: int, tag: int, out: Any) -> Any:
-        into, tag = None if out is None else to_overwrite(out), _checked(tag)
-        if into is not out and recv_array(rank, into, tag, OWN_SCOPE) is into:
-            return out
+        tag = _checked(tag)
+        if elements := plain_elements(out):
+            note_write(out)
+            if recv_at(rank, elements, tag, OWN_SCOPE) is out:
+                return out
+        into = None if out is None else to_array(out) if elements else to_overwrite(out)
         kind, value = self._receive(peer := self._peer(rank, "recv from"), rank, tag, into)
         if kind == "pickle":  # Only now, when the link is in step again, may rebuilding the value raise.
             value = load(value.data, on_progress=peer.reader.moved)

@@ -1,7 +1,7 @@
 """Moves a usual message between neighbours in one native call (native/routes.c).
 
-That is an array of up to 512 KiB, on the command's own thread, with nothing queued ahead of it and no failure
-known at either end. A route returns None for anything else, and has then left the link as it was.
+That is an array or a tensor of up to 512 KiB, on the command's own thread, with nothing queued ahead of it
+and no failure known at either end. A route returns None for anything else, and leaves the link as it was.
 
 What the rules about errors must record is the same for all of one command's values. So a route calls p2p.py
 for that once in each command, and for each message only checks that nothing has happened since.
@@ -9,11 +9,14 @@ for that once in each command, and for each message only checks that nothing has
 
 from __future__ import annotations
 
+import sys
 from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 
+from oarlock._codec.tensors import Elements, plain_elements
+from oarlock._collectives.buffers import new_tensor
 from oarlock._collectives.messages import Form, Kind, Reader, Writer, pack_form, unpack_form
 from oarlock._collectives.nonblocking import Driver
 from oarlock._collectives.revocation import Stamp
@@ -54,3 +57,7 @@ class Inlet(Route):
     @staticmethod
     def _form(packed: bytes) -> Form | None:
         return None if (form := unpack_form(packed))[1] == "pickle" else form
+
+    @staticmethod
+    def _new_tensor(shape: tuple[int, ...], dtype: np.dtype) -> Elements | None:
+        return plain_elements(new_tensor(shape, dtype)) if "torch" in sys.modules else None

@@ -70,12 +70,6 @@ def lacks_elements(tensor: Any) -> bool:
     return bool(tensor.is_meta or isinstance(tensor, sys.modules["torch"]._subclasses.FakeTensor))
 
 
-def gradient_wrapper_test() -> Callable[[Any], bool]:
-    """Inside `torch.func.grad` every tensor is a wrapper, which hides its memory. The test is native."""
-    is_wrapper: Callable[[Any], bool] = sys.modules["torch"]._C._functorch.is_gradtrackingtensor
-    return is_wrapper
-
-
 @functools.cache
 def recording_test() -> Callable[[], bool]:
     """Says whether the calling thread is recording a graph, for `jit.trace`, `make_fx`, export or compile."""

@@ -5,7 +5,7 @@ from typing import Any, TypeAlias
 from oarlock._native.aliases import Bytes
 from oarlock._native.ring import Ring
 
-_Memory: TypeAlias = tuple[int, int, int, Any]
+_Memory: TypeAlias = tuple[int, int, tuple[int, ...], Any, Any]
 
 class Route:
     """One end of a ring. _collectives/routes.py has its hooks."""
@@ -40,6 +40,7 @@ def recv_array(peer: int, out: Any, tag: int, scope: str, /) -> Any:
     """Returns `out`, or a new array. It waits briefly, and may write to `out` even if it gives up."""
 
 def send_at(peer: int, memory: _Memory, tag: int, scope: str, kind: str, /) -> bool | None:
-    """`memory` is an address, its bytes, its elements and their dtype. The caller vouches for it."""
+    """`memory` is a tensor's `Elements` (_codec/tensors.py). The caller vouches for it."""
 
-def recv_at(peer: int, memory: _Memory, tag: int, scope: str, /) -> _Memory | None: ...
+def recv_at(peer: int, memory: _Memory, tag: int, scope: str, /) -> Any:
+    """Returns the tensor."""

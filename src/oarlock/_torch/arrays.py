@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 import torch
 
-from oarlock._codec.tensors import to_array
+from oarlock._codec.tensors import array_at, plain_elements, to_array
 from oarlock._collectives.buffers import contiguous, deliver, writable
 from oarlock._collectives.context import current_health
 from oarlock._compat.torch_tensors import completed, lacks_elements, outside_gradient_transforms
@@ -26,6 +26,8 @@ class NotInMemory(RuntimeError):
 
 def readable(tensor: Any) -> np.ndarray:
     """The tensor's elements along one axis. As with gloo, ranks agree on their number, not on a shape."""
+    if elements := plain_elements(tensor, flat=True):
+        return array_at(elements)
     return flat(_real(to_array(_local(tensor))))
 
 
@@ -55,6 +57,8 @@ def _moved() -> None:
 
 def target(tensor: Any) -> np.ndarray:
     """The tensor's own memory, in its own shape and layout."""
+    if elements := plain_elements(tensor):
+        return array_at(elements)
     return _real(writable(_local(tensor)))
 
 

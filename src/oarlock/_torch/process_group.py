@@ -21,6 +21,7 @@ from urllib.parse import parse_qsl, urlparse
 import torch
 import torch.distributed as dist
 
+from oarlock._codec.tensors import plain_elements
 from oarlock._collectives.communicator import Communicator
 from oarlock._collectives.context import Context, current
 from oarlock._collectives.group import Group
@@ -34,12 +35,11 @@ from oarlock._compat.torch_distributed import (
     replace_native_fp16_hook,
     unbatch_messages,
 )
-from oarlock._compat.torch_tensors import gradient_wrapper_test
 from oarlock._native import is_in_command, recv_at, send_array, send_at
 from oarlock._os.process_control import move_heap_to_huge_pages
 from oarlock._torch import operations
 from oarlock._torch.arrays import copied, memory_of, readable, target
-from oarlock._torch.call_forms import is_profiling, is_recording, operation
+from oarlock._torch.call_forms import is_profiling, operation
 from oarlock._torch.group_streams import GroupStreams
 from oarlock._torch.operations import Collective, Members, Read
 from oarlock._torch.reduce_ops import SUMS
@@ -48,10 +48,7 @@ from oarlock._torch.work_registry import show_to_graphs, unfinished_results
 from oarlock.errors import SessionEnded
 from oarlock.store.torch import TorchStore
 
-_AllreduceOptions, _SUM, _Tensor = dist.AllreduceOptions, dist.ReduceOp.SUM, torch.Tensor
-_AVG = dist.ReduceOp.AVG
-_NO_OFFSET = 1 << 45
-"""A view of a freed storage gives its offset as its address. No offset is this large."""
+_AllreduceOptions, _SUM, _AVG = dist.AllreduceOptions, dist.ReduceOp.SUM, dist.ReduceOp.AVG
 _rendezvous_counts = Counter[str]()
 _faults_at_last_move = 0
 
@@ -167,17 +164,13 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
 
         Between a model's layers NumPy's code is out of the caches, and making an array would double the cost.
         """
-        if (
-            type(tensor) is _Tensor
-            and (known := SUMS.get(dtype := tensor.dtype))
-            and (address := _address(tensor))
-        ):
+        if (found := plain_elements(tensor, True)) and (known := SUMS.get(dtype := tensor.dtype)):
             group = self._groups.get(context := self._context or current()) or self._group(context)
-            if (call := group._reductions.get(key := (dtype, tensor.numel()))) is None:
+            if (call := group._reductions.get(key := (dtype, found[2][0]))) is None:
                 if self._context:
                     _prepare_to_compute()
                 call = group._reductions[key] = group._reduction("allreduce", known[1], known[0], key[1:])
-            return group._comm, call[0], address
+            return group._comm, call[0], found[0]
         return None
 
     @operation
@@ -367,7 +360,6 @@ def _all_reduce(tensor: Any, op: Any = _SUM, group: Any = None, async_op: bool =
         and type(chosen := dist.group.WORLD if group is None else group) is ProcessGroup
         and not _coalescing
         and not is_profiling()
-        and not is_recording()
         and not _has_torch_function(tensor)
         and (found := chosen._plain_sum(tensor))
     ):
@@ -383,7 +375,7 @@ def _send(tensor: Any, dst: Any = None, group: Any = None, tag: int = 0, group_d
 
 
 def _recv(tensor: Any, src: Any = None, group: Any = None, tag: int = 0, group_src: Any = None) -> Any:
-    if (found := _plain_message(tensor, src, group, group_src, tag)) and _recv_at(*found):
+    if (found := _plain_message(tensor, src, group, group_src, tag)) and _recv_at(*found) is tensor:
         return found[0]
     return _torch_recv(tensor, src, group, tag, group_src)
 
@@ -402,32 +394,15 @@ def _plain_message(
         and rank in group._live_ranks
         and is_in_command()
         and not is_profiling()
-        and not is_recording()
         and not _has_torch_function(tensor)
-        and type(tensor) is _Tensor
-        and (known := SUMS.get(tensor.dtype))
-        and (address := _address(tensor))
+        and (elements := plain_elements(tensor, True))
     ):
-        count = tensor.numel()
-        return rank, (address, count * known[0].itemsize, count, known[0]), tag, group._scope
+        return rank, elements, tag, group._scope
     return None
-
-
-def _address(tensor: Any) -> Any:
-    """False unless its elements lie there in order."""
-    return (
-        tensor.is_cpu
-        and tensor.is_contiguous()
-        and not tensor.is_neg()
-        and not _is_transformed(tensor)
-        and ((address := tensor.data_ptr()) >= _NO_OFFSET or tensor.untyped_storage().nbytes())
-        and address
-    )
 
 
 _send_at, _recv_at = communicating_for_torch(send_at), communicating_for_torch(recv_at)
 _run_at = communicating_for_torch(Communicator.run_at)
-_is_transformed = gradient_wrapper_test()
 _has_torch_function = torch.overrides.has_torch_function_unary
 hide_from_compiler(ProcessGroup, _all_reduce, _send, _recv)
 replace_native_fp16_hook(ProcessGroup)

@@ -12,13 +12,14 @@ enum { PATIENCE_NS = 250000 };
 enum { WARMED_BYTES = 32 << 10 }; /* Of `out`, while there is nothing else to do. */
 enum { USUAL_ENVELOPE_BYTES = 224, MOST_ENVELOPE_BYTES = 2048, MOST_DIMENSIONS = 64 };
 enum { SCOPE, KIND, DTYPE, PACKED, FORM_FIELDS }; /* As in messages.py, like the envelope's layout. */
+enum { TENSOR = 4 }; /* In `Elements`, of _codec/tensors.py. */
 typedef struct {
     int64_t command, failed_in, marker, first_failed_in;
 } Stamp;
 
 static PyObject *routes;
 static PyObject *dtype_name, *command_name, *spans_name, *acquire_name, *locked_name, *array_name,
-    *_stamp_name, *_form_name, *_first_taken_name;
+    *_stamp_name, *_form_name, *_first_taken_name, *_new_tensor_name;
 
 typedef struct {
     PyObject_HEAD
@@ -74,17 +75,28 @@ static int64_t running_command(Route *self) {
     return command ? PyLong_AsLongLong(command) : -1;
 }
 
+static int64_t number_of(PyObject *value) {
+    int overflow;
+    return PyLong_CheckExact(value) ? PyLong_AsLongLongAndOverflow(value, &overflow) : -1;
+}
+
 static PyObject *decline(void) { return PyErr_Occurred() ? NULL : Py_NewRef(Py_None); }
 
-/* Returns the dtype of a C-contiguous array, or of (address, bytes, elements, dtype) if that is `vouched`
-   for. Anything else gives NULL, and no error. */
-static PyObject *view_of(Route *self, PyObject *array, bool vouched, int flags, Py_buffer *view) {
-    PyObject *dtype;
+/* Returns the dtype of a C-contiguous array, or of a tensor's `Elements` if those are `vouched` for. Their
+   shape goes in `lengths`. Anything else gives NULL, and no error. */
+static PyObject *view_of(Route *self, PyObject *array, bool vouched, int flags, Py_buffer *view,
+                         Py_ssize_t lengths[MOST_DIMENSIONS]) {
     if (vouched) {
-        view->ndim = 1, view->shape = &view->itemsize;
-        bool is_valid = PyTuple_Check(array) && parse(&PyTuple_GET_ITEM(array, 0), PyTuple_GET_SIZE(array),
-                                                      "nnno", &view->buf, &view->len, view->shape, &dtype);
-        return is_valid ? Py_NewRef(dtype) : NULL;
+        PyObject *shape, *dtype, *tensor;
+        if (!PyTuple_Check(array) ||
+            !parse(&PyTuple_GET_ITEM(array, 0), PyTuple_GET_SIZE(array), "nnooo", &view->buf, &view->len,
+                   &shape, &dtype, &tensor) ||
+            !PyTuple_Check(shape) || PyTuple_GET_SIZE(shape) > MOST_DIMENSIONS)
+            return NULL;
+        view->ndim = PyTuple_GET_SIZE(shape), view->shape = lengths;
+        for (int i = 0; i < view->ndim; i++)
+            if ((lengths[i] = number_of(PyTuple_GET_ITEM(shape, i))) < 0) return NULL;
+        return Py_NewRef(dtype);
     }
     if ((PyObject *)Py_TYPE(array) != self->array_type) return NULL;
     if (PyObject_GetBuffer(array, view, flags | PyBUF_ND)) return PyErr_Clear(), NULL;
@@ -104,16 +116,12 @@ static bool has(PyObject *form, int field, PyObject *value) {
     return PyObject_RichCompareBool(PyTuple_GET_ITEM(form, field), value, Py_EQ) == 1;
 }
 
-static int64_t number_of(PyObject *value) {
-    int overflow;
-    return PyLong_CheckExact(value) ? PyLong_AsLongLongAndOverflow(value, &overflow) : -1;
-}
-
 static PyObject *send(Route *self, bool vouched, PyObject *const *args) {
     PyObject *scope = args[2], *kind = args[3];
     int64_t tag = number_of(args[1]);
     Buffer data = {0};
-    Owned *dtype = view_of(self, args[0], vouched, 0, &data);
+    Py_ssize_t lengths[MOST_DIMENSIONS];
+    Owned *dtype = view_of(self, args[0], vouched, 0, &data, lengths);
     if (!dtype || tag >> 32 || data.len > MOST_WHOLE_BYTES || data.ndim > MOST_DIMENSIONS) return decline();
     /* Only the very same dtype will do, since equality overlooks metadata. */
     Owned *form = self->form && !memcmp(&PyTuple_GET_ITEM(self->form, 0), (PyObject *[]){scope, kind, dtype},
@@ -180,8 +188,9 @@ static PyObject *take_heading(Route *self, Cursor *from, int64_t tag, Heading *h
     return packed ? keep_form(self, CALL_METHOD(_form, (PyObject *)self, packed)) : NULL;
 }
 
-static PyObject *new_array(Route *self, PyObject *form, Heading *heading) {
-    Owned *shape = has(form, KIND, array_name) ? PyTuple_New(heading->dimensions) : NULL;
+/* Returns an array, or a tensor's `Elements`. */
+static PyObject *new_value(Route *self, bool is_tensor, PyObject *dtype, Heading *heading) {
+    Owned *shape = PyTuple_New(heading->dimensions);
     double elements = 1;
     for (int i = 0; shape && i < heading->dimensions; elements *= heading->shape[i++]) {
         PyObject *length = PyLong_FromSsize_t(heading->shape[i]);
@@ -189,14 +198,16 @@ static PyObject *new_array(Route *self, PyObject *form, Heading *heading) {
         PyTuple_SET_ITEM(shape, i, length);
     }
     if (!shape || elements > MOST_WHOLE_BYTES) return NULL;
-    return PyObject_Vectorcall(self->helper, (PyObject *[]){shape, PyTuple_GET_ITEM(form, DTYPE)}, 2, NULL);
+    if (is_tensor) return CALL_METHOD(_new_tensor, (PyObject *)self, shape, dtype);
+    return PyObject_Vectorcall(self->helper, (PyObject *[]){shape, dtype}, 2, NULL);
 }
 
-/* Copies the next message, and leaves it in the ring. Returns the array, or NULL. */
+/* Copies the next message, and leaves it in the ring. Returns the array or tensor, or NULL. */
 static PyObject *copy_message(Route *self, bool vouched, PyObject *const *args, Cursor *from, Stamp *stamp) {
     Buffer into = {0};
     Owned *array = args[0] == Py_None ? NULL : Py_NewRef(args[0]);
-    Owned *dtype = array ? view_of(self, array, vouched, PyBUF_WRITABLE, &into) : NULL;
+    Py_ssize_t lengths[MOST_DIMENSIONS];
+    Owned *dtype = array ? view_of(self, array, vouched, PyBUF_WRITABLE, &into, lengths) : NULL;
     if ((array && !dtype) || into.len > MOST_WHOLE_BYTES) return NULL;
     Counter *written = counter(self->ring->counters, 0);
     int64_t start = from->at;
@@ -212,8 +223,11 @@ static PyObject *copy_message(Route *self, bool vouched, PyObject *const *args, 
     prefetch_frame(from, USUAL_ENVELOPE_BYTES);
     Owned *form = take_heading(self, from, number_of(args[1]), &heading);
     if (!form || !has(form, SCOPE, args[2])) return NULL;
-    if (!array && (array = new_array(self, form, &heading)))
-        dtype = view_of(self, array, false, PyBUF_WRITABLE, &into);
+    if (!array) {
+        vouched = !has(form, KIND, array_name);
+        array = new_value(self, vouched, PyTuple_GET_ITEM(form, DTYPE), &heading);
+        if (array) dtype = view_of(self, array, vouched, PyBUF_WRITABLE, &into, lengths);
+    }
     if (!dtype || !has(form, DTYPE, dtype) || into.len > MOST_WHOLE_BYTES ||
         into.ndim != heading.dimensions ||
         (into.ndim && memcmp(into.shape, heading.shape, into.ndim * sizeof *into.shape)))
@@ -222,7 +236,7 @@ static PyObject *copy_message(Route *self, bool vouched, PyObject *const *args, 
     if (!is_usual(self) || self->ring->position != start) return NULL;
     *stamp = heading.stamp;
     return take_whole(self->ring, from, into.buf, into.len, *(int64_t *)self->count.buf + 1)
-               ? Py_NewRef(array)
+               ? Py_NewRef(vouched ? PyTuple_GET_ITEM(array, TENSOR) : array)
                : NULL;
 }
 
@@ -280,7 +294,7 @@ static PyMethodDef functions[] = {
     EXPORT(send_array), EXPORT(send_at), EXPORT(recv_array), EXPORT(recv_at), {NULL}};
 ON_IMPORT(module) {
     return INTERN(dtype) || INTERN(command) || INTERN(spans) || INTERN(acquire) || INTERN(locked) ||
-           INTERN(array) || INTERN(_stamp) || INTERN(_form) || INTERN(_first_taken) ||
+           INTERN(array) || INTERN(_stamp) || INTERN(_form) || INTERN(_first_taken) || INTERN(_new_tensor) ||
            !(routes = PyDict_New()) || PyModule_AddObjectRef(module, "routes_by_stream", routes) ||
            PyModule_AddType(module, &RouteType) || PyModule_AddFunctions(module, functions);
 }
