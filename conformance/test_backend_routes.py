@@ -60,17 +60,6 @@ def test_a_recv_leaves_the_messages_of_other_tags_groups_and_earlier_receives(wo
     assert workers[0].call(pass_on, workers[1]).get(2) == [1, 2, 3, 4, 5, 6]
 
 
-def test_a_view_of_a_freed_storage_is_refused(workers):
-    def use_freed():
-        (view := torch.ones(8)[2:]).untyped_storage().resize_(0)
-        with pytest.raises(TypeError, match="freed"):
-            dist.all_reduce(view)
-        with pytest.raises(TypeError, match="freed"):
-            dist.send(view, 2)
-
-    workers[0].on(1).call(use_freed).gather()
-
-
 def test_oarlocks_own_calls_need_no_general_path_for_tensors(workers):
     def pass_on():
         dtypes = torch.bool, torch.bfloat16, torch.float8_e5m2, torch.int64
@@ -83,12 +72,24 @@ def test_oarlocks_own_calls_need_no_general_path_for_tensors(workers):
                     oarlock.send(x, 2)
                 oarlock.barrier()
                 if oarlock.rank() == 2:
-                    assert oarlock.recv(1, out=(out := torch.empty_like(x))) is out and out._version == 1
+                    out = torch.empty_like(x)
+                    assert oarlock.recv(1, out=out) is out and out._version == 1
                     for got in (out, oarlock.recv(1)):
                         assert (got.dtype, got.stride(), got.tolist()) == (dtype, x.stride(), x.tolist())
                         assert got.untyped_storage().resizable()
 
     workers[0].call(pass_on).gather()
+
+
+def test_a_view_of_a_freed_storage_is_refused(workers):
+    def use_freed():
+        (view := torch.ones(8)[2:]).untyped_storage().resize_(0)
+        with pytest.raises(TypeError, match="freed"):
+            dist.all_reduce(view)
+        with pytest.raises(TypeError, match="freed"):
+            dist.send(view, 2)
+
+    workers[0].on(1).call(use_freed).gather()
 
 
 def test_a_tensor_that_is_more_than_its_bytes_keeps_the_rest(workers):

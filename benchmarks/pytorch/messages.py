@@ -47,7 +47,7 @@ def round_trip_us(name, kib, block):
     return took_us
 
 
-def exchange_us(block):
+def exchange_us(name, block):
     random = np.random.default_rng(block)
     counts = random.multinomial(128, random.dirichlet(np.full(SIZE, 2.0), (32, 1)), (32, SIZE))
     labels = random.random(counts.shape, "f4")
@@ -57,8 +57,12 @@ def exchange_us(block):
 
     due = [rows(i, slice(None), RANK) for i in range(32)]
     calls = [(-due[i], rows(i, RANK), c[:, RANK].tolist(), c[RANK].tolist()) for i, c in enumerate(counts)]
-    took_us = timed_us(dist.all_to_all_single, calls)
-    assert all(call[0].equal(each) for call, each in zip(calls, due, strict=True))
+    if name == "alltoallv":
+        got, arrays = [], [(x.numpy(), sent) for _, x, _, sent in calls]
+        took_us = timed_us(lambda x, sent: got.append(oarlock.alltoallv(x, sent)), arrays)
+    else:
+        got, took_us = calls, timed_us(dist.all_to_all_single, calls)
+    assert all(np.array_equal(result[0], each) for result, each in zip(got, due, strict=True))
     return took_us
 
 
@@ -67,7 +71,8 @@ figures = {
     for kib, blocks in ((16, 101), (64 << 10, 5))
     for name in WAYS
 }
-figures["all_to_all_single, 64 KiB"] = [exchange_us(block) for block in range(41)]
+for name in ("alltoallv", "all_to_all_single"):
+    figures[f"{name}, 64 KiB"] = [exchange_us(name, block) for block in range(41)]
 if RANK == 0:
     for name, times_us in figures.items():
         print(f"{name:32}{statistics.median(times_us):9.1f} µs")

@@ -159,6 +159,55 @@ def test_a_value_does_not_span_an_unseen_error(session):
         unseen.gather()
 
 
+def isend(value, tag=0):
+    (p2p := current().p2p).wait(p2p.isend(np.full(3, value), 1, "a group", tag))
+
+
+def irecv(tag=0):
+    return current().p2p.irecv(np.zeros(3, int), [0], "a group", tag)
+
+
+def awaited(transfer):
+    assert current().p2p.wait(transfer)
+    return transfer.buffer[0]
+
+
+def leave_receives_to_their_waits():
+    driver = current().p2p._peers[0].reading
+    driver.start = driver.wake = lambda: None
+
+
+@pytest.mark.parametrize("tags", [(0, 1, 0, 1), (1, 1, 0, 0)])
+def test_posted_receives_are_filled_in_order_whichever_is_awaited(session, tags):
+    def receive():
+        leave_receives_to_their_waits()
+        if not tags[0]:
+            current().p2p._dispatch = None
+        return [awaited(each) for each in [irecv(tag) for tag in tags][::-1]][::-1]
+
+    session.call(lambda: oarlock.rank() or [isend(value, value % 2) for value in range(2, 6)]).gather()
+    assert session.on(1).call(receive).gather() == [[3, 5, 2, 4] if tags[0] else [2, 3, 4, 5]]
+
+
+def test_no_posted_receive_spans_an_unseen_error(session):
+    def step():
+        if not oarlock.rank():
+            return isend(1), isend(2), oarlock.store().set("sent", b"")
+        oarlock.store().wait(["sent"], 60)
+        leave_receives_to_their_waits()
+        current().p2p._dispatch = None
+        for transfer in [irecv(), irecv()][::-1] * 2:
+            with pytest.raises(oarlock.CollectiveRefused):
+                awaited(transfer)
+        return "refused"
+
+    unseen = session.call(lambda: 1 / (1 - oarlock.rank()))
+    session.recover()  # Until then, no route takes anything.
+    assert session.call(step).gather()[1] == "refused"
+    with pytest.raises(oarlock.CommandError, match="ZeroDivisionError"):
+        unseen.gather()
+
+
 def test_a_forked_child_cannot_send(session):
     def fork():
         if not (child := os.fork()):

@@ -7,8 +7,9 @@ in MPI. A message that is read before its receive was posted waits in memory.
 
 from __future__ import annotations
 
+import operator
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -72,7 +73,7 @@ class Matching:
         self._revocation = revocation
         self.lock = threading.Lock()
         self.posted: list[Transfer] = []
-        """Receives that have no message yet, oldest first."""
+        """Receives that have no message yet. Those that want the same peer are in order of age."""
         self.unexpected: list[Message] = []
 
     def is_wanted(self, rank: int) -> bool:
@@ -93,6 +94,25 @@ class Matching:
             if self._pair(transfer, message):
                 return self.posted.pop(index)
         return None
+
+    def fill_oldest(self, rank: int, command: int, fill: Callable[[Any, int, str], Any]) -> bool:
+        """Offers a route the oldest receive that wants `rank`. Returns whether that is now done.
+
+        The caller holds the peer's driver, and not `lock`. Meanwhile nobody can pair or refuse the receive.
+        """
+        with self.lock:
+            transfer = next((each for each in self.posted if rank in each.peers), None)
+            if not transfer or len(transfer.peers) > 1 or transfer.command != command or not transfer.scope:
+                return False
+            self.posted.remove(transfer)
+        if (result := fill(transfer.buffer, transfer.tag, transfer.scope)) is None:
+            with self.lock:
+                self.posted.insert(0, transfer)
+                self.refuse_hopeless()
+        else:
+            transfer.unlike = None if result is transfer.buffer else result
+            transfer.complete()
+        return transfer.done
 
     def _pair(self, transfer: Transfer, message: Message) -> bool:
         peer, tag, header, stamp, _ = message
@@ -136,3 +156,9 @@ class Matching:
             else:
                 kept.append(message)
         self.unexpected[:] = kept
+
+
+def checked_tag(tag: int) -> int:
+    if not 0 <= (tag := operator.index(tag)) < 1 << 32:
+        raise ValueError(f"tag must be from 0 to 2**32 - 1, not {tag}")
+    return tag

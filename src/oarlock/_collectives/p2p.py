@@ -10,7 +10,6 @@ message's time. For an array or a tensor, callers first try a route (routes.py).
 from __future__ import annotations
 
 import math
-import operator
 import os
 import time
 from collections import deque
@@ -25,7 +24,7 @@ from oarlock._codec.values import Serialized, load
 from oarlock._collectives.agreement import check_message, refuse_value
 from oarlock._collectives.buffers import array_in, deliver, describe, is_plain, to_overwrite
 from oarlock._collectives.links import Links
-from oarlock._collectives.matching import OWN_SCOPE, Matching, Message, Transfer
+from oarlock._collectives.matching import OWN_SCOPE, Matching, Message, Transfer, checked_tag
 from oarlock._collectives.messages import Header, Kind, Reader, Writer
 from oarlock._collectives.nonblocking import Driver
 from oarlock._collectives.notices import Tender
@@ -75,7 +74,7 @@ class PointToPoint:
         self._tender.wake()
 
     def send(self, value: Any, rank: int, tag: int) -> None:
-        health, peer, tag = self._health, self._peer(rank, "send to"), _checked(tag)
+        health, peer, tag = self._health, self._peer(rank, "send to"), checked_tag(tag)
         kind: Kind = "array"
         if not is_plain(value):
             kind, value = "pickle", Serialized(value, on_progress=peer.writer.moved)
@@ -96,7 +95,7 @@ class PointToPoint:
         health.leave_exchange("send", entered_ns, peer.writer.note_caller())
 
     def receive(self, rank: int, tag: int, out: Any) -> Any:
-        tag = _checked(tag)
+        tag = checked_tag(tag)
         if elements := plain_elements(out):
             note_write(out)
             if recv_at(rank, elements, tag, OWN_SCOPE) is out:
@@ -132,17 +131,17 @@ class PointToPoint:
                     if value is not None:
                         if header.standing or health.misses.known:
                             check_message(health, rank, stamp[0], header.standing)
-                        self._judge(peer, rank, stamp, header.news, command)
+                        if unlike := self._judge(peer, stamp, header.news, command):
+                            self._refuse_value(rank, command, unlike)
                         return header.kind, value
             finally:
                 peer.reading.release()
         self.wait(transfer := self._post_receive(into, (rank,), OWN_SCOPE, tag, command, targets))
         return transfer.kind, transfer.buffer
 
-    def _judge(self, peer: Peer, rank: int, stamp: Stamp, news: News, command: int) -> None:
+    def _judge(self, peer: Peer, stamp: Stamp, news: News, command: int) -> tuple[int, Entry] | None:
         peer.ledger.hear(sent_in := self._first_key + stamp[0], news)
-        if unlike := peer.ledger.take(sent_in, self._first_key + command):
-            self._refuse_value(rank, command, unlike)
+        return peer.ledger.take(sent_in, self._first_key + command)
 
     def _add_routes(self, rank: int, peer: Peer) -> None:
         health, revocation, matching = self._health, self._revocation, self._matching
@@ -151,12 +150,16 @@ class PointToPoint:
             found = self._stamp(rank)
             return None if peer.ledger.tell(self._first_key + health.command) else found
 
+        def record(stamp: Stamp) -> tuple[int, Entry] | None:
+            with matching.lock:
+                revocation.note_taken(rank, stamp, health.command, health.targets)
+                revocation.hear(rank, stamp)
+                return self._judge(peer, stamp, None, health.command)
+
         def taken(stamp: Stamp) -> None:
             try:
-                with matching.lock:
-                    revocation.note_taken(rank, stamp, health.command, health.targets)
-                    revocation.hear(rank, stamp)
-                self._judge(peer, rank, stamp, None, health.command)
+                if unlike := record(stamp):
+                    self._refuse_value(rank, health.command, unlike)
             finally:
                 peer.reading.release()
 
@@ -164,12 +167,14 @@ class PointToPoint:
         if not routes[2 * rank] and type(peer.writer.stream) is RingTransport:
             routes[2 * rank] = Outlet(peer.writer, peer.writing, (*failures, peer, "sends"), stamp)
         if not routes[2 * rank + 1] and type(peer.reader.stream) is RingTransport:
-            queued = matching, "posted", matching, "unexpected", peer, "is_draining", self, "_started"
-            routes[2 * rank + 1] = Inlet(peer.reader, peer.reading, failures + queued, taken)
+            queued = matching, "posted", matching, "unexpected", self, "_started"
+            unusual = *failures, peer, "is_draining"
+            peer.inlet = Inlet(peer.reader, None, unusual, record)
+            routes[2 * rank + 1] = Inlet(peer.reader, peer.reading, unusual + queued, taken)
 
     def isend(self, array: np.ndarray, rank: int, scope: str, tag: int) -> Transfer:
         """Starts to send a C-contiguous array, which must not change until the transfer is done."""
-        peer, tag = self._peer(rank, "send to"), _checked(tag)
+        peer, tag = self._peer(rank, "send to"), checked_tag(tag)
         transfer = Transfer(True, (rank,), scope, tag, "array", array)
         transfer.stamp = self._stamp(rank)
         transfer.news = peer.ledger.tell(self._first_key + transfer.stamp[0])
@@ -181,7 +186,7 @@ class PointToPoint:
 
     def irecv(self, into: np.ndarray, ranks: Sequence[int], scope: str, tag: int) -> Transfer:
         """Starts to receive from any one of `ranks`. `into` is the transfer's `buffer`."""
-        peers, tag = [self._peer(rank, "recv from") for rank in ranks], _checked(tag)
+        peers, tag = [self._peer(rank, "recv from") for rank in ranks], checked_tag(tag)
         transfer = self._post_receive(into, ranks, scope, tag, self._health.command, self._health.targets)
         if not transfer.done:
             for peer in peers:
@@ -221,10 +226,8 @@ class PointToPoint:
         by_this_thread = len(transfer.peers) == 1 and timeout_s == math.inf
         if by_this_thread:
             self._started.discard(driver)
-        is_small_send = (
-            transfer.is_send and getattr(transfer.buffer, "nbytes", math.inf) <= _SELDOM_BLOCKS_BYTES
-        )
-        if not (by_this_thread and is_small_send):
+        size_bytes = getattr(transfer.buffer, "nbytes", math.inf)
+        if not (by_this_thread and transfer.is_send and size_bytes <= _SELDOM_BLOCKS_BYTES):
             started, self._started = self._started, set()
             for other in list(started):
                 other.wake()
@@ -323,6 +326,10 @@ class PointToPoint:
     def _read_next(self, rank: int) -> None:
         peer = self._peers[rank]
         try:
+            if peer.inlet and not on_helper_thread():
+                if self._matching.fill_oldest(rank, self._health.command, peer.inlet.fill):
+                    return self._spread_failure()
+                self._health.enter_exchange()  # The route has stopped that clock.
             self._dispatch(rank, *peer.reader.read_header())
             peer.is_draining = peer.is_draining and self._may_drain(rank)
         except BaseException as error:
@@ -441,9 +448,8 @@ class PointToPoint:
             transfer = peer.filling = matching.take_posted(message)
         if transfer:
             self._check(rank, transfer.tag, transfer.buffer, tag, header)
-        message = Message(
-            rank, tag, header, stamp, peer.reader.read_body(header, transfer.buffer if transfer else None)
-        )
+        value = peer.reader.read_body(header, transfer.buffer if transfer else None)
+        message = Message(rank, tag, header, stamp, value)
         peer.reader.moved()
         with matching.lock:  # A receive may have been posted while the bytes were arriving.
             transfer = peer.filling = transfer or matching.take_posted(message)
@@ -490,9 +496,3 @@ class PointToPoint:
 
     def _refuse(self, rank: int, expected: str, sent: str) -> NoReturn:
         self._health.fail(f"expected {expected} in a recv, but rank {rank} sent {sent}", CollectiveMismatch)
-
-
-def _checked(tag: int) -> int:
-    if not 0 <= (tag := operator.index(tag)) < 1 << 32:
-        raise ValueError(f"tag must be from 0 to 2**32 - 1, not {tag}")
-    return tag

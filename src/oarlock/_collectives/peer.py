@@ -9,6 +9,7 @@ from oarlock._collectives.matching import Transfer
 from oarlock._collectives.messages import Reader, Writer
 from oarlock._collectives.nonblocking import Driver
 from oarlock._collectives.revocation import Stamp
+from oarlock._collectives.routes import Inlet
 from oarlock._health.pair_ledger import PairLedger
 
 
@@ -29,3 +30,5 @@ class Peer:
     """The receive of the message that is being read."""
     marker: Transfer | None = None
     """While `recover` waits for the peer's."""
+    inlet: Inlet | None = None
+    """The route for a receive that has been posted."""

@@ -24,11 +24,13 @@ from oarlock._collectives.ring_transport import RingTransport
 from oarlock._native import Route
 
 
-def _arguments(end: Reader | Writer, driver: Driver, unset: tuple[object, ...], helper: object) -> list[Any]:
+def _arguments(
+    end: Reader | Writer, driver: Driver | None, unset: tuple[object, ...], helper: object
+) -> list[Any]:
     health, link = end.health, end.stream
     assert isinstance(link, RingTransport)
     unset += end, "round", health.worker, "cause", health.misses, "known"
-    locks = driver.stepping, link.writing
+    locks = (driver.stepping, link.writing) if driver else (link.writing,)
     return [link.ring, health, health.words, health.table.head, end.count, unset, locks, np.ndarray, helper]
 
 
@@ -48,9 +50,16 @@ class Outlet(Route):
 
 class Inlet(Route):
     def __init__(
-        self, reader: Reader, driver: Driver, unset: tuple[object, ...], taken: Callable[[Stamp], None]
+        self,
+        reader: Reader,
+        driver: Driver | None,
+        unset: tuple[object, ...],
+        taken: Callable[[Stamp], object],
     ) -> None:
-        """Calls `taken` for a value if either end is in a new command. That must release the driver."""
+        """Calls `taken` for a value if either end is in a new command. That must release the driver.
+
+        A route with no `driver` is for the driver's own steps, which call `fill`.
+        """
         super().__init__(*_arguments(reader, driver, (reader, "made_an_object", *unset), np.empty))
         self._first_taken = taken
 

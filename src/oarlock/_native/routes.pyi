@@ -26,8 +26,11 @@ class Route:
         """`count` has the messages so far. `helper` gives a sender's standing, or a receiver's new array.
 
         `unset` is objects, each followed by the name of an attribute that must be false for a message to
-        move. None of `locks` may be held. The first is acquired for `_first_taken`.
+        move. None of `locks` may be held. The first is acquired for `_first_taken`, except by `fill`.
         """
+
+    def fill(self, out: Any, tag: int, scope: str, /) -> Any:
+        """As `recv_array`. If `_first_taken` returns an objection to the value, this returns that."""
 
 routes_by_stream: dict[Any, list[Route | None]]
 """By health. For each peer, the route to it and the route from it. The functions below return None if there

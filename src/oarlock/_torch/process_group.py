@@ -305,9 +305,10 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
 
     @operation
     def send(self, tensors: list[Any], destination: int, tag: int = 0) -> Any:
-        p2p, peer = current().p2p, self._members.session_rank(destination)
-        array = readable(_only(tensors))
-        if send_array(peer, array, tag, self._scope, "array"):
+        p2p, peer, tensor = current().p2p, self._members.session_rank(destination), _only(tensors)
+        if (elements := plain_elements(tensor, True)) and send_at(peer, elements, tag, self._scope, "array"):
+            return Finished([])
+        if send_array(peer, array := readable(tensor), tag, self._scope, "array"):
             return Finished([])
         transfer = p2p.isend(array, peer, self._scope, tag)
         if self._streams:
@@ -327,9 +328,8 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
     def _receive(self, tensor: Any, peers: list[int], tag: int) -> Any:
         p2p, array = current().p2p, target(tensor)
         transfer = p2p.irecv(array.ravel(), peers, self._scope, tag)
-        return show_to_graphs(
-            self._message(TransferWork(p2p, transfer, self._members.ranks, array)), [tensor]
-        )
+        work = TransferWork(p2p, transfer, self._members.ranks, None if array.flags.c_contiguous else array)
+        return show_to_graphs(self._message(work), [tensor])
 
     # Torch's older names for the same methods.
     _allgather_base = all_gather_single

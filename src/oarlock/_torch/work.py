@@ -133,7 +133,7 @@ class CollectiveWork(dist.Work):  # type: ignore[misc]
 
 
 class TransferWork(dist.Work):  # type: ignore[misc]
-    """An `isend`, or an `irecv` that fills `into`. `ranks` are the session's ranks of the group's members."""
+    """An `isend`, or an `irecv` whose wait may copy to `into`. `ranks` are the members' in the session."""
 
     def __init__(
         self, p2p: PointToPoint, transfer: Transfer, ranks: list[int], into: np.ndarray | None
@@ -145,7 +145,6 @@ class TransferWork(dist.Work):  # type: ignore[misc]
     def wait(self, timeout: timedelta | None = None) -> bool:
         _wait(self._p2p.wait, self._transfer, timeout)
         if (into := self._into) is not None:
-            # NumPy skips a copy onto the very same memory.
             into[...], self._into = self._transfer.buffer.reshape(into.shape), None
         work_registry.note_waited(self)
         return True

@@ -240,7 +240,7 @@ static PyObject *copy_message(Route *self, bool vouched, PyObject *const *args, 
                : NULL;
 }
 
-static PyObject *receive(Route *self, bool vouched, PyObject *const *args) {
+static PyObject *receive(Route *self, bool vouched, bool is_locked, PyObject *const *args) {
     if (!is_usual(self)) return decline();
     volatile int64_t *words = self->words.buf;
     int64_t command = running_command(self);
@@ -255,19 +255,27 @@ static PyObject *receive(Route *self, bool vouched, PyObject *const *args) {
     publish(counter(self->ring->counters, 1), self->ring->position = from.at);
     ++*(int64_t *)self->count.buf, words[MOVED_NS] = now;
     if (command != self->command || stamp.command != self->stamp.command) {
-        Owned *is_held = CALL_METHOD(acquire, PyTuple_GET_ITEM(self->locks, 0));
+        Owned *is_held =
+            is_locked ? Py_NewRef(Py_True) : CALL_METHOD(acquire, PyTuple_GET_ITEM(self->locks, 0));
         Owned *fields =
             Py_BuildValue("LLLL", stamp.command, stamp.failed_in, stamp.marker, stamp.first_failed_in);
         Owned *reply = is_held && fields ? CALL_METHOD(_first_taken, (PyObject *)self, fields) : NULL;
-        if (!reply) return NULL;
+        if (reply != Py_None) return Py_XNewRef(reply);
         self->command = command, self->stamp = stamp;
     }
     return Py_NewRef(array);
 }
 
+static PyObject *py_fill(Route *self, ARGUMENTS) {
+    REQUIRE(arg_count == 3);
+    return receive(self, false, true, args);
+}
+
+static PyMethodDef methods[] = {EXPORT(fill), {NULL}};
 static PyTypeObject RouteType = {PyVarObject_HEAD_INIT(NULL, 0) "oarlock._native.Route",
                                  sizeof(Route),
                                  .tp_flags = Py_TPFLAGS_BASETYPE,
+                                 .tp_methods = methods,
                                  .tp_new = PyType_GenericNew,
                                  .tp_init = (initproc)init,
                                  .tp_dealloc = (destructor)destroy};
@@ -280,7 +288,8 @@ static PyObject *dispatch(bool reads, bool vouched, ARGUMENTS) {
     if (!table || !PyList_Check(table) || peer >= (size_t)PyList_GET_SIZE(table) / 2) Py_RETURN_NONE;
     Owned *route = Py_NewRef(PyList_GET_ITEM(table, 2 * peer + reads));
     if (!PyObject_TypeCheck(route, &RouteType)) Py_RETURN_NONE;
-    return (reads ? receive : send)((Route *)route, vouched, args + 1);
+    if (reads) return receive((Route *)route, vouched, false, args + 1);
+    return send((Route *)route, vouched, args + 1);
 }
 
 static PyObject *py_send_array(PyObject *module, ARGUMENTS) {
