@@ -62,6 +62,12 @@ def _is_reader_cut_off(history, call):
     return any(each["kind"] == "silence" for each in [*own, *_met(history, call, "controller-links")])
 
 
+def _explains(fault, save):
+    """Whether it came between the controller and the host that the save's error names, during that save."""
+    is_named = any(f"{host}:" in save["error"]["text"] for host in _struck_hosts([fault]))
+    return save["begin"] < fault["t"] and (is_named or fault["target"].startswith("controller"))
+
+
 def _earlier(history, call, *names):
     return [
         c for c in _calls(history, *names) if c["version"] == call["version"] and c["begin"] < call["begin"]
@@ -93,8 +99,11 @@ def durability(history):
 
 
 def bound(history):
+    """All of a call's time counts, except while its own process was stopped."""
     for call in _unavailable(history):
-        if (took_s := call["end"] - call["begin"]) > BOUND_S and not _met(history, call, "controller"):
+        stops = (each for each in _met(history, call, "controller") if each["kind"] != "kill")
+        stopped_s = sum(min(each["healed"], call["end"]) - max(each["t"], call["begin"]) for each in stops)
+        if (took_s := call["end"] - call["begin"] - stopped_s) > BOUND_S:
             yield f"version {call['version']} was found unavailable only after {took_s:.1f} s"
 
 
@@ -120,7 +129,7 @@ def alarms(history):
             for each in faults
         )
         if error["type"] == "Unavailable":  # A save also fails if a host that has taken a copy is lost.
-            is_excused = call["call"] == "restore" or bool(faults)
+            is_excused = call["call"] == "restore" or any(_explains(each, call) for each in faults)
         else:
             is_excused = error["ending"] and is_hit
         if not is_excused:
