@@ -90,6 +90,7 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | [Teams: one leader for each shared core](teams.md) | Where workers outnumber cores, one on each core does the reducing. |
 | [Leaving a core that a foreign thread holds](leaving-a-taken-core.md) | A worker moves when another program keeps its home busy. |
 | [Under a busy hypervisor, workers keep their cores](steal-time.md) | Workers spin between commands while the host loses time to its hypervisor. |
+| [Sleeps that cause more sleeps](sleeps-that-cause-more-sleeps.md) | Under steal time, a collective spins for longer than a wake-up takes. |
 | [Waiting for a network](waiting-for-a-network.md) | Why sums on real links were behind bare sockets, and how long to spin for one. |
 | [Waiting under a CPU quota](waiting-under-a-quota.md) | Spinning is rationed where a container pays for it. |
 

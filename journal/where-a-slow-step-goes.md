@@ -84,9 +84,27 @@ So every part that is left is worth a few percent, and the gap to Intel MPI is l
 
 The last row is the price of [streams taking turns](bulk-traffic-gives-way.md). For the one before it, a session's only stream now gets few receipts. Two turns then took 30 and 49 ms against 30 and 42, which settles nothing.
 
+## The slowest steps, once more
+
+In 750 steps at b039b3b, on 2 × 8 quiet Zen 3 cores, the median was 10.7 ms and the p99 32.4. The 14 slowest all had batches of 22 to 32. Their sums took 25 to 37 ms, and the way there and back 3 to 8.
+Five were the first of their size, whose first sum took 1.2 to 4.7 ms where 0.7 is usual. So the p99 is still the cost of 64 large sums. These are medians of 80 steps of batch 30, in one session:
+
+| Change | Wait, ms | Why it was not kept |
+|---|---|---|
+| None | 25.4 | |
+| Spinning between steps | 23.6 | It keeps all 16 cores busy. |
+| Going home in every wait, even with a core each | 24.3 | Not timed beside other sessions or programs. It is the one to try next: 13% of sums began away from home. |
+| Short polls, even with no core to spare | 25.1 | Within the noise |
+| Reno, at the workers and the controller | 25.3 | The same |
+| Ordinary stores for the result | 26.0 | No gain |
+
+With 64 workers on 8 × 4 cores, a step's sums took a mean of 43 ms, against 32 to 35 with no small commands. The driver's own wake-ups cost nothing that we could see, and batches of 20 ms in place of 5 gave 40.
+So the time is lost inside the sums, while the controller and the relays share the workers' cores, and most of it does not follow the number of batches.
+
 ## Under a hypervisor that steals time
 
 We have no quiet run of 2 × 8 cores with all these changes. Three tries fell on a machine whose cores waited 490 to 1,300 s in all for their host, and two did not finish in 140 s.
 In the third, 714 of 750 steps failed with TLS, plain had a p99 of 1.8 s, and Intel MPI 0.33 s. They ran in turn, so the steal may have differed, but we seem to suffer more than Intel does.
 
 On 2 × 2 cores, one quiet round gave 56 steps a second with TLS, 71 plain and 45 for Intel, with a p99 of 65 and 41 ms for the first two. Two rounds under steal gave 5 and 12 with TLS, against Intel's 15 and 36.
+[A later entry](sleeps-that-cause-more-sleeps.md) has the likely cause, and its fix.

@@ -1,10 +1,18 @@
 """A host's load is judged by the shares of its cores' time that are in use, and stolen."""
 
+import os
+import time
+
+import numpy as np
 import pytest
 
+import oarlock
+from oarlock._collectives.context import current
+from oarlock._health.status_table import IS_STOLEN
 from oarlock._host import cpu_load
 from oarlock._os.cpu_limits import Quota
 from oarlock._queues.memory import Load
+from tests.support.fleet import until
 
 LIGHT, CROWDED, STOLEN = Load
 
@@ -39,6 +47,32 @@ def test_a_little_steal_time_changes_nothing(judge):
 def test_steal_time_is_remembered_for_a_minute_while_spinning_hides_it(judge):
     assert judge(20, stolen=2) == [STOLEN]
     assert judge(*[55] * 120) == [STOLEN] * 119 + [LIGHT]
+
+
+def is_stolen():
+    return current().health.table.head[IS_STOLEN]
+
+
+def cpu_s_of_a_late_sum():
+    oarlock.barrier()
+    start_s = time.thread_time()
+    time.sleep(oarlock.rank())
+    assert oarlock.allreduce(np.ones(1)) == 2
+    return time.thread_time() - start_s
+
+
+@pytest.mark.parametrize("transport", ["auto", "tcp"])
+def test_workers_on_a_full_host_hear_of_steal_time_and_still_sleep_in_a_long_wait(
+    transport, tmp_path, monkeypatch
+):
+    (tmp_path / "sitecustomize.py").write_text(
+        "import itertools, oarlock._host.cpu_load as load\n"
+        "load._read_ticks = (load._Ticks(100 * n, 0, 20 * n) for n in itertools.count(1)).__next__"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    with oarlock.Session(2, transport=transport) as session:
+        until(lambda: all(session.call(is_stolen).gather()), 30)
+        assert session.call(cpu_s_of_a_late_sum).gather()[0] < 0.5
 
 
 def test_nobody_spins_on_a_crowded_host(judge):

@@ -34,6 +34,8 @@ REPLIES_OWED_NS = 4
 """Since when the relay has waited for bytes that a worker has written to it, or zero."""
 CORES, SPIN_PRICE = 8, 9
 """How many cores the host may use now. Unless the price is zero, a worker spins for one part in so many."""
+IS_STOLEN = 10
+"""Whether a hypervisor has lately kept the host's cores waiting."""
 FED_NS = 16
 """And a word for each further stream: when the relay last passed on bytes of its commands."""
 

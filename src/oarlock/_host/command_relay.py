@@ -17,7 +17,7 @@ from collections import deque
 from collections.abc import Callable, Mapping
 from typing import Any
 
-from oarlock._health.status_table import CORES, FED_NS, REPLIES_OWED_NS, SPIN_PRICE, StatusTable
+from oarlock._health.status_table import CORES, FED_NS, IS_STOLEN, REPLIES_OWED_NS, SPIN_PRICE, StatusTable
 from oarlock._host import cpu_load
 from oarlock._host.processes import Forwarder
 from oarlock._io.byte_stream import ByteStream, pipe_pair, tcp_pair
@@ -141,7 +141,8 @@ class CommandRelay:
 
     def _show_load(self) -> None:
         self.cpu.update()
-        self._table.head[CORES], self._table.head[SPIN_PRICE] = self.cpu.allowance()
+        head = self._table.head
+        head[CORES], head[SPIN_PRICE], head[IS_STOLEN] = self.cpu.allowance()
         for stream in self._streams.values():
             stream.load[0] = self.cpu.load
 

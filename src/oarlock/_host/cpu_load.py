@@ -56,11 +56,12 @@ class CpuLoad:
         self._ticks = _Ticks()
         self._period = self._stolen_until = self._short_of_cores_until = self._throttled_until = 0
 
-    def allowance(self) -> tuple[int, int]:
-        """The present values of the status table's `CORES` and `SPIN_PRICE`."""
+    def allowance(self) -> tuple[int, int, bool]:
+        """The present values of the status table's `CORES`, `SPIN_PRICE` and `IS_STOLEN`."""
         is_short = self._quota.cores < min(self._workers, len(os.sched_getaffinity(0)))
         is_short |= self._period < self._throttled_until
-        return usable_cores(), is_short * math.ceil(self._workers / self._quota.cores / _SPINNING_SHARE)
+        price = is_short * math.ceil(self._workers / self._quota.cores / _SPINNING_SHARE)
+        return usable_cores(), price, self._period < self._stolen_until
 
     def update(self) -> None:
         """Judges the time since the last call. Call it every `PERIOD_S`."""

@@ -20,5 +20,5 @@ def set_home(first: int, place: int, workers: int, allowance: memoryview, /) -> 
     """This thread is the `place`-th of `workers` on its machine.
 
     Their homes start at the `first`-th core that the thread may use, counting round and round.
-    `allowance` starts with the status table's `CORES` and `SPIN_PRICE`. The process keeps the first for good.
+    `allowance` is the status table's head from `CORES` on. The process keeps the first for good.
     """

@@ -116,6 +116,8 @@ static PyObject *py_fit_steps(PyObject *module, ARGUMENTS) {
     Py_RETURN_NONE;
 }
 
+int64_t spin_left_ns(Call *call) { return MAX(0, call->spin_ns - call->slices * slice_ns); }
+
 /* Runs steps from `*next` on, for one time slice. Returns STEP_DONE only after the last. */
 static Outcome run_slice(PyObject *steps, Py_ssize_t *next, Call *call) {
     call->until_ns = now_ns() + slice_ns, call->moved = false;
@@ -123,9 +125,10 @@ static Outcome run_slice(PyObject *steps, Py_ssize_t *next, Call *call) {
         if (call->moved && now_ns() > call->until_ns) return STEP_MOVED;
         Step *step = (Step *)PyTuple_GET_ITEM(steps, *next);
         Outcome outcome = step->advance(step, call);
-        if (outcome == STEP_WAITING || outcome == LINK_WAITING) return call->moved ? STEP_MOVED : outcome;
+        if (outcome == STEP_WAITING || outcome == LINK_WAITING)
+            return call->slices++, call->moved ? STEP_MOVED : outcome;
         if (outcome != STEP_DONE) return outcome;
-        ++*next, call->phase = 0, call->moved = true;
+        ++*next, call->slices = 0, call->moved = true;
     }
     return STEP_DONE;
 }

@@ -32,7 +32,7 @@ typedef struct {
     uint32_t shortage; /* MAX_MEMBERS less the cores that workers must share. The greatest is passed on. */
     uint32_t distance; /* Of this member's longest link, as in links.py. The greatest is passed on. */
     bool moved; /* A step that is not done sets this if it has made progress. */
-    int phase; /* Zero when a step begins, and then the step's own. */
+    int slices; /* How many have run out while this step waited. */
     int culprit;
     int64_t detail; /* The errno, or the bytes that came before a link closed. */
     int64_t spin_ns, until_ns; /* A wait spins for at most `spin_ns`, and returns at `until_ns`. */
@@ -66,6 +66,8 @@ Step *new_step(Outcome (*advance)(Step *, Call *), PyObject *owner, size_t argum
 bool parse_region(Step *step, PyObject *tuple, Region *region);
 bool parse_output_region(Step *step, PyObject *tuple, Region *region);
 static inline char *locate(Call *call, Region region) { return call->buffers[region.buffer] + region.start; }
+/* How much longer the present step may spin. */
+int64_t spin_left_ns(Call *call);
 /* Runs all the steps, and calls the method `report` of `owner` as run_steps describes. False if that raised.
  */
 bool run_call(PyObject *steps, Py_buffer *buffers[BUFFERS], Call *call, PyObject *owner, const char *report);

@@ -57,15 +57,14 @@ static Slot *slot_at(Rounds *self, size_t line) {
     return (Slot *)((char *)self->slots.buf + MIN(line * 64, self->slots.len - self->slot_bytes));
 }
 
-/* Waits until all have posted this member's last round, with its tag. `phase` is odd once a slice has run
- * out. */
+/* Waits until all have posted this member's last round, with its tag. */
 static Outcome arrive(Rounds *self, long leader, Call *call) {
     if (!self->unread) return STEP_DONE;
     call->culprit = leader < 0 || leader == (long)self->index
                         ? await_round(self->members, self->round, &member(self, 0)->barrier,
-                                      call->phase & 1 ? 0 : call->spin_ns, call->until_ns)
+                                      spin_left_ns(call), call->until_ns)
                         : follow(self->members, self->round, leader, call->until_ns);
-    if (call->culprit >= 0) return call->phase |= 1, STEP_WAITING;
+    if (call->culprit >= 0) return STEP_WAITING;
     if (leader == (long)self->index) wake_sleepers(&member(self, leader)->round, ASLEEP);
     for (size_t m = 0; m < self->members.count; m++) {
         uint64_t tag = member(self, m)->tags[self->round & 3];

@@ -65,7 +65,7 @@ static int runs; /* Under way in this process, on all streams. The GIL guards it
 static bool run_alone(Runner *self, PyObject *const *plan, Py_buffer *source, Py_buffer *result,
                       Call *heard) {
     Buffer scratch = {0};
-    Call call = {.spin_ns = runs > 1 ? self->overlapping_spin_ns : self->spin_ns};
+    Call call = {.spin_ns = runs > 1 ? self->overlapping_spin_ns : outlast_wake_ups(self->spin_ns)};
     Owned *command = PyObject_GetAttr(self->health, names[COMMAND]);
     int64_t *cursor = self->cursor.buf, *members = self->members.buf;
     volatile int64_t *words = self->words.buf, *counts = self->counts.buf;

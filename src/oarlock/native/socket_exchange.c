@@ -123,7 +123,7 @@ static Outcome advance_start(Step *step, Call *call) {
     return STEP_DONE;
 }
 
-/* Spins only in its first time slice, or after bytes have moved. */
+/* It may spin anew after bytes have moved. */
 static Outcome advance_wait(Step *step, Call *call) {
     struct pollfd sockets[2 * MAX_MEMBERS];
     Transfer *heads[2 * MAX_MEMBERS];
@@ -134,14 +134,14 @@ static Outcome advance_wait(Step *step, Call *call) {
         for (size_t i = due = 0; i < call->transfer_count; i++)
             due += call->transfers[i].exchange == (Step *)step->owner;
         if (!due) return STEP_DONE;
-        int64_t now = now_ns(), spin_ns = call->phase && !call->moved ? 0 : call->spin_ns;
+        int64_t now = now_ns(), spin_ns = call->moved ? call->spin_ns : spin_left_ns(call);
         if (now >= call->until_ns || !await_sockets(sockets, count, now + spin_ns, call->until_ns)) break;
         for (size_t i = 0; i < count; i++) heads[i]->blocked = !sockets[i].revents;
     }
     for (Transfer *each = call->transfers; each < call->transfers + call->transfer_count; each++)
         if (!call->moved && each->exchange == (Step *)step->owner)
             each->link->awaited |= 1 << each->direction;
-    return call->phase = 1, LINK_WAITING;
+    return LINK_WAITING;
 }
 
 /* The step has views of its own on the two tables, which nobody else can release. */

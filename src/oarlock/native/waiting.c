@@ -41,6 +41,7 @@ enum {
     LONG_COMPUTE_NS = 300000,
     FREE_SPIN_NS = 20000,
     QUOTA_PERIOD_NS = 100000000,
+    STOLEN_SPIN_NS = 100000000,
 };
 
 int64_t slice_ns = SLICE_NS;
@@ -51,7 +52,7 @@ static bool never_spin;
 
 /* See set_home's stub. The relay keeps it up to date. */
 static const volatile struct Allowance {
-    int64_t cores, spin_price;
+    int64_t cores, spin_price, is_stolen;
 } *allowance;
 
 /* What this thread has learned about the core that it runs on. */
@@ -139,6 +140,12 @@ size_t begin_collective(int64_t now, int64_t computed_ns) {
     core.stays = computed_ns > LONG_COMPUTE_NS && core.allowed_count < core.workers;
     size_t cores = allowance ? MIN(core.allowed_count, (size_t)allowance->cores) : 0;
     return cores && cores < core.workers ? cores : MAX_MEMBERS;
+}
+
+/* One stall sends all who wait to sleep. If the slowest then takes longer to wake than the others spin, they
+   sleep again, and so on in every round. See journal/sleeps-that-cause-more-sleeps.md. */
+int64_t outlast_wake_ups(int64_t spin_ns) {
+    return allowance && allowance->is_stolen ? STOLEN_SPIN_NS : spin_ns;
 }
 
 /* The first absence is short, since the cause may have been a teammate or a hypervisor. Each ends at a

@@ -38,6 +38,8 @@ long await_all(CounterArray array, int64_t target, int64_t spin_ns, int64_t limi
 /* Needs no GIL. Returns what poll does: 0 if nothing was ready by `until_ns`. */
 int await_sockets(struct pollfd *sockets, size_t count, int64_t spin_until_ns, int64_t until_ns);
 
+/* Returns `spin_ns`, or longer while a hypervisor makes wake-ups slow. */
+int64_t outlast_wake_ups(int64_t spin_ns);
 /* For a thread whose last collective ended `computed_ns` ago. Returns how many cores this machine's workers
    have if they must share them, and otherwise MAX_MEMBERS. */
 size_t begin_collective(int64_t now, int64_t computed_ns);
