@@ -385,27 +385,39 @@ async def resume(options: list[str], losses: list[str], notes: int) -> None:
 
 
 async def saving(model: str | None, hosts: str | None) -> None:
-    """Runs differ by more than saving costs, so on and off take turns, of one page's worth of steps."""
+    """Runs differ by more than saving costs, so on and off take short turns. ± is a standard error."""
     from examples.chat.checkpoint import DEFAULT_MODEL, Checkpoint
     from examples.chat.engine import Engine
     from examples.chat.model import PAGE_TOKENS, Sampling
     from examples.chat.replica import Settings, supervise
 
-    async def write(length: int, count: int, waits_s: dict[bool, list[float]] | None = None) -> None:
-        nonlocal is_on
-        tokens = engine.generate(random.choices(range(1000), k=length), count, Sampling())
-        for number in range(count):
-            start_s = time.perf_counter()
-            await anext(tokens)
+    async def write(length: int, count: int) -> None:
+        async for _ in engine.generate(random.choices(range(1000), k=length), count, Sampling()):
             begun.add(asyncio.current_task())
-            if waits_s and (number or count == 1):
-                waits_s[is_on].append(time.perf_counter() - start_s)
-                is_on = is_on if number % PAGE_TOKENS else next(turns)
 
-    print("| Work | Tokens/s: off | on | Ratio | p99 of a step or prompt, ms: off | on |")
-    print("|---" * 6 + "|")
-    turns = itertools.cycle([False, True, True, False])  # Texts grow, which must favour neither.
-    checkpoint, is_on = Checkpoint(model or DEFAULT_MODEL), next(turns)
+    async def time_steps(length: int) -> list[float]:
+        """The switch leads by two steps: one has been issued already, and a save runs beside the next."""
+        nonlocal is_on
+        times_s, count = [], 8 * len(turns) * turn_steps + 3
+        async for _ in engine.generate(random.choices(range(1000), k=length), count, Sampling()):
+            is_on = turns[len(times_s) // turn_steps % len(turns)]
+            times_s.append(time.perf_counter())
+        return list(np.diff(times_s[2:]))
+
+    async def time_prompts(length: int) -> list[float]:
+        nonlocal is_on
+        times_s = [time.perf_counter()]
+        for turn in 3 * turns:
+            is_on = turn
+            await write(length, 1)
+            times_s.append(time.perf_counter())
+        return list(np.diff(times_s))
+
+    print("| Work | Tokens/s: off | on | Cost | p50 of a step or prompt, ms: off | on | p99: off | on |")
+    print("|---" * 8 + "|")
+    # Texts grow, which must favour neither. And each text must fill as many pages while on as while off.
+    turns, turn_steps = [False, True, True, False, True, False, False, True], PAGE_TOKENS // 4
+    checkpoint, is_on = Checkpoint(model or DEFAULT_MODEL), False
     with supervise(checkpoint, Settings(hosts=hosts)) as supervisor:
         engine = Engine(supervisor, 600, (), Settings.saved_tokens)
         engine.saved.has_room = lambda pages: is_on
@@ -415,17 +427,23 @@ async def saving(model: str | None, hosts: str | None) -> None:
             ("32 short chats", 32, 30),
             ("Prompts", 0, 1024),
         ):
-            waits_s, begun = {False: [], True: []}, set()
+            begun = set()
             # Their pages fill in different steps. They begin before the one that is timed, and outlast it.
             others = [asyncio.create_task(write(length + n * 32 // texts, 1000)) for n in range(1, texts)]
             while not all(each in begun or each.done() for each in others):
                 await asyncio.sleep(0.05)
-            for count in [8 * PAGE_TOKENS + 1] if texts else [1] * 8:
-                await write(length, count, waits_s)
+            waits_s = await (time_steps if texts else time_prompts)(length)
             assert all([each.cancel() for each in others]), "a text ended early"
-            off, on = ((texts or length) / np.mean(each) for each in waits_s.values())
-            p99s = (f"{1000 * np.percentile(each, 99):.0f} |" for each in waits_s.values())
-            print(f"| {name} | {off:.1f} | {on:.1f} | {on / off:.3f} |", *p99s, flush=True)
+            rounds = np.reshape(waits_s, (-1, len(turns), turn_steps if texts else 1))
+            off, on = rounds[:, np.logical_not(turns)], rounds[:, turns]
+            costs = (on - off).mean((1, 2)) / on.mean()
+            print(
+                f"| {name} |",
+                *(f"{(texts or length) / each.mean():.1f} |" for each in (off, on)),
+                f"{costs.mean():.1%} ± {costs.std(ddof=1) / len(costs) ** 0.5:.1%} |",
+                *(f"{1000 * np.percentile(each, p):.0f} |" for p in (50, 99) for each in (off, on)),
+                flush=True,
+            )
         print(f"{engine.saved.saved_tokens()} tokens were saved.")
         await engine.saved.close()
 

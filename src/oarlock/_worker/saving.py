@@ -23,9 +23,30 @@ _MOST_THREADS = 8
 
 def offer(cache: CacheClient, value: object, save: str) -> Part:
     health = current_health()
-    serialized, node = Serialized(value, on_progress=health.moved), health.table.node
-    size_bytes = serialized.size_bytes
-    digests, pages = [b""] * chunk_count(size_bytes), Pages(size_bytes, huge=size_bytes >= CHUNK_BYTES)
+    serialized = Serialized(value, on_progress=health.moved)
+    fd = memory_file("oarlock-saved", sealable=True)
+    try:
+        copy = _write if serialized.size_bytes < CHUNK_BYTES else _map_and_fill
+        part = Part(serialized.size_bytes, copy(serialized, fd))
+        seal(fd)
+        cache.tell(OFFER, f"{save} {health.spec.generation} {part.name}", fd)
+        return part
+    finally:
+        os.close(fd)
+
+
+def _write(serialized: Serialized, fd: int) -> bytes:
+    """Returns the digest. Mapping and unmapping so little would hold up the worker's other streams."""
+    rest = memoryview(whole := serialized.whole())
+    while rest:
+        rest = rest[os.write(fd, rest) :]
+    return digest_of([whole])
+
+
+def _map_and_fill(serialized: Serialized, fd: int) -> bytes:
+    """Returns the digests."""
+    health, size_bytes = current_health(), serialized.size_bytes
+    digests, pages, node = [b""] * chunk_count(size_bytes), Pages(size_bytes), health.table.node
 
     def write(index: int) -> None:
         start, stop = chunk_bounds(size_bytes, index)
@@ -35,15 +56,8 @@ def offer(cache: CacheClient, value: object, save: str) -> Part:
         np.concatenate(pieces, out=np.asarray(chunk))
         digests[index] = digest_of([chunk])
 
-    fd = memory_file("oarlock-saved", sealable=True)
-    try:
-        os.ftruncate(fd, size_bytes)
-        pages.share(fd)
-        for_each_chunk(write, range(len(digests)), min(node.cores // node.count, _MOST_THREADS), health.moved)
-        pages.unshare()
-        seal(fd)
-        part = Part(size_bytes, b"".join(digests))
-        cache.tell(OFFER, f"{save} {health.spec.generation} {part.name}", fd)
-        return part
-    finally:
-        os.close(fd)
+    os.ftruncate(fd, size_bytes)
+    pages.share(fd)
+    for_each_chunk(write, range(len(digests)), min(node.cores // node.count, _MOST_THREADS), health.moved)
+    pages.unshare()
+    return b"".join(digests)
