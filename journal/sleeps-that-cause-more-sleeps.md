@@ -31,6 +31,9 @@ A spin used to end with the plan's time slice of 20 ms, and now goes on in the n
 Without steal time nothing changes. There the longer spin gained nothing: the sums took 9.5 ms against 9.2 on 2 × 8 quiet Zen 3 cores, and 17.2 against 17.0 on 2 × 2. It would only spend more CPU time behind a slow rank.
 With 64 workers on 8 × 4 and an eighth of a core really stolen, they took 40.9 against 43.0, which is within the noise.
 
+It is no cure for a machine that is also overloaded. With a load average that rose to 88 on 32 cores, and the thieves, we ran `serve` on 2 × 8 with the rule forced off and on in turn.
+Of 100 steps, 56, 59 and 57 failed without it, and 25, 19 and 27 with it.
+
 ## What we do not know
 
 The imitation shows that slow wake-ups are enough for such a collapse. It does not prove that they caused the one that we saw, and Linux can move a thread away from our thieves, as it cannot from a hypervisor.
