@@ -3,6 +3,7 @@
 It asks the hosts that had them when it was saved, and any that those name. If that soon leaves a part
 unaccounted for, it also asks the save's spares and some of the caller's own hosts. If a part is still
 missing, it asks once more: a copy may have moved from a host that answered late to one that answered early.
+That includes hosts that hung up, as a healthy one does after this process has paused or held its GIL.
 """
 
 from __future__ import annotations
@@ -14,7 +15,7 @@ from functools import partial
 
 from oarlock._controller.saved.client import holds_client
 from oarlock._protocol.holds import Held, Release, Renew
-from oarlock.errors import OarlockError
+from oarlock.errors import OarlockError, PeerClosed
 
 _WIDEN_AFTER_S = 0.25
 _MOST_GUESSES = 80
@@ -67,6 +68,7 @@ class Search:
         if not self.pending:
             self._widen()
         if not self.pending and self._may_ask_again and not all(self.found.values()):
+            self.errors = {host: why for host, why in self.errors.items() if not isinstance(why, PeerClosed)}
             answered, self._asked, self._may_ask_again = self._asked, {*self.errors}, False
             self._ask(answered)
         self._on_change(self)
