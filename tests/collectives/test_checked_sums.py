@@ -38,7 +38,7 @@ def any_bits(count, items, dtype):
 
 
 @pytest.mark.parametrize("flags", [0, WIDE_OUT])
-@pytest.mark.parametrize(("count", "items"), [(2, 31), (3, 2049), (8, 32), (13, 100_003)])
+@pytest.mark.parametrize(("count", "items"), [(2, 31), (3, 2049), (4, 2049), (8, 32), (13, 100_003)])
 @pytest.mark.parametrize("dtype", TYPES)
 def test_any_bits_add_up_alike_in_any_floating_point_mode(dtype, count, items, flags):
     rows, libm = any_bits(count, items, dtype), ctypes.CDLL("libm.so.6")
@@ -59,10 +59,11 @@ def test_any_bits_add_up_alike_in_any_floating_point_mode(dtype, count, items, f
 
 
 @pytest.mark.parametrize("dtype", TYPES)
-def test_every_damaged_byte_is_refused(dtype):
-    rows = any_bits(3, 75, dtype)
+@pytest.mark.parametrize("count", [3, 4], ids=["two passes", "one pass"])
+def test_every_damaged_byte_is_refused(dtype, count):
+    rows = any_bits(count, 75, dtype)
     node, add, out = posted(rows)
-    for member in 1, 2:
+    for member in range(1, count):
         start = node.slots.tobytes().index(rows[member].tobytes())
         for at in range(start, start + rows[member].nbytes):
             node.slots[at] ^= 1
