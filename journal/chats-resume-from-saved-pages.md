@@ -40,7 +40,7 @@ So a chat that is mostly answer, and not prompt, resumes about half a second lat
 ## What is left
 
 The aim was for saving to cost under 5% of steady speed. From the workers' processor time we expected 2 to 3%. On the rack it cost 5.4% for four long chats and 9.0% for 32 short ones, in one run, and with
-local workers 1 to 5%. Where that time goes is not known. Saves share each worker's GIL with its steps, and a pause in one worker holds up all at the next sum. Saving an answer's pages two at a time
+local workers 1 to 5%. [The last section](#where-the-time-goes) explains some of it. Saves share each worker's GIL with its steps, and a pause in one worker holds up all at the next sum. Saving an answer's pages two at a time
 would halve the number of saves, and leave up to 63 tokens to compute after a fault. It was not tried.
 
 Under load, the server gives as many tokens a second as 0.6.0's, within 2%. Its first token comes in half the time, but the gap between tokens is a fifth longer, and half of that rise is from saving.
@@ -50,3 +50,22 @@ The GPT-2 example has not slowed: 84 tokens a second (79-102), against 83 (76-96
 
 Eight clients held three-turn conversations with two replicas and a standby, on the rack with TLS, with a small random model and room for 8,192 saved tokens. Workers were killed, hosts cut off and
 drained, agents paused, and the weights reloaded. All 1,335 answers equalled those of a server that saves nothing, and the longest wait for a token was 1.2 s. After the server's exit, the agents held only the weights.
+
+## Where the time goes
+
+A later profile, on the rack with TLS and a busy machine, found about 4 ms of processor time for each page in a worker, 6 in each agent and 3 in the controller. About 1.3 ms of the worker's is in the interpreter, which steps share.
+
+To see what a step loses, a 19 ms chain of small products and 30 sums ran on 3 hosts beside each of these in turn, 120 times. The table has the median delay.
+
+| On another stream, with a page of 480 KiB | Delay, ms |
+|---|---|
+| Two trivial commands and a fetch, which is the floor | 0.56 |
+| A save that maps its file, fills it and unmaps it | 2.62 |
+| A save that writes its file, as parts under 2 MiB now do | 1.67 |
+| … of an array in place of a tensor; not kept | 1.55 |
+
+Issuing the save after the next step, or keeping one copy, made no clear difference. With 32 chats a page fills in each step of about 130 ms, so 1.67 ms would be 1.3%, and with 4 chats under 0.3%.
+That leaves out the page's copy inside the step, and any cores or caches that workers share with agents. Even the old delay explains only 2 of the 9 points above, and almost none of the 5.4.
+
+Those came from eight long turns, with no estimate of error. The benchmark now takes 64 short turns, and gives a standard error. Its one run so far, on an overloaded machine, settles nothing:
+-28% ± 17% for four long chats, 14% ± 7% for 32 short ones, and 5% ± 4% for prompts.

@@ -41,7 +41,7 @@ The roofline is one copy in memory, since later commands must not alter a save, 
 
 The gain from huge pages is within the noise. They stay because a mapping of them is [hashed over three times as fast](kept-shards.md). The congestion control of a real network is its operator's to choose, and bare sockets would gain too.
 
-A second copy is still received, checked and stored by one thread, at about 1.5 GB/s plain and 0.7 under TLS. No step waits for it.
+A second copy was at first received, checked and stored by one thread, at about 1.5 GB/s plain and 0.7 under TLS. [Large ones now come in ranges](#a-large-copy-comes-in-ranges).
 
 Small parts are bound by wake-ups and Python, and not by bytes: each costs the controller and the agent about 0.7 ms. Workers and agents keep their connections between parts. 250 restores of 4 parts took 1,370, 975, 851, 714 and 769 ms
 with 1, 2, 4, 8 and 16 at once. With connections yet to be made, as after a fault, they took 1,380, 1,044, 963, 968 and 1,246 ms. So four run at once.
@@ -58,3 +58,22 @@ On a busy machine, two agents took 100,000 saves of 1 KiB in 97 s. Each then had
 ## With repairs in place
 
 On c08a880, 384 MiB among 4 workers, plain, took 134 ms on bare sockets, 140 saved with one copy, 280 with two, and 409 through the controller. Under a hypervisor that stole time, those were 211, 344, 621 and 695.
+
+## A large copy comes in ranges
+
+With the default of two copies, a move took 2.1 to 2.5 times as long as bare sockets, against an aim of 1.25. The floor is 45 ms to copy the value, 88 on the link, and about 18 for the readers to map and check it.
+That makes 150 ms, or 1.15 times bare sockets. So a part of 16 MiB or more now comes in ranges, on up to 8 connections from a host, each with a forked process that writes into the agent's file.
+
+Threads were ruled out because the agent forks. Sending while the worker still copies could hide up to 45 ms, but a part has no name or digests until that ends. Neither was built.
+
+One run of two rounds, in ms, on a machine that other jobs used too:
+
+| | Bare sockets | `copies=1` | `copies=2` |
+|---|---|---|---|
+| Plain | 111 | 215 | 217 |
+| TLS | 147 | 325 | 530 |
+
+Plain, the second copy added nothing in that run, where it had doubled the time. But both were at twice bare sockets, so the aim is not shown to be met, and a quiet machine has yet to time it. Under TLS it is missed.
+In a profile under TLS and heavy load, 54% of the receivers' samples were the kernel clearing fresh pages, 5% storing, and 2% each decrypting and hashing.
+
+The chaos seeds save at most 5 MiB a rank, so they do not reach this path. With their sizes set to 17 and 33 MiB, 20 seeds passed.
