@@ -52,6 +52,14 @@ The second row changes four things, and says nothing of each. These were our wro
 - **That the benchmark measured the system.** It pushed 256 shards one after another, in 22 s. It stayed on a session that the supervisor had left. It dated an error by `on_failure`, which once waited 34 s behind a set-up.
   And a host list in the order of machines put most stores on the first.
 
+## The question for 101 machines
+
+Ten machines showed how many agents a core carries, but not what grows with the fleet. Do 1,000 controllers that search 5,000 hosts at once all serve within 60 s, and do those that lose a host
+find room in a fleet that is 90% full within 20 s? Do 120 sessions hold 20,000 commands a second each on 900 hosts, with TLS? The simulation's agents take no time, and 32 cores carry about 200 real ones.
+At 50 and 9 agents on 8 cores, the crowding that held above, both questions need 100 machines, and one more to time `status`.
+
+A second question needs nine: what do this version and TLS make of real links, and does the choice between one hop and two follow a real delay? One machine's links have none.
+
 ## Status
 
 For each host under TLS, on the busy machine:
