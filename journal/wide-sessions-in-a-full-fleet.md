@@ -58,6 +58,14 @@ Ten machines showed how many agents a core carries, but not what grows with the 
 find room in a fleet that is 90% full within 20 s? Do 120 sessions hold 20,000 commands a second each on 900 hosts, with TLS? The simulation's agents take no time, and 32 cores carry about 200 real ones.
 At 50 and 9 agents on 8 cores, the crowding that held above, both questions need 100 machines, and one more to time `status`.
 
+docs/scale.md has the three runs: the load held, and starts and recoveries were in time. The 120 sessions ran only once. Four things showed that ten machines had not, and none is mended:
+
+- **A wide session's search is too slow for a cold start.** In each run, two sessions of 216 to 256 workers had heard 688 or 752 hosts when their 10 s ran out, and lacked 8 to 40 slots. The simulation had placed everybody in 3 s.
+  We suppose that small sessions fill the fleet first, while the wide one's controller shares its cores with 50 agents. Their second attempts served.
+- **120 busy sessions made 122 moves in 180 s,** on machines with 5.0 of 8 cores in use, and 6.5 at most. The records do not give a move's reason, so we cannot say how many left a host that really was slow.
+- **The benchmark takes a session for struck** when a replacement that it set up, and never used, was on a lost host.
+- **Those three sessions each had one step of over 8 s.** We did not find the cause.
+
 A second question needs nine: what do this version and TLS make of real links, and does the choice between one hop and two follow a real delay? One machine's links have none.
 
 ## Status
@@ -73,6 +81,18 @@ For each host under TLS, on the busy machine:
 
 Passing the GIL between cores cost more than TLS. So a large fleet is shared among processes, each held to a core. Rich took another 3.7 s to lay out 5,000 rows, and plain padding replaced it. On 8 quiet cores, asking 5,000 addresses had taken 16 s, without the table.
 The aim of 5 s is missed when hosts are silent, since the last may be dialled just as the rest are done. A first sweep of bare connections could find them early, but agents would count each as refused.
+
+**Dialling every host before shaking hands with any** was built, and dropped. Each process had a thread for each of its 625 hosts, and 128 handshakes at a time, so the 3 s for silent hosts passed while the others answered.
+These are 5,000 real agents, asked from 8 cores. The idle runs alternated.
+
+| | All up | 4% lost | Processor time, all up |
+|---|---|---|---|
+| 256 dials at a time, as now | 5.7, 4.5 s | 6.5, 6.8 s | 23, 22 s |
+| All at once | 6.8, 6.1 s | 4.7, 5.4 s | 29, 28 s |
+| … with 1,000 sessions running | 6.5, 6.5 s | 5.6, 7.1 s | |
+
+It loses on a sound fleet most of what it gains on a struck one, and meets 5 s in neither. Our wrong guess was that more threads would cost little. One thread that drives all of a process's handshakes is untried.
+The three large runs had this variant, which changes nothing but `status`.
 
 ## False reports of a full fleet
 
