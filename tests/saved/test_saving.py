@@ -94,7 +94,7 @@ def test_another_controller_restores_without_carrying_the_bytes_and_its_child_re
 
 def test_each_save_has_its_own_hold_on_equal_bytes_which_are_stored_once(fleet):
     with oarlock.Session(2, hosts=fleet.hosts) as session:
-        first, second = save(session, 5, LARGE, copies=5), save(session, 5, LARGE, copies=3)
+        first, second = save(session, 5, LARGE, copies=3), save(session, 5, LARGE, copies=3)
         assert first.hosts == sorted(fleet.hosts)
         assert [stored_bytes(pid) // LARGE for pid in fleet.pids] == [2, 2, 2]
         first.release()
@@ -128,10 +128,20 @@ def test_one_agent_under_two_names_is_one_copy(fleet):
     alias = first.replace("127.0.0.1", "localhost")
     for hosts, expected in ([first, alias], [first]), ([first, alias, second], [first, second]):
         with oarlock.Session(1, hosts=hosts) as session:
-            saved = save(session, 6, copies=3)
+            with pytest.raises(oarlock.Refused, match="needs as many hosts"):
+                save(session, 6, copies=len(hosts))
+            saved = save(session, 6)
             assert saved.hosts == sorted(expected)
             check(session.restore(saved), 6)
             saved.release().result(60)
+
+
+def test_a_named_number_of_copies_is_met_or_the_save_is_refused(fleet):
+    with oarlock.Session(1, hosts=fleet.hosts[:1]) as session:
+        with pytest.raises(oarlock.Refused, match="copies=2 needs as many hosts, and this session has 1"):
+            save(session, 6, copies=2)
+        until(lambda: not stored_bytes(*fleet.pids))
+        assert save(session, 6).release().result(60)
 
 
 def test_a_value_that_is_not_used_expires(fleet):

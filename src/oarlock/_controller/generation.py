@@ -31,6 +31,7 @@ from oarlock._controller.output import Output
 from oarlock._controller.placement.connectors import Connector, LocalConnector
 from oarlock._controller.placement.placement import Placement
 from oarlock._controller.placement.reservation import Reservation
+from oarlock._controller.saved import known_hosts
 from oarlock._health.rendezvous import wait_for_members
 from oarlock._io import tls
 from oarlock._io.byte_stream import SLICE_S, ByteStream, Watch, deadline
@@ -99,6 +100,9 @@ class Generation:
         self.spec, self.secret, self._reservations = spec, placement.secret, list(placement.reservations)
         self.hosts = list(map(str, placement.hosts))
         """Every address that the session was given, used or not. Empty for a local session."""
+        self.host_list = placement.host_list
+        if self.host_list:
+            known_hosts.add(self.host_list)
         self.results = Results(spec)
         self.meter = Meter(spec)
         for index, reservation in enumerate(self._reservations if self.hosts else ()):

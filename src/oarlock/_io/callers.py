@@ -181,6 +181,10 @@ class Caller:
         self.address = join_address(ip, split_address(dialled)[1])
         self._tick()
 
+    def close_if_idle(self) -> None:
+        if self._connection and self._connection.open and not (self._open or self.watchers):
+            self._end(None)
+
     def _flush(self) -> None:
         if self._connection and self._unsent:
             frames, self._unsent = self._unsent, []
@@ -234,9 +238,14 @@ class Callers(Generic[_T]):
     ) -> Caller:
         if not (caller := self._callers.get(key := (address, secret))):
             caller = self._callers[key] = Caller(self._loop, self._decoder, partial(self._forget, key))
-            dial_from(self._loop, address, secret, self._hello, partial(caller.begin, address))
+            dial_from(self._loop, address, secret, self._hello, partial(self._begin, caller, address))
         caller.ask(request, on_answer)
         return caller
+
+    def _begin(self, caller: Caller, address: str, outcome: tuple[ByteStream, Answer] | OarlockError) -> None:
+        if not isinstance(outcome, OarlockError):
+            self._failures.pop(address, None)
+        caller.begin(address, outcome)
 
     def _forget(self, key: tuple[str, bytes], error: OarlockError | None) -> None:
         del self._callers[key]

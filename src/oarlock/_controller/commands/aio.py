@@ -64,7 +64,9 @@ class AsyncWorkers:
         rule = dict(rule) if isinstance(rule, Mapping) else rule
         return await self._ref(partial(self._target.load_checkpoint, path, rule, **options), False)
 
-    async def save(self, ref: Ref, copies: int = 2, axis: Any = None, *, ttl_s: float = 600) -> Fetch:
+    async def save(
+        self, ref: Ref, copies: int | None = None, axis: Any = None, *, ttl_s: float = 600
+    ) -> Fetch:
         """Gives the future, which can be awaited in turn."""
         from oarlock._controller.saved.save import Save
 

@@ -123,12 +123,15 @@ class Workers:
             shares = checkpoints.shares_of(path, rule, self._order, dtype, self._queue.streams.pusher.read)
         return put_and_scatter.place(self._queue, self._ranks, shares, keep, progress)
 
-    def save(self, ref: Ref, copies: int = 2, axis: Axis | None = None, *, ttl_s: float = 600) -> Fetch:
+    def save(
+        self, ref: Ref, copies: int | None = None, axis: Axis | None = None, *, ttl_s: float = 600
+    ) -> Fetch:
         """Keeps each worker's value in the memory of `copies` hosts. Returns a future of its `Saved`.
 
         It returns when `call` would, and later commands cannot alter what is saved. That lasts until it is
         released, or is left unused for `ttl_s`. `axis` says how the ranks' arrays are slices of larger ones.
-        The future raises `Refused` past a quota, `Unavailable` if too few hosts answer, or as a fetch.
+        By default there are two copies, or one if the session lists only one host. The future raises
+        `Refused` past a quota or if too few hosts are listed, `Unavailable` if too few answer, or as a fetch.
         """
         from oarlock._controller.saved.save import Save
 

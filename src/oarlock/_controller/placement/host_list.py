@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import ipaddress
 import logging
 import os
 import re
+import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import TypeAlias
@@ -117,6 +119,19 @@ class HostList:
         elif isinstance(hosts, str | os.PathLike):
             hosts = Path(hosts).absolute()
         self._source = self._last if isinstance(hosts, Iterator) else hosts
+        self._signature: object = None
+
+    def current(self) -> list[str]:
+        """`read` for frequent use. It reads a file that has visibly changed, and anything once a second."""
+        signature: object = int(time.monotonic())
+        if isinstance(self._source, Path):
+            with contextlib.suppress(OSError):
+                file = self._source.stat()
+                signature = signature, file.st_ino, file.st_size, file.st_mtime_ns
+        if signature != self._signature:
+            self.read()
+            self._signature = signature
+        return self._last
 
     def read(self) -> list[str]:
         """A file that is being rewritten, or has a mistake, must not stop a recovery: the last list holds."""

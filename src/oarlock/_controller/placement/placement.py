@@ -41,6 +41,8 @@ _RECLAIM_S = 1.0
 class Placement(ABC):
     """After `acquire`, `reservations[i]` holds the slots of `nodes[i]`."""
 
+    host_list: HostList | None = None
+
     def __init__(self, workers: int, secret: bytes) -> None:
         self._workers, self.secret = workers, secret
         self.reservations: list[Reservation] = []
@@ -170,7 +172,7 @@ class FleetPlacement(Placement):
     ) -> None:
         self._supervised = hosts if isinstance(hosts, SupervisedHosts) else None
         self._host_list = hosts.host_list if isinstance(hosts, SupervisedHosts) else HostList(hosts)
-        self._timeout_s, self._name = timeout_s, name
+        self.host_list, self._timeout_s, self._name = self._host_list, timeout_s, name
         self._place = Place()
         super().__init__(workers, load_secret())
         if self._supervised:

@@ -74,9 +74,14 @@ class Placing:
         terms: Terms,
         offered: dict[str, list[Part]],
         home: str,
+        may_lower: bool,
         on_done: Callable[[Places | OarlockError], object],
     ) -> None:
-        """`offered` is by the hosts of the workers. With a `home`, the parts stay only there."""
+        """`offered` is by the hosts of the workers. With a `home`, the parts stay only there.
+
+        With `may_lower`, a short list of hosts lowers the number of copies.
+        """
+        self._least_copies = 1 if may_lower else terms.copies
         self._fleet, self._terms, self._offered, self._home = fleet, terms, offered, home
         self._on_done, self._hosts = on_done, holds_client().hosts
         self._callers: dict[str, Caller] = {}
@@ -122,6 +127,11 @@ class Placing:
         candidates = {host: iter([self._home]) if self._home else fleet.candidates(host) for host in sources}
         draining: set[str] = set()
         while True:
+            if (count := 1 if self._home else fleet.count) < self._least_copies:
+                raise Refused(
+                    f"copies={self._least_copies} needs as many hosts, and this session has {count}, so "
+                    "nothing was saved: list more hosts, or leave copies out"
+                )
             wanted = 2 if self._home else min(self._terms.copies, fleet.count)
             requests: list[tuple[str, Keep]] = []
             for source, parts in sources.items():

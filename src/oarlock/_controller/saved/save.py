@@ -32,8 +32,11 @@ _RETRY_S = 1.0
 class Save:
     """One call. In its block, call `issue` and then `follow`. If that raises, hosts free what they get."""
 
-    def __init__(self, queue: CommandQueue, order: list[int], copies: int, axis: Any, ttl_s: object) -> None:
-        if not 1 <= (copies := operator.index(copies)) <= MAX_COPIES:
+    def __init__(
+        self, queue: CommandQueue, order: list[int], copies: int | None, axis: Any, ttl_s: object
+    ) -> None:
+        self._may_lower = copies is None
+        if not 1 <= (copies := 2 if copies is None else operator.index(copies)) <= MAX_COPIES:
             raise ValueError(f"copies must be from 1 to {MAX_COPIES}, not {copies}")
         if not isinstance(ttl_s, numbers.Real) or not 0 < float(ttl_s) < math.inf:
             raise ValueError(f"ttl_s must be a positive, finite number of seconds, not {ttl_s!r}")
@@ -113,4 +116,4 @@ class Save:
             saved = Saved(self._terms, tuple(self._order), len(self._saves.hosts), parts, outcome, layout)
             settle(partial(future.set_result, saved))
 
-        Placing(self._saves.fleet, self._terms, offered, home, end).begin()
+        Placing(self._saves.fleet, self._terms, offered, home, self._may_lower, end).begin()
