@@ -76,12 +76,12 @@ def test_replies_that_are_cut_short_starve_no_worker_and_precede_their_acknowled
     memory, done, heard = QueueMemory(fd := create_queue_file(2), 2), [0, 0], [0, 0]
     os.close(fd)
     writers = [memory.reply_ring(rank).ring for rank in range(2)]
-    replies = RingReplies(memory, SimpleNamespace(values=done.copy))
+    replies = RingReplies(memory)
     for _ in range(100):
         for rank, writer in enumerate(writers):
             done[rank] += 1
             assert writer.write_frame(1, rank, done[rank], b"")
-        views, acknowledged = replies.peek(1)
+        views, acknowledged = replies.peek(done.copy(), 1)
         [(_, rank, number, _)] = FrameDecoder().feed(b"".join(views))
         replies.release()
         heard[rank] += 1

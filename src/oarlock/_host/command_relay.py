@@ -58,7 +58,7 @@ class _Stream:
 
     def __init__(self, loop: Loop, spec: Spec, table: StatusTable, queue_file: int, index: int) -> None:
         self._loop, self._transport = loop, spec.transport
-        memory, done = QueueMemory(queue_file, table.node.count, index), table.done(0, index)
+        memory, self.done = QueueMemory(queue_file, table.node.count, index), table.done(0, index)
         self._ring, self.load = memory.command_ring().ring, memory.load
         self._channels: list[Channel] = []
         self._workers: list[Connection] = []
@@ -66,9 +66,9 @@ class _Stream:
         self.moved_ns = self.unread_bytes = 0
         self.replies: RingReplies | ChannelReplies
         if spec.transport != "auto":
-            self.replies = ChannelReplies(memory, done, self._channels)
+            self.replies = ChannelReplies(memory, self._channels)
             return
-        self.replies = RingReplies(memory, done)
+        self.replies = RingReplies(memory)
         if not spec.direct:
             memory.warm_command_ring()
 
@@ -237,27 +237,33 @@ class CommandRelay:
         if self._stopped or self._spec.direct or self.is_backed_up:
             return
         parts: list[Any] = []
-        moved = {}
+        done = {index: stream.done.values() for index, stream in self._streams.items()}
         try:
             for index, stream in self._streams.items():
                 was_cut = stream.replies.is_cut
-                replies, done = stream.replies.peek(self._room_for(stream))
+                replies, done[index] = stream.replies.peek(done[index], self._room_for(stream))
                 if replies:
                     parts += replies
                     self._note_unread(stream, sum(map(len, replies)))
                 if was_cut and not stream.replies.is_cut:
                     os.eventfd_write(self._doorbell, 1)  # For the replies that have come meanwhile.
-                if done != stream.acknowledged:
-                    moved[index] = stream.acknowledged = done
-                    stream.moved_ns = now_ns()
                 for channel, since_ns in stream.replies.late.items():
                     self._await_reply(channel.stream.read_fd, since_ns)
         except ChannelError as error:
             self.stop()
             return self._on_fault(f"could not read a worker's reply: {error}")
-        self._post(parts, Ack(moved, self._received_bytes, self.cpu.load is Load.CROWDED))
+        self._post(parts, Ack(self._take_moved(done), self._received_bytes, self.cpu.load is Load.CROWDED))
         for stream in self._streams.values() if parts else ():
             stream.replies.release()
+
+    def _take_moved(self, done: dict[int, list[int]]) -> dict[int, list[int]]:
+        moved = {}
+        if not any(stream.replies.owes_news for stream in self._streams.values()):
+            for index, stream in self._streams.items():
+                if done[index] != stream.acknowledged:
+                    moved[index] = stream.acknowledged = done[index]
+                    stream.moved_ns = now_ns()
+        return moved
 
     def _note_unread(self, stream: _Stream, size_bytes: int) -> None:
         """In parts, since the last `TURN_BYTES` may get no receipt, and must not keep the window shut."""

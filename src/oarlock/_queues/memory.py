@@ -51,6 +51,8 @@ class QueueMemory:
         """One word, in which the relay shows the host's `Load`."""
         self.replied_bytes = memory[2 * _LINE_BYTES :].cast("q")[:workers]
         """How much each worker has written to its pipe or socket for replies."""
+        self.news = memory[_PAGE_BYTES // 2 :].cast("q")[:workers]
+        """How many replies about failures each worker has written."""
         self._commands = memory[_PAGE_BYTES:][:_COMMAND_RING_BYTES]
         self._replies = memory[_PAGE_BYTES + _COMMAND_RING_BYTES :]
 

@@ -28,7 +28,7 @@ from oarlock._queues.memory import QueueMemory
 class Replier:
     def __init__(self, health: StreamHealth, memory: QueueMemory, stream: ByteStream, doorbell: int) -> None:
         self._health, self._stream, self._doorbell = health, stream, doorbell
-        self._replied_bytes, self.watched = memory.replied_bytes, memory.watched
+        self._replied_bytes, self._news, self.watched = memory.replied_bytes, memory.news, memory.watched
         self._ring = stream.ring if isinstance(stream, RingStream) else None
         self._index = health.rank - health.table.node.first
 
@@ -40,7 +40,9 @@ class Replier:
         self.tell(kind, number, msgspec.msgpack.encode(raised))
 
     def tell(self, kind: int, number: int, payload: bytes) -> None:
+        """For news of a failure, which no later acknowledgement on any stream may overtake."""
         self._write(kind, number, payload)
+        self._news[self._index] += 1
         self.notify()
 
     def release(self, key: int) -> None:

@@ -123,7 +123,8 @@ class Failures:
             self.unseen[root] = failure
             self._detailed.append(failure)
         failure.streams.add(split_key(key)[0])
-        failure.named.add(key)
+        if key not in self.released:  # Another stream may have freed it, and been read first.
+            failure.named.add(key)
         self.by_key[key] = failure
 
     def release(self, key: int) -> None:

@@ -39,7 +39,7 @@ class _SharedStream:
             self.warming = start_thread("oarlock-warm", memory.warm_command_ring)
         self.index, self.commands, self.watched = index, memory.command_ring().ring, memory.watched
         self.done = table.done(0, index)
-        self.replies = RingReplies(memory, self.done)
+        self.replies = RingReplies(memory)
         self.unheard: deque[Frame] = deque()
         self.watching = threading.Lock()
 
@@ -119,16 +119,20 @@ class LocalLink(CommandLinks):
         results = self._owner.results
         with results.lock:
             try:
-                for stream in self._streams.values():
-                    if only and stream is not only and not self._was_interrupted:
-                        continue
-                    unheard = stream.unheard
-                    frames, done = stream.replies.collect()
-                    unheard += frames
-                    while unheard:
-                        results.hear(unheard[0])
-                        del unheard[0]
-                    results.acknowledge(stream.index, 0, done)
+                streams = self._streams.values()
+                done = {}
+                for stream in streams:
+                    if not only or stream is only or self._was_interrupted:
+                        done[stream.index] = stream.done.values()
+                for stream in streams:
+                    if stream is only or stream.replies.take_news() or stream.index in done:
+                        unheard = stream.unheard
+                        unheard += stream.replies.collect()
+                        while unheard:
+                            results.hear(unheard[0])
+                            del unheard[0]
+                for index, last in done.items():
+                    results.acknowledge(index, 0, last)
                 if self._was_interrupted:
                     results.advance_all()
                     self._was_interrupted = False

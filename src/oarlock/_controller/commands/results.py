@@ -277,7 +277,7 @@ class Results:
             self.prefetched = number, payload
             return
         if kind == commands.FAILURE:
-            return self.failures.add(number, rank, self._failure(payload))
+            return self._add_failure(number, rank, self._failure(payload))
         if kind == commands.MISSED:
             self.is_wary, (miss, traceback) = True, marshal.loads(payload)
             return self.changes.hear(Miss(*miss), traceback)
@@ -305,6 +305,14 @@ class Results:
             request.error = self._failure(payload)
         if request.met == len(request.needs):
             self.advance(request)
+
+    def _add_failure(self, key: int, rank: int, failure: Failure) -> None:
+        """One that another stream's failure caused tells of that too, whose own reply may be far behind."""
+        raised = failure.raised
+        stream, command = split_key(raised.root)
+        if stream != split_key(key)[0] and self.done[stream][raised.rank] < command:
+            self.failures.add(raised.root, raised.rank, failure)
+        self.failures.add(key, rank, failure)
 
     def _add_chunk(self, request: Request, rank: int, chunk: Payload) -> None:
         """A chunk that no size came before is a whole value."""
