@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import json
 import os
+import re
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -16,6 +17,8 @@ _QUANTIZERS_FILES = {
     "quantize_config.json": "gptq",
     "quant_config.json": "awq",
 }
+_TOWERS = {"vision_config": re.compile("vision|visual|image"), "audio_config": re.compile("audio|speech")}
+"""By the section that describes each, its tensors' names."""
 
 
 class Config(NamedTuple):
@@ -23,6 +26,20 @@ class Config(NamedTuple):
     quantization: Section
     error: Exception | None = None
     """What kept it from being read. Only some rules need it, and other programs have a config.json too."""
+
+
+class Towers:
+    """A model's parts for images and sound have sizes and heads of their own."""
+
+    def __init__(self, model: Section) -> None:
+        self._text = find_section(model, "text_config", "llm_config", "language_config") or model
+        self._others = {
+            names: find_section(model, key) or (model if names.search(str(model.get("model_type"))) else {})
+            for key, names in _TOWERS.items()
+        }
+
+    def section_for(self, tensor: str) -> Section:
+        return next((each for names, each in self._others.items() if names.search(tensor)), self._text)
 
 
 def read_config(checkpoint: Path) -> Config:
@@ -71,3 +88,7 @@ def as_count(value: Any) -> int:
 def count_in(section: Section, *keys: str) -> int:
     """Under the first of these keys that has one, or else 0."""
     return next(filter(None, (as_count(section[key]) for key in keys if key in section)), 0)
+
+
+def hidden_size(section: Section) -> int:
+    return count_in(section, "embed_dim", "hidden_size", "d_model", "n_embd", "dim")

@@ -1,92 +1,106 @@
-"""Refuses a rule that cuts an attention head in two, or may do so, by the model's config.json."""
+"""Refuses a rule that cuts an attention head in two, or takes fused tensors for one, or may do either."""
 
 from __future__ import annotations
 
 import re
-from collections.abc import Collection, Mapping
 
-from oarlock._codec.tensor_slices import TensorSlice
-from oarlock._controller.transfer.checkpoint_config import (
-    Config,
-    Section,
-    count_in,
-    find_section,
-    sections_of,
-)
-from oarlock._controller.transfer.checkpoint_rules import Split, cut_of
+from oarlock._controller.transfer.checkpoint_config import Section, count_in, hidden_size
+from oarlock._controller.transfer.checkpoint_projections import ATTENTION, Projection
 
-_ATTENTION = r"\w*(?:attn|attention)\."
-_PROJECTION = re.compile(
-    rf"""(?:^|\.)(?:
-        (?P<q>q_proj|wq|(?:q|kv)_b_proj|{_ATTENTION}(?:self\.)?query)
-      | (?P<kv>[kv]_proj|w[kv]|{_ATTENTION}(?:self\.)?(?:key|value))
-      | (?P<qkv>qkv_proj|[wW]?qkv|query_key_value|W_pack)
-      | (?P<o>o_proj|{_ATTENTION}(?:wo|out_proj|(?:output\.)?dense))
-    )(?:\.base_layer|\.linear)?\.(?:q?weight|weight_packed|(?:weight[._])?blocks|bias)$""",
-    re.VERBOSE,
-)
-"""The usual names of the tensors that have heads: "o" along its inputs, and the rest along their outputs."""
-_TOWERS = {"vision_config": re.compile("vision|visual|image"), "audio_config": re.compile("audio|speech")}
-"""A model's other towers have heads of their own. By the section that describes each, its tensors' names."""
 _HEADS = "num_attention_heads", "num_heads", "n_heads", "n_head", "attention_heads"
+_MAY_INTERLEAVE = re.compile(r"query_key_value|wqkv|experts\.gate_up_proj_(blocks|bias)")
+_INTERLEAVED = {
+    "qkv": re.compile(r"bloom|gpt_neox\w*|falcon|RefinedWeb\w*|persimmon|fuyu|internlm2"),
+    "gate_up": re.compile("gpt_oss"),
+}
+"""The types of model that keep each head's queries, key and value together, or each gate beside its value."""
 
 
-class Heads:
-    def __init__(self, config: Config) -> None:
-        model, self._error = config.model, config.error
-        self._are_stated = any(key.endswith(_HEADS) for section in sections_of(model) for key in section)
-        self._text = find_section(model, "text_config", "llm_config", "language_config") or model
-        self._towers = {
-            names: find_section(model, key) or (model if names.search(str(model.get("model_type"))) else {})
-            for key, names in _TOWERS.items()
-        }
-
-    def refuse_cut(
-        self,
-        name: str,
-        split: Split,
-        parts: Collection[TensorSlice],
-        lengths: Mapping[int, int],
-        letters: Mapping[str, int],
-    ) -> None:
-        """`lengths` are those of the logical axes, and `letters` says which are outputs and inputs."""
-        if split.axis is None or not parts or not (self._are_stated or self._error):
-            return
-        if not (match := _PROJECTION.search(name)):
-            return
-        first, (along, across) = next(iter(parts)), ("i", "o") if match["o"] else ("o", "i")
-        axis, stored = first.axis, first.stored_shape[first.axis]
-        cuts = filter(None, (cut_of(axis, part.ranges or (), stored) for part in parts))
-        edges = {edge for cut in cuts for each in cut.ranges for edge in each}
-        if axis != letters.get(along) or not edges:
-            return
-        section = next((each for names, each in self._towers.items() if names.search(name)), self._text)
-        heads = count_in(section, f"{'decoder' if 'decoder' in name else 'encoder'}_attention_heads", *_HEADS)
-        # That asks to cut anywhere, unless a packed axis happens to have a word for each query head.
-        if split.heads == stored != heads:
-            return
-        count = _count(section, heads, str(match.lastgroup), lengths.get(axis), lengths.get(letters[across]))
-        if not count and not split.heads:
-            why = f", or mend this: {self._error}" if self._error else ". Those in config.json do not fit it"
-            raise ValueError(f"its heads are unknown, so use Split({axis}, heads=...){why}")
-        if any(edge * count % stored for edge in edges):
-            more = ", kv_heads=..., layout=..." if match["kv"] or match["qkv"] else ""
-            raise ValueError(
-                f"by config.json it has {count} heads along axis {axis}, and the rule cuts one."
-                f" Use Split({axis}, heads=...{more}), or only heads={stored} if you mean to cut anywhere"
-            )
+def heads_of(projection: Projection, model: Section) -> int:
+    side = "decoder" if "decoder" in projection.name else "encoder"
+    return count_in(model, f"{side}_attention_heads", *_HEADS)
 
 
-def _count(section: Section, heads: int, kind: str, length: int | None, across: int | None) -> int:
-    """A tensor's heads, or 0 unless the configuration accounts for its shape."""
-    hidden = count_in(section, "embed_dim", "hidden_size", "d_model", "n_embd", "dim")
-    sources = None, hidden, count_in(section, "q_lora_rank"), count_in(section, "kv_lora_rank")
-    if not heads or (hidden and across not in sources):
-        return 0
-    kv_heads = count_in(section, "num_key_value_heads", "num_kv_heads", "n_kv_heads") or heads
-    count = {"kv": kv_heads, "qkv": heads + 2 * kv_heads}.get(kind, heads)
-    width = count_in(section, "head_dim", "kv_channels") or hidden // heads
+def is_cut_anywhere(projection: Projection, model: Section) -> bool:
+    """Whether the rule asks for that. A packed axis may happen to have a word for each query head."""
+    return projection.split.heads == projection.stored != heads_of(projection, model)
+
+
+def refuse_cut(projection: Projection, model: Section, error: Exception | None) -> None:
+    """`error` is what kept the configuration from being read. Raises `ValueError`."""
+    sections: tuple[int, ...] = ()
+    if projection.kind in ATTENTION:
+        sections = _sections(projection, model)
+        _refuse_cut_head(projection, sum(sections), model, error)
+    if projection.kind in _INTERLEAVED:
+        if _INTERLEAVED[projection.kind].fullmatch(str(model.get("model_type"))):
+            _refuse_cut_group(projection, sections)
+        else:
+            refuse_as_one(projection, sections)
+
+
+def _refuse_cut_head(projection: Projection, count: int, model: Section, error: Exception | None) -> None:
+    axis, stored = projection.axis, projection.stored
+    more = ", kv_heads=..., layout=..." if "kv" in projection.kind else ""
+    remedy = f"Split({axis}, heads=...{more}), or only heads={stored} if you mean to cut anywhere"
+    if not count and not projection.split.heads:
+        why = (
+            "Those in config.json do not fit it"
+            if heads_of(projection, model)
+            else "No config.json gives them"
+        )
+        raise ValueError(
+            f"its heads are unknown, so use {remedy}. {f'Or mend this: {error}' if error else why}"
+        )
+    if any(edge * count % stored for edge in projection.edges()):
+        raise ValueError(
+            f"by config.json it has {count} heads along axis {axis}, and the rule cuts one. Use {remedy}"
+        )
+
+
+def _refuse_cut_group(projection: Projection, sections: tuple[int, ...]) -> None:
+    split, groups = projection.split, sections[-1] if sections else 0
+    if projection.kind == "gate_up":
+        groups = (projection.length or 0) // 2
+    is_cut = any(edge * groups % projection.stored for edge in projection.edges())
+    if is_cut or split.parts * len(split.layout or "q") > 1:
+        raise ValueError(
+            "this type of model interleaves the tensors that it fuses, and the rule would part them."
+            f" Use Split({projection.axis}, heads={groups or '...'}), with no parts or layout"
+        )
+
+
+def refuse_as_one(projection: Projection, sections: tuple[int, ...] = ()) -> None:
+    """For tensors that are fused end to end. `sections` are their numbers of heads, if those are known."""
+    split = projection.split
+    asked = [split.heads if each == "q" else split.kv_heads or split.heads for each in split.layout or "q"]
+    sizes = [each or 1 for each in asked] * split.parts
+    if len(sizes) == 1:
+        is_right = bool(split.heads and _MAY_INTERLEAVE.search(projection.name))
+    else:
+        is_right = not sections or [each * sections[0] for each in sizes] == [s * sizes[0] for s in sections]
+    if not is_right:
+        heads, kv_heads, *_ = sections or ("...", "...")
+        options = (
+            f'heads={heads}, kv_heads={kv_heads}, layout="qkv"' if projection.kind == "qkv" else "parts=2"
+        )
+        raise ValueError(
+            "it fuses several tensors, and each rank needs its own part of each."
+            f" Use Split({projection.axis}, {options}), or only heads={projection.stored} if they are"
+            " interleaved or you mean to cut anywhere"
+        )
+
+
+def _sections(projection: Projection, model: Section) -> tuple[int, ...]:
+    """The heads of each tensor that it fuses, or nothing unless the configuration accounts for its shape."""
+    heads, hidden, kind = heads_of(projection, model), hidden_size(model), projection.kind
+    sources = None, hidden, count_in(model, "q_lora_rank"), count_in(model, "kv_lora_rank")
+    if not heads or (hidden and projection.across not in sources):
+        return ()
+    kv_heads = count_in(model, "num_key_value_heads", "num_kv_heads", "n_kv_heads") or heads
+    sections = {"kv": (kv_heads,), "qkv": (heads, kv_heads, kv_heads)}.get(kind, (heads,))
+    width = count_in(model, "head_dim", "kv_channels", "d_kv") or hidden // heads
     # A query's head may have a gate beside it, and latent attention's heads have several widths.
-    plain, rotary, value = (count_in(section, f"{key}_head_dim") for key in ("qk_nope", "qk_rope", "v"))
+    plain, rotary, value = (count_in(model, f"{key}_head_dim") for key in ("qk_nope", "qk_rope", "v"))
     widths = width, 2 * width * (kind == "q"), plain + rotary, plain + value, value
-    return count if length in [count * each for each in widths] else 0
+    return sections if projection.length in [sum(sections) * each for each in widths] else ()

@@ -8,7 +8,7 @@ from __future__ import annotations
 import math
 import re
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 from oarlock._codec.tensor_slices import TensorSlice
@@ -17,6 +17,13 @@ _WEIGHT = re.compile(r"(?:^|[._])(qweight|weight_packed|(?:weight[._])?blocks|we
 _ROLE = re.compile(r"weight(?:[._](.+))?|([^.]+)")
 _SCALES = "_scale", "_scales", "_scale_inv", "_weight_scale", ".absmax"
 _LIKE_A_SCALE = re.compile(r"(?:^|\.)_?(?:[qw]_?|weight_)?(?:scales?|zeros?|codebooks?|absmax)$")
+_OF_A_QUANTIZER = re.compile(
+    r"(?:^|[._])(?:(?:weight|input)[._]+(?:global_)?(?:scale|zero_point|shift)|scale_inv|absmax|quant_map|SCB)"
+    r"(?:s|_inv|_2)?$"
+)
+_MAY_BE_A_SCALE = re.compile(r"(?:scale|zero|shift|codebook|absmax|biases)[^.]*$")
+_MODULE = re.compile(r"(.*?)(?:(?:^|\.)weight\..*|\.?[^.]*)")
+"""Some formats keep a layer's tensors below its weight's name, such as `up.weight._data._data`."""
 
 
 class Layer(NamedTuple):
@@ -54,18 +61,49 @@ def find_layers(tensors: Mapping[str, TensorSlice], is_quantized: bool) -> list[
         for layer in by_prefix.values()
         if is_quantized or layer.weight in ("qweight", "packed") or set(layer.names) - {layer.weight, "bias"}
     ]
-    # What is left of the narrow matrices may be weights under names that no format here has.
     taken = {name for layer in layers for name in layer.names.values()}
-    strays = [name for name, tensor in matrices.items() if is_narrow(tensor) and name not in taken]
-    scales: dict[str, dict[str, str]] = defaultdict(dict)
+    return layers + _unknown_layers({n: t for n, t in tensors.items() if n not in taken}, is_quantized)
+
+
+def _unknown_layers(tensors: Mapping[str, TensorSlice], is_quantized: bool) -> list[Layer]:
+    """Any narrow matrix that is left may be a weight, under a name that no format here has."""
+    least_axes = 1 if is_quantized else 2
+    strays = [
+        name for name, each in tensors.items() if len(each.stored_shape) >= least_axes and is_narrow(each)
+    ]
+    modules = defaultdict(list)
     for name in tensors if strays else ():
-        if name not in taken and _LIKE_A_SCALE.search(name) and math.prod(tensors[name].stored_shape) > 1:
-            scales[name.rpartition(".")[0]][name] = name
+        modules[_module_of(name)].append(name)
+    layers = []
     for name in strays:
-        beside = scales[name.rpartition(".")[0]]
-        if name not in beside and (beside or is_quantized):
-            layers.append(Layer("?", {"?": name} | beside))
+        module = _module_of(name)
+        beside = [each for each in modules[module] if each != name]
+        scales = list(filter(_LIKE_A_SCALE.search, beside))
+        # One number beside a mask or an index is more likely the model's own.
+        has_scale = any(
+            "weight" in name + each or math.prod(tensors[each].stored_shape) > 1 for each in scales
+        )
+        if (has_scale or is_quantized) and not _LIKE_A_SCALE.search(name):
+            own = [
+                each
+                for each in beside
+                if (module and each != f"{module}.bias") or _MAY_BE_A_SCALE.search(each)
+            ]
+            layers.append(Layer("?", {"?": name} | {each: each for each in own}))
     return layers
+
+
+def _module_of(name: str) -> str:
+    return match[1] if (match := _MODULE.fullmatch(name)) else ""
+
+
+def lone_scales(names: Iterable[str], may_be_quantized: bool) -> list[str]:
+    """Of tensors that are in no layer, the scales. Their weights may be in another file."""
+    return [
+        name
+        for name in names
+        if _OF_A_QUANTIZER.search(name) or (may_be_quantized and _MAY_BE_A_SCALE.search(name))
+    ]
 
 
 def _readings(name: str) -> Iterator[tuple[str, str]]:

@@ -5,14 +5,14 @@ from __future__ import annotations
 import contextlib
 import dataclasses
 import math
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from fractions import Fraction
+from typing import NamedTuple
 
 from oarlock._codec.tensor_slices import TensorSlice
 from oarlock._codec.tensors import dtype_named
 from oarlock._controller.transfer.checkpoint_config import Config
 from oarlock._controller.transfer.checkpoint_formats import SCALES, Axis, Evidence, Layout
-from oarlock._controller.transfer.checkpoint_heads import Heads
 from oarlock._controller.transfer.checkpoint_layers import Layer, is_narrow
 from oarlock._controller.transfer.checkpoint_rules import Cut, Range, Split, cut_of, ranges_of, refusing
 
@@ -36,6 +36,12 @@ def converted_dtype(
     return dtype if asked or (is_wider and (stored, dtype) != ("float8_e8m0fnu", "float16")) else stored
 
 
+class CutLayer(NamedTuple):
+    layer: Layer
+    layout: Layout
+    is_reordered: bool
+
+
 @dataclasses.dataclass
 class LayerCheck:
     wholes: Mapping[str, TensorSlice]
@@ -43,25 +49,27 @@ class LayerCheck:
     parts: Mapping[str, Mapping[int, TensorSlice]]
     """By name and rank."""
     config: Config
-    heads: Heads
     _passed: set[object] = dataclasses.field(default_factory=set)
     """A model has thousands of layers, but only a few kinds."""
 
-    def check(self, layer: Layer) -> None:
-        """Reads files. Raises `ValueError`."""
+    def cut_layer(self, layer: Layer, cut_names: Collection[str]) -> CutLayer | None:
+        """None unless the layer is loaded and cut. Reads files. Raises `ValueError`."""
         name = layer.names[layer.weight]
         if not (holders := self.parts.get(name)):
-            return
+            return None
         loaded = {role: parts for role, each in layer.names.items() if (parts := self.parts.get(each))}
         for role, parts in loaded.items():
             if role != "bias" and (lacking := sorted(holders.keys() - parts.keys())):
                 with self._refusing(layer.names[role]):
                     raise ValueError(f"ranks {lacking} get {name!r} without it. Give both the same ranks")
-        if not (cut := {role for role, parts in loaded.items() if any(map(_cut, parts.values()))}):
-            return
+        if not (cut := {role for role in loaded if layer.names[role] in cut_names}):
+            return None
         with self._refusing(name):
-            layout, is_reordered = self._layout(layer, cut)
-            self.heads.refuse_cut(name, self.splits[name], holders.values(), layout.lengths, layout.letters)
+            return CutLayer(layer, *self._layout(layer, cut))
+
+    def check_cuts(self, found: CutLayer) -> None:
+        """Raises `ValueError`."""
+        layer, layout, is_reordered = found
         choices = [(self.splits.get(each), self.wholes[each].stored_shape) for each in layer.names.values()]
         kind = (*layout.axes.items(), *layout.lengths.items(), *choices, is_reordered)
         if kind not in self._passed:
@@ -94,7 +102,7 @@ class LayerCheck:
         weight = layer.names[layer.weight]
         split, holders = self.splits[weight], self.parts[weight]
         with self._refusing(weight):
-            slices = {rank: _logical(_cut(part), layout, layer, split) for rank, part in holders.items()}
+            slices = {rank: _logical(cut_in(part), layout, layer, split) for rank, part in holders.items()}
         for role, name in layer.names.items():
             shape, parts, axes = self.wholes[name].stored_shape, self.parts.get(name, {}), layout.axes[role]
             needed = {rank: _stored(each, axes, shape) for rank, each in slices.items()}
@@ -104,7 +112,7 @@ class LayerCheck:
                 is_right = is_spare or (role != "g_idx" and not any(needed.values()))
             else:
                 # A whole bias may be on one rank only, to enter a sum once.
-                is_right = all(cut == (_cut(parts[r]) if r in parts else None) for r, cut in needed.items())
+                is_right = all(cut == (cut_in(parts[r]) if r in parts else None) for r, cut in needed.items())
             if not is_right:
                 why = " Its groups are in act-order, so g_idx must find them." * is_reordered
                 with self._refusing(name):
@@ -114,7 +122,7 @@ class LayerCheck:
                     )
 
 
-def _cut(part: TensorSlice) -> Cut | None:
+def cut_in(part: TensorSlice) -> Cut | None:
     return None if part.ranges is None else cut_of(part.axis, part.ranges, part.stored_shape[part.axis])
 
 

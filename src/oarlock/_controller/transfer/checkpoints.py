@@ -11,12 +11,12 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from oarlock._codec.tensor_slices import TensorSlice
+from oarlock._controller.transfer.checkpoint_checks import check_splits
 from oarlock._controller.transfer.checkpoint_config import read_config
 from oarlock._controller.transfer.checkpoint_damage import refuse_damage
 from oarlock._controller.transfer.checkpoint_files import find_tensors
-from oarlock._controller.transfer.checkpoint_heads import Heads
-from oarlock._controller.transfer.checkpoint_layers import Layer, find_layers
-from oarlock._controller.transfer.checkpoint_quantized import LayerCheck, converted_dtype
+from oarlock._controller.transfer.checkpoint_layers import Layer, find_layers, lone_scales
+from oarlock._controller.transfer.checkpoint_quantized import converted_dtype
 from oarlock._controller.transfer.checkpoint_rules import Rule as Rule
 from oarlock._controller.transfer.checkpoint_rules import (
     Split,
@@ -73,7 +73,7 @@ def shares_of(
     slices: dict[int, dict[str, TensorSlice]] = {rank: {} for rank in order}
     config, by_file = read(partial(read_config, Path(path))), defaultdict(set)
     wholes = {name: tensor.whole for name, tensor in tensors.items()}
-    layers, heads = find_layers(wholes, bool(config.quantization)), Heads(config)
+    layers = find_layers(wholes, bool(config.quantization))
     roles = {name: (layer, role) for layer in layers for role, name in layer.names.items()}
     splits, divided = apply_rule({} if rule is None else rule, tensors), {}
     # These are checked against their weight's cut, so they need not hold whole heads themselves.
@@ -82,21 +82,19 @@ def shares_of(
         for name, (layer, role) in roles.items()
         if role != layer.weight and layer.names[layer.weight] in splits
     }
+    for name in lone_scales(wholes.keys() - roles.keys(), bool(config.quantization or config.error)):
+        roles[name] = Layer("", {"scale": name}), "scale"
     for name, split in splits.items():
         shape = wholes[name].stored_shape
         with refusing(name, shape):
             whole = _converted(wholes[name], split, dtype, roles.get(name))
             divided[name] = _divide(whole, split, order, name in followers)
-            if name not in roles:
-                letters = {"o": max(len(shape) - 2, 0), "i": max(len(shape) - 1, 1)}
-                heads.refuse_cut(name, split, divided[name].values(), dict(enumerate(shape)), letters)
         for rank, part in divided[name].items():
             slices[rank][name] = part
         by_file[whole.path].add(name)
     with naming_limits(f"the process that reads {path}"):
-        if layers:
-            check = LayerCheck(wholes, splits, divided, config, heads).check
-            read(lambda: list(map(check, layers)))
+        check = partial(check_splits, wholes, splits, divided, config, layers)
+        read(check) if layers else check()
         refuse_damage(by_file, read)
     # Workers that get the same slices have one share, which crosses to each host once.
     owners = defaultdict(list)

@@ -1,0 +1,25 @@
+"""Known faults of checkpoints. In each, a good file could have the same bytes."""
+
+import numpy as np
+import pytest
+from safetensors.numpy import save
+
+import oarlock
+from tests.support.quantized import write
+from tests.transfer.test_right_weights import MIB, download, layers
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="safetensors has no checksums")
+def test_a_download_with_a_short_gap_and_no_digest_is_refused(tmp_path):
+    download(tmp_path / "model.safetensors", save(layers()), (MIB, MIB + 65536), "copied")
+    with oarlock.Session(1) as session, pytest.raises(ValueError, match="download it again"):
+        session.load_checkpoint(tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing in the files shows the order")
+def test_scales_that_were_reordered_for_a_kernel_go_with_their_rows(tmp_path):
+    rows = np.arange(128, dtype="uint8").reshape(4, 32).T.reshape(128, 1)
+    layer = {"up.weight": np.zeros((128, 64), "uint8"), "up.weight_scale": np.tile(rows, 4)}
+    write(tmp_path, layer, {"quantization_config": {"quant_method": "mxfp4"}})
+    with oarlock.Session(2) as session:
+        assert session.load_checkpoint(tmp_path, {"*": 0}).get(1)["up.weight_scale"].min() == 64
