@@ -2,6 +2,7 @@
 
 import os
 import signal
+import socket
 
 import oarlock
 from tests.support.fleet import cli, status_of, until
@@ -16,3 +17,15 @@ def test_an_ended_sessions_name_is_not_taken_for_part_of_anothers_id():
         answer = cli("status", name, "--hosts", fleet.hosts[0])
         assert answer.returncode and f"{named.generation} ended with WorkerLost" in answer.stderr
         assert other.generation in cli("status", other.generation[-5:], "--hosts", fleet.hosts[0]).stdout
+
+
+def test_a_session_is_not_called_ended_while_a_host_that_may_run_it_cannot_be_reached():
+    with oarlock.local_fleet(1, 1) as fleet, socket.socket() as closed:
+        oarlock.Session(1, hosts=fleet.hosts, name="chat").close()
+        until(lambda: (status := status_of(fleet.hosts[0])).endings and not status.leased, 30)
+        closed.bind(("127.0.0.1", 0))
+        unreachable = f"127.0.0.1:{closed.getsockname()[1]}"
+        for name in ("chat", "unknown"):
+            answer = cli("status", name, "--hosts", f"{fleet.hosts[0]},{unreachable}")
+            assert answer.returncode and "could not be reached" in answer.stderr
+            assert unreachable in answer.stderr

@@ -53,6 +53,11 @@ class World:
             self.blocks.append((gate, replica.session, weights))
             self.tally["blocks"] += 1
 
+    def lend(self):
+        if replica := self.roster.pick(None, is_block=False):
+            assert replica.session.weights >= self.newest_seen
+            replica.hold(None)
+
     def leave(self):
         if self.blocks:
             gate, session, weights = self.blocks.pop(self.rng.randrange(len(self.blocks)))
@@ -66,7 +71,10 @@ class World:
     def end_run(self):
         if self.running and not self.running.ending:
             self.running.weights, self.running = self.pending, None
-            self.rollout.end_run(was_applied=True)
+            if self.roster.paused.is_lent:
+                self.newest_seen = self.pending
+            assert self.rollout.run.try_to("succeed")
+            self.rollout.end_run()
 
     def fail_update(self):
         if self.rollout:
@@ -95,17 +103,17 @@ class World:
         if not (rollout := self.rollout):
             return self.roster.keep_only_latest()
         if not rollout.is_over and (replica := rollout.advance(self.now, may_finish=self.rng.random() < 0.7)):
-            assert not self.running
+            assert not self.running and rollout.run.try_to("begin")
             self.running, replica.session.weights = replica.session, None
         if rollout.is_over:
             self.confirmed = self.newest_seen = self.confirmed if rollout.error else self.pending
             self.rollout = self.running = None
             self.tally["failed" if rollout.error else "succeeded"] += 1
 
-    def run(self):
+    def run(self, *more):
         progress = [self.begin_set_up, self.end_set_up, self.leave, self.end_run]
         trouble = [self.fail_update, self.kill, self.drain, self.silence, self.resize, self.replace]
-        for event in self.rng.choices([*progress, self.enter, self.update] * 6 + trouble, k=300):
+        for event in self.rng.choices([*progress, self.enter, self.update] * 6 + [*trouble, *more], k=300):
             self.step(event)
         for event in progress * 40:
             self.step(event)
@@ -121,4 +129,5 @@ def test_no_order_of_events_serves_old_or_half_changed_weights_or_leaves_a_repli
     for seed in range(100):
         print("seed", seed)
         World(seed, tally).run()
+        (lending := World(seed, tally)).run(lending.lend)
     assert min(tally[each] for each in ("blocks", "failed", "succeeded")) > 100

@@ -224,10 +224,8 @@ def test_an_update_mends_a_service_whose_last_update_no_longer_works():
         assert ask(supervisor) == 2
 
 
-def test_neither_a_requests_error_nor_one_that_it_handles_fails_an_update():
+def test_a_requests_error_fails_no_update():
     def careful(model):
-        with pytest.raises(oarlock.CommandError):
-            model.session.call(divmod, 1, 0).get()
         model.load(1)
         model.session.sync()
 

@@ -96,6 +96,7 @@ def showing(meter: Meter, ending: Ending) -> Iterator[None]:
     with _process.changing:
         live, past = _process.generations
         _process.generations = {**live, meter: ending}, past
+    del live  # Or this generation would keep the others, and all that they refer to.
     try:
         yield
     finally:

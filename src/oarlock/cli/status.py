@@ -191,9 +191,14 @@ def _find(fleet: Fleet, wanted: str) -> SessionRow:
     if not found and not ended:
         found = [each for each in running if wanted in each.generation]
         ended = [each for each in fleet.endings if wanted in each.generation]
-    if not found and ended:
-        last = ended[-1]
-        raise ValueError(_printable(f"session {last.generation} ended with {last.error}: {last.cause}"))
+    last = "".join(f"session {each.generation} ended with {each.error}: {each.cause}" for each in ended[-1:])
+    if not found and (silent := [each for each in fleet.hosts if each.state == "unreachable"]):
+        problems = "".join(f"\n  {each.host}: {each.problem}" for each in silent)
+        earlier = f"\nThe others know only that {last}" if last else ""
+        doubt = f"0 running sessions match {wanted!r}, but it may run on a host that could not be reached:"
+        raise ValueError(_printable(doubt + problems + earlier))
+    if not found and last:
+        raise ValueError(_printable(last))
     if len(found) != 1:
         ids = "".join(f"\n  {session.generation}" for session in found)
         raise ValueError(_printable(f"{len(found)} running sessions match {wanted!r}{ids}"))

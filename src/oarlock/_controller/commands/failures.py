@@ -172,6 +172,8 @@ class Failures:
             old.raised = replace(old.raised, traceback=text, exception=b"")
 
     def forget(self, key: int) -> None:
+        if self.is_anothers:  # An update must still find it, even if it has been seen.
+            return
         self.released.remove(key)
         self.by_key.pop(key, None)
         self.ranks.pop(key, None)

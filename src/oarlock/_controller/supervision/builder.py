@@ -115,9 +115,9 @@ class Builder(Generic[_T]):
         on_failure: Callable[[OarlockError], object],
         workers: int,
         options: dict[str, Any],
-        is_awaited: Callable[[int], bool],
+        is_awaited: Callable[[int, int], bool],
     ) -> None:
-        """`is_awaited` tells any thread whether a call of `replace` waits for a version."""
+        """`is_awaited` is the roster's."""
         self._is_awaited = is_awaited
         self._set_up, self._on_failure, self._workers, self._options = set_up, on_failure, workers, options
         modules = options.get("py_modules")
@@ -201,7 +201,7 @@ class Builder(Generic[_T]):
             self._join_line(hosts, attempt)
             hosts.may_share = not (attempt.can_wait and attempt.is_spare)
         archive = self._archive
-        if not archive or (attempt.version > self._archive_version and self._is_awaited(attempt.version)):
+        if not archive or self._is_awaited(attempt.version, self._archive_version):
             with naming_limits():
                 archive = read_sources(self._options["py_modules"])
         with self._starting(attempt, archive):

@@ -2,12 +2,13 @@
 
 It does no I/O and reads no clock. Standbys go first, so that most bad updates are found before they cost a
 request. Requests only ever go to sessions that have `roster.shown`. That moves to the new update in one step,
-and moves back only if the update fails.
+before any request can have seen it, and moves back only if the update fails.
 """
 
 from __future__ import annotations
 
-from typing import Generic, TypeVar
+import queue
+from typing import Generic, Literal, TypeVar
 
 from oarlock._controller.supervision.replica import Replica, Update
 from oarlock._controller.supervision.roster import Roster
@@ -17,6 +18,39 @@ from oarlock._controller.supervision.waiter import Overdue
 _T = TypeVar("_T")
 
 
+class Run:
+    """An update on one session. Its thread and the scheduler race for each step, and the first decides."""
+
+    def __init__(self) -> None:
+        self._steps: dict[str, bool] = {}
+        self.error: BaseException | None = None
+        self.news: queue.SimpleQueue[None] = queue.SimpleQueue()
+        """Wakes its thread."""
+        self.is_closed = False
+
+    @property
+    def has_begun(self) -> bool:
+        return self._steps.get("begin", False)
+
+    @property
+    def has_succeeded(self) -> bool:
+        return self._steps.get("succeed", False)
+
+    def try_to(self, step: Literal["begin", "succeed"]) -> bool:
+        return self._steps.setdefault(step, True)
+
+    def stop(self) -> None:
+        """It takes no further step."""
+        for step in ("begin", "succeed"):
+            self._steps.setdefault(step, False)
+
+    def close(self) -> None:
+        """Its outcome has been published, so its thread may let requests back into the session."""
+        self.stop()
+        self.is_closed = True
+        self.news.put(None)
+
+
 class Rollout(Generic[_T]):
     """One call of `update`. It is over once it has an `error`, or has become the roster's `latest`."""
 
@@ -24,7 +58,9 @@ class Rollout(Generic[_T]):
         self._roster, self.update = roster, update
         self._block_limit_s, self._run_limit_s = block_limit_s, run_limit_s
         self._since = 0.0
-        """When the paused session was paused, and then when its run began."""
+        """When the paused session was paused, then when its blocks ended, and then when `fn` began."""
+        self.run, self._is_timing_fn = Run(), False
+        roster.newest = update
         self.error: BaseException | None = None
 
     @property
@@ -32,40 +68,65 @@ class Rollout(Generic[_T]):
         return self.error is not None or self._roster.latest is self.update
 
     def advance(self, now: float, *, may_finish: bool) -> Replica[_T] | None:
-        """Returns a session to run the update on. `end_run` or `fail` must follow."""
+        """Returns a session on which to carry out `run`. `end_run` or `fail` must follow."""
         roster = self._roster
-        updated = [each for each in roster.serving if each.update is self.update]
-        fit = [each.update for each in fittest(roster.serving)]
-        if updated and fit.count(self.update) >= fit.count(roster.latest):
-            roster.shown = self.update  # Half way, so that as many as possible serve before and after.
-        lacking = [each for each in (*roster.standbys, *roster.serving) if each.update is not self.update]
+        in_order = *roster.standbys, *sorted(roster.serving, key=self._reasons_to_wait)
+        lacking = [each for each in in_order if each.update is not self.update]
         if roster.paused not in lacking:
             roster.paused, self._since = next(iter(lacking), None), now
+        paused, fit = roster.paused, [each.update for each in fittest(roster.serving)]
+        updated = [each for each in roster.serving if each.update is self.update]
+        # Half way, so that as many as possible serve before and after.
+        is_half_way = updated and fit.count(self.update) >= fit.count(roster.latest)
+        if is_half_way or (self.update in fit and paused and paused.is_lent):
+            roster.shown = self.update
         roster.publish()  # Before the count, which then has every block that can still begin.
-        if not (paused := roster.paused):
+        if not paused:
             if updated and may_finish:
                 roster.latest = self.update
         elif paused.is_updating:
-            self.update.longest_s = max(self.update.longest_s, now - self._since)
-            if now - self._since > self._run_limit_s:
-                remedy = "if it needs longer, give the supervisor more patience_s"
-                self.fail(Overdue(f"the update took over {self._run_limit_s:g} s on one session: {remedy}"))
+            self._time_run(now)
         elif not paused.blocks.count():
             paused.is_updating, self._since = True, now
+            self.run, self._is_timing_fn = Run(), False
             return paused
         elif now - self._since > self._block_limit_s:
             remedy = "end such blocks sooner, give the supervisor more retire_timeout_s, or call replace()"
             self.fail(Overdue(f"a use() block held the update up for {self._block_limit_s:g} s: {remedy}"))
         return None
 
-    def end_run(self, *, was_applied: bool) -> None:
-        """The run has succeeded, or else has not touched the session."""
-        paused, self._roster.paused = self._roster.paused, None
+    def _reasons_to_wait(self, replica: Replica[_T]) -> tuple[bool, ...]:
+        """A silent one is waited for while the rest serve. Requests that hold a lent one see it change."""
+        is_current = replica.is_lent and replica is self._roster.serving[0]
+        return not replica.session._is_suspect(), replica.is_lent, bool(replica.loans.open), is_current
+
+    def _time_run(self, now: float) -> None:
+        if self.run.has_begun and not self._is_timing_fn:
+            self._since, self._is_timing_fn = now, True
+        if self._is_timing_fn:
+            self.update.longest_s = max(self.update.longest_s, now - self._since)
+        if now - self._since > self._run_limit_s:
+            what = "the update" if self._is_timing_fn else "what came before the update"
+            remedy = "if it needs longer, give the supervisor more patience_s"
+            self.fail(Overdue(f"{what} took over {self._run_limit_s:g} s on one session: {remedy}"))
+
+    def end_run(self) -> None:
+        """The run has succeeded, or else has been stopped before it began."""
+        roster = self._roster
+        paused, roster.paused = roster.paused, None
         assert paused
         paused.is_updating = False
-        if was_applied:
+        if self.run.has_succeeded:
             paused.update = self.update
+            if paused.is_lent:
+                roster.shown = self.update
+        roster.publish()
+        self.run.close()
 
     def fail(self, error: BaseException) -> None:
-        self.error = error
+        self.error, paused = error, self._roster.paused
+        self.run.stop()
+        if paused and paused.is_updating and (self.run.has_succeeded or not self.run.has_begun):
+            self.end_run()
         self._roster.keep_only_latest()
+        self.run.close()

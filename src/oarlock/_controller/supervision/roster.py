@@ -43,6 +43,8 @@ class Roster(Generic[_T]):
         """The last update that succeeded everywhere."""
         self.shown: Update | None = None
         """The update that requests see: that one, or the one that is under way."""
+        self.newest: Update | None = None
+        """The one that is under way, or else `latest`."""
         self.paused: Replica[_T] | None = None
         """An update runs on it, or waits for its blocks."""
         self.open: tuple[Replica[_T], ...] = ()
@@ -66,7 +68,8 @@ class Roster(Generic[_T]):
 
     def keep_only_latest(self) -> None:
         """Drops each session that another update has touched, or that was set up too early for this one."""
-        paused, self.paused, self.shown = self.paused, None, self.latest
+        paused, self.paused = self.paused, None
+        self.shown = self.newest = self.latest
         if paused and paused.is_updating:
             if (ending := paused.session.ending) and not isinstance(ending, SessionClosed):
                 self.endings.append((ending, paused))
@@ -134,9 +137,23 @@ class Roster(Generic[_T]):
         self.serving = [*self.serving, standby]
 
     def _serves_better(self, standby: Replica[_T], replica: Replica[_T]) -> bool:
+        if self._is_behind(standby) and not self._is_behind(replica):
+            return False
         spreads_out = self.shares_a_host(replica) and not self.shares_a_host(standby)
         gains = (spreads_out and not self.moves.avoids(standby)) or self.moves.should_switch(replica, standby)
         return self._is_outdated(replica) or (standby.is_sound and (gains or not replica.is_sound))
+
+    def _is_behind(self, replica: Replica[_T]) -> bool:
+        """It can take no request until an update has reached it."""
+        return replica.update not in (self.shown, self.newest)
+
+    def is_kept_by_update(self, replica: Replica[_T]) -> bool:
+        """An update runs on it, or keeps all the others closed."""
+        return replica.is_updating or (self.open == (replica,) and len(self.serving) > 1)
+
+    def is_awaited(self, version: int, after: int = 0) -> bool:
+        """For any thread. Whether that version would answer a `replace` that came after another version."""
+        return any(after < each <= version for each in self.replacements)
 
     def retire(self, replica: Replica[_T]) -> Retiree:
         self._remove(replica)

@@ -58,7 +58,7 @@ class Scheduler(Generic[_T]):
         self._outage_backoff, self._vacancy_backoff, self._spare_backoff = Backoff(), Backoff(), Backoff()
         self._unreported: list[SessionEnded] = []
         self._may_move: Session | None = None
-        """It has room to leave a draining host, and retires as soon as no update runs on it."""
+        """It has room to leave a draining host, and retires as soon as no update needs it."""
         self._moving: Retiree | None = None
         """It has done so, and the next attempt is its restart."""
         self._most_serving = 0
@@ -214,7 +214,7 @@ class Scheduler(Generic[_T]):
     def _begin_move(self) -> None:
         roster = self._roster
         replica = next((each for each in roster.serving if each.session is self._may_move), None)
-        if replica and replica.is_updating:
+        if replica and roster.is_kept_by_update(replica):
             return
         self._may_move = None
         if replica:
@@ -328,7 +328,7 @@ class Scheduler(Generic[_T]):
             return limit_s
         if attempt.is_spare:
             return limit_s if self._unreported or roster.needs_successor else math.inf
-        if not (roster.vacancies or roster.draining) and attempt.version in roster.replacements:
+        if not (roster.vacancies or roster.draining) and roster.is_awaited(attempt.version):
             return math.inf
         return math.ldexp(limit_s, self._builder.imports_given_up)
 
@@ -341,7 +341,7 @@ class Scheduler(Generic[_T]):
     def _is_free(self) -> bool:
         """Whether a job may start. New weights may well take longer than any did before."""
         roster = self._roster
-        is_replacing = any(each.version in roster.replacements for each in self._attempts)
+        is_replacing = any(roster.is_awaited(each.version) for each in self._attempts)
         is_awaited = is_replacing if roster.serving else any(map(self._may_end_outage, self._set_ups))
         if is_awaited and not self._unreported:
             return False
@@ -455,6 +455,8 @@ class Scheduler(Generic[_T]):
         waiting = [each for each in self.waiters if each.is_waiting]
         in_need = [each for each in waiting if each.replaces or not self._roster.serving]
         concerned = [each for each in in_need if each.version <= attempt.version]
+        if attempt.is_catching_up and not attempt.gave_up:  # The next update may be meant to mend that one.
+            concerned = [each for each in concerned if not each.update]
         self._note_failure(error)
         if isinstance(error, FleetFull):
             self._make_room(attempt, any(each.replaces for each in concerned))

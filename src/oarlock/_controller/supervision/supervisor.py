@@ -88,9 +88,7 @@ class Supervisor(Generic[_T]):
         self._roster = roster = Roster[_T](_checked_replicas(replicas), standby)
         self._id = secrets.token_hex(8)
         set_up = partial(_metered, set_up, show_replicas(options.get("name") or "", self._count_replicas))
-        self._builder = Builder(
-            set_up, on_failure, workers, options, lambda version: version in roster.replacements
-        )
+        self._builder = Builder(set_up, on_failure, workers, options, roster.is_awaited)
         self._scheduler = Scheduler(self._roster, self._builder, self._longest_wait_s, retire_timeout_s)
         self._loan: ContextVar[Loan | None] = ContextVar("oarlock_loan")
 
@@ -151,9 +149,9 @@ class Supervisor(Generic[_T]):
         """Runs `fn` with what `set_up` returned, on each session between its `use` blocks, and on later ones.
 
         Only the latest `fn` is run again, so it must set the whole of what updates change. Blocks until its
-        commands have finished everywhere. From then on, no session that lacks it is handed out. If it fails
-        anywhere this raises, and each session that it touched is replaced by one with the previous `fn`.
-        So they are if the call is interrupted before it has succeeded.
+        commands have finished everywhere. From then on, no session that lacks it is handed out. If it or
+        any of its commands fails, this raises, and each session on which it has begun is replaced by one with
+        the previous `fn`. So they are if the call is interrupted before it has succeeded.
         """
         self._wait(self._update_call(fn))
 

@@ -6,15 +6,15 @@ import asyncio
 import contextlib
 import inspect
 import threading
+import time
 from collections.abc import Callable, Sequence
 from contextvars import ContextVar, copy_context
-from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
 from oarlock._controller.placement.placement import FleetPlacement
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.replica import Replica, Update
-from oarlock._controller.supervision.rollout import Rollout
+from oarlock._controller.supervision.rollout import Rollout, Run
 from oarlock._controller.supervision.roster import Roster
 from oarlock._controller.supervision.waiter import Waiter
 from oarlock._os.threads import start_thread
@@ -22,12 +22,13 @@ from oarlock._protocol.commands import split_key
 from oarlock.errors import ResourceExhausted
 
 _T = TypeVar("_T")
+_SILENT_POLL_S = 0.05
 _applying: ContextVar[Update | None] = ContextVar("oarlock_applying", default=None)
 """The update whose function the caller is in."""
 
 
 def apply(update: Update, session: Session, value: object) -> None:
-    """Blocks until the update's commands have finished. Raises their errors, and no earlier command's."""
+    """Blocks until the update's commands have finished. Raises their first error, whoever has seen it."""
     streams, results = session._streams, session._generation.results
     earlier = dict(enumerate(each.number for each in streams.sequencers()))
     has_requests = bool(streams.exclusive.callers_block)
@@ -57,38 +58,57 @@ def apply(update: Update, session: Session, value: object) -> None:
     streams.fetches.drain(streams.sequencers())
     session._generation.check()
     with results.lock:
-        unseen = set(results.failures.unseen.values())
         failed = results.failures.by_key | results.failures.unseen
     for key in sorted(failed):
-        if not is_earlier(key) and failed[key] in unseen:
+        if not is_earlier(key):
             streams.fetches._raise(failed[key])
     results.failures.is_anothers = None
 
 
-@dataclass(eq=False)
-class _Run:
-    """An update on one session. Its thread writes each field once, and may never return."""
+def _await_earlier_commands(run: Run, session: Session) -> bool:
+    """Returns False as soon as the run is closed, since the caller may be keeping requests out."""
 
-    has_begun: bool = False
-    has_succeeded: bool = False
-    error: BaseException | None = None
+    def drain() -> None:
+        try:
+            session._streams.fetches.drain(session._streams.sequencers())
+        except BaseException as error:
+            errors.append(error)
+        run.news.put(None)
 
-    def carry_out(self, update: Update, replica: Replica[Any], wake: Callable[[], object]) -> None:
-        session = replica.session
-        with contextlib.ExitStack() as stack:
-            try:
-                if replica.is_lent:  # Those requests may be under way, so it goes between their commands.
-                    stack.enter_context(session.exclusive())
-                session._streams.fetches.drain(session._streams.sequencers())
-                session._generation.check()
-                self.has_begun = True
-                apply(update, session, replica.value)
-                self.has_succeeded = True
-            except BaseException as error:
-                self.error = error
-                # Before the exclusive block ends, so that nobody's command meets half an update.
-                session._end("an update of the session failed", keep_slots=True)
+    errors: list[BaseException] = []
+    start_thread("oarlock-update", drain)
+    if not run.is_closed:
+        run.news.get()
+    # A session that is idle has nothing to wait for, even if it is about to be lost.
+    while session._is_suspect() and not (run.is_closed or session.ending):
+        time.sleep(_SILENT_POLL_S)
+    session._generation.check()
+    if errors:
+        raise errors[0]
+    return not run.is_closed
+
+
+def _carry_out(run: Run, update: Update, replica: Replica[Any], wake: Callable[[], object]) -> None:
+    """On a thread of its own, which may never return."""
+    session = replica.session
+    with contextlib.ExitStack() as stack:
+        try:
+            # Outside the block at first: that makes every stream wait for them, even if the run is given up.
+            if _await_earlier_commands(run, session) and replica.is_lent:
+                stack.enter_context(session.exclusive())  # It goes between the commands of those requests.
+                _await_earlier_commands(run, session)
+            if not run.try_to("begin"):
+                return
+            apply(update, session, replica.value)
+            run.try_to("succeed")
+        except BaseException as error:
+            run.error = error
+        # All before the exclusive block ends, so that no command meets half an update, or one not yet shown.
+        if run.has_begun and not run.has_succeeded:
+            session._end("an update of the session failed", keep_slots=True)
         wake()
+        if run.has_succeeded:
+            run.news.get()
 
 
 class Updater(Generic[_T]):
@@ -99,7 +119,6 @@ class Updater(Generic[_T]):
     ) -> None:
         self._roster, self._limits_s, self._wake = roster, (block_limit_s, run_limit_s), wake
         self._call: tuple[Waiter[_T], Rollout[_T]] | None = None
-        self._run = _Run()
         self._begun: set[Update] = set()
         """Those whose claims are open."""
         self.threads: list[threading.Thread] = []
@@ -123,13 +142,14 @@ class Updater(Generic[_T]):
         if not self._call:
             self._close_claims(self._roster.latest)
             return self._roster.keep_only_latest()
-        (waiter, rollout), run, paused = self._call, self._run, self._roster.paused
+        (waiter, rollout), paused = self._call, self._roster.paused
         if paused and paused.is_updating:
+            run = rollout.run
             ending = paused.session.ending  # First, since a run that fails ends the session afterwards.
-            if run.has_succeeded:
-                rollout.end_run(was_applied=True)
-            elif ending and not run.has_begun:
-                rollout.end_run(was_applied=False)
+            if ending:
+                run.stop()
+            if run.has_succeeded or (ending and not run.has_begun):
+                rollout.end_run()
             elif error := run.error or ending:
                 rollout.fail(error)
         if not waiter.is_waiting:
@@ -161,15 +181,15 @@ class Updater(Generic[_T]):
         if not rollout.is_over and (replica := rollout.advance(now, may_finish=may_finish)):
             self._start(rollout, replica)
         if rollout.is_over:  # The next begins a turn later, so the requests that have waited go first.
-            self._call, self._run, waiter.error = None, _Run(), rollout.error
+            self._call, waiter.error = None, rollout.error
             waiter.settle(roster.serving[0] if rollout.error is None else None)
             self._wake()
 
     def _start(self, rollout: Rollout[_T], replica: Replica[_T]) -> None:
-        self._run = run = _Run()
         try:
-            thread = start_thread("oarlock-update", run.carry_out, rollout.update, replica, self._wake)
+            thread = start_thread(
+                "oarlock-update", _carry_out, rollout.run, rollout.update, replica, self._wake
+            )
             self.threads = [*(each for each in self.threads if each.is_alive()), thread]
         except ResourceExhausted as error:
-            rollout.end_run(was_applied=False)
             rollout.fail(error)

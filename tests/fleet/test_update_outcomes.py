@@ -1,0 +1,171 @@
+"""What `update` and `replace` report is what happened, and requests lose nothing to one that never began."""
+
+import asyncio
+import contextlib
+import gc
+import time
+import weakref
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import oarlock
+from oarlock._controller.commands.failures import KEPT_ERRORS
+from tests.fleet.test_replicas import replicated
+from tests.fleet.test_update import Held, Model, ask, await_standby, held_update, load, serving
+from tests.support import sessions as rig
+from tests.support.fleet import cli, hosts_of, paused, until
+
+pytestmark = pytest.mark.usefixtures("patient_placement")
+
+
+def read_failed(ref):
+    with contextlib.suppress(oarlock.CommandError):
+        ref.get()
+
+
+def fail_and_catch(model):
+    read_failed(model.session.call(divmod, 1, 0))
+
+
+def fail_for_another_thread(model):
+    with ThreadPoolExecutor(1) as request:
+        request.submit(read_failed, model.session.call(divmod, 1, 0)).result()
+
+
+async def fail_in_a_task(model):
+    await model.session.aio.send(divmod, 1, 0)
+    await asyncio.gather(model.session.aio.sync(), return_exceptions=True)
+
+
+def fail_until_forgotten(model):
+    for _ in range(KEPT_ERRORS):
+        fail_and_catch(model)
+    gc.collect()
+    model.session.call(int).get()
+
+
+@pytest.mark.parametrize(
+    "fn", [fail_and_catch, fail_for_another_thread, fail_in_a_task, fail_until_forgotten]
+)
+def test_an_update_fails_with_its_command_whoever_has_seen_the_error(fn):
+    with oarlock.Supervisor(Model, 1, on_error=id) as supervisor:
+        touched = supervisor.current()
+        with pytest.raises(oarlock.CommandError, match="ZeroDivisionError"):
+            supervisor.update(fn)
+        assert serving(supervisor) is not touched and ask(supervisor) == 0
+
+
+def wait_for(path):
+    while not path.exists():
+        time.sleep(0.01)
+    return "finished"
+
+
+async def cancel_when(call, condition):
+    task = asyncio.create_task(call)
+    await asyncio.to_thread(until, condition, 60)
+    task.cancel()
+    await asyncio.wait([task])
+
+
+@pytest.mark.parametrize("take", [serving, oarlock.Supervisor.current])
+@pytest.mark.parametrize("how", ["cancelled", "out of patience"])
+def test_an_update_that_is_given_up_before_it_begins_leaves_the_session_alone(how, take, tmp_path):
+    ran_on = []
+    with oarlock.Supervisor(Model, 1) as supervisor:
+        model = take(supervisor)
+        request = model.session.stream().call(wait_for, tmp_path / "go")
+        if how == "cancelled":
+            replica = supervisor._roster.serving[0]
+            asyncio.run(cancel_when(supervisor.update_async(ran_on.append), lambda: replica.is_updating))
+        else:
+            supervisor._scheduler.updater._limits_s = 60, 0.2
+            with pytest.raises(TimeoutError, match="patience_s"):
+                supervisor.update(ran_on.append)
+        assert serving(supervisor) is model and model.answer() == 0
+        (tmp_path / "go").touch()
+        assert request.get() == "finished"
+    assert not ran_on
+
+
+def test_an_update_is_shown_before_a_request_that_holds_its_session_goes_on():
+    with replicated(3) as supervisor:
+        models = [each.value for each in supervisor._roster.serving]
+        for each in supervisor._roster.serving:  # As a few updates under calls of `current` leave them.
+            each.hold(None)
+        with held_update(supervisor, load(1), 1) as update:
+            others = [each for each in models if each is not update.argument]
+            assert sorted(each.answer() for each in others) == [0, 1]
+            assert supervisor.current().answer() == ask(supervisor) == 1
+
+
+def test_the_session_that_current_gives_is_updated_last():
+    with replicated(3) as supervisor:
+        lent, order = supervisor.current(), []
+        supervisor.update(order.append)
+        assert order.index(lent) == 2
+
+
+def test_replace_brings_the_edited_files_though_a_later_call_was_given_up(tmp_path):
+    async def replace_twice():
+        first = asyncio.create_task(supervisor.replace_async())
+        await cancel_when(supervisor.replace_async(), lambda: supervisor._roster.version == 2)
+        set_up.go.set()
+        return await first
+
+    (module := tmp_path / "edited_model.py").write_text("VERSION = 'old'")
+    with oarlock.Supervisor(set_up := Held(Model, 1), 1, standby=1, py_modules=[module]) as supervisor:
+        assert serving(supervisor) and set_up.reached.wait(60)
+        module.write_text("VERSION = 'edited'")
+        session = asyncio.run(replace_twice()).session
+        assert session.call(lambda: __import__("edited_model").VERSION).get() == "edited"
+
+
+def test_an_update_does_not_get_the_error_of_a_restart_that_repeats_the_last_one():
+    files, opening = {"old": 1}, Held(id, 1)
+    with oarlock.Supervisor(Model, 1, on_failure=id) as supervisor, ThreadPoolExecutor(1) as pool:
+        supervisor.update(lambda model: opening(model) and model.load(files.pop("old")))
+        serving(supervisor).kill()
+        assert opening.reached.wait(60)
+        mending = pool.submit(supervisor.update, load(2))
+        until(lambda: supervisor._scheduler.updater.awaits_a_session)
+        opening.go.set()
+        mending.result()
+        assert ask(supervisor) == 2
+
+
+def test_a_drain_leaves_the_only_open_replica_until_its_successor_has_the_update():
+    with rig.fleet_of(1, 1, 1) as hosts, replicated(2, hosts=hosts) as supervisor:
+        with held_update(supervisor, load(1), 1) as update:
+            drained, roster = serving(supervisor), supervisor._roster
+            assert cli("drain", hosts_of(drained.session)[0]).returncode == 0
+            until(lambda: roster.standbys or not supervisor.is_serving(drained), 60)
+            with supervisor.use(timeout_s=10) as model:
+                assert model is drained and model.answer() == 1
+        update.outcome.result()
+        until(lambda: drained.session.ending, 60)
+        assert ask(supervisor) == 1
+
+
+def test_an_update_does_not_begin_on_a_silent_replica():
+    with replicated(2, on_failure=id) as supervisor, ThreadPoolExecutor(1) as pool:
+        sound, silent = (each.value for each in supervisor._roster.serving)
+        with paused(silent.session.members[0].pid):
+            until(lambda: not supervisor.is_serving(silent))
+            pool.submit(supervisor.update, load(1)).result()
+        assert supervisor.is_serving(sound) and sound.answer() == 1
+
+
+def test_a_failed_updates_function_is_not_kept():
+    def fail(model):
+        raise ValueError("bad weights")
+
+    with oarlock.Supervisor(Model, 1, standby=2) as supervisor:
+        await_standby(supervisor)
+        until(lambda: len(supervisor._roster.standbys) == 2, 60)
+        with contextlib.suppress(ValueError):
+            supervisor.update(fail)
+        kept = weakref.ref(fail)
+        del fail
+        until(lambda: gc.collect() >= 0 and not kept(), 20)
