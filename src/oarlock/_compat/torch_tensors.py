@@ -57,6 +57,11 @@ def as_tensor_subclass(cls: type, tensor: Any, requires_grad: bool) -> Any:
     return torch.Tensor._make_subclass(cls, tensor, requires_grad)
 
 
+def base_of(tensor: Any) -> Any:
+    """The tensor that it is a view of, or None."""
+    return tensor._base
+
+
 def warn_of_hooks(tensor: Any) -> None:
     """As PyTorch does when it pickles a tensor, which leaves its gradient hooks behind."""
     import torch

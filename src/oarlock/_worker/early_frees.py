@@ -3,6 +3,8 @@
 A FREE travels behind all earlier commands. So a stream that is slow reads ahead, between two commands, and
 frees each result as soon as the last command that uses it has run. It can see that for fetches and for
 positional calls, which the controller issues too quickly to keep notes. For the rest, the FREE says.
+
+That moment differs between ranks, so only plain data goes early. Anything else waits for its FREE.
 """
 
 from __future__ import annotations
@@ -18,6 +20,7 @@ from oarlock._codec.decoder import POSITIONAL
 from oarlock._io.frames import Frame
 from oarlock._protocol import commands
 from oarlock._protocol.commands import CALL, FETCH, FREE, SEND, STAGED, held
+from oarlock._worker.inert import is_inert
 
 _LOOK_S = 0.05
 _QUICK_COMMANDS, _REMEMBERED_LOOKS = 150, 10
@@ -71,7 +74,7 @@ class EarlyFrees:
             self._arrived = frames[0][2] if frames else 0
         while self._due and self._due[0][0] <= finished:
             _, number, key, freed = heapq.heappop(self._due)
-            if number > finished and key in held:
+            if number > finished and key in held and is_inert(held, key):
                 self._free([freed])
                 if freed is not key:
                     self._counted.add(freed)
