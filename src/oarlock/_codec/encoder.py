@@ -129,7 +129,7 @@ class Encoder:
                 self._sent.note_users(named, ranks)
             if may_repeat and form == PICKLE:
                 note_whole_call(self._sent, pickler, fn, (args, kwargs), self._with_remainder)
-            if brought and brought.mutable:
+            if brought:
                 brought = self._with_remainder(pickler, brought)
             return form, payload, handles, pins, brought
         finally:
@@ -138,13 +138,16 @@ class Encoder:
 
     def _is_known(self, brought: Brought) -> bool:
         called = self._known.called
-        if called and (called.differences(brought.marks) or (brought.mutable and not brought.remainder)):
+        if called and (called.differences(brought.marks) or not brought.remainder):
             return False
         return self._known.has(brought)
 
     def _with_remainder(self, pickler: CallPickler, brought: Brought) -> Brought:
-        """Later commands must see the same variables, whether or not this one is withdrawn."""
-        if brought.ahead or not (brought.mutable and self._known.called):
+        """Later commands must see the same variables, whether or not this one is withdrawn.
+
+        Even constants that are no change now may be one by the time that the call joins its line.
+        """
+        if brought.ahead or not self._known.called:
             return brought
         return brought._replace(remainder=self._definition(pickler, brought, pickler.classes, True))
 

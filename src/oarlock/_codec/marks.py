@@ -66,7 +66,7 @@ class Brought(NamedTuple):
     checked: list[int] | None = None
     """Holds the latest version of `Known` that had all the marks."""
     remainder: Any = None
-    """A definition like `ahead`, which goes only in place of a command that is withdrawn."""
+    """A definition like `ahead`, for a command that is withdrawn, or whose constants prove to be new."""
 
 
 class Known:

@@ -32,14 +32,29 @@ class _Backlog:
         self.calls: deque[tuple[Future[Any], Callable[[], Any]]] = deque()
         """The first is under way."""
         self._lock = threading.Lock()
+        self._added = self._finished = 0
+        self._chores: dict[Callable[[], object], int] = {}
+        """Each is due once that many calls have finished."""
 
     def add(self, call: Callable[[], _T]) -> Future[_T]:
         future: Future[_T] = Future()
         with self._lock:
             if not self.calls:
                 start_thread(AIO_THREAD, self._run)
-            self.calls.append((future, call))
+            # With no call between them, Ctrl-C cannot part these two.
+            self._added += 1
+            self.calls += [(future, call)]
         return future
+
+    def after_calls(self, action: Callable[[], object]) -> None:
+        self._chores[action] = self._added
+        self._run_chores()
+
+    def _run_chores(self) -> None:
+        for action, due in self._chores.copy().items():
+            if due <= self._finished:
+                action()
+                self._chores.pop(action, None)
 
     def _run(self) -> None:
         with self._lock:
@@ -51,6 +66,8 @@ class _Backlog:
                     settle = partial(future.set_result, call())
                 except BaseException as error:
                     settle = partial(future.set_exception, error)
+            self._finished += 1
+            self._run_chores()
             with self._lock:
                 self.calls.popleft()
                 following = self.calls[0] if self.calls else None
@@ -69,6 +86,10 @@ class AsyncBridge:
     def _backlog(self) -> _Backlog:
         block = self._exclusive.blocks and self._exclusive.callers_block
         return self._inside.setdefault(block, _Backlog()) if block else self._outside
+
+    def after_calls(self, action: Callable[[], object]) -> None:
+        """Runs a quick action, perhaps twice, once the calls so far have left. Takes no lock."""
+        self._backlog().after_calls(action)
 
     @contextlib.contextmanager
     def ahead_of_commands(self, fetch: Callable[[], object], stream: int) -> Iterator[bool]:

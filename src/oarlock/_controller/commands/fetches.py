@@ -13,6 +13,7 @@ from typing import Any, NoReturn, TypeAlias
 from oarlock._codec.flat import unflatten
 from oarlock._codec.values import load
 from oarlock._controller.commands.admission import Admission
+from oarlock._controller.commands.async_bridge import AsyncBridge
 from oarlock._controller.commands.failures import GRACE_S, SHOWN_WITHIN_S, Failure
 from oarlock._controller.commands.futures import CallbackThread, Fetch
 from oarlock._controller.commands.ranks import Ranks
@@ -45,7 +46,9 @@ class Fetches:
         generation: Generation,
         on_error: ErrorHandler | None,
         sequencers: Callable[[], Sequence[Sequencer]],
+        bridge_of: Callable[[int], AsyncBridge],
     ) -> None:
+        self._bridge_of = bridge_of
         self._generation, self._results, self._links = generation, generation.results, generation.links
         self._failures = generation.results.failures
         self._on_error = on_error or (lambda error: _log.error("%s", error))
@@ -405,9 +408,15 @@ class Fetches:
             self._tell(sequencer, keys, what)
 
     def _tell(self, sequencer: Sequencer, keys: list[int], what: Told) -> None:
-        """Commands that wait in the controller were issued before the program saw the error."""
+        """Calls that wait in the controller began before the program saw the error."""
         tell = partial(sequencer.told.update, [told_key(key, what) for key in keys])
-        if what != Told.SETTLED and self.admission and self.admission.has_waiting(sequencer.everyone.stream):
+        if what == Told.SETTLED:
+            tell()
+        else:
+            self._bridge_of(sequencer.everyone.stream).after_calls(partial(self._in_turn, sequencer, tell))
+
+    def _in_turn(self, sequencer: Sequencer, tell: Callable[[], None]) -> None:
+        if self.admission and self.admission.has_waiting(sequencer.everyone.stream):
             sequencer.in_turn(tell)
         else:
             tell()

@@ -328,7 +328,7 @@ class Gate:
         entry = Entry(self.line, issue) if kind == DEFINE else _Command(self, ranks, issue)
         assert isinstance(payload, bytes)
         entry.size_bytes = len(payload) + (max(staged.bytes_by_rank.values(), default=0) if staged else 0)
-        if variables := brought and (brought.ahead or brought.remainder):
+        if variables := brought and (brought.ahead or (brought.mutable and brought.remainder)):
             refs, entry.size_bytes = [*refs, *variables.handles], entry.size_bytes + variables.size_bytes
         if refs:
             entry.inputs = [ref.entry for ref in refs if isinstance(ref, AliasedRef) and not ref.command]

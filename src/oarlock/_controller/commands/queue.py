@@ -72,7 +72,8 @@ class Streams:
         places: PlaceTracker,
     ) -> None:
         self.generation, self.log_levels, self.place = generation, levels, SentPlace(places)
-        self.pusher, self.fetches = Pusher(generation), Fetches(generation, on_error, self.sequencers)
+        self.pusher = Pusher(generation)
+        self.fetches = Fetches(generation, on_error, self.sequencers, self._bridge_of)
         self.exclusive, self.busy = Exclusive(self.fetches.callbacks.settle_while_blocked), Busy()
         self.queues: list[CommandQueue] = []
         self.open_transfers: set[int] = set()
@@ -132,6 +133,9 @@ class Streams:
         for sequencer in self.sequencers():
             sequencer.write = len
         self.fetches.close()
+
+    def _bridge_of(self, stream: int) -> AsyncBridge:
+        return self.queues[stream].bridge
 
     def sequencers(self) -> list[Sequencer]:
         return [queue.sequencer for queue in self.queues]

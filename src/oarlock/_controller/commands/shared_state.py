@@ -18,7 +18,7 @@ import contextlib
 import logging
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any
 
@@ -154,15 +154,19 @@ class SharedState:
         is_in_block = bool(self._exclusive.blocks and self._exclusive.callers_block)
         with self._exclusive.lock:
             is_new = not called.has(Brought(brought.marks))
-            for each in (called, self.known) if self.known.has_streams else ():
+            for each in (called, self.known):
                 if brought.mutable and each.has_a_copy(brought.marks, brought.mutable):
                     name = brought.mutable
                 elif is_new and (changes := each.differences(brought.marks)):
                     name = brought.mutable or _name_of(*changes[0])
-        if name and brought.ahead and not brought.mutable:  # Only that runs alone. The command may last.
-            define([brought.ahead])
+        if name and not brought.mutable and (variables := brought.ahead or brought.remainder):
+            define([variables])  # Only that runs alone. The command may last.
             name = ""
-        with self.alone(sequencer, name, bool(brought.mutable)) if name else contextlib.nullcontext():
+        order: contextlib.AbstractContextManager[None] = contextlib.nullcontext()
+        if name:
+            is_only = not self.known.has_streams
+            order = self._ending_an_epoch() if is_only else self.alone(sequencer, name, bool(brought.mutable))
+        with order:
             result = submit(is_in_block)
             if is_new:
                 with self._exclusive.lock:
@@ -171,6 +175,15 @@ class SharedState:
                         called.set(holder, variable, brought.marks[holder][variable])
                     called.confirm(True)
         return result
+
+    @contextlib.contextmanager
+    def _ending_an_epoch(self) -> Iterator[None]:
+        """An only stream needs no block, but one that opens later must not pass its waiting change."""
+        try:
+            yield
+        finally:
+            with self._exclusive.lock:
+                self._exclusive.epoch += 1
 
     def note_change(self, stream: int, number: float, what: str) -> None:
         """Call it with the lock held, inside `alone` if there are other streams."""

@@ -1,0 +1,119 @@
+"""A call has one place in the order, wherever in the controller it waits."""
+
+import asyncio
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+
+import oarlock
+
+
+def scaler():
+    """A class that travels by value, and a function that sets the constant which its method reads."""
+    factor = 1
+
+    class Scaler:
+        def apply(self, x=10):
+            return factor * x
+
+    def set_factor(value):
+        nonlocal factor
+        factor = value
+
+    return Scaler, set_factor
+
+
+@pytest.mark.parametrize(("factor", "expected"), [(2, 20), ([2], [2] * 10)], ids=["constant", "mutable"])
+def test_a_new_stream_follows_a_change_that_waits(factor, expected, gate):
+    cls, set_factor = scaler()
+    with oarlock.Session(2, depth=1) as session:
+        model = session.call(cls)
+        session.sync()
+        session.send(gate.wait)
+        session.send(int)
+        set_factor(factor)
+        session.send(cls.apply, model)
+        with ThreadPoolExecutor() as pool:
+            answer = pool.submit(lambda: session.stream().call(lambda model: model.apply(), model).gather())
+            wait([answer], timeout=0.5)
+            gate.open()
+            assert answer.result() == [expected] * 2
+
+
+def test_a_new_stream_can_stop_a_loop_that_brought_a_constant(gate):
+    cls, set_factor = scaler()
+    with oarlock.Session(2, depth=1) as session:
+        model = session.call(cls)
+        set_factor(2)
+        loop = session.call(lambda model: gate.wait() or cls.apply(model), model)
+        session.stream().send(gate.open)
+        assert loop.gather(timeout_s=60) == [20, 20]
+
+
+def held_up(stream, gate):
+    """A task whose `aio` call keeps the stream's later ones waiting until the gate opens."""
+
+    def values():
+        gate.wait()
+        yield from (0, 1)
+
+    return asyncio.create_task(stream.aio.scatter(values()))
+
+
+@pytest.mark.parametrize("earlier_calls", [1, 40], ids=["pickled whole", "repeated"])
+def test_a_withdrawn_aio_call_that_restores_a_constant_still_brings_it(earlier_calls, gate):
+    cls, set_factor = scaler()
+
+    async def request(stream, model, factor, timeout_s):
+        set_factor(factor)
+        with stream.deadline(timeout_s):
+            return await stream.aio.call(cls.apply, model)
+
+    async def main(stream):
+        model = stream.call(cls)
+        for _ in range(earlier_calls):
+            assert stream.call(cls.apply, model).get() == 10
+        first = held_up(stream, gate)
+        later = [asyncio.create_task(request(stream, model, *each)) for each in ((2, 60), (1, 0))]
+        await asyncio.sleep(0.01)
+        gate.open()
+        _, changed, restored = await asyncio.gather(first, *later)
+        assert changed.get() == 20
+        with pytest.raises(oarlock.Expired):
+            restored.get()
+        assert stream.call(lambda model: model.apply(), model).gather() == [10, 10]
+
+    with oarlock.Session(2) as session:
+        asyncio.run(main(session.stream(depth=1)))
+
+
+def swap(model, weight, bad_rank=None):
+    if oarlock.rank() == bad_rank:
+        raise OSError("no such weights")
+    model["weight"] = weight
+
+
+def total(model):
+    return oarlock.allreduce(model["weight"]).item()
+
+
+@pytest.mark.parametrize("depth", [None, 2])
+def test_an_error_is_unseen_for_the_aio_calls_that_began_before_it_was_got(depth, gate):
+    async def main(session):
+        model = session.put({"weight": 1})
+        swapped = session.call(swap, model, 100, bad_rank=1).fetch()
+        first = held_up(session, gate)
+        early = asyncio.create_task(session.aio.call(total, model))
+        await asyncio.sleep(0)
+        with pytest.raises(oarlock.CommandError, match="no such weights"):
+            await swapped
+        gate.open()
+        await session.aio.send(swap, model, 1)
+        late = await session.aio.call(total, model)
+        await first
+        with pytest.raises(oarlock.CommandError, match="CollectiveRefused"):
+            (await early).get()
+        assert late.get() == 2
+
+    with oarlock.Session(2, depth=depth) as session:
+        asyncio.run(main(session))
