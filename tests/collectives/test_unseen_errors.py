@@ -204,6 +204,20 @@ class Unloadable:
         return int, ("a bad request",)
 
 
+class UnloadableOn:
+    """The other ranks load it only once `wait` returns."""
+
+    def __init__(self, ranks, wait=bool):
+        self.arguments = list(ranks), wait
+
+    def __reduce__(self):
+        return fail_or_wait, self.arguments
+
+
+def fail_or_wait(ranks, wait):
+    return fail_on(ranks) or wait()
+
+
 @pytest.mark.parametrize("layout", ["auto", "hosts"])
 def test_bad_requests_and_clients_that_leave_stop_no_queued_step(gate, layout):
     async def client(stream, request):
@@ -289,13 +303,12 @@ def test_a_block_has_not_failed_alike_if_some_workers_only_waited_for_the_one_th
         session.call(total).get()
 
 
-def test_a_block_that_fails_on_all_that_got_it_ends_nothing():
+def test_a_block_that_none_of_its_workers_can_load_ends_nothing():
     with quiet() as session:
         stream = session.stream()
         for ranks in ([0, 1, 2], [0], [0, 1]):
             with session.exclusive():
-                session.send(int)
-                failed = session.on(ranks).call(fail_on, ranks)
+                failed = session.on(ranks).call(id, Unloadable())
             see(failed)
             assert stream.call(total).get() == 3
         see(session.call(fail_on, [1]))
@@ -306,7 +319,7 @@ def test_no_result_comes_from_a_worker_that_missed_a_change_while_another_may_ye
     with quiet(2) as session:
         stream = session.stream()
         with session.exclusive():
-            session.send(lambda: (fail_on([1]), gate.wait()))
+            session.send(id, UnloadableOn([1], gate.wait))
         later = stream.on(1).call(int).fetch()
         with pytest.raises(TimeoutError):
             later.result(0.3)
@@ -336,7 +349,7 @@ def test_workers_mix_nothing_while_the_controller_has_yet_to_hear(gate, tmp_path
         session.send(gate.wait)
         for name, ranks in (("alike", [0, 1]), ("mixed", [1])):
             with session.exclusive():
-                session.on([0, 1]).send(fail_on, ranks)
+                session.on([0, 1]).send(id, UnloadableOn(ranks))
             step = stream.call(relay, tmp_path / name, route).fetch()
         until(lambda: gate.reached)
         with session._streams.generation.results.lock:
@@ -395,8 +408,9 @@ def test_random_failures_on_several_streams_refuse_just_what_the_model_does(seed
             if action < 0.2:
                 failing = some(targets, 0.3) if chance.random() < 0.8 else set()
                 is_change = failing == targets and chance.random() < 0.5
+                call = (id, Unloadable()) if is_change else (fail_on, failing)
                 with session.exclusive() if is_change else contextlib.nullcontext():
-                    kinds[ref := stream.on(sorted(targets)).call(fail_on, failing)] = "ValueError"
+                    kinds[ref := stream.on(sorted(targets)).call(*call)] = "ValueError"
                 model.ran(ref, targets, failing)
             elif action < 0.6:
                 members = some(targets, 0.5)

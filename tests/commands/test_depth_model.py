@@ -47,6 +47,8 @@ class Driver:
     def __init__(self, session, streams, log, seed):
         self.session, self.streams, self.log = session, streams, log
         self.seed, self.random, self.commands, self.epoch = seed, random.Random(seed), [], 0
+        self.is_updating = bool(seed % 3)
+        """Then its blocks are like an update's, which outlive a command that lacks its input."""
 
     def issue(self, index, unit, may_expire=False, sleep_s=0):
         pick = self.random
@@ -54,6 +56,8 @@ class Driver:
         if self.epoch % 2:  # A block that failed on only some workers would end the generation.
             ranks = list(range(WORKERS))
         usable = [each for each in self.commands[-6:] if each.ref and set(ranks) <= set(each.ranks)]
+        if self.epoch % 2 and not self.is_updating:
+            usable = [each for each in usable if each.epoch % 2]
         inputs = pick.sample(usable, min(len(usable), pick.choice([0, 0, 0, 1, 2])))
         command = Command((self.seed, len(self.commands)), index, ranks, inputs, unit, self.epoch, may_expire)
         target, arguments = self.streams[index].on(ranks), [each.ref for each in inputs]
@@ -78,7 +82,7 @@ class Driver:
                     for _ in range(pick.randint(1, 3)):
                         self.issue(index, unit, may_expire)
                 elif draw < 0.36:
-                    blocks.enter_context(self.session.exclusive())
+                    blocks.enter_context(self.session._exclusive(self.is_updating))
                     self.epoch += 1
                     for _ in range(3):
                         self.issue(pick.randrange(len(self.streams)), [])

@@ -115,7 +115,8 @@ def test_an_interrupted_call_holds_up_no_other_thread_and_leaves_no_request(call
     source = """
         def block():
             with session.exclusive():
-                session.send(int)
+                session.send(list.append, layers, turn)
+                session.send(list.append, layers, turn)
         def stream():
             session.stream()
         def fetch():
@@ -123,16 +124,22 @@ def test_an_interrupted_call_holds_up_no_other_thread_and_leaves_no_request(call
         def chain():
             session.on(0).call(abs, other.call(int))
         def check():
-            with session.exclusive():
-                session.send(int)
+            try:
+                with session.exclusive():
+                    session.send(int)
+            except oarlock.CollectiveMismatch as error:
+                assert sys.argv[1] == "block" and "left an `exclusive` block" in str(error)
+                return
+            assert len(layers.get()) % 2 == 0
             assert [oarlock.Stream(queue).call(int).get(timeout_s=20) for queue in session._streams.queues]
             until(session._is_idle, 20)
 
         session, thread = None, concurrent.futures.ThreadPoolExecutor(1)
         for turn in rounds():
-            if not session or len(session._streams.queues) > 8:
+            if not session or session.ending or len(session._streams.queues) > 8:
                 session = session.restart() if session else oarlock.Session(2)
-                other = session.stream()
+                other, layers = session.stream(), session.call(list)
+                block()
             interrupted(globals()[sys.argv[1]])
             checked = thread.submit(check)
             if not concurrent.futures.wait([checked], 60).done:

@@ -19,6 +19,11 @@ _COMPLETE_WITHIN_S = 0.5
 """How long a mismatch waits for the remaining members, so that its error can show them too."""
 _TIED_WITHIN_S = 3.0
 """Or this long, while nothing says who is the odd one."""
+BROKEN_CHANGE = Cause.of(
+    CollectiveMismatch,
+    "an exception left an `exclusive` block after its first call, so the workers may have half of a change. "
+    "To keep the session, do whatever can fail before the block",
+)
 
 
 def note_failure(members: list[StreamHistory], failure: Failure) -> None:
@@ -40,12 +45,13 @@ def command_name(key: int) -> str:
 
 def missed_change(spec: Spec, miss: Miss, traceback: str) -> Cause:
     name = command_name(miss.key)
+    rest = "workers have run some of its block" if miss.is_in_block else "other workers could"
     text = (
-        f"could not load what {name} needed, though other workers could, so their states may differ. To keep "
+        f"could not load what {name} needed, though {rest}, so their states may differ. To keep "
         "the session, `put` or `scatter` a value, and `sync` before using it"
         if miss.state == NOT_LOADED or not miss.is_in_block
-        else f"failed in {name}, inside `exclusive` or an update that other workers went on with, so their "
-        "states may differ. To keep the session, do whatever can fail beforehand, and get its result"
+        else f"failed in {name}, inside `exclusive` or an update, so the workers may have half of a "
+        "change. To keep the session, do whatever can fail beforehand, and get its result"
     )
     text += f". It raised:\n{traceback}" if traceback else ""
     return blame(spec, CollectiveMismatch, miss.rank, split_key(miss.key)[1], text)

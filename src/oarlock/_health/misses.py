@@ -31,10 +31,10 @@ class Misses:
         """For each stream that runs commands, words of which the first is its last finished command."""
         self.known: dict[Miss, str] = {}
         """With their tracebacks. Those of other workers came with messages, and have none."""
-        self.in_part_of_block: tuple[int, Miss, str] | None = None
-        """The latest block in which this worker missed a call for only some ranks, and how."""
-        self.left_out_in_block = 0
-        """The latest block that had a call for other ranks only. One with both has changed only some."""
+        self.in_block: tuple[int, Miss, str] | None = None
+        """The latest block in which this worker missed a call, and how. In an update, one for only some."""
+        self.begun_block = 0
+        """The latest block of which some call may have run, on any rank. One with both is half a change."""
         self._settled: dict[int, int] = {}
         self._settling = threading.Lock()
         self._packed_settled = marshal.dumps({})

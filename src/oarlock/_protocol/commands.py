@@ -41,10 +41,14 @@ PUT = 0x400
 """A bit in a CALL's detail: it only loads a value, as a SCATTER does."""
 WHOLE_STEP = 0x800
 """A bit in a call's detail: it is no part of a step that began before the last doubtful `recover`."""
+READS = 0x1000
+"""A bit in a CALL's detail: it is the runtime's own, and changes none of the program's state."""
 BUSY_PREFIX = struct.Struct("<dB")
 """The seconds that a command may take, and its kind."""
 BLOCK_PREFIX = struct.Struct("<QB")
 """The block's number, and the command's kind."""
+IN_UPDATE = 1
+"""A bit in a change's number: a supervisor ends the session if it fails, and raises its own error."""
 LevelChanges = dict[str | None, tuple[int, int]]
 """By a logger's name, a version and a level. None stands for `logging.disable`."""
 
@@ -70,6 +74,10 @@ few are on their way at once. With several streams, the controller sends a recei
 _NUMBER_BITS = 48
 FIRST_ALIAS = 1 << _NUMBER_BITS - 1
 """Numbers from here on are no commands'. Their keys name results of commands that had to wait."""
+
+
+def is_programs_call(kind: int, detail: int) -> bool:
+    return kind <= CALL and not detail & (PUT | READS)
 
 
 def key_of(stream: int, command: int) -> int:

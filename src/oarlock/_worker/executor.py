@@ -25,6 +25,7 @@ from oarlock._protocol.commands import (
     CALL,
     PREFETCH,
     PUT,
+    READS,
     SEND,
     STAGED,
     WHOLE_STEP,
@@ -190,7 +191,7 @@ class Executor:
     def _call(self, detail: int, number: int, payload: Payload) -> None:
         key, health = self._first_key + number, self._health
         try:
-            held[key] = result = self._evaluate(detail & ~(PREFETCH | PUT), payload)
+            held[key] = result = self._evaluate(detail & ~(PREFETCH | PUT | READS), payload)
         except BaseException as error:
             failed[key] = (self._report_value if detail & PUT else self._report_call)(number, error)
             if _is_for_a_withdrawal(error):
@@ -290,11 +291,13 @@ class Executor:
                 self._outcomes.note_own_call(health.targets)
             health.targets = None
         elif self._outcomes.block and _is_call(detail, payload, width):
-            self._outcomes.note_left_out()
+            self._outcomes.note_block_has_run()
 
     def _in_block(self, detail: int, number: int, payload: Payload) -> None:
         self._outcomes.block, kind = commands.BLOCK_PREFIX.unpack_from(payload)
         self._handlers[kind](detail, number, payload[commands.BLOCK_PREFIX.size :])
+        if self._health.called_in == number and not self._outcomes.block & commands.IN_UPDATE:
+            self._outcomes.note_block_has_run()
         self._outcomes.block = 0
 
     def _busy(self, detail: int, number: int, payload: Payload) -> None:
@@ -316,6 +319,7 @@ class Executor:
         health, raised = self._health, self._describe(number, error)
         permits.note_failure()
         if not is_value:
+            self._outcomes.end_if_halfway(raised)
             this_worker().context(health).p2p.revoke()
         health.tell(Failure(health.rank, number, raised.traceback, health.stream, bool(exhaustion(error))))
         self._replier.failure(commands.FAILURE, self._first_key + number, raised)
@@ -356,7 +360,7 @@ def _is_for_want_of_a_load(error: BaseException) -> bool:
 def _is_call(detail: int, payload: Payload, kind_at: int) -> bool:
     """Whether a wrapped command runs a function of the program's."""
     kind_at += commands.BUSY_PREFIX.size * (payload[kind_at] == commands.BUSY)
-    return payload[kind_at] in (SEND, CALL) and not detail & PUT
+    return commands.is_programs_call(payload[kind_at], detail)
 
 
 def _configure(detail: int, change: Any) -> None:

@@ -39,8 +39,8 @@ class Outcomes:
             miss = self._miss(
                 health.targets or self._everyone, commands.NOT_LOADED if is_load else raised.type_name, raised
             )
-            if self.block and health.targets:
-                health.misses.in_part_of_block = self.block, miss, raised.traceback
+            if self.block and (health.targets or not self.block & commands.IN_UPDATE):
+                health.misses.in_block = self.block, miss, raised.traceback
                 self._end_if_block_is_partial()
 
     def hear(self, key: int, what: int) -> None:
@@ -58,14 +58,22 @@ class Outcomes:
         if self._failed_in != self._health.command:
             self._health.ledger.narrow(targets)
 
-    def note_left_out(self) -> None:
-        """The current command is a block's call for other ranks."""
-        self._health.misses.left_out_in_block = self.block
+    def note_block_has_run(self) -> None:
+        """The current command is a block's call, which has run here or is for other ranks."""
+        self._health.misses.begun_block = self.block
         self._end_if_block_is_partial()
+
+    def end_if_halfway(self, raised: Raised) -> None:
+        """Nobody knows how far a function got before it raised. No peer hears first, and takes the blame."""
+        health = self._health
+        if self.block and not self.block & commands.IN_UPDATE and health.called_in == health.command:
+            key, targets = key_of(health.stream, health.command), mask_of(health.targets)
+            miss = Miss(key, targets, raised.type_name, health.rank, True)
+            health.end(missed_change(health.spec, miss, raised.traceback))
 
     def _end_if_block_is_partial(self) -> None:
         misses = self._health.misses
-        if (missed := misses.in_part_of_block) and missed[0] == misses.left_out_in_block:
+        if (missed := misses.in_block) and missed[0] == misses.begun_block:
             self._health.end(missed_change(self._health.spec, *missed[1:]))
 
     def note_stale_classes(self, failures: Iterable[tuple[Stale, Raised]]) -> None:

@@ -10,9 +10,10 @@ typedef struct {
 enum { COUNT = sizeof(Arguments) / sizeof(PyObject *), MOST_FREED = 64 };
 
 static PyObject *_asyncio_name, *_get_running_loop_name, *_uncounted_name, *append_name, *batching_name,
-    *callers_issuer_name, *doubted_at_s_name, *extend_name, *issue_name, *issuer_name, *issuing_after_name,
-    *last_uses_name, *mask_name, *needs_line_name, *number_name, *numbers_name, *popleft_name, *prefetch_name,
-    *prefetching_name, *shared_name, *start_batching_name, *write_name, *post_keyword, *zero;
+    *callers_issuer_name, *doubted_at_s_name, *extend_name, *is_open_name, *issue_name, *issuer_name,
+    *issuing_after_name, *last_uses_name, *mask_name, *needs_line_name, *number_name, *numbers_name,
+    *popleft_name, *prefetch_name, *prefetching_name, *shared_name, *start_batching_name, *write_name,
+    *post_keyword, *zero;
 
 /* These two take over a call's result. For the first, a failure counts as true. */
 static bool is_true(PyObject *result) {
@@ -148,14 +149,30 @@ static PyObject *py_issue_call(PyObject *module, ARGUMENTS) {
     return PyObject_VectorcallMethod(issue_name, slowly, 5, own_post ? post_keyword : NULL);
 }
 
-static PyMethodDef functions[] = {EXPORT(issue_call), {NULL}};
+static PyObject *py_end_block(PyObject *module, ARGUMENTS) {
+    REQUIRE(arg_count >= 4 && PyList_CheckExact(args[0]) && PyContextVar_CheckExact(args[1]));
+    PyObject *kinds = args[0], *inside = args[1], *is_open = args[2], *found = NULL;
+    if (PyList_Append(kinds, args[3]) || PyContextVar_Get(inside, NULL, &found)) return NULL;
+    Owned *blocks = found;
+    REQUIRE(blocks && PyTuple_CheckExact(blocks));
+    Owned *others = PyList_New(0);
+    for (Py_ssize_t i = 0; others && i < PyTuple_GET_SIZE(blocks); i++) {
+        PyObject *block = PyTuple_GET_ITEM(blocks, i);
+        Owned *its_own = PyObject_GetAttr(block, is_open_name);
+        if (!its_own || (its_own != is_open && PyList_Append(others, block))) return NULL;
+    }
+    Owned *outer = others ? PyList_AsTuple(others) : NULL;
+    return outer && succeeded(PyContextVar_Set(inside, outer)) ? Py_NewRef(Py_None) : NULL;
+}
+
+static PyMethodDef functions[] = {EXPORT(issue_call), EXPORT(end_block), {NULL}};
 ON_IMPORT(module) {
     return INTERN(_asyncio) || INTERN(_get_running_loop) || INTERN(_uncounted) || INTERN(append) ||
            INTERN(batching) || INTERN(callers_issuer) || INTERN(doubted_at_s) || INTERN(extend) ||
-           INTERN(issue) || INTERN(issuer) || INTERN(issuing_after) || INTERN(last_uses) || INTERN(mask) ||
-           INTERN(needs_line) || INTERN(number) || INTERN(numbers) || INTERN(popleft) || INTERN(prefetch) ||
-           INTERN(prefetching) || INTERN(shared) || INTERN(start_batching) || INTERN(write) ||
-           !(zero = PyLong_FromLong(0)) ||
+           INTERN(is_open) || INTERN(issue) || INTERN(issuer) || INTERN(issuing_after) || INTERN(last_uses) ||
+           INTERN(mask) || INTERN(needs_line) || INTERN(number) || INTERN(numbers) || INTERN(popleft) ||
+           INTERN(prefetch) || INTERN(prefetching) || INTERN(shared) || INTERN(start_batching) ||
+           INTERN(write) || !(zero = PyLong_FromLong(0)) ||
            !(post_keyword = Py_BuildValue("(N)", PyUnicode_InternFromString("post"))) ||
            PyModule_AddFunctions(module, functions);
 }

@@ -13,7 +13,7 @@ from functools import partial
 from typing import TYPE_CHECKING, Any
 
 from oarlock._compat.tasks import calling_task
-from oarlock._controller.commands.exclusive_and_busy import Block
+from oarlock._controller.commands.exclusive_and_busy import Change
 from oarlock._controller.commands.steps import Step
 
 if TYPE_CHECKING:
@@ -144,7 +144,7 @@ class AsyncSession(AsyncStream):
         streams = self._queue.streams
         for queue in list(streams.queues):
             await queue.bridge.run(bool)  # Behind the calls that wait to be issued.
-        with (block := Block()):
+        with (block := Change()):
             streams.generation.check()
             while not streams.exclusive.attempt(block):
                 await asyncio.sleep(TURN_S)

@@ -16,14 +16,18 @@ from contextvars import ContextVar
 
 from oarlock._compat.finalizers import native_method
 from oarlock._compat.threads import holding
+from oarlock._controller.commands.endings import Ending
 from oarlock._controller.commands.steps import Step, Steps, is_in_step
 from oarlock._native import Numbering
 from oarlock._os.locks import interruptible
+from oarlock._protocol.commands import IN_UPDATE
+from oarlock.errors import Refused
 
 _FIRST_LOOK_S, _LOOK_S = 0.0001, 0.002
 _WANTED_S = 0.05
 """New steps wait this long for a block to try again, since its caller may have given up."""
 _inside: ContextVar[tuple[Block, ...]] = ContextVar("oarlock_exclusive", default=())
+in_changes: ContextVar[tuple[Change, ...]] = ContextVar("oarlock_changes", default=())
 _busy_s: ContextVar[dict[object, float]] = ContextVar("oarlock_busy")
 BY_CALLER, BY_THREAD = 1, 2
 from_line = ContextVar("oarlock_from_line", default=0)
@@ -37,13 +41,20 @@ class Block:
     """
 
     made_by, is_from_line = "exclusive", False
+    begun_in = 0
+    """The number of the change that it is part of, once it has had a call."""
 
     def __init__(self, enter: Callable[[Block], object] = bool) -> None:
         self.thread: threading.Thread | None = None
         self.may_split: Callable[[Step], bool] = lambda step: False
         self._enter, self._gate = enter, threading.Lock()
         self._gate.acquire()
-        self._exit, self.is_open = self._gate.__exit__, self._gate.locked
+        self._exit: Callable[..., object] = self._gate.__exit__
+        self.is_open: Callable[[], bool] = self._gate.locked
+
+    def is_broken(self) -> bool:
+        """Whether it is a change that an exception has ended."""
+        return False
 
     def __enter__(self) -> None:
         if self.thread:
@@ -52,10 +63,22 @@ class Block:
             self.thread = threading.current_thread()
             self._enter(self)
         except BaseException:
-            self._gate.release()
+            self._exit(None, None, None)
             raise
 
     __exit__ = native_method("_exit")
+
+
+class Change(Block):
+    """A block of the program's own. If an exception ends it after its first call, so does the generation."""
+
+    def __init__(self, enter: Callable[[Block], object] = bool) -> None:
+        super().__init__(enter)
+        self._ending = Ending(in_changes)
+        self._exit, self.is_open = self._ending.end, self._ending.is_open
+
+    def is_broken(self) -> bool:
+        return self._ending.has_raised
 
 
 class Exclusive:
@@ -69,8 +92,11 @@ class Exclusive:
     out, and lasts until its own end, even if the outer one ends first.
     """
 
-    def __init__(self, while_waiting: Callable[[], None]) -> None:
-        self._while_waiting = while_waiting
+    def __init__(self, while_waiting: Callable[[], None], end_change: Callable[[int], bool]) -> None:
+        """`end_change` is that of `Results`."""
+        self._while_waiting, self._end_change = while_waiting, end_change
+        self.first_call = 0, 0
+        """The latest change that has had a call numbered, and that call's key."""
         self.lock = interruptible(threading.RLock())
         """Held to change `blocks` or `barrier`, or to raise a stream's limit. Its holder never waits."""
         self.is_held = holding(self.lock)
@@ -101,9 +127,12 @@ class Exclusive:
         return next((block for block in reversed(self.blocks) if block in own and block.is_open()), None)
 
     def make_one_change(self, block: Block, covers_all: bool = False) -> None:
-        """All workers must get through its commands, or none (changes.py). An update covers all callers."""
+        """All workers must get through its commands, or none. A block that is no `Change` is an update's."""
         self.callers_change()
-        self.changes[block] = next(self._change_numbers), covers_all
+        number = next(self._change_numbers) << 1 | (0 if isinstance(block, Change) else IN_UPDATE)
+        self.changes[block] = number, covers_all
+        if isinstance(block, Change):
+            in_changes.set((*(each for each in in_changes.get() if each.is_open()), block))
 
     def rejoin_change(self, number: int, block: Block) -> None:
         """For a line's thread, with a command of a block that may have ended."""
@@ -120,15 +149,33 @@ class Exclusive:
                 return number
         return 0
 
+    def note_call(self) -> None:
+        """The caller is about to give a call its place. Hold `lock`. Raises `Refused`."""
+        number, own = self.callers_change(), in_changes.get()
+        for block in own:
+            if block in self.changes:
+                block.begun_in = number
+        if any(block.is_broken() for block in own):
+            raise Refused(
+                "this thread or task has outlived an `exclusive` block that an exception ended, so its call "
+                "could be half of a change: start the work outside that block, or have it open its own"
+            )
+
+    def take_away_ended(self) -> None:
+        """No command follows a change that was broken off."""
+        if not all(block.is_open() for block in self.blocks):
+            with self.lock:
+                if ended := [each for each in self.blocks if not each.is_open()]:
+                    number, key = self.first_call
+                    begun = {each.begun_in for each in ended if each.begun_in and each.is_broken()}
+                    if any(self._end_change(key if each == number else 0) for each in begun):
+                        self.shut()
+                    self._set_blocks(tuple(each for each in self.blocks if each not in ended))
+
     def keeps_caller_out(self) -> bool:
         if not self.blocks:
             return False
-        if not all(block.is_open() for block in self.blocks):
-            with self.lock:
-                if len(still_open := tuple(each for each in self.blocks if each.is_open())) < len(
-                    self.blocks
-                ):
-                    self._set_blocks(still_open)
+        self.take_away_ended()
         if (blocks := self.blocks) and from_line.get():
             blocks = tuple(each for each in blocks if each.is_from_line)
         return bool(blocks) and blocks[-1] not in _inside.get()

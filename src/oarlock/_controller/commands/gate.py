@@ -104,6 +104,7 @@ class _Command(Entry):
     unclaimed: Ref | None = None
     """Its result, if it was numbered before its caller had made `ref`."""
     staged: Staged | None = None
+    is_call = False
     remainder: Callable[[], object] | None = None
     """Stores the variables that it brings, if it is withdrawn."""
 
@@ -334,7 +335,7 @@ class Gate:
             entry.inputs = [ref.entry for ref in refs if isinstance(ref, AliasedRef) and not ref.command]
         if not isinstance(entry, _Command):
             return self._submit(entry)
-        entry.staged = staged
+        entry.staged, entry.is_call = staged, commands.is_programs_call(kind, prepared.detail)
         if variables:
             entry.remainder = lambda: (self.queue.issue_definitions([variables]), pins)
             entry.stores = variables.stores
@@ -364,6 +365,8 @@ class Gate:
         return ref
 
     def _join_unit(self, entry: _Command, has_result: bool, is_kept: bool, is_empty: bool) -> Unit:
+        if entry.is_call:
+            self.sequencer.note_call()
         steps = self.sequencer.issuers.steps.callers_steps()
         is_kept = is_kept or bool(entry.change) or any([step.is_kept for step in steps])
         unit: Unit | None = next((step.unit for step in steps if step.unit), None)

@@ -74,7 +74,8 @@ class Streams:
         self.generation, self.log_levels, self.place = generation, levels, SentPlace(places)
         self.pusher = Pusher(generation)
         self.fetches = Fetches(generation, on_error, self.sequencers, self._bridge_of)
-        self.exclusive, self.busy = Exclusive(self.fetches.callbacks.settle_while_blocked), Busy()
+        self.exclusive = Exclusive(self.fetches.callbacks.settle_while_blocked, generation.results.end_change)
+        self.busy = Busy()
         self.queues: list[CommandQueue] = []
         self.open_transfers: set[int] = set()
         self.class_users = ClassUsers()

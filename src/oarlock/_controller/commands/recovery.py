@@ -14,7 +14,7 @@ from oarlock._collectives import recovery
 from oarlock._collectives.revocation import Doubts
 from oarlock._controller.commands.issuers import Callers, recovered_at_s
 from oarlock._controller.commands.steps import Step
-from oarlock._protocol.commands import CALL
+from oarlock._protocol.commands import CALL, READS
 from oarlock.errors import Cause, CollectiveMismatch, Refused
 
 if TYPE_CHECKING:
@@ -96,7 +96,7 @@ def _issue(queue: CommandQueue) -> _Issued:
         nonlocal doubts
         if gate:
             doubts = _doubts(queue, callers)
-        ref: Ref = queue.command(CALL, queue.sets.everyone, recovery.recover, doubts, {})
+        ref: Ref = queue.command(CALL, queue.sets.everyone, recovery.recover, doubts, {}, READS)
         return ref
 
     issued = _follow(queue, gate.recover(call) if gate else call())

@@ -28,7 +28,7 @@ from oarlock._controller.commands.failures import KEPT_ERRORS, Failure, Failures
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.exhaustion import named
 from oarlock._health.ledger import mask_of
-from oarlock._health.mismatch import lost_error, missed_change
+from oarlock._health.mismatch import BROKEN_CHANGE, lost_error, missed_change
 from oarlock._io.frames import Frame, Payload, unpack
 from oarlock._native import Timeline
 from oarlock._os.locks import interruptible
@@ -188,6 +188,16 @@ class Results:
         if not self._is_ending:
             self.on_fault(cause)
         self._is_ending = True
+
+    def end_change(self, first_call: int) -> bool:
+        """An exception has broken one off. Returns whether the generation ends for that. Takes the lock.
+
+        If its first call has failed, the workers end it themselves, unless none of them ran any of it.
+        """
+        with self.lock:
+            if may_have_run := first_call not in self.failures.by_key:
+                self._fault(BROKEN_CHANGE)
+        return may_have_run
 
     def take_settled_misses(self) -> list[int]:
         return [] if self._is_ending else self.changes.take_settled(self.is_finished_everywhere)

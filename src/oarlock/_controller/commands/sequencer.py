@@ -29,7 +29,7 @@ from typing import Any
 from oarlock._codec.decoder import POSITIONAL
 from oarlock._codec.names import head_of
 from oarlock._compat.tasks import calling_task
-from oarlock._controller.commands.exclusive_and_busy import Block, Busy, Exclusive, from_line
+from oarlock._controller.commands.exclusive_and_busy import Block, Busy, Exclusive, from_line, in_changes
 from oarlock._controller.commands.issuers import NOT_ISSUING, Issuer, Issuers
 from oarlock._controller.commands.ranks import Ranks, RankSets
 from oarlock._controller.commands.results import Request
@@ -63,6 +63,8 @@ Freed = int | tuple[int, int] | bytes | str
 """A result's key, a class's uid, or the id of an abandoned transfer as text."""
 Look = Callable[[], None]
 """Is called every `LOOK_S` while a command waits to be issued, and raises if there is no more point in it."""
+Post = Callable[..., int]
+"""Like `Numbering.post`."""
 LOOK_S = 0.05
 STEP_PATIENCE_S = 2.0
 """How long a change to shared state waits for a half-issued step, which may itself wait for the caller."""
@@ -128,7 +130,7 @@ class Sequencer:
         self._uncounted: deque[int] = deque()
         """Fetches, frees and the like that may be unfinished. A worker is not behind by those."""
         self._backlog: contextlib.ExitStack | None = None
-        special = self._postponed, self.told, self._busy_blocks, self._changes, ticket
+        special = self._postponed, self.told, self._busy_blocks, self._changes, ticket, in_changes
         parts = self.numbering, self.numbering.post, self.issuers, self._of_thread, inside, self._links
         constants = CALL, FREE, commands.SUBSET, NOT_ISSUING
         self.issue_call = partial(issue_call, self, special, *parts, self.freed, *constants)
@@ -157,7 +159,7 @@ class Sequencer:
         ranks: Ranks,
         expiry_s: float = math.inf,
         look: Look | None = None,
-        post: Callable[..., int] | None = None,
+        post: Post | None = None,
     ) -> int:
         """Returns the command's number. Blocks until it may be issued, or raises `WouldBlock` at `expiry_s`.
 
@@ -175,8 +177,8 @@ class Sequencer:
         outer, noted = kind, ranks if kind <= CALL or kind == SCATTER else None
         if ranks.mask or self._busy_blocks:
             outer, payload = self._wrap(kind, payload, ranks)
-        if self._changes and kind <= CALL and (block := self._exclusive.callers_change()):
-            outer, payload = commands.IN_BLOCK, _prefixed(commands.BLOCK_PREFIX.pack(block, outer), payload)
+        if self._changes or in_changes.get():
+            outer, payload, post = self._wrap_in_blocks(kind, detail, outer, payload, post)
         own, numbering, issuer = ticket.get(), self.numbering, self.callers_issuer()
         if self.issuers.doubted_at_s and kind <= CALL and self.issuers.is_whole_step(issuer):
             detail |= commands.WHOLE_STEP
@@ -202,6 +204,31 @@ class Sequencer:
             self._links.start_batching()
         return number
 
+    def _wrap_in_blocks(
+        self, kind: int, detail: int, outer: int, payload: bytes | list[Any], post: Post | None
+    ) -> tuple[int, bytes | list[Any], Post | None]:
+        if not commands.is_programs_call(kind, detail):
+            return outer, payload, post
+        if change := self._exclusive.callers_change():
+            outer, payload = commands.IN_BLOCK, _prefixed(commands.BLOCK_PREFIX.pack(change, outer), payload)
+        return outer, payload, partial(self._post_in_blocks, post or self.numbering.post, change)
+
+    def _post_in_blocks(self, post: Post, change: int, *arguments: Any) -> int:
+        """A call that has to wait begins no block yet, since it may be cancelled meanwhile."""
+        with (exclusive := self._exclusive).lock:
+            if arguments[-1] is None and self.numbering.limit < 0:
+                return -1
+            if not from_line.get():
+                self.note_call()
+            if (number := post(*arguments)) > 0 and change > exclusive.first_call[0]:
+                exclusive.first_call = change, self.everyone.first_key + number
+        return number
+
+    def note_call(self) -> None:
+        """A call of the program's is about to get its place. Hold `Exclusive.lock`. Raises `Refused`."""
+        if in_changes.get():
+            self._exclusive.note_call()
+
     def callers_issuer(self) -> Issuer:
         """For a caller that is about to issue a command."""
         task = own.task if (own := ticket.get()) else calling_task()
@@ -214,6 +241,7 @@ class Sequencer:
 
     def sync(self, expiry_s: float, look: Look | None = None) -> int:
         """Has the workers acknowledge all commands so far. Asking again, as a poll does, adds nothing."""
+        self._exclusive.take_away_ended()
         number = self._last_sync
         if number != self.number or self.everyone.lowest(self._generation.results.done) >= number:
             self._last_sync = number = self.issue(commands.SYNC, 0, b"", self.everyone, expiry_s, look)
@@ -286,7 +314,7 @@ class Sequencer:
         is_users: bool,
         expiry_s: float,
         look: Look | None = None,
-        post: Callable[..., int] | None = None,
+        post: Post | None = None,
     ) -> int:
         uses_classes = is_users and bool(noted or post)
         generation, exclusive, post = self._generation, self._exclusive, post or self.numbering.post
@@ -473,6 +501,11 @@ class Sequencer:
                 steps.revoke_if_broken(self.revoke)
             finally:
                 steps.lock.release()
+        if self._exclusive.blocks and self._exclusive.lock.acquire(False):
+            try:
+                self._exclusive.take_away_ended()
+            finally:
+                self._exclusive.lock.release()
         self._free_when_idle()
         reached, uncounted = self.everyone.lowest(self._generation.results.done), self._uncounted
         while uncounted and uncounted[0] <= reached:

@@ -21,7 +21,7 @@ from oarlock._controller.saved.placing import Places, Placing
 from oarlock._controller.saved.state import Saves
 from oarlock._controller.saved.taking import take_part
 from oarlock._controller.transfer.checkpoint_rules import Split
-from oarlock._protocol.commands import CALL, identity
+from oarlock._protocol.commands import CALL, READS, identity
 from oarlock._protocol.holds import Part, Release, Terms
 from oarlock.errors import OarlockError
 
@@ -62,10 +62,12 @@ class Save:
         self._queue.check([ref], self._ranks)
         maker = self._queue.streams.queues[ref.holders.stream]
         if maker is not self._queue:
-            ref = maker.command(CALL, maker.sets.of(self._order), identity, (ref,), {})
-        taken: Ref = self._queue.command(CALL, self._ranks, take_part, (ref, self._terms.id, self._axis), {})
+            ref = maker.command(CALL, maker.sets.of(self._order), identity, (ref,), {}, READS)
+        taken: Ref = self._queue.command(
+            CALL, self._ranks, take_part, (ref, self._terms.id, self._axis), {}, READS
+        )
         if maker is not self._queue:
-            maker.command(CALL, maker.sets.of(self._order), identity, (taken,), {})
+            maker.command(CALL, maker.sets.of(self._order), identity, (taken,), {}, READS)
         return taken
 
     def follow(self, taken: Ref) -> Fetch:

@@ -95,7 +95,7 @@ def _carry_out(run: Run, update: Update, replica: Replica[Any], wake: Callable[[
         try:
             # Outside the block at first: that makes every stream wait for them, even if the run is given up.
             if _await_earlier_commands(run, session) and replica.is_lent:
-                stack.enter_context(session.exclusive())  # It goes between the commands of those requests.
+                stack.enter_context(session._exclusive(is_update=True))  # Between those requests' commands.
                 _await_earlier_commands(run, session)
             if not run.try_to("begin"):
                 return
