@@ -11,6 +11,7 @@ import re
 import sys
 import textwrap
 from pathlib import Path
+from types import SimpleNamespace
 from unittest import mock
 
 import oarlock
@@ -35,13 +36,12 @@ def parts_of(name):
     return [(_HERE / "format1" / f"{name}.{rank}").read_bytes() for rank in (0, 1)]
 
 
-class _Verbatim:
-    def __init__(self, data, **_):
-        self.size_bytes, self.whole = len(data), lambda: data
+def _verbatim(writer, data):
+    return SimpleNamespace(size_bytes=len(data), whole=lambda: data)
 
 
 def _store_verbatim():
-    (patch := mock.patch("oarlock._worker.saving.Serialized", _Verbatim)).start()
+    (patch := mock.patch("oarlock._codec.stored.Writer.part", _verbatim)).start()
     return patch
 
 

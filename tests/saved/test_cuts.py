@@ -34,7 +34,8 @@ def shares(split, workers):
 @given(st.sampled_from(SPLITS), st.integers(1, 8), st.integers(1, 8))
 def test_each_worker_gets_what_a_checkpoint_with_that_split_would_give_it(split, before, after):
     parts = shares(split, before)
-    layout = cuts.layout_of([cuts.describe(each, split) for each in parts], range(before))
+    leaves = [cuts.divide(each, split, (at, before))[0] for at, each in enumerate(parts)]
+    layout = cuts.layout_of(leaves, range(before))
     for share, expected in zip(cuts.pieces_for(layout, after), shares(split, after), strict=True):
         made = cuts.join(layout, (list(range(before)), share), *parts)
         assert made.dtype == expected.dtype and np.array_equal(made, expected)

@@ -1,6 +1,8 @@
 """What 0.7.0 stored opens, whole, through the handles that it pickled."""
 
+import dataclasses
 import json
+import marshal
 import pickle
 import sys
 
@@ -8,8 +10,14 @@ import numpy as np
 import pytest
 
 import oarlock
+from oarlock._codec import stored
+from oarlock._codec.pickler import Call
+from oarlock._codec.values import Serialized
+from oarlock._compat.marshalled_code import CODE_START
+from oarlock._controller.saved.cuts import Cut, Layout
 from tests.saved import stored_script
-from tests.saved.stored import handle_of, in_script, parts_of, plant
+from tests.saved.stored import handle_of, in_script, parts_of, plant, save_bytes
+from tests.support.sessions import works
 
 
 @pytest.fixture(scope="module")
@@ -52,18 +60,74 @@ def test_a_value_of_format_1_is_cut_anew(four, workers):
     assert repr(values) == repr([stored_script.cut_arrays(rank, workers) for rank in range(workers)])
 
 
-@pytest.mark.skipif(sys.version_info[:2] != (3, 11), reason="the parts hold the bytecode of Python 3.11")
-def test_a_scripts_objects_of_format_1_are_restored(fleet):
+def test_objects_of_format_1_get_the_restoring_scripts_classes_and_keep_their_own_functions(fleet):
     program = """
         import sys
         from tests.saved.stored import plant
 
         def use(value):
-            return value["request"].cost(), value["request"].phase.name, value["span"].stop, value["scale"](2)
+            assert value["request"] == Request([5] * (oarlock.rank() + 1), Phase.DECODE)
+            return value["request"].cost(), value["span"].stop, value["scale"](2)
+
+        def call_each(own):
+            return own[0].answer(), own[1](), own[2]()
 
         with oarlock.Session(2, hosts=sys.argv[1:]) as session:
-            assert session.call(use, session.restore(plant(session, "objects"))).get(1) == (6, "DECODE", 9, 6)
-            ref = session.restore(plant(session, "nameless"))
-            assert session.call(lambda own: (own[0].answer(), own[1](), own[2]()), ref).get(1) == (3, 11, 3)
+            for name, function in ("objects", use), ("nameless", call_each):
+                try:
+                    print(session.call(function, session.restore(plant(session, name))).get(1))
+                except ValueError as error:
+                    print(error)
     """
-    in_script(program, *fleet.hosts)
+    lines = in_script(program, *fleet.hosts).splitlines()
+    if sys.version_info[:2] == (3, 11):
+        assert lines == ["(6, 9, 6)", "(3, 11, 3)"]
+    else:
+        assert [f"Python {stored.PYTHON} cannot run" in each for each in lines] == [True, True]
+
+
+def test_a_quantized_layer_of_format_1_is_not_cut_inside_a_block(four):
+    layer = {"q_proj.weight": np.ones((128, 128), "int8"), "q_proj.weight_scale": np.ones((1, 1))}
+    by_rows = [Cut(oarlock.Split(0), (((0, rows),), ((rows, 2 * rows),))) for rows in (128, 1)]
+    saved = save_bytes(four, [Serialized(layer).whole()] * 2)
+    saved = dataclasses.replace(saved, _contents=None, _layout=Layout(by_rows, (0, 1)))
+    assert list(map(len, four.on(0).restore(saved).get().values())) == [256, 2]
+    with pytest.raises(oarlock.CommandError, match="load_checkpoint"):
+        four.restore(saved).get()
+    works(four)
+
+
+def test_another_pythons_code_in_format_1_is_refused_unread(four):
+    code = marshal.dumps((lambda: len("")).__code__)
+    at = CODE_START.match(code).end() + 4
+    foreign = code[:at] + code[at - 2 : at] + code[at + 2 :]  # An instruction where this Python has a cache.
+    saved = save_bytes(four, [Serialized(Call(marshal.loads, foreign)).whole()])
+    with pytest.raises(ValueError, match=f"Python {stored.PYTHON} cannot run"):
+        four.on(0).restore(dataclasses.replace(saved, _contents=None))
+    works(four)
+
+
+@pytest.mark.parametrize(
+    ("field", "later", "text"), [("format", 99, "format 99"), ("python", "3.99", "code for Python 3.99")]
+)
+def test_an_unknown_format_or_python_is_refused_by_the_handle_and_by_the_part(
+    four, monkeypatch, field, later, text
+):
+    with monkeypatch.context() as patch:
+        patch.setattr(stored, field.upper(), later)
+        part = stored.Writer().part(lambda: 1).whole()
+    saved = save_bytes(four, [part] * 4)
+    with pytest.raises(ValueError, match=text):
+        four.restore(dataclasses.replace(saved, _contents=saved._contents._replace(**{field: later})))
+    with pytest.raises(oarlock.CommandError, match=text):
+        four.restore(saved).get()
+    works(four)
+
+
+def test_only_a_value_with_a_functions_code_is_bound_to_its_python(four):
+    class Counter:
+        def next(self):
+            return 1
+
+    saves = [four.save(four.put(value)).result(60) for value in ([Counter(), json.dumps], [lambda: 1])]
+    assert [each._contents.python for each in saves] == ["", stored.PYTHON]

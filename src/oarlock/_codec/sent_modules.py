@@ -56,19 +56,19 @@ def with_check(value: Any, packages: tuple[str, ...], recipe: Any) -> Any:
         recipe = reducer(value) if reducer else value.__reduce_ex__(5)
     if isinstance(recipe, str):
         return recipe
-    return _make_instance, (cls, packages, _fields_of(cls, packages), *recipe[:2]), *recipe[2:]
+    return _make_instance, (cls, packages, fields_of(cls, packages), *recipe[:2]), *recipe[2:]
 
 
 def _make_instance(
     cls: type, packages: tuple[str, ...], fields: str, make: Callable[..., Any], arguments: tuple[Any, ...]
 ) -> Any:
-    if fields != (own := _fields_of(cls, packages)):
+    if fields != (own := fields_of(cls, packages)):
         name = f"{cls.__module__}.{cls.__qualname__}"
         raise TypeError(f"the sender's {name} has the fields ({fields}), and this one ({own}). {_REMEDY}")
     return make(*arguments)
 
 
-def _fields_of(cls: type, packages: tuple[str, ...]) -> str:
+def fields_of(cls: type, packages: tuple[str, ...]) -> str:
     """Those that the packages declare, and then those that they assign as they make an object.
 
     The first keep their order, since many classes pickle their fields by position.

@@ -52,7 +52,7 @@ class Memory(ctypes.c_char * (1 << 46)):  # type: ignore[misc]
     __slots__ = ("storage",)
 
 
-def _is_dense(tensor: Any) -> bool:
+def is_dense(tensor: Any) -> bool:
     """Whether it is an array of elements in this process's memory."""
     torch = sys.modules["torch"]
     if type(tensor).__torch_dispatch__ is not torch.Tensor.__torch_dispatch__:
@@ -119,7 +119,7 @@ def to_array(tensor: Any) -> np.ndarray:
             "a traced or exported graph cannot hold Oarlock's collectives and messages: "
             "call them outside the graph, or in a torch.library.custom_op"
         )
-    if not _is_dense(tensor := completed(tensor)):
+    if not is_dense(tensor := completed(tensor)):
         raise TypeError(
             f"only a dense CPU tensor is an array, not one that is {tensor.layout} on {tensor.device}"
         )
@@ -179,7 +179,7 @@ def reduce_tensor(tensor: Any, may_move: bool = False, with_flags: bool = True) 
     kind, bases = type(tensor), (torch.Tensor, torch.nn.Parameter)
     if pickles_itself(kind, bases, ["__reduce_ex__"]):
         return NotImplemented
-    if _is_dense(tensor):
+    if is_dense(tensor):
         plain = as_plain_tensor(tensor)
         in_order, strides = _in_memory_order(plain)
         resizable = with_flags and plain.untyped_storage().resizable()

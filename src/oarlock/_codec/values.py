@@ -20,6 +20,7 @@ from oarlock._codec.blocks import Block, Body, Progress, load
 from oarlock._codec.classes import ClassRecord, record_of, registry
 from oarlock._codec.pickler import Handle, Pickler
 from oarlock._codec.snapshots import Snapshot, UidPickler
+from oarlock._codec.stored import current_reader
 
 __all__ = [
     "Canonical",
@@ -80,6 +81,9 @@ def _is_kept(record: ClassRecord, cls: type) -> bool:
 
 
 def _receive_class(uid: bytes, package: bytes) -> type:
+    """Saved parts of format 1 call it too."""
+    if (supplied := current_reader().classes.get(uid)) is not None:
+        return supplied
     if (record := registry.by_uid.get(uid)) and record.existing() is not None:
         _note_crossing(record)
         return classes.class_to_use(uid)

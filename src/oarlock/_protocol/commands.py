@@ -19,6 +19,8 @@ from oarlock._protocol.spec import Spec
 # Commands. The frame's number is the command's. SUBSET and BUSY wrap another command.
 # CONFIGURE carries `LevelChanges`, or with a detail of 1 a `Place`. An AFTER with that detail is a barrier.
 SEND, CALL, DEFINE, SCATTER, FETCH, FREE, END_TRACE, SYNC, AFTER, SUBSET, BUSY, CONFIGURE = range(1, 13)
+RAW = 1
+"""The detail of a SCATTER whose staged bytes are themselves the value, for a later command to open."""
 ALIAS = 2
 """The detail of a CONFIGURE that carries an alias, and the key that it stands for."""
 IN_BLOCK = 13

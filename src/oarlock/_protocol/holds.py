@@ -11,6 +11,7 @@ from collections.abc import Callable
 
 from msgspec import Struct
 
+from oarlock._codec.blocks import Block
 from oarlock._io.frames import decoder_for
 from oarlock._protocol.shard_cache import DIGEST_BYTES, name_of
 
@@ -109,5 +110,5 @@ class Held(Struct, array_like=True):
 
 
 HOLD_REQUEST, HELD = decoder_for(Keep | Confirm | Share | Renew | Release), decoder_for(Held)
-offer: Callable[[object, str], Part]
-"""In a worker: copies a value, and offers it to the agent under a save's id."""
+offer: Callable[[Block, str], Part]
+"""In a worker: copies a part, and offers it to the agent under a save's id."""

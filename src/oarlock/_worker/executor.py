@@ -206,7 +206,8 @@ class Executor:
         transfer, inline = marshal.loads(payload)
         try:
             block = inline.get(self._health.rank) or self._take_staged(transfer)
-            held[self._first_key + number] = self._decoder.load(block)
+            is_raw = detail & commands.RAW and self._health.rank not in inline
+            held[self._first_key + number] = block if is_raw else self._decoder.load(block)
         except BaseException as error:
             failed[self._first_key + number] = self._report_value(number, error)
 

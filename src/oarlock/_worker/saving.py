@@ -9,7 +9,7 @@ import os
 
 import numpy as np
 
-from oarlock._codec.values import Serialized
+from oarlock._codec.blocks import Block
 from oarlock._collectives.context import current_health
 from oarlock._os.memfd import memory_file, seal
 from oarlock._os.pages import Pages, populate
@@ -21,9 +21,8 @@ from oarlock._worker.staging import for_each_chunk
 _MOST_THREADS = 8
 
 
-def offer(cache: CacheClient, value: object, save: str) -> Part:
+def offer(cache: CacheClient, serialized: Block, save: str) -> Part:
     health = current_health()
-    serialized = Serialized(value, on_progress=health.moved)
     fd = memory_file("oarlock-saved", sealable=True)
     try:
         copy = _write if serialized.size_bytes < CHUNK_BYTES else _map_and_fill
@@ -35,7 +34,7 @@ def offer(cache: CacheClient, value: object, save: str) -> Part:
         os.close(fd)
 
 
-def _write(serialized: Serialized, fd: int) -> bytes:
+def _write(serialized: Block, fd: int) -> bytes:
     """Returns the digest. Mapping and unmapping so little would hold up the worker's other streams."""
     rest = memoryview(whole := serialized.whole())
     while rest:
@@ -43,7 +42,7 @@ def _write(serialized: Serialized, fd: int) -> bytes:
     return digest_of([whole])
 
 
-def _map_and_fill(serialized: Serialized, fd: int) -> bytes:
+def _map_and_fill(serialized: Block, fd: int) -> bytes:
     """Returns the digests."""
     health, size_bytes = current_health(), serialized.size_bytes
     digests, pages, node = [b""] * chunk_count(size_bytes), Pages(size_bytes), health.table.node

@@ -19,6 +19,7 @@ from oarlock._protocol.holds import Part, Release, Renew, Terms
 from oarlock.errors import OarlockError, ResourceExhausted
 
 if TYPE_CHECKING:
+    from oarlock._controller.saved.contents import Contents
     from oarlock._controller.saved.cuts import Layout
 
 _RENEWALS_A_LIFE, _LONGEST_GAP_S = 4, 60.0
@@ -39,6 +40,8 @@ class Saved:
     _places: dict[str, list[str]]
     """By each part's name, the hosts that had it at first."""
     _layout: Layout | None
+    _contents: Contents | None = None
+    """None if its parts have format 1."""
 
     @property
     def size_bytes(self) -> int:

@@ -23,8 +23,9 @@ from oarlock._controller.commands.gate import Prepared, Staged
 from oarlock._controller.commands.queue import CommandQueue
 from oarlock._controller.commands.refs import Ref
 from oarlock._controller.commands.tickets import Ticket, ticket
-from oarlock._controller.saved import cuts
+from oarlock._controller.saved import cuts, opening
 from oarlock._controller.saved.client import holds_client
+from oarlock._controller.saved.contents import Contents, classes_for_format1
 from oarlock._controller.saved.handle import Saved
 from oarlock._controller.saved.search import Search
 from oarlock._controller.transfer.jobs import Batch, Jobs
@@ -63,6 +64,8 @@ class Restore:
             raise TypeError(f"restore needs a Saved, as save(ref).result() gives, not {type(saved).__name__}")
         self._queue, self._saved, self._saves = queue, saved, queue.streams.pusher.saves
         self._generation, self._pusher = queue.streams.generation, queue.streams.pusher
+        contents = saved._contents or Contents()
+        self._format, self._classes = contents.format, contents.classes_here()
         self._shares: list[list[list[cuts.Piece]]] = []
         self._needs = [[at] for at in range(len(saved.ranks))]
         """The parts that each worker reads."""
@@ -97,7 +100,7 @@ class Restore:
 
     @property
     def is_one_command(self) -> bool:
-        return not self._shares
+        return not (self._shares or self._classes or self._format == 1)
 
     @contextlib.contextmanager
     def staging(self) -> Iterator[Fetch]:
@@ -284,11 +287,18 @@ class Restore:
         refs = [self._scatter(transfer, {}) for transfer in self._transfers]
         if self.is_one_command:
             return refs[0]
+        if self._format == 1:
+            surveys = self._put(opening.survey, *refs).gather()
+            self._classes = classes_for_format1([each for own in surveys for each in own])
+        if not self._shares:
+            return self._put(opening.open_part, self._classes, *refs)
         plans = self._scatter(
             0, dict(zip(self._order, zip(self._needs, self._shares, strict=True), strict=True))
         )
-        arguments = self._saved._layout, plans, *refs
-        ref: Ref = self._queue.command(commands.CALL, self._ranks, cuts.join, arguments, {}, commands.PUT)
+        return self._put(opening.cut_anew, self._classes, self._format, self._saved._layout, plans, *refs)
+
+    def _put(self, make: Callable[..., object], *arguments: object) -> Ref:
+        ref: Ref = self._queue.command(commands.CALL, self._ranks, make, arguments, {}, commands.PUT)
         ref.is_unchecked_load = True
         return ref
 
@@ -298,7 +308,8 @@ class Restore:
         sizes = {each.rank: each.part.size_bytes for each in self._targets if each.shard.transfer == transfer}
         inline = {rank: Serialized(values.get(rank)).whole() for rank in self._order if rank not in sizes}
         payload, staged = marshal.dumps((transfer, inline)), Staged(transfer, sizes) if sizes else None
-        prepared = Prepared(commands.SCATTER, 0, payload, self._ranks, (), tuple, None, None, staged)
+        detail = 0 if self.is_one_command else commands.RAW
+        prepared = Prepared(commands.SCATTER, detail, payload, self._ranks, (), tuple, None, None, staged)
         ref: Ref = queue.gate.submit(prepared) if queue.gate else prepared.issue(queue)
         ref.is_unchecked_load = True
         return ref

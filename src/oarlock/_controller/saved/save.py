@@ -16,10 +16,11 @@ from oarlock._controller.commands.queue import CommandQueue
 from oarlock._controller.commands.refs import Ref
 from oarlock._controller.saved import cuts
 from oarlock._controller.saved.client import holds_client
+from oarlock._controller.saved.contents import Contents
 from oarlock._controller.saved.handle import Saved
 from oarlock._controller.saved.placing import Places, Placing
 from oarlock._controller.saved.state import Saves
-from oarlock._controller.saved.taking import take_part
+from oarlock._controller.saved.taking import Taken, take_part
 from oarlock._controller.transfer.checkpoint_rules import Split
 from oarlock._protocol.commands import CALL, READS, identity
 from oarlock._protocol.holds import Part, Release, Terms
@@ -60,11 +61,12 @@ class Save:
     def issue(self, ref: Ref) -> Ref:
         """The stream that made `ref` may use it too. If that is another, the two meet for the copy."""
         self._queue.check([ref], self._ranks)
+        order = () if self._axis is None else self._order
         maker = self._queue.streams.queues[ref.holders.stream]
         if maker is not self._queue:
             ref = maker.command(CALL, maker.sets.of(self._order), identity, (ref,), {}, READS)
         taken: Ref = self._queue.command(
-            CALL, self._ranks, take_part, (ref, self._terms.id, self._axis), {}, READS
+            CALL, self._ranks, take_part, (ref, self._terms.id, self._axis, *order), {}, READS
         )
         if maker is not self._queue:
             maker.command(CALL, maker.sets.of(self._order), identity, (taken,), {}, READS)
@@ -96,13 +98,16 @@ class Save:
             self._give_up()
             return settle(partial(future.fail_like, fetch))
         by_rank = dict(zip(sorted(self._order), fetch.result(), strict=True))
-        taken = [by_rank[rank] for rank in self._order]
+        answers = [by_rank[rank] for rank in self._order]
         try:
-            if refusal := next((each for each in taken if isinstance(each, Exception)), None):
+            if refusal := next((each for each in answers if isinstance(each, Exception)), None):
                 raise refusal
+            taken = [Taken(*each) for each in answers]
             layout = (
-                cuts.layout_of([each[2] for each in taken], self._order) if self._axis is not None else None
+                None if self._axis is None else cuts.layout_of([each.leaves for each in taken], self._order)
             )
+            classes = (one for each in taken for one in each.classes)
+            contents = Contents.of(classes, any(each.has_code for each in taken))
             home = self._saves.home()
         except Exception as error:
             self._give_up()
@@ -115,7 +120,9 @@ class Save:
             if isinstance(outcome, OarlockError):
                 self._give_up()
                 return settle(partial(future.set_exception, outcome))
-            saved = Saved(self._terms, tuple(self._order), len(self._saves.hosts), parts, outcome, layout)
+            saved = Saved(
+                self._terms, tuple(self._order), len(self._saves.hosts), parts, outcome, layout, contents
+            )
             settle(partial(future.set_result, saved))
 
         Placing(self._saves.fleet, self._terms, offered, home, self._may_lower, end).begin()

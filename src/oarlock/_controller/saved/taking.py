@@ -6,11 +6,23 @@ error of a fetch does.
 
 from __future__ import annotations
 
-from typing import Any, NoReturn
+from typing import Any, NamedTuple, NoReturn
 
+from oarlock._codec.classes import record_of
+from oarlock._codec.stored import Writer, class_name
+from oarlock._collectives.context import current_health
 from oarlock._controller.saved import cuts
 from oarlock._os.limits import exhaustion
 from oarlock._protocol import holds
+
+
+class Taken(NamedTuple):
+    size_bytes: int
+    digests: bytes
+    leaves: list[cuts.Leaf]
+    classes: list[tuple[str, bytes]]
+    """The names and uids of those that a restore must supply."""
+    has_code: bool
 
 
 class _Failed:
@@ -21,14 +33,23 @@ class _Failed:
         raise self._error
 
 
-def take_part(value: object, save: str, axis: Any) -> object:
-    """Returns the part's size, digests and leaves, or the error that `axis` deserves."""
+def take_part(value: object, save: str, axis: Any, *order: int) -> object:
+    """Returns the fields of a `Taken`, or the error that `axis` deserves. `order` has the savers."""
+    health = current_health()
+    writer, leaves = Writer(health.moved), list[cuts.Leaf]()
     try:
-        try:
-            leaves = None if axis is None else cuts.describe(value, axis)
-        except ValueError as error:
-            return ValueError(str(error))
-        part = holds.offer(value, save)
+        if axis is None:
+            block = writer.part(value)
+        else:
+            try:
+                leaves, slices = cuts.divide(
+                    value, axis, (order.index(health.rank), len(order)), health.moved
+                )
+            except ValueError as error:
+                return ValueError(str(error))
+            block = writer.sliced_part(value, slices.arrays, slices.numbers)
+        part = holds.offer(block, save)
     except Exception as error:
         return _Failed(exhaustion(error) or error)
-    return part.size_bytes, part.digests, leaves
+    classes = [(class_name(each), record_of(each).uid) for each in writer.classes]
+    return part.size_bytes, part.digests, leaves, classes, writer.has_code

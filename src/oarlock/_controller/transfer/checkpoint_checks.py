@@ -22,6 +22,7 @@ def check_splits(
     config: Config,
     layers: Sequence[Layer],
     will_be_cut: bool = False,
+    checks_projections: bool = True,
 ) -> None:
     """`parts` are by name and rank. Reads quantized layers' indexes. Raises `ValueError`.
 
@@ -39,7 +40,7 @@ def check_splits(
     }
     followers = {name for layer in layers for name in layer.names.values()} - layouts.keys()
     blocks = defaultdict[str, list[Projection]](list)
-    for name in filter(is_projection, sorted(cut - followers)):
+    for name in filter(is_projection, sorted(cut - followers)) if checks_projections else ():
         model = towers.section_for(name)
         projection = projection_of(name, splits[name], parts[name], wholes, model, layouts.get(name))
         if projection and not is_cut_anywhere(projection, model):

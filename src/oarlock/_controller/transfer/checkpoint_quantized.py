@@ -102,6 +102,8 @@ class LayerCheck:
         weight = layer.names[layer.weight]
         split, holders = self.splits[weight], self.parts[weight]
         with self._refusing(weight):
+            if split.axis is not None:
+                _step_of(layer, layout, next(iter(holders.values())).axis)
             slices = {rank: _logical(cut_in(part), layout, layer, split) for rank, part in holders.items()}
         for role, name in layer.names.items():
             shape, parts, axes = self.wholes[name].stored_shape, self.parts.get(name, {}), layout.axes[role]
@@ -126,19 +128,23 @@ def cut_in(part: TensorSlice) -> Cut | None:
     return None if part.ranges is None else cut_of(part.axis, part.ranges, part.stored_shape[part.axis])
 
 
+def _step_of(layer: Layer, layout: Layout, axis: int) -> Fraction:
+    """How many values an index of the weight holds. Raises unless the layer can be cut along that axis."""
+    if not (step := layout.axes[layer.weight][axis].step) or not layout.is_known(axis):
+        raise ValueError(
+            f"it is quantized, and no place is known where axis {axis} can be cut. If the checkpoint"
+            " lacks its scales, or config.json its bits, group_size or weight_block_size, add that."
+            f" Or else cut another axis, or {_LOAD_WHOLE}"
+        )
+    return step
+
+
 def _logical(cut: Cut | None, layout: Layout, layer: Layer, split: Split) -> Cut | None:
     """The values that a part of the weight holds. Raises unless all of the layer can be cut there."""
     if cut is None:
         return None
-    own = layout.axes[layer.weight][cut.axis]
-    if not own.step or not layout.is_known(cut.axis):
-        raise ValueError(
-            f"it is quantized, and no place is known where axis {cut.axis} can be cut. If the checkpoint"
-            " lacks its scales, or config.json its bits, group_size or weight_block_size, add that."
-            f" Or else cut another axis, or {_LOAD_WHOLE}"
-        )
-    length = layout.lengths[cut.axis]
-    ranges = [(start * own.step, min(stop * own.step, Fraction(length))) for start, stop in cut.ranges]
+    step, length = _step_of(layer, layout, cut.axis), layout.lengths[cut.axis]
+    ranges = [(start * step, min(stop * step, Fraction(length))) for start, stop in cut.ranges]
     edges = {*(edge for each in ranges for edge in each), Fraction(length, split.parts)} - {length}
     units = [(axis.step.numerator, axis.is_block) for axis in layout.following(cut.axis) if axis.step]
     for unit, is_block in units:

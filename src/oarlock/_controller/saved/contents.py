@@ -1,0 +1,123 @@
+"""What a program needs in order to open a saved value's parts: a format, perhaps a Python, and classes.
+
+A script's class is saved as its name, and a restore gives the value the restoring program's class.
+"""
+
+from __future__ import annotations
+
+import functools
+import gc
+import sys
+from collections.abc import Iterable, Sequence
+from typing import Any, NamedTuple
+
+from oarlock._codec.classes import registry
+from oarlock._codec.identity import all_classes
+from oarlock._codec.sent_modules import fields_of
+from oarlock._codec.stored import FORMAT, PYTHON, check_format, check_python, class_name
+from oarlock._codec.stored_format1 import StoredClass
+
+_REMEDY = "Define it at the top of the script, or in a module that workers import, such as one of py_modules"
+_unnamed: dict[bytes, type] = {}
+"""By uid, this program's saved classes that their names do not lead to. Nothing else need keep them alive."""
+
+
+class Contents(NamedTuple):
+    """It is stored in a pickled `Saved`, so a new field goes last, with a default."""
+
+    format: int = 1
+    python: str = ""
+    """Empty unless the parts hold code."""
+    classes: tuple[tuple[str, bytes, str], ...] = ()
+    """Each has a name, a uid in the saving program, and fields."""
+
+    @classmethod
+    def of(cls, classes: Iterable[tuple[str, bytes]], has_code: bool) -> Contents:
+        """From the names and uids that workers found. Raises `TypeError` if no program could supply one."""
+        found: dict[str, tuple[bytes, type]] = {}
+        for name, uid in classes:
+            record = registry.by_uid.get(uid)
+            if not (record and record.is_original) or (own := record.existing()) is None:
+                raise TypeError(
+                    f"class {_spelled(name)} cannot be saved, since only workers have it. {_REMEDY}"
+                )
+            if found.setdefault(name, (uid, own))[0] != uid:
+                raise TypeError(
+                    f"the value cannot be saved, since two of its classes are named {_spelled(name)}"
+                )
+        _unnamed.update((uid, own) for name, (uid, own) in found.items() if _at_path(name) is not own)
+        described = tuple((name, uid, _fields(own)) for name, (uid, own) in found.items())
+        return cls(FORMAT, PYTHON * has_code, described)
+
+    def classes_here(self) -> dict[Any, type]:
+        """By name. Raises `TypeError` if one is missing, or `ValueError` for another format or Python."""
+        check_format(self.format)
+        check_python(self.python or PYTHON)
+        classes = {}
+        for name, uid, fields in self.classes:
+            if (own := _unnamed.get(uid)) is None and (own := _find(name)) is None:
+                raise TypeError(_lacking(name))
+            if _fields(own) != fields:
+                raise TypeError(
+                    f"{_spelled(name)} was saved with the fields ({fields}), and now has ({_fields(own)}). "
+                    "Restore the value with the class as it was, and convert it"
+                )
+            classes[name] = own
+        return classes
+
+
+def classes_for_format1(surveys: Sequence[tuple[list[StoredClass], bool]]) -> dict[Any, type]:
+    """By uid. Those parts also hold definitions, which serve if this program has no such class."""
+    stored = {each.uid: each for classes, _ in surveys for each in classes}
+    by_name = {name: _find(name) for name in {each.name for each in stored.values()}}
+    for names in ([each.name for each in classes] for classes, _ in surveys):
+        by_name |= {name: None for name in names if names.count(name) > 1}
+    found = {uid: own for uid, each in stored.items() if (own := by_name[each.name]) is not None}
+    lacking = [each for uid, each in stored.items() if uid not in found]
+    if not all([can_run for _, can_run in surveys] + [each.can_run for each in lacking]):
+        more = "".join(f", or define the class {_spelled(each.name)} here" for each in lacking[:1])
+        raise ValueError(
+            f"the saved value holds code that Python {PYTHON} cannot run. "
+            f"Restore it under the Python that saved it{more}"
+        )
+    for each in lacking:
+        if not found.keys().isdisjoint(each.needs):  # It would bring a second class of that name.
+            raise TypeError(_lacking(each.name))
+    return found
+
+
+def _lacking(name: str) -> str:
+    return (
+        f"the saved value needs the class {_spelled(name)}, and this program has none of that name, "
+        "or several. Define or import it before the restore, as the saving program did"
+    )
+
+
+def _spelled(name: str) -> str:
+    return name.replace(":", ".")
+
+
+def _fields(cls: type) -> str:
+    return fields_of(cls, (cls.__module__,))
+
+
+def _at_path(name: str) -> object:
+    module, _, path = name.partition(":")
+    return functools.reduce(
+        lambda owner, key: getattr(owner, key, None), path.split("."), sys.modules.get(module)
+    )
+
+
+def _find(name: str) -> type | None:
+    """The class that the name leads to, or else the only one that has it, as one in a function may."""
+    if isinstance(found := _at_path(name), type):
+        return found
+    if len(_own_classes(name)) > 1:
+        gc.collect()  # A class is always in a cycle.
+    return same[0] if len(same := _own_classes(name)) == 1 else None
+
+
+def _own_classes(name: str) -> list[type]:
+    path = name.partition(":")[2]
+    same = [each for each in all_classes() if each.__qualname__ == path and class_name(each) == name]
+    return [each for each in same if not (record := registry.by_class.get(each)) or record.is_original]

@@ -1,0 +1,35 @@
+"""The commands that make a value of the parts that a restore has brought. They run on workers."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from typing import Any
+
+from oarlock._codec import stored_format1
+from oarlock._codec.stored import Reader
+from oarlock._collectives.context import current_health
+from oarlock._controller.saved import cuts
+
+
+def survey(*parts: memoryview | None) -> list[tuple[list[stored_format1.StoredClass], bool]]:
+    return [stored_format1.survey(part, current_health().moved) for part in parts if part is not None]
+
+
+def open_part(classes: Mapping[Any, type], part: memoryview) -> Any:
+    return Reader(classes, on_progress=current_health().moved).read(part)
+
+
+def cut_anew(
+    classes: Mapping[Any, type], number: int, layout: cuts.Layout, plan: cuts.Plan, *parts: memoryview | None
+) -> Any:
+    """`number` is the format. A worker that needs fewer parts than others gets None for the rest."""
+    health = current_health()
+    reader = Reader(classes, on_progress=health.moved, keeps_apart=True)
+    opened = list(map(reader.read, parts[: len(plan[0])]))
+    if number == 1:
+        value = cuts.join(layout, plan, *opened)
+        cuts.check_format1(layout, opened[0], len(health.targets or range(health.size)))
+        return value
+    return cuts.around_new_slices(
+        reader, opened[0][1], layout, plan, [reader.read(each) for each, _ in opened]
+    )

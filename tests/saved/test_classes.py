@@ -1,0 +1,119 @@
+"""A saved object has the restoring program's class."""
+
+import gc
+import os
+import pickle
+
+import numpy as np
+import pytest
+
+import oarlock
+from tests.support.sessions import run, works
+
+SCRIPT = """
+import collections, dataclasses, enum, os, pickle, sys, oarlock
+
+RATE, LOG = 1, None
+Span = collections.namedtuple("Span", os.environ.get("FIELDS", "start stop"))
+
+class Phase(enum.Enum):
+    IDLE = 0
+    BUSY = 1
+
+def priced(count):
+    return RATE * count
+
+@dataclasses.dataclass(frozen=True)
+class Job:
+    phase: Phase
+    size = 1
+
+    def cost(self):
+        global LOG
+        LOG = LOG or open(os.devnull)
+        LOG.close()
+        return priced(self.size)
+
+def save(session, *call):
+    return session.save(session.call(*call)).result(60)
+"""
+
+
+@pytest.fixture(scope="module")
+def host():
+    with oarlock.local_fleet(1, 1) as fleet:
+        yield fleet.hosts[0]
+
+
+def test_a_script_that_runs_again_restores_objects_of_its_own_classes(host, monkeypatch):
+    program = """
+def main():
+    class Kind(enum.Enum):
+        LOCAL = 1
+
+    def make():
+        return {Job(Phase.BUSY): Span(1, 2), "kind": Kind.LOCAL, "test": lambda job: job.phase is Phase.BUSY}
+
+    def check(value):
+        job = Job(Phase.BUSY)
+        return type(value[job]) is Span, value["kind"] is Kind.LOCAL, value["test"](job)
+
+    with oarlock.Session(1, hosts=sys.argv[1:2]) as session:
+        if not sys.argv[2:]:
+            return pickle.dumps(save(session, make)).hex()
+        try:
+            return session.call(check, session.restore(pickle.loads(bytes.fromhex(sys.argv[2])))).get()
+        except TypeError as error:
+            return error
+
+print(main())
+"""
+    handle = run(SCRIPT + program, host).strip()
+    assert run(SCRIPT + program, host, handle) == "(True, True, True)\n"
+    with oarlock.Session(1, hosts=[host]) as session:
+        with pytest.raises(TypeError, match=r"needs the class __main__\.Job"):
+            session.restore(pickle.loads(bytes.fromhex(handle)))
+        works(session)
+    monkeypatch.setenv("FIELDS", "stop start")
+    assert "fields (start, stop), and now has (stop, start)" in run(SCRIPT + program, host, handle)
+
+
+def test_restored_objects_see_the_class_and_its_globals_as_the_controller_has_them():
+    program = """
+with oarlock.Session(1) as session:
+    older = save(session, Job, Phase.IDLE)
+    RATE, Job.size = 2, 5
+    job = session.call(Job, Phase.IDLE)
+    assert session.call(Job.cost, job).get() == 10
+    newer = session.save(job).result(60)
+    with session.restart() as session:
+        jobs = [session.restore(each) for each in (older, newer)]
+        print(*(session.call(lambda job: job.cost(), job).get() for job in jobs))
+"""
+    assert run(SCRIPT + program) == "10 10\n"
+
+
+def sized(count):
+    class Sized:
+        size = count
+
+    return Sized
+
+
+def test_classes_that_one_function_made_stay_apart_and_alive():
+    with oarlock.Session(1) as session:
+        handles = [pickle.dumps(session.save(session.call(sized(count))).result(60)) for count in (1, 2)]
+        with session.restart() as session:
+            gc.collect()
+            refs = [session.restore(pickle.loads(each)) for each in handles]
+            assert [session.call(getattr, ref, "size").get() for ref in refs] == [1, 2]
+
+
+def test_a_class_that_no_program_could_supply_is_refused_at_the_save(local):
+    for ref, text in [
+        (local.call(lambda: sized(os.getpid())()), "only workers have it.*py_modules"),
+        (local.put([sized(1)(), np.array([sized(2)()])]), "two of its classes"),
+    ]:
+        with pytest.raises(TypeError, match=text):
+            local.save(ref).result(60)
+    works(local)
