@@ -1,6 +1,6 @@
 # A wait misses a key while its first request is lost
 
-**Found by** reading the fix for [a wait that missed a key](bug-a-wait-missed-a-key.md), and reproduced by a model. It is still open.
+**Found by** reading the fix for [a wait that missed a key](bug-a-wait-missed-a-key.md), and reproduced by a model. An independent check of the manual's caveats, run by a model, showed it again.
 
 **How it shows.** A proxy drops a wait's first request. Another client sets the key and deletes it before the retry, and the wait times out.
 
@@ -8,8 +8,16 @@
 
 **An attempt that failed.** In a prototype the store noted when it deleted each key, and each request said how old its wait was. That found the key. But the two clocks must then keep pace.
 With the store's clock held still for a second, as a suspended virtual machine's is, a wait returned for a key that had gone before the call. That lets a correct program through a barrier
-too early. The present fault is an error, and only in a program that deletes a key with no word from its waiters.
+too early. The fault is an error, and only in a program that deletes a key with no word from its waiters.
 
 **Why no fix is possible without clocks.** The store gets the same requests in the same order, whether the call began just before the key came or just after it went.
 
-**Test.** `test_a_wait_sees_a_key_that_came_and_went_while_its_first_request_was_lost`, an expected failure in tests/store/test_open_store.py.
+**Fix.** The clocks are used, but only to refuse. A wait's second request says how old the wait is. If a missing key was deleted more recently than that, the wait raises `Refused`, and does not claim that the key never came.
+A clock that stands still can now cause a needless refusal, and never an early return. A first version took a tenth off the age, in case a clock was being slewed. It missed a key that came a millisecond into a delay of a second.
+
+**What remains.** The store cannot know how long the second request took. If that one is as late as the first, as on a link that is always slow, the key is still missed.
+Adding the round trip to the age would refuse every program that deletes a key and then waits for it.
+
+**Tests.** `test_a_wait_whose_first_request_was_lost_never_says_that_its_key_did_not_come`, and for the rest an expected failure in tests/store/test_open_store.py.
+
+**Cost.** A field in the request, and about 80 bytes for each deleted key that the store remembers.

@@ -134,10 +134,11 @@ def test_a_wait_sees_a_key_that_came_and_went_while_it_was_away(server):
         server.client().wait(["go"], 0.2)
 
 
-def test_a_wait_takes_effect_when_its_request_reaches_the_store(server):
+def test_a_wait_whose_first_request_was_lost_never_says_that_its_key_did_not_come(server):
     def lose(*delivery):
         other.multi_set({"gone": b"", "kept": b""})
         other.delete("gone")
+        time.sleep(1)
         cut(*delivery)
 
     with Proxy(server.address) as proxy:
@@ -146,6 +147,9 @@ def test_a_wait_takes_effect_when_its_request_reaches_the_store(server):
         store.wait(["kept"], 30)
         other.delete("kept")
         proxy.on_request = lose
+        with pytest.raises(Refused, match="'gone' was deleted while this wait was on its way"):
+            store.wait(["gone"], 0.5)
+        proxy.on_request = cut
         with pytest.raises(TimeoutError):
             store.wait(["gone"], 0.5)
         other.wait(["kept"], 30)

@@ -125,7 +125,7 @@ class Store:
         if not timeout_s >= 0:
             raise ValueError(f"timeout_s must be zero or more, not {timeout_s!r}")
         missing = list(dict.fromkeys(_keys(keys)))
-        left_s, expiry = float(timeout_s), time.monotonic() + timeout_s
+        left_s, began_at = float(timeout_s), time.monotonic()
         # The first request holds for no time: if it were lost, nothing would say since when to look.
         request, longest_hold_s = p.Wait(missing, 0.0), min(p.MAX_HOLD_S, self._timeout_s / 4)
         while True:
@@ -135,8 +135,10 @@ class Store:
             # Nor does the last, so a caller that was itself paused looks again.
             if not left_s:
                 raise TimeoutError(f"after {timeout_s:g} s the store still lacks {missing}")
-            left_s = max(0.0, expiry - time.monotonic())
-            request = p.Wait(missing, min(left_s, longest_hold_s), since)
+            age_s = time.monotonic() - began_at
+            left_s = max(0.0, float(timeout_s) - age_s)
+            # Only the second says how old the wait is. Over a longer time, the two clocks drift apart.
+            request = p.Wait(missing, min(left_s, longest_hold_s), since, age_s * (request.since is None))
 
     def compare_set(self, key: str, expected: bytes | None, desired: bytes) -> tuple[bool, bytes | None]:
         """Returns whether it swapped, and the value that it left. None stands for a missing key."""

@@ -66,11 +66,13 @@ class Wait(Request, tag=2):
 
     `since` is that count from the reply before, so no key can come and go unseen between two requests.
     The answer is held for up to `hold_s`, until the last of the missing keys is set.
+    `age_s` is how long ago the wait began. It only ever causes a refusal, since a clock can stand still.
     """
 
     keys: Keys
     hold_s: Annotated[float, msgspec.Meta(ge=0, le=MAX_HOLD_S)]
     since: int | None = None
+    age_s: float = 0.0
 
 
 class NumKeys(Request, tag=3):

@@ -10,6 +10,7 @@
 
 from __future__ import annotations
 
+import math
 import re
 from collections import OrderedDict
 from collections.abc import Callable, Iterable
@@ -34,6 +35,7 @@ _FORGOTTEN = p.REFUSED, _encode(p.FORGOTTEN)
 _AGAIN = p.AGAIN, b""
 _RETIRED = 1 << 64
 """Above every request's number."""
+_NEVER = 0, -math.inf
 
 
 class Limits(NamedTuple):
@@ -90,9 +92,10 @@ class State:
         """The last text that `add` wrote and its number, which saves parsing a counter that is in demand."""
         self._records: dict[int, _Record] = {}
         self._absent: OrderedDict[int, None] = OrderedDict()
-        self._deleted: OrderedDict[str, int] = OrderedDict()
-        """For each key, the number of its latest deletion. Those up to `_forgotten_deletions` are gone."""
+        self._deleted: OrderedDict[str, tuple[int, float]] = OrderedDict()
+        """The number and time of each key's latest deletion. Those up to `_forgotten_deletions` are gone."""
         self._deletions = self._forgotten_deletions = 0
+        self._now = 0.0
         self._waiters: dict[int, _Waiter] = {}
         self._waiting_on: dict[str, set[int]] = {}
         self.stored_bytes = self.deleted_bytes = 0
@@ -131,6 +134,7 @@ class State:
         if self.ended:
             self._send(client, number, (p.ENDED, _encode(self.ended)))
             return None
+        self._now = now
         try:
             request = unpack(payload, p.REQUEST)
             # Not `isinstance`, which is slow to say no about a class with a metaclass.
@@ -247,11 +251,12 @@ class State:
         if (old := self.values.pop(key, None)) is None:
             return False
         self.stored_bytes -= _key_bytes(key) + len(old)
-        if not deleted.pop(key, 0):
+        if not deleted.pop(key, None):
             self.deleted_bytes += _key_bytes(key)
-        deleted[key] = self._deletions = self._deletions + 1
+        self._deletions += 1
+        deleted[key] = self._deletions, self._now
         while self.deleted_bytes > self._limits.deleted_bytes:
-            oldest, self._forgotten_deletions = deleted.popitem(last=False)
+            oldest, (self._forgotten_deletions, _) = deleted.popitem(last=False)
             self.deleted_bytes -= _key_bytes(oldest)
         return True
 
@@ -259,7 +264,7 @@ class State:
         values, deleted = self.values, self._deleted
         if since is None or since >= self._deletions:
             return bytearray(map(values.__contains__, keys))
-        seen = bytearray(key in values or deleted.get(key, 0) > since for key in keys)
+        seen = bytearray(key in values or deleted.get(key, _NEVER)[0] > since for key in keys)
         if since < self._forgotten_deletions and not all(seen):
             raise Refused(
                 f"{self._deletions - since} keys were deleted while this wait was away from the store, which"
@@ -267,12 +272,23 @@ class State:
             )
         return seen
 
+    def _check_none_was_missed(self, request: p.Wait, seen: bytearray, now: float) -> None:
+        began_by = now - request.age_s
+        for key, was_seen in zip(request.keys, seen, strict=True):
+            if not was_seen and self._deleted.get(key, _NEVER)[1] > began_by:
+                raise Refused(
+                    f"{key!r} was deleted while this wait was on its way to the store, which cannot be sure"
+                    " that the wait had begun. Delete a key only once its waiters have answered"
+                )
+
     def _wait(self, client: int, number: int, request: p.Wait, now: float) -> float | None:
         parked = self._waiters.get(client)
         if parked and parked.number >= number:
             return None
         self._unpark(client)
         seen = self._have_existed(request.keys, request.since)
+        if request.age_s and self._deleted:
+            self._check_none_was_missed(request, seen, now)
         if (index := seen.rfind(False)) < 0 or not request.hold_s:
             self._send(client, number, (p.OK, _encode((self._deletions, seen))))
             return None
