@@ -147,8 +147,7 @@ class Generation:
         self.output, self._outputs = Output(self._outputs, self._lose_output, self._printed_bytes), {}
         self._cleanup.callback(self.output.close, PING_S)
         self.soon(lambda: self.loop.every(PING_S, self.links.tick))
-        if tls.folder():
-            self.soon(lambda: self.loop.every(PING_S, partial(tls.refresh_every, PING_S)))
+        tls.follow()
         store = _SessionStore(self, self.secret)
         self._cleanup.callback(store.close)
         self.members = wait_for_members(store)

@@ -11,6 +11,7 @@ from oarlock._health.member_status import StatusKeeper
 from oarlock._health.monitor import Monitor
 from oarlock._health.pace_history import PaceHistory
 from oarlock._health.slow_hosts import Judge
+from oarlock._io import tls
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.channel import Channel
 from oarlock._io.frames import Frame, pack, unpack
@@ -47,10 +48,17 @@ class Service:
         self._holds = lasting_store.Holds(self._loop)
         routes[lasting_store.ROUTE] = lambda hello: (Answer(spec.generation), self._holds.attach)
         with spare_descriptors():
-            self._store = StoreServer(self._loop, listener, secret, spec.generation, routes)
+            self._store = StoreServer(
+                self._loop, listener, secret, spec.generation, routes, may_answer=self._may_answer
+            )
+
+    def _may_answer(self) -> bool:
+        """The store needs a lease as workers do. After a pause, all others may have ended without it."""
+        return self._announced or self._monitor.running_s(now_s()) > 0
 
     def run(self) -> None:
         self._loop.every(PING_S / _TICKS_A_RENEWAL, self._tick)
+        tls.follow_on(self._loop)
         if not self._spec.direct:
             self._loop.every(1, self._judge_pace)
         run_through_shortages(self._loop.run, "its store", self._run_out)

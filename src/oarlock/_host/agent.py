@@ -111,7 +111,7 @@ class Agent:
             self._loop.on_readable(self._owner.fd, self._read_owner)
         self._launcher.templates.warm_up(self._secret, on_ready)
         self._loop.every(PING_S, self._tick)
-        self._loop.every(PING_S, self._watch_certificates)  # An idle agent must see each renewal too.
+        tls.follow_on(self._loop, self._watch_certificates)
         self._loop.every(_CERTIFICATE_TRIAL_S, self._try_certificate)
         self._loop.after(0, self._try_certificate)
         # "shared" is for an operator who wants no affinity set. journal/sharing-cores.md has what it costs.

@@ -20,7 +20,7 @@ from oarlock._host.pace_meter import PaceMeter
 from oarlock._host.processes import describe_exit, fork, on_child_exit
 from oarlock._host.relay_start import START_ERRORS, RelayStart, refuse_launch
 from oarlock._host.worker_pool import WorkerPool
-from oarlock._io import takeover
+from oarlock._io import takeover, tls
 from oarlock._io.byte_stream import deadline, finish
 from oarlock._io.handshake import Hello, join_address, listen, split_address
 from oarlock._io.loop import Loop
@@ -94,6 +94,7 @@ class Relay:
 
     def run(self) -> None:
         self._loop.on_readable(self._agent.fd, self._hear_agent)
+        tls.follow_on(self._loop)
         try:
             self._health.connect()
         except START_ERRORS as error:

@@ -291,6 +291,7 @@ def dialling(
     try:
         if folder := tls.folder():
             yield from _read_exactly(stream, len(_TLS_MAGIC), _TLS_MAGIC)
+            tls.follow()
             stream.tls = tls.context(folder).session(listening=False)
         return stream, (yield from _introduce(stream, secret, hello, watch))
     except ChannelError as error:

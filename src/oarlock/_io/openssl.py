@@ -6,8 +6,10 @@ and C cannot call Python's own.
 
 from __future__ import annotations
 
+import contextlib
 import hashlib
 import os
+import socket
 from typing import Any
 
 from cryptography.hazmat.bindings.openssl.binding import Binding
@@ -85,6 +87,23 @@ class Context:
 
     def session(self, *, listening: bool, key: bytes = b"") -> Tls:
         return Tls(_address(self._context), listening, key)
+
+    def objection_to_itself(self) -> str:
+        """Why peers that trust the same authority would refuse its certificate now. Or else "".
+
+        Files that load may be out of date, not yet valid, signed by another authority, or for only one end.
+        """
+        sessions, ends = [self.session(listening=each) for each in (False, True)], socket.socketpair()
+        with ends[0], ends[1]:
+            for session, end in [*zip(sessions, ends, strict=True)] * 2:
+                end.setblocking(False)
+                with contextlib.suppress(OSError):
+                    session.shake_hands(end.fileno())
+                if objection := own_objection(session):
+                    return objection
+                if session.reason:
+                    return failure(session)
+        return ""
 
 
 _BY_KEY = {listening: Context().accept_shared_keys(listening=listening) for listening in (False, True)}

@@ -1,4 +1,8 @@
-"""The certificates in the folder that `OARLOCK_TLS` names, through renewals and stalled reads."""
+"""The certificates in the folder that `OARLOCK_TLS` names, through renewals and stalled reads.
+
+Every process that uses them follows the folder, and remembers the last files that were good. Those stand in
+for any that are not, and older ones never do.
+"""
 
 from __future__ import annotations
 
@@ -10,23 +14,43 @@ import mmap
 import os
 import resource
 import time
-from collections.abc import Iterator
-from typing import TYPE_CHECKING
+from collections.abc import Callable, Iterator
+from typing import TYPE_CHECKING, NamedTuple
 
+from oarlock._os.clocks import TICK_S, now_s
 from oarlock._os.limits import exhaustion, naming_limits
 from oarlock._os.memfd import memory_file
+from oarlock._os.threads import start_thread
 from oarlock.errors import Refused, ResourceExhausted
 
 if TYPE_CHECKING:
+    from oarlock._io.loop import Loop
     from oarlock._io.openssl import Context
 
 _FILES = "ca.crt", "tls.crt", "tls.key"
 _PASSED_BYTES = 1 << 15
 _STALLED_S, _READ_AGAIN_S = 0.5, 30.0
 _THREAD_ROOM_BYTES = 512 << 20
-_good_files: dict[str, bytes] = {}
-"""By folder, the last certificate and key that matched, a zero byte, and the last authority that loaded.
-A renewal writes them one after another."""
+_AWAY_S = 10.0
+"""A process that has not read the folder for this long may have missed a change of authority."""
+
+
+class _Files(NamedTuple):
+    contents: tuple[bytes, ...]
+    read_at: float
+
+
+class _Good(NamedTuple):
+    """A renewal writes the files one after another, so these two may be from different readings."""
+
+    pair: bytes
+    authority: bytes
+    read_at: float
+
+
+_good_files: dict[str, _Good] = {}
+_followers: dict[int, object] = {}
+"""By process, what reads the folder for it."""
 _faults: dict[str, str] = {}
 """By folder, why its files could not be used when they were last read."""
 _readings: dict[tuple[int, str], _Reading] = {}
@@ -54,25 +78,48 @@ def load_library() -> None:
 def context(path: str) -> Context:
     """Reads the files again if they have changed. Raises `Refused`, naming the one at fault.
 
-    The last good pair stands in for one that cannot be used, and so does the last good authority. Both do
-    while reads stall.
+    The last good pair stands in for one that cannot be used or would be refused, and so does the last good
+    authority. Both do while reads stall.
     """
-    good = _good_files.get(path)
-    if (files := _read_in_time(path) if good else _read_all(path)) is None:
-        if found := _fall_back(path, b""):
+    if (files := _read_in_time(path) if path in _good_files else _read_all(path)) is None:
+        if found := _remembered(path):
             return found
         files = _read_all(path)
+    good = _good_files.get(path)
+    if good and files.read_at < good.read_at and (found := _remembered(path)):
+        return found
+    authority, pair = files.contents[0], b"\n".join(files.contents[1:])
     try:
-        found, is_current = _from_files(path, files)
+        found, is_current = _from_files(path, files.contents)
+        if good and pair != good.pair:
+            _check_renewal(path, found, authority, good.pair)
     except ValueError as error:
         _faults[path] = str(error)
-        if good and (found := _fall_back(path, files[0])):
+        if good and (found := _fall_back(path, files)):
             return found
         raise exhaustion(error.__context__ or error) or Refused(str(error)) from None
     _faults.pop(path, None)
     if is_current:
-        _remember(path, files[0], b"\n".join(files[1:]))
+        _remember(path, _Good(pair, authority, files.read_at))
+    else:
+        _from_files.cache_clear()
     return found
+
+
+def _check_renewal(folder: str, renewed: Context, authority: bytes, old_pair: bytes) -> None:
+    """Raises `ValueError` if peers would refuse the new certificate, and accept the old one."""
+    try:
+        objection = _objection(renewed, second := int(time.time()))
+        if not objection or _objection(_from_memory(authority, old_pair), second):
+            return
+    except OSError as error:
+        raise ValueError(f"OARLOCK_TLS: cannot try the new certificate in {folder}: {error}") from None
+    raise ValueError(f"OARLOCK_TLS: the new certificate in {folder} is refused: {objection}")
+
+
+@functools.lru_cache(4)
+def _objection(loaded: Context, _second: int) -> str:
+    return loaded.objection_to_itself()
 
 
 def check_files() -> None:
@@ -82,20 +129,33 @@ def check_files() -> None:
 
 
 def _refresh() -> str:
-    """Without this, a renewal could fall back on files that an earlier one has replaced."""
     with contextlib.suppress(Refused, ResourceExhausted, OSError, ImportError):
         check_files()
     return folder()
 
 
-def refresh_every(period_s: float) -> None:
-    """Reads the folder once in each period, however many of the process's sessions ask."""
-    _refresh_once(time.monotonic() // period_s)
+def follow_on(loop: Loop, look: Callable[[], object] = _refresh) -> None:
+    """For a process that must have no lasting thread. `look` has to read the folder."""
+    if folder():
+        _followers[os.getpid()] = loop
+        loop.every(TICK_S, look)
 
 
-@functools.lru_cache(1)
-def _refresh_once(_period: float) -> None:
-    _refresh()
+def follow() -> None:
+    """Follows the folder on a thread for the rest of the process, unless something already does."""
+    if (pid := os.getpid()) in _followers or not (folder() and _has_room_for_a_thread()):
+        return
+    with contextlib.suppress(RuntimeError, ResourceExhausted):
+        start_thread("oarlock-tls", _keep_following, pid)
+
+
+def _keep_following(pid: int) -> None:
+    """Several may start at once, and only the first stays."""
+    token = object()
+    while _followers.setdefault(pid, token) is token:
+        time.sleep(2 * TICK_S)
+        with contextlib.suppress(MemoryError):
+            _refresh()
 
 
 def good_pair() -> bytes:
@@ -103,14 +163,18 @@ def good_pair() -> bytes:
 
     It is as much as fits in a message: all, only the pair, or nothing.
     """
-    files = _good_files.get(_refresh(), b"")
-    return next(each for each in (files, files.partition(b"\0")[0], b"") if len(each) <= _PASSED_BYTES)
+    if not (good := _good_files.get(_refresh())):
+        return b""
+    return next(
+        each for each in (good.pair + b"\0" + good.authority, good.pair, b"") if len(each) <= _PASSED_BYTES
+    )
 
 
 def adopt_pair(pair: bytes) -> None:
     """Takes another process's `good_pair`."""
     if pair:
-        _good_files[folder()] = pair
+        pair, _, authority = pair.partition(b"\0")
+        _good_files[folder()] = _Good(pair, authority, now_s())
 
 
 def fault_in_files() -> str:
@@ -118,28 +182,40 @@ def fault_in_files() -> str:
     return _faults.get(_refresh(), "")
 
 
-def _remember(folder: str, authority: bytes, pair: bytes) -> None:
-    _good_files[folder] = pair + b"\0" + authority
+def _remember(folder: str, good: _Good) -> None:
+    """Another thread may have read the folder later, and finished sooner."""
+    if folder not in _good_files or _good_files[folder].read_at <= good.read_at:
+        _good_files[folder] = good
 
 
-def _fall_back(folder: str, present_authority: bytes) -> Context | None:
-    pair, _, last_authority = _good_files[folder].partition(b"\0")
-    for authority in filter(None, (present_authority, last_authority)):
+def _remembered(folder: str) -> Context | None:
+    pair, authority, _ = _good_files[folder]
+    with contextlib.suppress(OSError, ValueError):
+        return _from_memory(authority, pair)
+    return None
+
+
+def _fall_back(folder: str, files: _Files) -> Context | None:
+    pair, last_authority, last_read_at = _good_files[folder]
+    if files.read_at - last_read_at > _AWAY_S:
+        last_authority = b""
+        _remember(folder, _Good(pair, last_authority, files.read_at))
+    for authority in filter(None, (files.contents[0], last_authority)):
         with contextlib.suppress(OSError, ValueError):
             found = _from_memory(authority, pair)
-            _remember(folder, authority, pair)
+            _remember(folder, _Good(pair, authority, files.read_at))
             return found
     return None
 
 
-def _read_all(folder: str) -> tuple[bytes, ...]:
+def _read_all(folder: str) -> _Files:
     """A file that cannot be read counts as empty."""
-    files = [b""] * len(_FILES)
+    files, read_at = [b""] * len(_FILES), now_s()
     for index, name in enumerate(_FILES):
         with contextlib.suppress(OSError):
             status = os.stat(path := os.path.join(folder, name))
             files[index] = _read(path, status.st_ctime_ns, status.st_size)
-    return tuple(files)
+    return _Files(tuple(files), read_at)
 
 
 @functools.lru_cache(12)
@@ -152,7 +228,7 @@ class _Reading:
     """Reads a folder on a thread that touches nothing else, and is left behind if it stalls."""
 
     def __init__(self, folder: str) -> None:
-        self.files: tuple[bytes, ...] | None = None
+        self.files: _Files | None = None
         self.began_at, self.unfinished = time.monotonic(), _thread.allocate_lock()
         self.unfinished.acquire()
         _thread.start_new_thread(self._run, (folder,))
@@ -163,7 +239,7 @@ class _Reading:
         self.unfinished.release()
 
 
-def _read_in_time(folder: str) -> tuple[bytes, ...] | None:
+def _read_in_time(folder: str) -> _Files | None:
     """None while reads stall, since callers carry heartbeats. With no room for a thread, it blocks."""
     reading = _readings.get(key := (os.getpid(), folder))
     if not reading or time.monotonic() - reading.began_at > _READ_AGAIN_S:
@@ -203,7 +279,7 @@ def _from_files(folder: str, files: tuple[bytes, ...]) -> tuple[Context, bool]:
         raise ValueError(
             f"OARLOCK_TLS must name a folder with {', '.join(_FILES)}: {error.filename}: {error.strerror}"
         ) from None
-    return _load(*paths), all(files) and _read_all(folder) == files
+    return _load(*paths), all(files) and _read_all(folder).contents == files
 
 
 @functools.lru_cache(4)

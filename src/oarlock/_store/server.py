@@ -13,6 +13,7 @@ import socket
 import time
 from collections.abc import Callable, Mapping
 
+from oarlock._io import tls
 from oarlock._io.acceptor import Acceptor
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.channel import Channel
@@ -24,7 +25,7 @@ from oarlock._store.state import Limits, Reply, State
 from oarlock.errors import Cause, CorruptFrame, StoreLost
 
 _DETAIL_MASK = (1 << 32) - 1
-_STOPPED_S = 3.0
+_STOPPED_S, _LOOK_AGAIN_S = 3.0, 0.02
 
 
 class _Client(Connection):
@@ -37,6 +38,9 @@ class _Client(Connection):
         self.on_drained = lambda: server._room.pop(self, None)
 
     def read(self) -> None:
+        if not self._server._may_answer():
+            self.set_reading(False)
+            return self._loop.after(_LOOK_AGAIN_S, lambda: self.set_reading(True))
         before_bytes = self.channel.received_bytes
         super().read()
         if self.channel.received_bytes > max(before_bytes, self._parsed_bytes):
@@ -83,7 +87,10 @@ class _Client(Connection):
 
 
 class StoreServer:
-    """Serves one generation on `loop`. Connections for a route in `other_routes` go to that callback."""
+    """Serves one generation on `loop`. Connections for a route in `other_routes` go to that callback.
+
+    New clients and requests wait until it `may_answer`.
+    """
 
     def __init__(
         self,
@@ -93,19 +100,25 @@ class StoreServer:
         generation: str,
         other_routes: Mapping[str, Callable[[Hello], Admission]] = {},
         limits: Limits = Limits(),  # noqa: B008 (immutable)
+        may_answer: Callable[[], bool] = lambda: True,
     ) -> None:
         self.loop, self.generation, self._other_routes, self._limits = loop, generation, other_routes, limits
         self._state = State(self._send, limits, self._has_room)
         self._clients: dict[int, _Client] = {}
         self._room: dict[_Client, int] = {}
         """The bytes that each client with a large request or reply in transit has of the budget."""
-        self._replies = 0
-        Acceptor(loop, listener, secret, self._admit)
-        Acceptor(loop, listen_nearby(p.nearby_name(generation)), secret, self._admit)
+        self._replies, self._may_answer = 0, may_answer
+        Acceptor(loop, listener, secret, self._admit, must_wait=self._must_wait)
+        Acceptor(
+            loop, listen_nearby(p.nearby_name(generation)), secret, self._admit, must_wait=self._must_wait
+        )
 
     def end(self, cause: Cause) -> None:
         """From now on every waiter, request and handshake gets the first cause that was given."""
         self._state.end(cause)
+
+    def _must_wait(self, hello: Hello) -> bool:
+        return hello.route == p.ROUTE and not self._may_answer()
 
     def _admit(self, hello: Hello) -> Admission:
         if hello.generation and hello.generation != self.generation:
@@ -167,6 +180,7 @@ def serve(listener: socket.socket, secret: bytes) -> None:
     loop = Loop()
     try:
         StoreServer(loop, listener, secret, secrets.token_hex(16))
+        tls.follow_on(loop)
         loop.run()
     finally:
         loop.close()

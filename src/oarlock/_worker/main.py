@@ -19,6 +19,7 @@ from oarlock._health.rendezvous import join
 from oarlock._health.status_table import JOINED, StatusTable
 from oarlock._health.stream_health import start_health
 from oarlock._health.worker_store import WorkerStore
+from oarlock._io import tls
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.fd_passing import FdSocket
 from oarlock._native import guard_stack_dumps, mark_inherited_handlers, skip_inherited_handlers
@@ -78,6 +79,7 @@ def run_worker(start: WorkerStart) -> NoReturn:
     with contextlib.suppress(SessionEnded):
         try:
             _set_up_interpreter(start)
+            tls.follow()
             links = Links(health, start.secret, start.neighbours)
             shard_cache = FdSocket(socket.socket(fileno=start.host_fds["shard cache"]))
             receiver = Receiver(health, start.secret, shard_cache)
