@@ -119,6 +119,19 @@ def test_after_a_fault_a_survivor_saves_its_work_and_exits_cleanly(has_finalizer
     assert gzip.decompress((tmp_path / "zip").read_bytes()) == b"x"
 
 
+def test_after_a_fault_a_survivor_frees_its_own_objects_of_a_shared_library(start, tmp_path):
+    def begin():
+        module = sys.modules["archives"] = type(sys)("archives")
+        module.writer = torch._C.PyTorchFileWriter(str(tmp_path / "archive"))
+        module.writer.write_record("step", "7", 1)
+
+    with start() as session:
+        session.on(0).call(begin).get()
+        os.kill(session.members[1].pid, signal.SIGKILL)
+        until(lambda: session.ending and 0 in session._generation.output.exit_codes)
+    assert torch._C.PyTorchFileReader(str(tmp_path / "archive")).get_record("step") == b"7"
+
+
 def test_a_generic_model_of_a_sent_module_is_not_taken_for_another_version(tmp_path):
     (tmp_path / "pages.py").write_text("""if True:
         import pydantic, typing

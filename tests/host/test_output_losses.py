@@ -8,6 +8,7 @@ import sys
 import tempfile
 import threading
 import time
+import tty
 
 import pytest
 
@@ -16,7 +17,7 @@ from oarlock._os import spool
 from tests.host.test_console import LINES, Wrapper, write_out
 from tests.support import sessions as rig
 from tests.support.fleet import kept_address
-from tests.support.processes import Process, until
+from tests.support.processes import Process, part_of, until
 from tests.support.proxy import Proxy, proxied_session
 
 ON_A_FULL_DISK = "sh", "-c", 'exec "$@" > /dev/full', "sh"
@@ -166,6 +167,24 @@ def test_a_wrapper_around_a_full_unbuffered_pipe_that_does_not_block_loses_nothi
     assert taken[0].lstrip(b"\0").decode() == LINES
 
 
+def test_nor_does_one_around_such_a_terminal(monkeypatch):
+    def read_slowly():
+        with contextlib.suppress(OSError):
+            while piece := os.read(screen, 500):
+                taken.extend(piece)
+                time.sleep(0.001)
+
+    (screen, terminal), taken = os.openpty(), bytearray()
+    tty.setraw(terminal)
+    os.set_blocking(terminal, False)
+    (reader := threading.Thread(target=read_slowly)).start()
+    with io.TextIOWrapper(io.FileIO(terminal, "w"), "utf-8", write_through=True) as file:
+        write_out(monkeypatch, Wrapper(file), file)
+    reader.join()
+    os.close(screen)
+    assert len(taken) == len(LINES.encode()) and taken.decode() == LINES
+
+
 @pytest.mark.parametrize("has_disk", [True, False])
 def test_a_spool_gives_back_every_byte_in_order(monkeypatch, has_disk):
     monkeypatch.setattr(spool, "LIMIT_BYTES", 1000)
@@ -186,3 +205,23 @@ def test_a_spool_gives_back_every_byte_in_order(monkeypatch, has_disk):
     assert (True in spilled) == has_disk
     while queue:
         queue.take(1000)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the count is lost with the host")
+def test_what_a_lost_host_had_printed_is_shown_or_counted(capfd, gate, tmp_path):
+    def report():
+        gate.wait()
+        print("last words", flush=True)
+        (tmp_path / "printed").touch()
+
+    with contextlib.suppress(oarlock.SessionEnded), rig.open_session(2, (1, 1)) as session:
+        host = [part_of(session, kind, 1) for kind in ("agent", "relay", "worker")]
+        session.on(1).send(report)
+        until(lambda: gate.reached)
+        host[1].pause()
+        gate.open()
+        until((tmp_path / "printed").exists)
+        for each in host:
+            each.kill()
+        until(lambda: session.ending)
+    assert session.dropped_output_bytes or "last words" in capfd.readouterr().out

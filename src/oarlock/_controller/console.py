@@ -20,7 +20,7 @@ import termios
 import threading
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from oarlock._os.linux import F_GETPIPE_SZ
@@ -177,13 +177,38 @@ class Console:
             )
             if is_fragile:
                 self._await_room()
-            file.write(text[start:stop])
-            self._flush(file)
+            with self._whole_writes():
+                file.write(text[start:stop])
+                self._flush(file)
             self._note_progress(stop - start)
             start = stop
 
+    @contextlib.contextmanager
+    def _whole_writes(self) -> Iterator[None]:
+        """Behind a wrapper, the original's text layer drops the rest of a short write, such as a terminal's.
+
+        It looks up the method of the file beneath it for each write, so that is where the rest is written.
+        """
+        if type(raw := getattr(getattr(sys, f"__{self._name}__"), "buffer", None)) is not io.FileIO:
+            yield
+            return
+        thread = threading.get_ident()
+
+        def write(data: bytes) -> int | None:
+            if threading.get_ident() != thread:
+                return io.FileIO.write(raw, data)
+            self._write_lines(raw.fileno(), bytes(data))
+            return len(data)
+
+        vars(raw).setdefault("write", write)
+        try:
+            yield
+        finally:
+            if vars(raw).get("write") is write:
+                del vars(raw)["write"]
+
     def _await_room(self) -> None:
-        """Behind a wrapper, an unbuffered write to a full descriptor that does not block is lost unseen."""
+        """For a wrapper that writes by itself to a descriptor that does not block."""
         with contextlib.suppress(AttributeError, OSError, ValueError):
             original = getattr(sys, f"__{self._name}__")
             if isinstance(original.buffer, io.RawIOBase) and not os.get_blocking(fd := original.fileno()):

@@ -46,6 +46,7 @@ from oarlock._protocol import module_archive
 from oarlock._protocol.environment import ENVIRONMENT, Environment
 from oarlock._protocol.timing import DEAD_RELAY_S, ORPHAN_S
 from oarlock._worker import places
+from oarlock._worker.teardown import note_inherited
 from oarlock.errors import ChannelError
 
 _OwnPath = tuple[list[str], list[str]]
@@ -250,6 +251,7 @@ def load(
     # A second attempt trusts the files, since a file server's clock may be ahead of this host's.
     is_torn = settings["is_first_attempt"] and snapshot.changed_since(started_at)
     _enter(settings["agent_directory"])
+    note_inherited()
     gc.freeze()
     process_control.move_heap_to_huge_pages()
     process_control.signal_on_parent_exit(0)

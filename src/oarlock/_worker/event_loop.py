@@ -7,6 +7,7 @@ import inspect
 import sys
 import time
 import traceback
+import weakref
 from collections.abc import Callable
 from concurrent.futures import CancelledError
 from typing import Any
@@ -21,6 +22,7 @@ from oarlock._compat.asyncio_futures import (
 from oarlock._health.thread_waits import unfinished_jobs
 
 _TASK_FAILED = "a task failed as the worker exited"
+_abandoned_tasks = weakref.WeakSet[Any]()
 
 
 class EventLoop:
@@ -58,9 +60,11 @@ class EventLoop:
 
         User code may have closed the loop, or run it on another thread.
         """
-        can_run = (loop := self._loop) and has_time and not loop.is_closed() and not loop.is_running()
-        if can_run and (sys.modules["asyncio"].all_tasks(loop) or may_have_generators(loop)):
-            return True
+        if (loop := self._loop) and not loop.is_closed() and not loop.is_running():
+            tasks = sys.modules["asyncio"].all_tasks(loop)
+            if has_time and (tasks or may_have_generators(loop)):
+                return True
+            _abandoned_tasks.update(tasks)
         self._loop = None  # This object outlives the teardown, and so would whatever a timer holds.
         return False
 
@@ -99,6 +103,16 @@ class EventLoop:
             _wait_for(loop, tasks)
         self._loop = None
         return not any(job.cancelled() or job.exception() for job in late_jobs)
+
+
+def close_abandoned_tasks() -> None:
+    """Does the collector's work for those that are kept from it, as by a loop in native code."""
+    for task in list(_abandoned_tasks):
+        try:
+            if not task.get_loop().is_running():
+                task.get_coro().close()
+        except BaseException:
+            traceback.print_exc()
 
 
 def _wait_for(loop: Any, tasks: list[Any]) -> None:

@@ -30,6 +30,7 @@ from oarlock._protocol.timing import KILL_AFTER_S
 from oarlock._torch import registration
 from oarlock._worker import late_work, open_files, shutdown
 from oarlock._worker.inbox import Inbox
+from oarlock._worker.interruption import Interrupter
 from oarlock._worker.receiver import Receiver
 from oarlock._worker.streams import Streams
 from oarlock.errors import ChannelError, SessionClosed, SessionEnded
@@ -73,8 +74,9 @@ def run_worker(start: WorkerStart) -> NoReturn:
     late_work.watch_pools_log(health)
     late_work.watch_finalizers(health)
     streams = deadline = None
+    interrupter = Interrupter(health)
     health.worker.on_end = lambda: shutdown.flush_before_the_kill(
-        lambda: start.table.exit_left_s(health.cause), lambda: deadline is not None
+        lambda: start.table.exit_left_s(health.cause), lambda: deadline is not None, interrupter.interrupt
     )
     with contextlib.suppress(SessionEnded):
         try:
@@ -109,7 +111,7 @@ def run_worker(start: WorkerStart) -> NoReturn:
     status = os.EX_UNAVAILABLE if late_work.broken_off.is_set() else 0
     status = status if is_clean else os.EX_TEMPFAIL
     # A restart waits for this exit, and taking the template's PyTorch apart would fill its whole second.
-    if cause and cause.kind != SessionClosed.__name__ and shutdown.survey.forget_template():
+    if cause and cause.kind != SessionClosed.__name__ and shutdown.survey.spare_template():
         skip_inherited_handlers(status)
     shutdown.exit_normally(status)
 

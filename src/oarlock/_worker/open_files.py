@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import io
+import os
 import sys
 import weakref
 from collections.abc import Iterable
@@ -14,16 +15,23 @@ from oarlock._os.process_control import flush_c_streams
 
 BUFFERED_FILES: tuple[type, ...] = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
 _references: list[weakref.ref[Any]] = []
+_watchers: set[int] = set()
 
 
 def watch_files() -> None:
     """Once, in a worker. Any earlier, it would note the relay's files, whose descriptors have been reused."""
+    _watchers.add(os.getpid())
     _references.extend(map(weakref.ref, (sys.stdout, sys.stderr)))  # No user code has run yet.
     for kind, base in enumerate(BUFFERED_FILES):
         classes = [base]
         for each in classes:
             classes += type.__subclasses__(each)
         note_files(_references, kind, vars(base)["__init__"], classes)
+
+
+def is_watching() -> bool:
+    """False in a worker's forked child, whose files may be its parent's."""
+    return os.getpid() in _watchers
 
 
 def _files() -> list[Any]:

@@ -9,9 +9,7 @@ The relay kills a worker that takes longer than its generation's ending allows.
 from __future__ import annotations
 
 import atexit
-import builtins
 import contextlib
-import copyreg
 import ctypes
 import gc
 import inspect
@@ -21,7 +19,6 @@ import socket
 import sys
 import threading
 import time
-import types
 import weakref
 from collections.abc import Callable, Set
 from importlib.machinery import ExtensionFileLoader
@@ -33,7 +30,9 @@ from oarlock._compat.finalizers import Finalizer
 from oarlock._native import await_threads_at_exit
 from oarlock._os.process_control import exit_as_c_does
 from oarlock._protocol import commands
-from oarlock._worker.open_files import BUFFERED_FILES, flush_disk_files, flush_files
+from oarlock._worker.event_loop import close_abandoned_tasks
+from oarlock._worker.open_files import BUFFERED_FILES, flush_disk_files, flush_files, is_watching
+from oarlock._worker.teardown import AfterCollection
 
 _AFTER_THREADS_S = 1.0
 """Kept for `atexit` functions and finalizers."""
@@ -65,9 +64,12 @@ class _Survey:
         """Once all older objects are frozen. If user code freezes more, the marker is hidden with them."""
         self._marker = []
 
-    def forget_template(self) -> bool:
-        """From now on, only the worker's own objects and imports count. Returns whether any others did."""
-        self.spares_template, self._is_needed = self._is_needed, False
+    def spare_template(self) -> bool:
+        """The teardown will leave out the template's libraries. Returns whether they called for one.
+
+        It is still needed then, since no survey can see the native objects that commands have made with them.
+        """
+        self.spares_template = self._is_needed
         return self.spares_template
 
     def needs_teardown(self, harmless: Set[type] = _HOLD_NO_DATA) -> bool:
@@ -102,53 +104,6 @@ def _acts_at_teardown(each: Any, harmless: Set[type]) -> bool:
         return True
 
 
-def _new_values_in_old_modules() -> list[tuple[weakref.ref[types.ModuleType], str, bool]]:
-    new = {id(each) for each in gc.get_objects() if type(each) is not types.ModuleType}
-    return [
-        (weakref.ref(module), name, type(value) is types.FunctionType)
-        for module in list(sys.modules.values())
-        if type(module) is types.ModuleType and module not in (sys, builtins) and id(vars(module)) not in new
-        for name, value in list(vars(module).items())
-        if id(value) in new and not _is_the_runtimes(value)
-    ]
-
-
-def _is_the_runtimes(value: Any) -> bool:
-    """Finalizers may yet call it, if it has replaced one of Python's functions."""
-    code = value if type(value) is types.FunctionType else type(value)
-    return str(getattr(code, "__module__", "")).startswith("oarlock.")
-
-
-class _AfterCollection:
-    """Frees what commands left in inherited modules and `__main__`, if the teardown's collection has not.
-
-    Inherited frames keep modules such as `typing` alive, and so a script's classes in their caches.
-    Python next empties the modules that are left, newest first, which is when this is finalized.
-    """
-
-    holder = types.ModuleType("_oarlock_teardown")
-
-    def __init__(self) -> None:
-        """While the inherited objects are still frozen."""
-        self._places = _new_values_in_old_modules()
-        self._id = id(getattr(sys.modules.get("__main__"), "__dict__", None))
-        ctypes.pythonapi.Py_IncRef(ctypes.py_object(self.holder))
-        vars(self.holder)["finalizer"], sys.modules[self.holder.__name__] = self, self.holder
-
-    def __del__(self, objects: Callable[[], list[Any]] = gc.get_objects) -> None:
-        for each in [each for each in objects() if id(each) == self._id and type(each) is dict]:
-            for name in reversed(list(each)) if each.get("__name__") == "__main__" else ():
-                if not str(name).startswith("__"):
-                    each[name] = None
-        copyreg.dispatch_table.clear()
-        # Functions go last, since a finalizer may call one that a command has patched in.
-        for are_functions in sorted({False, *(place[2] for place in self._places)}):
-            for reference, name, is_function in self._places:
-                if is_function == are_functions and (module := reference()) is not None:
-                    module.__dict__[name] = None
-            gc.collect()
-
-
 _has_flushed, _watching = threading.Event(), threading.Lock()
 
 
@@ -167,25 +122,33 @@ class _AfterExitHandlers:
         release_classes()
         program.clear_typing_caches()
         gc.collect()
+        close_abandoned_tasks()
         await_threads_at_exit()
         if survey.needs_teardown(_HOLD_NO_DATA | {*BUFFERED_FILES}):
-            _AfterCollection()
+            last_steps = AfterCollection(owns_files=is_watching())
             # The relay's objects stay referenced from this stack, so none closes a reused descriptor.
             if not survey.spares_template:
                 gc.unfreeze()
             flush_files()
+            last_steps.spare_files_in_use()
         else:
             flush_files()
             exit_as_c_does(self._status)
 
 
-def flush_before_the_kill(left_s: Callable[[], float], has_left_commands: Callable[[], bool]) -> None:
+def flush_before_the_kill(
+    left_s: Callable[[], float], has_left_commands: Callable[[], bool], interrupt: Callable[[], object]
+) -> None:
     """On another thread, once the generation has ended. The time of the kill can move either way."""
     with _watching:
         while not _has_flushed.wait(min(left_s() - _FLUSH_S, _LOOK_S)):
             if left_s() <= _FLUSH_S:
                 sys.setswitchinterval(min(sys.getswitchinterval(), _SWITCH_INTERVAL_S))
-                return flush_disk_files() if has_left_commands() else flush_files()
+                flush_disk_files()
+                if not has_left_commands():
+                    interrupt()
+                    flush_files()
+                return
 
 
 def threads_deadline(left_s: float) -> float:

@@ -1,0 +1,130 @@
+"""What a worker has written reaches its file as the worker ends, whoever holds that file."""
+
+import asyncio
+import atexit
+import bz2
+import ctypes
+import gzip
+import logging
+import lzma
+import os
+import sys
+import threading
+import time
+import zipfile
+
+import pytest
+
+import oarlock
+from tests.support.faults_in_commands import run_through_a_fault
+from tests.support.work import block_forever
+
+
+def compute():
+    while True:
+        sum(range(1000))
+
+
+@pytest.mark.parametrize(
+    "stay", [lambda: time.sleep(600), compute, block_forever], ids=["sleep", "loop", "lock"]
+)
+def test_a_survivor_that_stays_in_its_command_runs_its_exit_handlers(tmp_path, stay):
+    def work(ready):
+        (log := gzip.open(tmp_path / "log.gz", "wb")).write(b"kept")  # noqa: SIM115
+        atexit.register(log.close)
+        ready()
+        stay()
+
+    run_through_a_fault(tmp_path, work)
+    assert gzip.decompress((tmp_path / "log.gz").read_bytes()) == b"kept"
+
+
+def test_a_fault_ends_the_tasks_of_a_loop_that_native_code_keeps(tmp_path):
+    async def serve(log):
+        try:
+            await asyncio.sleep(600)
+        finally:
+            os.write(log, b"saved")
+
+    async def work(ready):
+        log, loop = os.open(tmp_path / "log", os.O_WRONLY | os.O_CREAT), asyncio.get_running_loop()
+        ctypes.pythonapi.Py_IncRef(ctypes.py_object(loop.create_task(serve(log))))
+        await asyncio.sleep(0)
+        ready()
+
+    run_through_a_fault(tmp_path, work)
+    assert (tmp_path / "log").read_text() == "saved"
+
+
+@pytest.mark.parametrize("codec", [gzip, bz2, lzma])
+def test_a_close_finishes_a_compressed_log_after_the_last_finalizer(tmp_path, codec):
+    class Farewell:
+        def __del__(self):
+            logging.getLogger("audit").error("closed")
+
+    def start():
+        logging.getLogger("audit").addHandler(logging.StreamHandler(codec.open(tmp_path / "log", "wt")))
+        logging.getLogger("audit").error("opened")
+        os.farewell = Farewell()
+
+    with oarlock.Session(1) as session:
+        session.send(start)
+    assert codec.decompress((tmp_path / "log").read_bytes()) == b"opened\nclosed\n"
+
+
+def test_a_close_finishes_an_archive_that_a_hook_holds(tmp_path):
+    def start():
+        (archive := zipfile.ZipFile(tmp_path / "zip", "w")).writestr("step", "7")
+        sys.excepthook = lambda *_: archive
+
+    with oarlock.Session(1) as session:
+        session.send(start)
+    with zipfile.ZipFile(tmp_path / "zip") as archive:
+        assert archive.read("step") == b"7"
+
+
+def test_a_compressed_file_that_a_daemon_keeps_writing_does_not_spoil_a_close():
+    def write(packed, noise):
+        while True:
+            packed.write(noise)
+
+    def start():
+        packed = gzip.open(os.devnull, "wb", compresslevel=0)  # noqa: SIM115
+        threading.Thread(target=write, args=[packed, bytes(1 << 18)], daemon=True).start()
+
+    with oarlock.Session(4) as session:
+        session.send(start)
+    assert isinstance(session.ending, oarlock.SessionClosed)
+
+
+def test_a_finalizer_that_a_patch_keeps_alive_can_call_a_patched_function(tmp_path):
+    class Report:
+        def __init__(self):
+            self.fd = os.open(tmp_path / "report", os.O_WRONLY | os.O_CREAT)
+
+        def __del__(self):
+            os.write(self.fd, b"%d" % time.time())
+
+    def start():
+        time.time = lambda real=time.time, report=Report(): real()  # noqa: B008
+
+    with oarlock.Session(1) as session:
+        session.send(start)
+    assert int((tmp_path / "report").read_text()) > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no Python runs until the call returns")
+@pytest.mark.parametrize("library", [ctypes.CDLL, ctypes.PyDLL], ids=["without the GIL", "with the GIL"])
+def test_a_survivor_that_stays_in_one_native_call_exits_in_order(tmp_path, library):
+    def work(_):
+        libc, mutex = library(None), ctypes.create_string_buffer(64)
+        atexit.register((tmp_path / "exited").touch)
+        with open(tmp_path / "log", "w") as log:
+            log.write("kept")
+            libc.pthread_mutex_lock(mutex)
+            libc.creat(bytes(tmp_path / "ready"), 0o600)
+            libc.pthread_mutex_lock(mutex)
+
+    run_through_a_fault(tmp_path, work)
+    assert (tmp_path / "log").read_text() == "kept"
+    assert (tmp_path / "exited").exists()
