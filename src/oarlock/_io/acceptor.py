@@ -5,6 +5,7 @@ At the limit of descriptors, a connection gets a spare one, so that its dialler 
 
 from __future__ import annotations
 
+import contextlib
 import socket
 import time
 from collections.abc import Callable
@@ -24,7 +25,9 @@ from oarlock._io.handshake import (
     start_tls,
 )
 from oarlock._io.loop import Loop
+from oarlock._io.strangers import Strangers
 from oarlock._os.reserves import HeldDescriptors, is_spare, out_of_descriptors, spare_descriptors
+from oarlock._os.source_filter import filter_sources, remove_filter
 from oarlock._os.tcp_info import tcp_info
 from oarlock.errors import ChannelError, Refused, ResourceExhausted
 
@@ -32,7 +35,11 @@ if TYPE_CHECKING:
     from oarlock._io.openssl import Context
 
 MAX_UNAUTHENTICATED = 512
-"""Connections that may be waiting to authenticate. Past this the oldest is dropped."""
+"""Connections that may be waiting to authenticate. Past this the greediest address loses its oldest."""
+_LONG_QUEUE = 32
+"""With more in the listener's queue, a flood's connections get no handshake, or the queue would overflow."""
+_OVERFLOWING_QUEUE, _FILTER_S = 1024, 2.0
+"""With more, even hanging up is too slow. The kernel then drops the flood's packets for a while."""
 _CROWDED_TIMEOUT_S = 2.0
 """How long a handshake may take while others wait for its descriptor."""
 _PAUSE_S = 0.02
@@ -63,7 +70,9 @@ class Acceptor:
     ) -> None:
         self._loop, self._listener, self._secret, self._admit = loop, listener, secret, admit
         self._must_wait = must_wait
-        self._unauthenticated: dict[ByteStream, float] = {}
+        self._unauthenticated: dict[ByteStream, tuple[str, float]] = {}
+        """Whence and when each came."""
+        self._strangers, self._filtered_until = Strangers(), 0.0
         self._tls_folder = "" if listener.family == socket.AF_UNIX else tls.folder()
         self._contexts: list[Context] = []
         """One for each connection that was already in the listener's queue when the folder was read."""
@@ -82,7 +91,8 @@ class Acceptor:
         try:
             with spare_descriptors():
                 is_short = self._held.make_room()
-                stream = self._open(self._listener.accept()[0])
+                sock, address = self._accept_past_a_flood()
+                stream = self._open(sock)
         except (BlockingIOError, ConnectionError):
             return
         except OSError:  # The connection waits in the listener's queue.
@@ -90,14 +100,56 @@ class Acceptor:
             self._loop.on_readable(self._listener.fileno(), None)
             return self._loop.after(_PAUSE_S, self._resume)
         if not stream:
-            return
+            return self._strangers.note_failure(address, time.monotonic())
         if len(self._unauthenticated) >= MAX_UNAUTHENTICATED:
-            self._drop(next(iter(self._unauthenticated)))
-        admit = self._admit_at_limit if is_short or is_spare(stream.read_fd) else self._admit
-        self._unauthenticated[stream] = time.monotonic()
+            greediest = self._strangers.greediest()
+            self._drop(next(each for each, came in self._unauthenticated.items() if came[0] == greediest))
+        decide = self._admit_at_limit if is_short or is_spare(stream.read_fd) else self._admit
+
+        def admit(hello: Hello) -> Admission:
+            self._strangers.note_proof(address)
+            return decide(hello)
+
+        self._unauthenticated[stream] = address, time.monotonic()
+        self._strangers.begin(address)
         steps = examine(stream, self._secret, admit, self._must_wait)
         self._loop.on_readable(stream.read_fd, lambda: self._step(stream, steps))
         self._advance(stream, steps)
+
+    def _accept_past_a_flood(self) -> tuple[socket.socket, str]:
+        """Raises as `accept` does, and `BlockingIOError` at the end of its turn."""
+        if (queued := self._queued()) > _OVERFLOWING_QUEUE:
+            self._filter()
+        is_long, overdue = queued > _LONG_QUEUE, time.monotonic() + self._turn_s
+        while True:
+            sock, peer = self._listener.accept()
+            address, now = peer[0] if type(peer) is tuple else "", time.monotonic()
+            if not (is_long and self._strangers.is_flooding(address, now)):
+                if self._filtered_until:
+                    remove_filter(sock)
+                return sock, address
+            sock.close()
+            del self._contexts[-1:]
+            self._strangers.note_failure(address, now)
+            self.dropped += 1
+            if now > overdue:
+                raise BlockingIOError
+
+    def _filter(self) -> None:
+        def lift() -> None:
+            if time.monotonic() >= self._filtered_until:
+                remove_filter(self._listener)
+
+        addresses, admits_them = self._strangers.listing()
+        if addresses:
+            with contextlib.suppress(OSError):  # Hanging up is then all that can be done.
+                filter_sources(self._listener, addresses, admits_them=admits_them)
+            self._filtered_until = time.monotonic() + _FILTER_S
+            self._loop.after(_FILTER_S, lift)
+
+    def _queued(self) -> int:
+        info = tcp_info(self._listener.fileno())
+        return info.unacknowledged_segments if info else 0  # That is its meaning for a listener.
 
     def _open(self, sock: socket.socket) -> ByteStream | None:
         if sock.family == socket.AF_UNIX and is_another_user(sock):
@@ -116,9 +168,7 @@ class Acceptor:
     def _next_context(self) -> Context:
         """Reading the folder waits for a thread. Doing so for each of a crowd would let the queue grow."""
         if not self._contexts:
-            info = tcp_info(self._listener.fileno())
-            queued = info.unacknowledged_segments if info else 0  # That is its meaning for a listener.
-            self._contexts = [tls.context(self._tls_folder)] * (1 + queued)
+            self._contexts = [tls.context(self._tls_folder)] * (1 + self._queued())
         return self._contexts.pop()
 
     def _step(self, stream: ByteStream, steps: Examination) -> None:
@@ -155,15 +205,16 @@ class Acceptor:
             self._advance(stream, steps)
 
     def _forget(self, stream: ByteStream) -> None:
-        del self._unauthenticated[stream]
+        self._strangers.end(self._unauthenticated.pop(stream)[0])
         self._loop.on_readable(stream.read_fd, None)
 
     def _drop(self, stream: ByteStream) -> None:
         self.dropped += 1
+        self._strangers.note_failure(self._unauthenticated[stream][0], time.monotonic())
         self._forget(stream)
         stream.close()
 
     def _drop_older_than(self, age_s: float) -> None:
         oldest_allowed = time.monotonic() - age_s
-        for stream in [s for s, since in self._unauthenticated.items() if since < oldest_allowed]:
+        for stream in [s for s, (_, since) in self._unauthenticated.items() if since < oldest_allowed]:
             self._drop(stream)

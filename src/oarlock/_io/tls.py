@@ -155,7 +155,9 @@ def _keep_following(pid: int) -> None:
     while _followers.setdefault(pid, token) is token:
         time.sleep(2 * TICK_S)
         with contextlib.suppress(MemoryError):
-            _refresh()
+            if not _refresh():
+                del _followers[pid]
+                return
 
 
 def good_pair() -> bytes:
