@@ -1,6 +1,7 @@
 """A worker's exit gives its threads nearly all the time that it has, and keeps what they wrote."""
 
 import atexit
+import contextlib
 import ctypes
 import gc
 import io
@@ -96,11 +97,14 @@ def test_so_it_does_however_its_files_were_made_and_though_a_pipe_is_full(tmp_pa
         files = [Plain(io.FileIO(tmp_path / "log0", "w")), Chained(tmp_path / "log1")]
         for _ in range(1000):
             open(os.devnull).close()
-        files += tempfile.NamedTemporaryFile(prefix="log", dir=tmp_path), (tmp_path / "log3").open("ab")  # noqa: SIM115
+        files.append(tempfile.NamedTemporaryFile(prefix="log", dir=tmp_path))  # noqa: SIM115
+        files.append((tmp_path / "log3").open("ab"))
         for each in files:
             each.write(b"kept")
         ready()
-        time.sleep(600)
+        while True:
+            with contextlib.suppress(oarlock.SessionEnded):
+                time.sleep(600)
 
     run_through_a_fault(tmp_path, work)
     assert [each.read_text() for each in tmp_path.glob("log*")] == ["kept"] * 4
