@@ -22,4 +22,4 @@ So a part of 0.7.0 whose only code is such a function, taken back from 3.12 to 3
 
 **Tests.** `tests/saved/test_formats.py`, which was also run under 3.12 against the files that 0.7.0 wrote under 3.11.
 
-**Cost.** About 150 bytes in each part. 0.7.0 cannot read the new handles or parts.
+**Cost.** A part grows by about 64 bytes, or 600 with an `axis`. 0.7.0 cannot read the new handles or parts.

@@ -14,4 +14,4 @@ Two objects over the very same elements are one slice, since that is how `state_
 
 **Tests.** `tests/saved/test_exact_cuts.py` and `conformance/test_saved_tensors.py`.
 
-**Cost.** A save with `axis` pickles all but its arrays once more. Parts of format 1 take the same path after one more pickling, but their saves compared no attributes.
+**Cost.** A save with `axis` pickles all but its arrays once more. One of 5,000 small arrays took 400 ms, against 250, on a busy machine. Parts of format 1 take the same path after one more pickling, but their saves compared no attributes.

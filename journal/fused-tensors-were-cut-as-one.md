@@ -13,6 +13,8 @@ The block's check compares each rank's fraction of the inner axis, so it also fi
 
 - "Every fused name needs `parts=`" would refuse right rules. BLOOM, Falcon, GPT-NeoX and InternLM2 interleave by head, and gpt-oss by value. For them `parts=` is the mistake. ChatGLM has BLOOM's name and Phi-3's order, so only `model_type` permits a bare axis.
 - `c_attn` does not mean a transposed weight: Qwen and GPT-BigCode use the name for an ordinary one. Its shape decides, and decides for the square `c_proj` beside it.
+- The first version refused CodeGen, whose `qkv_proj` has four interleaved groups, and would have refused Falcon-7B's right rule: with one key-value head, interleaved and end to end are the same.
+  CodeGen turned up in a sweep of the 113 language models in transformers that have a tensor-parallel plan, each split in two by that plan. The same 111 load before and after.
 
 **Tests.** `tests/transfer/test_split_blocks.py`. Real files were planned for 1 to 9 workers, before and after. SmolLM2 by the chat example's rule and GPT-2 by whole heads load on all nine. MiniLM loads on the same five. T5 by bare axes loaded on nine, and now on the four that divide its 8 heads.
 

@@ -10,6 +10,6 @@
 
 **Not done.** Refusing `dtype=` for every unknown `quant_method` would stop loads that are right, and would not help quanto, which writes no such key. Protecting every `scale` would leave the norms of plain models unconverted.
 
-**Tests.** `tests/transfer/test_unlisted_quantizers.py`.
+**Tests.** `tests/transfer/test_unlisted_quantizers.py`. Files from optimum-quanto 0.2.7 itself, in 2, 4 and 8 bits and FP8, kept their scales and were refused a cut.
 
 **Cost.** In a quantized model, an ordinary tensor with "scale" in its name keeps its stored type, unless its own `Split` gives a `dtype`.

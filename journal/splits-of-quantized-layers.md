@@ -25,7 +25,8 @@ Each was loaded with every choice of axis for every tensor, in five kinds of spl
 
 Eight right ones are new: `heads=` on a scale that serves several heads. Nineteen are now refused. Each gave a wrong part of a tensor that the comparison did not use: `weight_shape`, an input's scale, or an ordered `g_idx`.
 Cuts of bitsandbytes' 4-bit layer were counted as wrong without dequantizing, since its state holds the whole's shape: they are 56 of the 1,167.
-The rows for AWQ's GEMV and ModelOpt's INT4 follow those packages' source. They and the row for MXFP4 in blocks were not run against the formats' own readers.
+Three more rows were checked later, with every choice of axes in nine kinds of split. No wrong rule loaded. MXFP4 in blocks was dequantized by transformers' reader: 36 right, and 144 refused.
+AWQ's GEMV has only a CUDA reader. For it and ModelOpt's INT4, each rank's tensors were compared with what the package's own packer makes of that slice of the weight: 21 and 24 right, and 222 and 57 refused.
 
 **Wrong guesses.**
 

@@ -77,6 +77,19 @@ def test_interleaved_tensors_are_cut_as_one_between_their_groups(load, kind, nam
             load(config, {name: (shape, choice)}, workers)
 
 
+def test_one_key_value_head_lies_after_the_queries_and_codegen_has_four_groups(load):
+    config = {"model_type": "falcon", "hidden_size": 24, "num_attention_heads": 6, "multi_query": True}
+    split = Split(0, heads=6, kv_heads=1, layout="qkv")
+    assert load(config, {"query_key_value.weight": ((32, 24), split)}) == [(20, 24)]
+    config, tensors = (
+        {"model_type": "codegen", "n_embd": 24, "n_head": 12},
+        {"qkv_proj.weight": ((72, 24), 0)},
+    )
+    assert load(config, tensors, 4) == [(18, 24)]
+    with pytest.raises(ValueError, match=r"Split\(0, heads=4\)"):
+        load(config, tensors, 3)
+
+
 @pytest.mark.parametrize("outputs", [1, 0], ids=["GPT-2", "the same names, untransposed"])
 def test_the_heads_of_c_attn_and_c_proj_are_not_cut(load, outputs):
     def attention(first, last):

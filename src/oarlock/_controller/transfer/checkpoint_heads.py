@@ -9,11 +9,13 @@ from oarlock._controller.transfer.checkpoint_projections import ATTENTION, Proje
 
 _HEADS = "num_attention_heads", "num_heads", "n_heads", "n_head", "attention_heads"
 _MAY_INTERLEAVE = re.compile(r"query_key_value|wqkv|experts\.gate_up_proj_(blocks|bias)")
+"""If the type of model is unknown, `heads=` alone says that one of these is interleaved."""
 _INTERLEAVED = {
-    "qkv": re.compile(r"bloom|gpt_neox\w*|falcon|RefinedWeb\w*|persimmon|fuyu|internlm2"),
+    "qkv": re.compile(r"bloom|gpt_neox\w*|falcon|RefinedWeb\w*|persimmon|fuyu|internlm2|gpt_bigcode|codegen"),
     "gate_up": re.compile("gpt_oss"),
 }
 """The types of model that keep each head's queries, key and value together, or each gate beside its value."""
+_CODEGENS_GROUPS = 4
 
 
 def heads_of(projection: Projection, model: Section) -> int:
@@ -33,9 +35,13 @@ def refuse_cut(projection: Projection, model: Section, error: Exception | None) 
         sections = _sections(projection, model)
         _refuse_cut_head(projection, sum(sections), model, error)
     if projection.kind in _INTERLEAVED:
-        if _INTERLEAVED[projection.kind].fullmatch(str(model.get("model_type"))):
-            _refuse_cut_group(projection, sections)
-        else:
+        kind = str(model.get("model_type"))
+        is_one_group = projection.kind == "qkv" and _kv_heads(model) == 1
+        if _INTERLEAVED[projection.kind].fullmatch(kind) and not is_one_group:
+            _refuse_cut_group(projection, (_CODEGENS_GROUPS,) if kind == "codegen" else sections)
+        elif "model_type" in model or not (
+            projection.split.heads and _MAY_INTERLEAVE.search(projection.name)
+        ):
             refuse_as_one(projection, sections)
 
 
@@ -75,11 +81,7 @@ def refuse_as_one(projection: Projection, sections: tuple[int, ...] = ()) -> Non
     split = projection.split
     asked = [split.heads if each == "q" else split.kv_heads or split.heads for each in split.layout or "q"]
     sizes = [each or 1 for each in asked] * split.parts
-    if len(sizes) == 1:
-        is_right = bool(split.heads and _MAY_INTERLEAVE.search(projection.name))
-    else:
-        is_right = not sections or [each * sections[0] for each in sizes] == [s * sizes[0] for s in sections]
-    if not is_right:
+    if len(sizes) == 1 or (sections and [n * sections[0] for n in sizes] != [n * sizes[0] for n in sections]):
         heads, kv_heads, *_ = sections or ("...", "...")
         options = (
             f'heads={heads}, kv_heads={kv_heads}, layout="qkv"' if projection.kind == "qkv" else "parts=2"
@@ -91,13 +93,19 @@ def refuse_as_one(projection: Projection, sections: tuple[int, ...] = ()) -> Non
         )
 
 
+def _kv_heads(model: Section) -> int:
+    if model.get("multi_query") and not model.get("new_decoder_architecture"):
+        return 1
+    return count_in(model, "num_key_value_heads", "num_kv_heads", "n_kv_heads", "n_head_kv")
+
+
 def _sections(projection: Projection, model: Section) -> tuple[int, ...]:
     """The heads of each tensor that it fuses, or nothing unless the configuration accounts for its shape."""
     heads, hidden, kind = heads_of(projection, model), hidden_size(model), projection.kind
     sources = None, hidden, count_in(model, "q_lora_rank"), count_in(model, "kv_lora_rank")
     if not heads or (hidden and projection.across not in sources):
         return ()
-    kv_heads = count_in(model, "num_key_value_heads", "num_kv_heads", "n_kv_heads") or heads
+    kv_heads = _kv_heads(model) or heads
     sections = {"kv": (kv_heads,), "qkv": (heads, kv_heads, kv_heads)}.get(kind, (heads,))
     width = count_in(model, "head_dim", "kv_channels", "d_kv") or hidden // heads
     # A query's head may have a gate beside it, and latent attention's heads have several widths.
