@@ -4,9 +4,9 @@
 # Run the controller in the same namespace, with the same secrets and
 #   OARLOCK_HOSTS=oarlock-0.oarlock,oarlock-1.oarlock,oarlock-2.oarlock,oarlock-3.oarlock
 # Port 9420 has no secret: let only the kubelet and your monitoring reach it, as with a NetworkPolicy.
-# Kept shards and templates count towards the container's memory limit.
+# Kept shards, saved values and templates count towards the container's memory limit.
 # A pod drains before it stops, so leave a pod's worth of slots free. If its sessions cannot move, it waits for
-# 570 s. To remove the whole fleet, close the controllers first.
+# 570 s. To remove the whole fleet, close the controllers and release their saved values first.
 apiVersion: v1
 kind: Service
 metadata: {name: oarlock}
@@ -37,7 +37,9 @@ spec:
     metadata: {labels: {app: oarlock}}
     spec:
       enableServiceLinks: false
-      terminationGracePeriodSeconds: 600
+      # The agent keeps the last copy of a saved value until that has moved, been released or expired. This is a
+      # year. To lose the value and stop at once, use: kubectl delete pod NAME --grace-period=1
+      terminationGracePeriodSeconds: 31536000
       securityContext:
         runAsNonRoot: true
         runAsUser: 10001

@@ -4,6 +4,7 @@
 # Runs an agent on each node, and the controller on the first. The job's own secret and port keep it apart from
 # other jobs. serve.py passes hosts=oarlock.hosts_from_env(). It may start before the agents, so give its session
 # placement_timeout_s=60, or use a Supervisor. To survive the loss of a node, ask for one more than it needs.
+# Saved values end with the job, when Slurm kills its agents. Release them, or the agents wait for that.
 set -eu
 port=$((20000 + SLURM_JOB_ID % 10000))
 OARLOCK_TOKEN=$(python -c 'import secrets; print(secrets.token_hex(32))')

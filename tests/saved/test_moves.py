@@ -7,12 +7,12 @@ from types import SimpleNamespace
 import pytest
 
 import oarlock
-from oarlock._host import repairs
+from oarlock._host import hold_check, repairs
 from oarlock._host.holds import Holds
 from oarlock._io import callers
 from oarlock._io.loop import Loop
 from oarlock._protocol.holds import Held, Keep, Part, Share, Terms
-from tests.saved.test_repairs import PATIENCE_S, Agents, check_on, held, save_two
+from tests.saved.agents import PATIENCE_S, Agents, check_on, held, save_two
 from tests.saved.values import save, stored_bytes
 from tests.support.fleet import until
 
@@ -22,7 +22,8 @@ class Leaver:
 
     def __init__(self, loop, monkeypatch):
         self.now_s, self.asked, self.kept, holds = 0, [], {}, Holds(1 << 30, 8)
-        monkeypatch.setattr(repairs, "time", SimpleNamespace(monotonic=lambda: self.now_s))
+        for module in repairs, hold_check:
+            monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=lambda: self.now_s))
         for name in "xy":
             hold = holds.add(Terms(name, "owner", 600, 2, ["alias-of-b:1"]), [part := Part(1, name.encode())])
             hold.parts[part.name].entry = "its bytes"
@@ -50,7 +51,7 @@ class Leaver:
             if isinstance(request, Keep) and has_room:
                 self.kept[name] = [request.parts[0].name]
             is_refused = isinstance(request, Keep) and not has_room
-            on_answer(Held(problem="no room") if is_refused else Held(self.kept.get(name, [])))
+            on_answer(Held(problem="no room", is_full=True) if is_refused else Held(self.kept.get(name, [])))
 
 
 @pytest.fixture
@@ -64,12 +65,15 @@ def test_an_agent_gives_up_only_once_its_copying_has_ended(leaver):
     for name in "xy":
         leaver.wait(60)
         assert not leaver.repairs.is_stuck
+        assert name in [hold.terms.id for hold in leaver.repairs.last_copies]
         leaver.answer(name)
-        assert not leaver.repairs.is_stuck
-    for _ in range(5):
+        assert not (leaver.repairs.is_stuck or leaver.repairs.is_done)
+    for _ in range(9):
         leaver.wait(1)
         leaver.answer("xy")
-    assert leaver.repairs.is_stuck
+        if leaver.repairs.is_done:
+            return
+    pytest.fail("it did not settle for one copy of each")
 
 
 def test_a_copy_of_a_value_that_expired_on_the_way_is_freed():

@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import os
 import signal
 import subprocess
 import sys
@@ -13,90 +12,18 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 import oarlock
-from oarlock._controller.placement.connectors import Connector
+from oarlock._host.hold_check import Check
 from oarlock._host.hold_server import HoldServer
 from oarlock._host.holds import Holds
-from oarlock._host.repairs import _Check
-from oarlock._io import handshake
 from oarlock._io.loop import Loop
-from oarlock._io.secret import load_secret
-from oarlock._protocol.agent import HOST_STATUS
 from oarlock._protocol.holds import Held, Part, Share, Terms
-from tests.saved.values import LARGE, SMALL, check, save, stored_bytes
+from tests.saved.agents import PATIENCE_S, await_values, check_on, held, save_two
+from tests.saved.values import LARGE, save, stored_bytes
 from tests.support.fleet import paused, until
-
-PATIENCE_S = 60
 
 
 def cli(*arguments):
     return subprocess.run([sys.executable, "-m", "oarlock", *arguments], capture_output=True, text=True)
-
-
-class Agents(contextlib.ExitStack):
-    """As an operator starts them, so that one can come back at its address."""
-
-    def __init__(self):
-        super().__init__()
-        self.processes, self.pages = {}, {}
-
-    def start(self, *addresses, **environment):
-        command = [
-            sys.executable,
-            "-m",
-            "oarlock",
-            "agent",
-            "--slots",
-            "1",
-            "--http",
-            "127.0.0.1:0",
-            "--listen",
-        ]
-        options = dict(stdout=subprocess.PIPE, text=True, env=os.environ | environment)
-        started, hosts = (
-            [self.enter_context(subprocess.Popen([*command, at], **options)) for at in addresses],
-            [],
-        )
-        for process in started:
-            self.callback(process.kill)
-        for process in started:
-            hosts.append(host := process.stdout.readline().split()[-1])
-            self.processes[host], self.pages[host] = process, process.stdout.readline().split()[-1]
-        return hosts
-
-    def add(self, count, **environment):
-        return self.start(*["127.0.0.1:0"] * count, **environment)
-
-    def stop(self, host, number=signal.SIGKILL):
-        self.processes[host].send_signal(number)
-        self.processes[host].wait(PATIENCE_S)
-
-
-@pytest.fixture
-def agents(patient_placement):
-    with Agents() as started:
-        yield started
-
-
-def held(host, route="status"):
-    return Connector(host, load_secret()).query(handshake.Hello(route), HOST_STATUS, PATIENCE_S).saved
-
-
-def await_values(hosts, counts):
-    def is_settled():
-        return [(each.values, each.short_values) for each in map(held, hosts)] == [(n, 0) for n in counts]
-
-    until(is_settled, PATIENCE_S)
-
-
-def save_two(hosts, **options):
-    with oarlock.Session(1, hosts=hosts) as session:
-        return {size_bytes: save(session, 1, size_bytes, **options) for size_bytes in (SMALL, LARGE)}
-
-
-def check_on(host, saves):
-    with oarlock.Session(1, hosts=[host]) as session:
-        for size_bytes, saved in saves.items():
-            check(session.restore(saved), 1, size_bytes)
 
 
 def await_repair(survivor, target):
@@ -232,7 +159,7 @@ def confirmed(holds, save, part, *spares):
 
 def test_a_holder_that_is_out_of_reach_stays_known_to_the_old_copy_and_the_new():
     hold = confirmed(holds := Holds(1 << 30, 8), "save", part := Part(1, b"x"), "c:1")
-    rounds = _Check(holds, hold, {"b:1": (float("-inf"), "silent")}).rounds
+    rounds = Check(holds, hold, {"b:1": (float("-inf"), "silent")}, {}).rounds
     has_it = [(SimpleNamespace(address="c:1", identity="c"), Held([part.name]))]
     next(rounds)
     ((host, share),) = rounds.send(has_it)

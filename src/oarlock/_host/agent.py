@@ -9,10 +9,12 @@ from __future__ import annotations
 
 import contextlib
 import fcntl
+import math
 import os
 import signal
 import socket
 import sys
+import time
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
@@ -52,6 +54,9 @@ from oarlock._protocol.timing import PING_S
 from oarlock.errors import ChannelError, Refused, ResourceExhausted
 
 _CERTIFICATE_TRIAL_S = 2.0
+_SAME_SIGNAL_S = 1.0
+"""A wrapper such as `timeout` passes on a signal that this process has had already."""
+_REMINDER_S, _MOST_NAMED = 60.0, 100
 
 
 class Agent:
@@ -64,6 +69,8 @@ class Agent:
         self._rejection = ""
         self._is_hurried = False
         """Otherwise it moves its saved values away before it stops."""
+        self._signalled_s, self._reminded_s = math.inf, -math.inf
+        self.has_lost_values = False
         self._saved = HoldServer(self._loop, secret, capacity_bytes("OARLOCK_SAVE_MIB"), self._generations)
         self._shard_cache = ShardCache(self._loop, self._saved)
         host_fds = {"shard cache": self._shard_cache.workers_end.fd}
@@ -120,7 +127,8 @@ class Agent:
         run_through_shortages(self._loop.run, "the agent", self._launcher.suspend)
 
     def _hear_signal(self, *_: object) -> None:
-        self._quitting, self._is_hurried = True, self._quitting
+        self._quitting, self._signalled_s = True, min(self._signalled_s, time.monotonic())
+        self._is_hurried |= time.monotonic() >= self._signalled_s + _SAME_SIGNAL_S
 
     def _watch_certificates(self) -> None:
         if (fault := tls.fault_in_files()) != self._certificate_fault:
@@ -266,11 +274,29 @@ class Agent:
 
     def _stop_if_empty(self) -> None:
         if self._quitting and self._launcher.templates.is_empty and not list(self._reservations):
-            if (saved := self._saved.status()).values:
-                if not (self._is_hurried or (saved.is_stuck and self._saved.holds.is_closing)):
-                    return
-                self._history.note(f"stopping with {saved.values} saved values not moved. {saved.problem}")
-            self._loop.stop()
+            if self._loop.running and (self._is_hurried or self._saved.repairs.is_done):
+                self._name_losses()
+                self._loop.stop()
+            elif self._saved.repairs.is_stuck and time.monotonic() > self._reminded_s + _REMINDER_S:
+                self._remind()
+
+    def _remind(self) -> None:
+        if count := len(self._saved.repairs.last_copies):
+            self._reminded_s = time.monotonic()
+            self._history.note(
+                f"waiting with the last copies of {count} saved values: start another agent, release them, "
+                "or name hosts with `oarlock drain --to`. A second signal stops at once, and loses them. "
+                + self._saved.repairs.problem
+            )
+
+    def _name_losses(self) -> None:
+        """The values of a program's own agent are meant to end with it."""
+        if not self._owner and (lost := self._saved.repairs.last_copies):
+            self.has_lost_values = True
+            names = ", ".join(f"{each.terms.id[:8]} of {each.terms.owner}" for each in lost[:_MOST_NAMED])
+            self._history.log(
+                f"stopping with what may be the last copies of {len(lost)} saved values: {names}"
+            )
 
 
 def _installed_version() -> bytes:
@@ -301,17 +327,18 @@ def main() -> None:
     del sys.argv[1:]
     owner = FdSocket(_take_socket(owner_fd)) if owner_fd >= 0 else None
     try:
-        _serve(listener_fd, slots, owner, http_fd)
+        status = _serve(listener_fd, slots, owner, http_fd)
     except START_ERRORS as error:
         if not (reason := shortage(error, "the agent")):
             raise
         if owner:
             owner.try_send(Hello("exhausted", body=reason.encode()))
         sys.exit(f"oarlock agent: {reason}")
-    os._exit(0)
+    os._exit(status)
 
 
-def _serve(listener_fd: int, slots: int, owner: FdSocket | None, http_fd: int) -> None:
+def _serve(listener_fd: int, slots: int, owner: FdSocket | None, http_fd: int) -> int:
+    """Returns the exit status."""
     raise_descriptor_limit()
     listener = _take_socket(listener_fd)
     metrics = _take_socket(http_fd) if http_fd >= 0 else None
@@ -334,3 +361,4 @@ def _serve(listener_fd: int, slots: int, owner: FdSocket | None, http_fd: int) -
             announce("metrics", metrics)
 
     agent.run(say_ready)
+    return int(agent.has_lost_values)

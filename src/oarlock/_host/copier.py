@@ -2,8 +2,8 @@
 
 Every chunk is checked against its digest before it is stored. One core cannot drain a fast link, so a large
 part comes as several *ranges* of chunks. Each has a connection, and a forked process while there are cores.
-A part is whole only once every range has been reported stored, and a range is read again only after its
-last reader has stopped writing.
+A part is whole only once every range has been reported stored, and the rest of a range is read again
+only after its last reader has stopped writing.
 """
 
 from __future__ import annotations
@@ -14,6 +14,7 @@ import pickle
 import time
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Generator
+from dataclasses import dataclass
 from functools import cached_property, partial
 from typing import NamedTuple
 
@@ -58,6 +59,8 @@ _CONNECTIONS, _MOST_CONNECTIONS = 2, 8
 """To one host. Small, middling and large parts each have their own, and only large ones get more than 2."""
 _BUSY_PAUSE_S = _REPORT_S = 0.1
 _REPORT_BYTES = 1 << 16
+_RETRIES = 3
+"""Of one chunk, after its connection broke or brought wrong bytes."""
 
 
 class Copy(NamedTuple):
@@ -94,11 +97,16 @@ class _Filling:
             self.copy.on_done(outcome)
 
 
-class _Range(NamedTuple):
+@dataclass(eq=False)
+class _Range:
     filling: _Filling
     chunks: range
-    retries: int = 2
-    """After a connection broke, or brought wrong bytes."""
+    """Those that are not yet known to be stored."""
+    retries: int = _RETRIES
+
+    def advance_to(self, chunk: int) -> None:
+        if chunk > self.chunks.start:
+            self.chunks, self.retries = range(chunk, self.chunks.stop), _RETRIES
 
     @property
     def line(self) -> tuple[str, int]:
@@ -173,10 +181,12 @@ class Copier:
         Steps(self._loop, reports, _follow(reports, job), end)
 
     def _end(self, job: _Range, error: OarlockError | None) -> None:
+        error = error if job.chunks else None
         if isinstance(error, SourceBusy):
             return self._loop.after(_BUSY_PAUSE_S, partial(self._try_again, job))
         if isinstance(error, CorruptFrame | TruncatedFrame | PeerClosed) and job.retries:
-            return self._try_again(job._replace(retries=job.retries - 1))
+            job.retries -= 1
+            return self._try_again(job)
         self._running[job.line] -= 1
         waiting, ended = self._waiting[job.line], [job]
         if isinstance(error, ChannelTimeout):
@@ -210,40 +220,42 @@ def _read(stream: ByteStream, job: _Range) -> Generator[None, None, None]:
         if digest_of([chunk]) != part.digest(index):
             raise CorruptFrame("a chunk does not match its digest")
         job.filling.draft.write(start, chunk)
+        job.advance_to(index + 1)
 
 
 def _read_alone(passed: ByteStream, job: _Range, agent: ByteStream) -> None:
-    """In a child. Reports False while bytes come, and last of all True or an error."""
+    """In a child. Reports the first chunk that it has yet to store, and in the end any error with that."""
 
     def watch() -> None:
         if agent.rest(0):
             raise ChannelError("the agent has hung up")
 
-    def report(news: bool | OarlockError) -> None:
-        write_frame(agent, MESSAGE, 0, pickle.dumps(news), watch)
+    def report(error: OarlockError | None = None) -> None:
+        write_frame(agent, MESSAGE, 0, pickle.dumps((job.chunks.start, error)), watch)
 
     try:
         stream, reported_s = takeover.inherit(passed.fds, passed.key, listening=False), time.monotonic()
         for _ in _read(stream, job):
             stream.wait_readable(watch)
             if time.monotonic() > reported_s + _REPORT_S:
-                report(False)
+                report()
                 reported_s = time.monotonic()
-        report(True)
+        report()
     except (OarlockError, OSError, MemoryError) as error:
         with contextlib.suppress(ChannelError):
             report(as_error(error))
 
 
 def _follow(reports: ByteStream, job: _Range) -> Generator[None, None, None]:
-    news = False
-    while not news:
+    while job.chunks:
         job.filling.check()
         frame = Inbound(reports, limit_bytes=_REPORT_BYTES)
         while not frame.advance():
             yield
-        if isinstance(news := pickle.loads(frame.payload), OarlockError):
-            raise news
+        chunk, error = pickle.loads(frame.payload)
+        job.advance_to(chunk)
+        if error:
+            raise error
 
 
 def _fill(stream: ByteStream, buffer: memoryview) -> Generator[None, None, memoryview]:

@@ -8,7 +8,6 @@ from __future__ import annotations
 
 import os
 import resource
-import sys
 import time
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
@@ -23,12 +22,26 @@ from oarlock._io.byte_stream import ByteStream
 from oarlock._io.callers import PING, SILENCE_S, Watchdog
 from oarlock._io.channel import Channel
 from oarlock._io.frames import Frame, pack, unpack
-from oarlock._io.handshake import Admission, Answer, Hello
+from oarlock._io.handshake import SOFTWARE, Admission, Answer, Hello
 from oarlock._io.loop import Connection, Loop
 from oarlock._metrics.totals import KEPT_NAMES, OTHERS
 from oarlock._protocol.agent import SavedStatus
-from oarlock._protocol.holds import HOLD_REQUEST, OWN_FILE_BYTES, Confirm, Held, Keep, Release, Renew, Share
-from oarlock.errors import OarlockError
+from oarlock._protocol.hold_addresses import translate
+from oarlock._protocol.holds import (
+    HOLD_REQUEST,
+    OWN_FILE_BYTES,
+    SAVERS_CLAIM,
+    VERSION,
+    Confirm,
+    Held,
+    Keep,
+    Release,
+    Renew,
+    Request,
+    Share,
+    Signpost,
+)
+from oarlock.errors import ChannelTimeout, CorruptFrame, OarlockError
 
 _SWEEP_S = 0.5
 _ORPHANED_S = 2.0
@@ -79,11 +92,15 @@ class HoldServer:
         if rest_bytes := holds.owners_bytes.total() - sum(owners.values()):
             owners[OTHERS] = owners.get(OTHERS, 0) + rest_bytes
         counts = holds.saved_bytes, holds.capacity_bytes, len(holds.by_id), len(holds.short)
-        return SavedStatus(*counts, owners, self.repairs.problem * bool(holds.short), self.repairs.is_stuck)
+        return SavedStatus(
+            *counts, owners, self.repairs.problem * bool(holds.short), self.repairs.has_no_room
+        )
 
     def share(self, news: Share) -> Held:
         # If this process was paused, the message has waited since about the last sweep.
-        return self.holds.share(news, min(time.monotonic(), self._swept_s + 2 * _SWEEP_S))
+        held = self.holds.share(news, min(time.monotonic(), self._swept_s + 2 * _SWEEP_S))
+        held.is_leaving = bool(self.holds.departure)
+        return held
 
     def offer(self, text: str, fd: int) -> None:
         """Offers have an allowance of their own, since a release may be on its way that makes room."""
@@ -128,17 +145,13 @@ class HoldServer:
 
     def keep(self, request: Keep, answer: Callable[[Held], None]) -> None:
         terms, names = request.terms, {part.name for part in request.parts}
-        terms.owner, terms.spares = sys.intern(terms.owner), list(map(sys.intern, terms.spares))
         offer = _Offer("")
         if not request.source:
             self.hear_workers()
             offer = self._take_offer(terms.id)
         if self.holds.is_closing or (self.holds.departure and request.source and not request.is_last_resort):
-            return answer(
-                Held(
-                    problem="it is " + ("stopping" if self.holds.is_closing else "draining"), is_leaving=True
-                )
-            )
+            state = "stopping" if self.holds.is_closing else "draining"
+            return answer(Held(problem=f"it is {state}", is_leaving=True))
         if problem := self.holds.refusal(terms.id, request.parts) or offer.problem:
             return answer(Held(problem=problem, is_full=True))
         if not request.source and not names <= offer.entries.keys():
@@ -186,8 +199,13 @@ class _Client:
     def __init__(self, loop: Loop, server: HoldServer) -> None:
         self._loop, self._server, self._holds = loop, server, server.holds
         self._unconfirmed: set[str] = set()
+        self._tied: set[tuple[str, str]] = set()
 
     def begin(self, stream: ByteStream) -> None:
+        try:
+            self._ends = stream.ends()
+        except OSError:
+            return stream.close()
         self._connection = Connection(self._loop, Channel(stream), self._hear, self._end)
         self._watchdog = Watchdog(self._loop, self._end, 2 * SILENCE_S)
 
@@ -195,16 +213,26 @@ class _Client:
         self._watchdog.feed()
         for _, _, number, payload in frames:
             if number:
-                self._carry_out(unpack(payload, HOLD_REQUEST), partial(self._answer, number))
+                self._read(payload, partial(self._answer, number))
             else:
                 self._connection.post(PING)
 
+    def _read(self, payload: bytes, answer: Callable[[Held], None]) -> None:
+        try:
+            translate(request := unpack(payload, HOLD_REQUEST), *self._ends)
+        except (CorruptFrame, ValueError) as error:  # Its checksum has passed, so the connection is sound.
+            return answer(Held(problem=f"it runs {SOFTWARE}, which does not know that request ({error})"))
+        self._carry_out(request, answer)
+
     def _answer(self, number: int, held: Held) -> None:
+        held.version, held.may_stop, held.has_strays = (
+            VERSION,
+            self._holds.is_closing,
+            bool(self._holds.strays),
+        )
         self._connection.post(pack(held, number))
 
-    def _carry_out(
-        self, request: Keep | Confirm | Share | Renew | Release, answer: Callable[[Held], None]
-    ) -> None:
+    def _carry_out(self, request: Request, answer: Callable[[Held], None]) -> None:
         if isinstance(request, Keep):
             self._unconfirmed.add(request.terms.id)
             self._server.keep(request, answer)
@@ -213,17 +241,29 @@ class _Client:
             if held.names:
                 self._unconfirmed.discard(request.id)
         elif isinstance(request, Renew):
-            answer(self._holds.renew(request.id, request.claim, time.monotonic()))
+            if request.claim != SAVERS_CLAIM:
+                self._tied.add((request.id, request.claim))
+            answer(self._holds.renew(request.id, request.claim, time.monotonic(), request.token, self))
+        elif isinstance(request, Signpost):
+            self._holds.point_to(request.id, [request.holder])
+            answer(Held())
         else:
             self._unconfirmed.discard(request.id)
             if isinstance(request, Confirm):
-                answer(self._holds.confirm(request.id, request.places, request.address, time.monotonic()))
+                answer(
+                    self._holds.confirm(
+                        request.id, request.places, request.address, time.monotonic(), request.spares
+                    )
+                )
             else:
+                self._tied.discard((request.id, request.claim))
                 answer(self._server.release(request))
 
-    def _end(self, _: OarlockError) -> None:
+    def _end(self, error: OarlockError) -> None:
         self._connection.close()
         self._watchdog.stop()
+        for save, claim in self._tied:
+            self._holds.untie(save, claim, self, time.monotonic(), isinstance(error, ChannelTimeout))
         for save in self._unconfirmed:
             if (hold := self._holds.by_id.get(save)) and not hold.claims:
                 self._holds.remove(hold, hold.parts)

@@ -2,23 +2,32 @@
 
 Nothing is evicted. Equal parts are stored and counted once, for as long as any hold has them. A part counts
 from the moment that it is asked for, so one that is still being copied is sure of its room.
+
+A supervisor's claim is *tied* to the connection that renews it, and lasts as long as that. If the connection
+falls silent, or the hold leaves this host, the program may only be paused. The claim then gets a *stand-in*,
+which is a long claim that ends when the program is next heard from.
 """
 
 from __future__ import annotations
 
+import functools
 import math
 import mmap
+import os
 import sys
 from collections import Counter, OrderedDict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from oarlock._host.shard_server import Entry
+from oarlock._protocol.hold_addresses import is_here
 from oarlock._protocol.holds import OWN_FILE_BYTES, SAVERS_CLAIM, Held, Part, Share, Terms
 
 MAX_HOLDS = 250_000
-_SLACK_S = 0.25
-"""Holders agree on an expiry only this closely. Otherwise each message's delay would put it off."""
+SLACK_S = 0.25
+"""Holders agree on an expiry only this closely."""
+_LEAST_TIED_S, _STAND_IN_S = 20.0, 24 * 3600.0
+_REMEMBERED_RENEWALS, _REMEMBERED_CLAIMS, _SIGNPOSTS = 8, 64, 8
 
 
 @dataclass(eq=False, slots=True)
@@ -39,6 +48,21 @@ class Hold:
     """When each expires. Empty until the save is confirmed."""
     address: str = ""
     """This host's, once it is confirmed."""
+    renewals: dict[str, tuple[bytes, ...]] = field(default_factory=dict)
+    """By claim, the tokens of its latest renewals. Its time counts from the last."""
+    turn_s: float = math.inf
+    """When this host will make a missing copy that it has left to another holder."""
+
+    @property
+    def signposts(self) -> list[str]:
+        return [] if self.terms.is_findable else self.terms.spares[:_SIGNPOSTS]
+
+    @property
+    def contacts(self) -> set[str]:
+        return {*self.peers, *self.signposts}
+
+    def life_s(self, claim: str) -> float:
+        return self.terms.ttl_s if claim == SAVERS_CLAIM else max(self.terms.ttl_s, _LEAST_TIED_S)
 
     @property
     def peers(self) -> set[str]:
@@ -53,6 +77,17 @@ def cost_bytes(size_bytes: int) -> int:
     return size_bytes + -size_bytes % mmap.PAGESIZE
 
 
+@functools.lru_cache(1 << 10)
+def _shared(*hosts: str) -> list[str]:
+    """One list for the many holds that have the same hosts. It must never be changed."""
+    return list(dict.fromkeys(hosts))
+
+
+def _principal(claim: str) -> str:
+    """The claim itself, or the one that it stands in for."""
+    return claim.partition("/")[0]
+
+
 class Holds:
     def __init__(self, capacity_bytes: int, max_files: int) -> None:
         self.capacity_bytes, self.max_files = capacity_bytes, max_files
@@ -60,6 +95,13 @@ class Holds:
         self.by_id: dict[str, Hold] = {}
         self.by_name: dict[str, Stored] = {}
         self.by_peer: dict[str, dict[str, Hold]] = {}
+        """By each of their contacts."""
+        self.strays: set[str] = set()
+        """Those to which a handle may not lead, at least from another machine."""
+        self._elsewhere = OrderedDict[str, list[str]]()
+        """Where to send a search. Only their number ends these, since a renewal may pass this host by."""
+        self._ties: dict[tuple[str, str], object] = {}
+        """The connection of each save's claim."""
         self.owners_bytes = Counter[str]()
         self.changed: dict[str, Hold] = {}
         """Those of which the other holders have yet to hear. They may have gone from here."""
@@ -90,6 +132,7 @@ class Holds:
 
     def add(self, terms: Terms, parts: Iterable[Part]) -> Hold:
         """Takes the room. The caller then gives each part its entry, unless it has one already."""
+        terms.owner, terms.spares = sys.intern(terms.owner), _shared(*terms.spares)
         hold = self.by_id.setdefault(terms.id, Hold(terms))
         for part in parts:
             if (name := part.name) not in hold.parts:
@@ -114,24 +157,43 @@ class Holds:
         if not hold.parts and self.by_id.get(hold.terms.id) is hold:
             del self.by_id[hold.terms.id]
             self.short.pop(hold.terms.id, None)
-            self._forget_peers(hold, hold.peers)
+            self.strays.discard(hold.terms.id)
+            self._forget_peers(hold, hold.contacts)
 
     def give_up(self, hold: Hold, names: Iterable[str]) -> None:
         """Removes parts that the other holders may be counting on."""
         if names := hold.parts.keys() & names:
             self.remove(hold, names)
             self.changed[hold.terms.id] = hold
+            self.point_to(hold.terms.id, hold.peers)
+
+    def point_to(self, save: str, hosts: Iterable[str]) -> None:
+        self._elsewhere[save] = _shared(*sorted({*self._elsewhere.pop(save, ()), *hosts}))
+        if len(self._elsewhere) > MAX_HOLDS:
+            self._elsewhere.popitem(last=False)
 
     def place(self, hold: Hold, name: str, hosts: Iterable[str]) -> None:
-        before = hold.peers
+        before = hold.contacts
         hold.places[name] = [sys.intern(host) for host in hosts if host != hold.address]
-        self._forget_peers(hold, before - hold.peers)
-        for host in hold.places[name]:
-            self.by_peer.setdefault(host, {})[hold.terms.id] = hold
+        self._index(hold, before)
 
-    def _forget_peers(self, hold: Hold, hosts: Iterable[str]) -> None:
-        for host in hosts:
-            del self.by_peer[host][hold.terms.id]
+    def allow(self, hold: Hold, hosts: Iterable[str]) -> None:
+        """Lets its copies go to further hosts."""
+        if (spares := _shared(*hold.terms.spares, *hosts)) != hold.terms.spares:
+            before, hold.terms.spares, hold.terms.is_findable = hold.contacts, spares, False
+            self._index(hold, before)
+
+    def _index(self, hold: Hold, old_contacts: set[str]) -> None:
+        if self.by_id.get(save := hold.terms.id) is hold:
+            self._forget_peers(hold, old_contacts - (contacts := hold.contacts))
+            for host in contacts:
+                self.by_peer.setdefault(host, {})[save] = hold
+            if not hold.terms.is_findable or is_here(hold.address):
+                self.strays.add(save)
+
+    def _forget_peers(self, hold: Hold, hosts: set[str]) -> None:
+        for host in self.by_peer.keys() & hosts:
+            self.by_peer[host].pop(hold.terms.id, None)
             if not self.by_peer[host]:
                 del self.by_peer[host]
 
@@ -139,22 +201,27 @@ class Holds:
         self.saved_bytes += sign * cost_bytes(part.size_bytes)
         self._files += sign * (part.size_bytes > OWN_FILE_BYTES)
 
-    def confirm(self, save: str, places: dict[str, list[str]], address: str, now_s: float) -> Held:
+    def confirm(
+        self, save: str, places: dict[str, list[str]], address: str, now_s: float, spares: Iterable[str] = ()
+    ) -> Held:
         if not (hold := self.by_id.get(save)):
             return Held()
-        hold.address = sys.intern(address)
+        hold.address, hold.terms.spares = sys.intern(address), _shared(*hold.terms.spares, *spares)
         for name in hold.parts.keys() & places:
             hold.terms.copies = min(hold.terms.copies, len(places[name]))  # The list of hosts may be short.
             self.place(hold, name, {*places[name], *hold.places.get(name, ())})
-        self._claim(hold, SAVERS_CLAIM, now_s + hold.terms.ttl_s)
+        self._claim(hold, SAVERS_CLAIM, now_s + hold.terms.ttl_s, b"saved")
         return hold.held()
 
     def share(self, news: Share, sent_s: float) -> Held:
         if hold := self.by_id.get(news.id):
             hold.address, hold.terms.copies = hold.address or sys.intern(news.address), news.copies
-            for claim in news.claims.keys() - self.released(news.id):
-                if sent_s + news.claims[claim] > hold.claims.get(claim, -math.inf) + _SLACK_S:
-                    self._claim(hold, claim, sent_s + news.claims[claim])
+            for claim, left_s in news.claims.items():
+                token = news.renewals.get(claim, b"")
+                # A renewal that came back from another holder would gain that message's delay, each time.
+                is_new = token not in hold.renewals.get(claim, ()) and not self._is_released(news.id, claim)
+                if is_new and sent_s + left_s > hold.claims.get(claim, -math.inf) + SLACK_S:
+                    self._claim(hold, claim, sent_s + left_s, token)
             for name in hold.parts:
                 known = {*hold.places.get(name, ())}
                 told = {news.sender, *news.places[name]} - {hold.address} if name in news.places else set()
@@ -165,42 +232,85 @@ class Holds:
                 self.release(news.id, claim, sent_s)
             if not hold.claims:  # It expired while it was being copied here.
                 self.remove(hold, hold.parts)
-        held = hold.held() if hold and hold.claims else Held()
-        held.is_leaving, held.released = bool(self.departure), self.released(news.id)
+        return self._answer(news.id, hold.held() if hold and hold.claims else Held())
+
+    def _answer(self, save: str, held: Held) -> Held:
+        held.hosts += self._elsewhere.get(save, ())
+        held.released = self.released(save)
         return held
 
-    def renew(self, save: str, claim: str, now_s: float) -> Held:
+    def renew(self, save: str, claim: str, now_s: float, token: bytes = b"", tie: object = None) -> Held:
         if not (hold := self.by_id.get(save)) or not hold.claims:
-            return Held()
+            return self._answer(save, Held())
         if SAVERS_CLAIM in hold.claims:
-            self._claim(hold, SAVERS_CLAIM, now_s + hold.terms.ttl_s)
-        if claim != SAVERS_CLAIM:
-            self._claim(hold, claim, now_s + hold.terms.ttl_s)
-        return hold.held() if claim in hold.claims else Held()
+            self._claim(hold, SAVERS_CLAIM, now_s + hold.terms.ttl_s, token)
+        if claim != SAVERS_CLAIM and not self._is_released(save, claim):
+            self._claim(hold, claim, now_s + hold.life_s(claim), token)
+            self._ties[save, claim] = tie
+            for stand_in in [each for each in hold.claims if each != claim == _principal(each)]:
+                self.release(save, stand_in, now_s)
+        return self._answer(save, hold.held() if claim in hold.claims else Held(hosts=[*hold.peers]))
 
-    def _claim(self, hold: Hold, claim: str, expiry_s: float) -> None:
+    def _claim(self, hold: Hold, claim: str, expiry_s: float, token: bytes = b"") -> None:
         hold.claims[claim], self.changed[hold.terms.id] = expiry_s, hold
+        hold.renewals[claim] = *hold.renewals.get(claim, ())[-_REMEMBERED_RENEWALS:], token or os.urandom(8)
         self._next_expiry_s = min(self._next_expiry_s, expiry_s)
+
+    def untie(self, save: str, claim: str, tie: object, now_s: float, is_silent: bool) -> None:
+        if self._ties.get((save, claim)) is tie:
+            del self._ties[save, claim]
+            if (hold := self.by_id.get(save)) and claim in hold.claims:
+                self._claim(hold, claim, now_s + hold.life_s(claim))
+                if is_silent:
+                    self._stand_in(hold, claim, now_s)
+
+    def hand_over(self, hold: Hold, now_s: float) -> None:
+        """Its next holders have none of this host's connections."""
+        for claim in [each for each in hold.claims if (hold.terms.id, each) in self._ties]:
+            self._stand_in(hold, claim, now_s)
+
+    def _stand_in(self, hold: Hold, claim: str, now_s: float) -> None:
+        if not any(each != claim == _principal(each) for each in hold.claims):
+            self._claim(hold, f"{claim}/{os.urandom(4).hex()}", now_s + _STAND_IN_S)
 
     def released(self, save: str) -> tuple[str, ...]:
         return self._released[save][1] if save in self._released else ()
 
+    def _is_released(self, save: str, claim: str) -> bool:
+        return not {claim, _principal(claim)}.isdisjoint(self.released(save))
+
     def release(self, save: str, claim: str, now_s: float) -> Held:
         if not (hold := self.by_id.get(save)):
-            return Held()
-        had = hold.held() if hold.claims else Held()  # Or the search would end short of the real holders.
-        if claim in hold.claims:
-            self._released[save] = now_s + hold.terms.ttl_s, (*self.released(save)[-64:], claim)
+            return self._answer(save, Held())
+        # A copy that is not confirmed does not count, or the search would end short of the real holders.
+        had = self._answer(save, hold.held() if hold.claims else Held())
+        ended = [each for each in hold.claims if claim in (each, _principal(each))]
+        if hold.claims and claim not in had.released:
+            until_s = max(
+                now_s + hold.life_s(claim),
+                self._released.get(save, (0,))[0],
+                *map(hold.claims.__getitem__, ended),
+            )
+            # The saver's stays last, so it is never the one that is forgotten.
+            claims = sorted([*had.released, claim], key=SAVERS_CLAIM.__eq__)[-_REMEMBERED_CLAIMS:]
+            self._released[save] = until_s, tuple(claims)
+        if ended:
             self.changed[save] = hold
-        self._end_claim(hold, claim)
+        self._end_claims(hold, *ended)
         return had
 
-    def _end_claim(self, hold: Hold, claim: str) -> None:
-        hold.claims.pop(claim, None)
+    def _end_claims(self, hold: Hold, *claims: str) -> None:
+        for claim in claims:
+            del hold.claims[claim], hold.renewals[claim]
         if not hold.claims:
             self.remove(hold, hold.parts)
 
     def expire(self, now_s: float) -> None:
+        for save, claim in list(self._ties):
+            if not (hold := self.by_id.get(save)) or claim not in hold.claims:
+                del self._ties[save, claim]
+            elif hold.claims[claim] < now_s + hold.life_s(claim) / 2:
+                self._claim(hold, claim, now_s + hold.life_s(claim))
         released = self._released
         while released and (len(released) > MAX_HOLDS or next(iter(released.values()))[0] <= now_s):
             released.popitem(last=False)
@@ -214,4 +324,4 @@ class Holds:
                 elif expiry_s < self._next_expiry_s:
                     self._next_expiry_s = expiry_s
         for each in expired:
-            self._end_claim(*each)
+            self._end_claims(*each)

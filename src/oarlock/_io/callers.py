@@ -12,7 +12,7 @@ import socket
 import time
 from collections.abc import Callable, Generator
 from functools import partial
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, TypeAlias, TypeVar
 
 import msgspec
 
@@ -28,6 +28,8 @@ from oarlock._os.threads import start_thread
 from oarlock.errors import ChannelError, ChannelTimeout, OarlockError
 
 _T = TypeVar("_T")
+_Adapt: TypeAlias = Callable[[Any, str, str], object]
+"""Is given each answer first, with the IP addresses of this end and the far one."""
 SILENCE_S = 5.0
 PING = pack(None)
 """Has the number 0. A caller sends it regularly, and the far end sends it back."""
@@ -150,16 +152,20 @@ class Caller:
     """One connection, with any number of numbered requests open. It closes once it has been idle a while."""
 
     def __init__(
-        self, loop: Loop, decoder: msgspec.msgpack.Decoder[Any], on_end: Callable[[OarlockError | None], None]
+        self,
+        loop: Loop,
+        decoder: msgspec.msgpack.Decoder[Any],
+        adapt: _Adapt,
+        on_end: Callable[[OarlockError | None], None],
     ) -> None:
-        self._loop, self._decoder, self._on_end = loop, decoder, on_end
+        self._loop, self._decoder, self._adapt, self._on_end = loop, decoder, adapt, on_end
         self._connection: Connection | None = None
         self._open: dict[int, Callable[[Any], object]] = {}
         self._unsent: list[bytes] = []
         self._numbers, self._idle_s = itertools.count(1), 0.0
         self.watchers: set[Callable[[OarlockError], object]] = set()
         """They keep the connection open, and hear if it fails."""
-        self.identity = self.address = self.own_ip = ""
+        self.identity = self.address = self.own_ip = self._far_ip = ""
         """Once it has answered: which process that was, its numeric address, and this end's."""
 
     def ask(self, request: object, on_answer: Callable[[Any], object]) -> None:
@@ -175,14 +181,18 @@ class Caller:
         self._connection = Connection(self._loop, Channel(stream), self._hear, self._end)
         self._watchdog = Watchdog(self._loop, self._end, SILENCE_S)
         try:
-            self.own_ip, ip = stream.ends()
+            self.own_ip, self._far_ip = stream.ends()
         except (OarlockError, OSError) as error:
             return self._end(as_error(error))
-        self.address = join_address(ip, split_address(dialled)[1])
+        self.address = join_address(self._far_ip, split_address(dialled)[1])
         self._tick()
 
+    @property
+    def is_open(self) -> bool:
+        return bool(self._connection and self._connection.open)
+
     def close_if_idle(self) -> None:
-        if self._connection and self._connection.open and not (self._open or self.watchers):
+        if self.is_open and not (self._open or self.watchers):
             self._end(None)
 
     def _flush(self) -> None:
@@ -191,7 +201,7 @@ class Caller:
             self._connection.post(frames)
 
     def _tick(self) -> None:
-        if not (self._connection and self._connection.open):
+        if not self.is_open:
             return
         self._idle_s = 0 if self._open or self.watchers else self._idle_s + _TICK_S
         if self._idle_s > _IDLE_S:
@@ -204,7 +214,7 @@ class Caller:
         self._watchdog.feed()
         for _, _, number, payload in frames:
             if number in self._open:
-                answer = unpack(payload, self._decoder)
+                self._adapt(answer := unpack(payload, self._decoder), self.own_ip, self._far_ip)
                 self._open.pop(number)(answer)
 
     def _end(self, error: OarlockError | None) -> None:
@@ -220,8 +230,8 @@ class Caller:
 class Callers(Generic[_T]):
     """At most one `Caller` for each address, so requests reach a host in the order in which they are made."""
 
-    def __init__(self, loop: Loop, route: str, decoder: msgspec.msgpack.Decoder[_T]) -> None:
-        self._loop, self._hello, self._decoder = loop, Hello(route), decoder
+    def __init__(self, loop: Loop, route: str, decoder: msgspec.msgpack.Decoder[_T], adapt: _Adapt) -> None:
+        self._loop, self._hello, self._decoder, self._adapt = loop, Hello(route), decoder, adapt
         self._callers: dict[tuple[str, bytes], Caller] = {}
         self._failures: dict[str, tuple[float, OarlockError]] = {}
 
@@ -237,7 +247,9 @@ class Callers(Generic[_T]):
         self, address: str, secret: bytes, request: object, on_answer: Callable[[_T | OarlockError], object]
     ) -> Caller:
         if not (caller := self._callers.get(key := (address, secret))):
-            caller = self._callers[key] = Caller(self._loop, self._decoder, partial(self._forget, key))
+            caller = self._callers[key] = Caller(
+                self._loop, self._decoder, self._adapt, partial(self._forget, key)
+            )
             dial_from(self._loop, address, secret, self._hello, partial(self._begin, caller, address))
         caller.ask(request, on_answer)
         return caller

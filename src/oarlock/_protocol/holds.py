@@ -2,14 +2,20 @@
 
 A *part* is one rank's value, as a named shard. A *hold* is one save's parts on one host. A worker offers its
 part to its own agent. The controller then has hosts `Keep` the parts, and confirms the holds once all have.
-Agents of different versions exchange these in a rolling upgrade, so a new field goes last, with a default.
+
+Agents of different versions exchange these in a rolling upgrade. So a new field goes last, with a default
+that is right for a sender that lacks it. Readers skip fields that they do not know. A new request needs a new
+`VERSION`, and goes only to hosts that have answered with that. Those of version 1 would hang up.
 """
 
 from __future__ import annotations
 
+import os
 from collections.abc import Callable
+from functools import partial
+from typing import TypeAlias
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from oarlock._codec.blocks import Block
 from oarlock._io.frames import decoder_for
@@ -18,7 +24,8 @@ from oarlock._protocol.shard_cache import DIGEST_BYTES, name_of
 ROUTE = "holds"
 """Of connections to the agent's port, which `_io/callers.py` makes. Each request is answered with `Held`."""
 SAVERS_CLAIM = ""
-MAX_SPARES = 72
+VERSION = 2
+"""Of these messages. Oarlock 0.7.0 has version 1."""
 OWN_FILE_BYTES = 2 << 20
 """A larger part has a file of its own, which its host's workers can map."""
 
@@ -46,6 +53,8 @@ class Terms(Struct, array_like=True, gc=False):
     copies: int
     spares: list[str]
     """Where a copy should go if it must move, best first. Whoever cannot find a part asks these."""
+    is_findable: bool = False
+    """Whether the handle names all of `spares`. Otherwise holders put up signposts at the first of them."""
 
 
 class Keep(Struct, tag=True, array_like=True):
@@ -67,10 +76,15 @@ class Confirm(Struct, tag=True, array_like=True):
     """By the name of each part that is here, the hosts that have it."""
     address: str
     """Which of those this host is."""
+    spares: list[str] = []
+    """In place of those in its terms. They now include the hosts of all the other parts."""
 
 
 class Share(Struct, tag=True, array_like=True):
-    """What one holder tells another, at `address`. It also confirms a copy that the sender has had made."""
+    """What one holder tells another, at `address`. It also confirms a copy that the sender has had made.
+
+    With no claims, it frees a hold that has not been confirmed, and does nothing to any other.
+    """
 
     id: str
     address: str
@@ -81,13 +95,18 @@ class Share(Struct, tag=True, array_like=True):
     claims: dict[str, float]
     """The seconds that each has left."""
     released: tuple[str, ...]
+    renewals: dict[str, bytes] = {}
+    """For each claim, the `Renew.token` from which its time counts."""
 
 
 class Renew(Struct, tag=True, array_like=True):
-    """Restarts the time to live of the saver's claim. Any other claim that it names is renewed or made."""
+    """Restarts the time to live of the saver's claim. Any other claim that it names is renewed or made,
+    and then lasts for as long as this connection too."""
 
     id: str
     claim: str = SAVERS_CLAIM
+    token: bytes = field(default_factory=partial(os.urandom, 8))
+    """Tells one renewal from another, so that none counts again when a holder passes it on."""
 
 
 class Release(Struct, tag=True, array_like=True):
@@ -95,6 +114,13 @@ class Release(Struct, tag=True, array_like=True):
 
     id: str
     claim: str = SAVERS_CLAIM
+
+
+class Signpost(Struct, tag=True, array_like=True):
+    """From version 2. Has a host that the handle names send searches on to a holder that it does not."""
+
+    id: str
+    holder: str
 
 
 class Held(Struct, array_like=True):
@@ -106,9 +132,15 @@ class Held(Struct, array_like=True):
     is_full: bool = False
     is_leaving: bool = False
     released: tuple[str, ...] = ()
-    """After a `Share`, the claims that it knows to have been released."""
+    """The claims that it knows to have been released."""
+    version: int = 1
+    may_stop: bool = True
+    """Matters only if it is leaving: it may be stopping, and not just draining."""
+    has_strays: bool = True
+    """It may hold values whose handles do not lead to it."""
 
 
-HOLD_REQUEST, HELD = decoder_for(Keep | Confirm | Share | Renew | Release), decoder_for(Held)
+Request: TypeAlias = Keep | Confirm | Share | Renew | Release | Signpost
+HOLD_REQUEST, HELD = decoder_for(Request), decoder_for(Held)
 offer: Callable[[Block, str], Part]
 """In a worker: copies a part, and offers it to the agent under a save's id."""

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import sys
 import time
 from typing import Annotated
 
@@ -13,9 +14,24 @@ from oarlock._controller.placement.reservation import ANSWER_S
 from oarlock._io.handshake import Hello
 from oarlock._io.secret import load_secret
 from oarlock._protocol.agent import HOST_STATUS, HostStatus
+from oarlock.errors import ChannelError
 
-_POLL_S = 0.2
+_POLL_S, _FIRST_REMINDER_S, _REMINDER_S = 0.2, 15.0, 60.0
 _MOST_FURTHER_HOSTS = 64
+
+
+def _poll(connector: Connector, overdue: float) -> HostStatus:
+    """A host that is paused or cut off goes on draining."""
+    while True:
+        time.sleep(_POLL_S)
+        try:
+            status: HostStatus = connector.query(Hello("status"), HOST_STATUS, ANSWER_S)
+            return status
+        except ChannelError as error:
+            if time.monotonic() >= overdue:
+                raise TimeoutError(
+                    f"could not reach {connector.host} to see if it is empty: {error}"
+                ) from None
 
 
 def drain(
@@ -39,25 +55,29 @@ def drain(
     hello = Hello("undrain" if undo else "drain", body=" ".join(further).encode())
     connector, overdue = Connector(parse_host(host), load_secret()), time.monotonic() + timeout
     now: HostStatus = connector.query(hello, HOST_STATUS, ANSWER_S)
+    remind_at = time.monotonic() + _FIRST_REMINDER_S
     while wait and (now.leased or now.saved.values):
         if not now.draining:
             raise ValueError(f"{connector.host} is no longer draining")
         left = f"{now.saved.values} saved values of {now.saved.size_bytes} bytes"
+        problem = ascii(now.saved.problem)[1:-1]
         if now.saved.is_stuck and not now.leased:
             raise ValueError(
                 f"there is no room on other hosts for {connector.host}'s {left}: release them, or name "
-                f"further hosts with --to. {ascii(now.saved.problem)[1:-1]}"
+                f"further hosts with --to. {problem}"
             )
         if time.monotonic() >= overdue:
             if not now.leased:
-                raise TimeoutError(f"{connector.host} has yet to move {left}")
+                raise TimeoutError(f"{connector.host} has yet to move {left}. {problem}".strip())
             holders = [each.name or each.controller for each in now.leases]
             raise TimeoutError(
                 f"{connector.host} still runs {holders!a}: a session moves only if it has a supervisor, "
                 "and its host list has room elsewhere, and it may stay for its retire_timeout_s"
             )
-        time.sleep(_POLL_S)
-        now = connector.query(Hello("status"), HOST_STATUS, ANSWER_S)
+        if problem and time.monotonic() > remind_at:
+            remind_at = time.monotonic() + _REMINDER_S
+            print(f"{connector.host} is still trying to move {left}. {problem}", file=sys.stderr)
+        now = _poll(connector, overdue)
     state = "is draining" if now.draining else "takes sessions"
     saved = f", and it holds {now.saved.values} saved values" * bool(now.saved.values)
     print(f"{connector.host} {state}; {now.leased} of its {now.slots} slots are leased{saved}")

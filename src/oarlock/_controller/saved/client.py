@@ -12,15 +12,17 @@ import os
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 
 from oarlock._controller.commands.futures import CallbackThread
 from oarlock._controller.program_exit import AtExit
+from oarlock._controller.saved.sweep import Sweeps
 from oarlock._io.callers import SILENCE_S, Callers
 from oarlock._io.loop import Loop
 from oarlock._os.limits import naming_limits
 from oarlock._os.locks import interruptible
 from oarlock._os.threads import start_thread
+from oarlock._protocol.hold_addresses import translate
 from oarlock._protocol.holds import HELD, ROUTE, Held
 from oarlock._protocol.timing import PING_S
 
@@ -28,17 +30,19 @@ from oarlock._protocol.timing import PING_S
 class HoldsClient:
     def __init__(self) -> None:
         self.loop, self._pid = Loop(), os.getpid()
-        self.hosts = Callers[Held](self.loop, ROUTE, HELD)
+        self.hosts = Callers[Held](self.loop, ROUTE, HELD, translate)
+        self.sweeps = Sweeps(self.loop, self.hosts, self.soon)
         self.callbacks = CallbackThread()
         self.unfinished: set[object] = set()
         """Releases and renewals, which the program's exit waits for."""
-        self.latest_hosts: Sequence[str] = ()
-        """Of the session that last saved or restored. A drain may have moved older values there."""
+        self.chores: set[Callable[[], object]] = set()
+        """Each is called several times a second. Any thread may add or discard one."""
         self._jobs: deque[Callable[[], object]] = deque()
         self._wake_fd = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
         self.loop.on_readable(self._wake_fd, self._run_jobs)
         self.loop.every(PING_S, self._run_jobs)  # `soon` may be interrupted before it wakes the loop.
         self.loop.every(PING_S, self.callbacks.tick)
+        self.loop.every(PING_S, lambda: [chore() for chore in self.chores.copy()])
         start_thread("oarlock-holds", self._run)
         AtExit(self.finish).register()
 

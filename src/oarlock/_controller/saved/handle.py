@@ -2,27 +2,32 @@
 
 from __future__ import annotations
 
-import contextlib
-import random
+import itertools
+import pickle
 import secrets
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
-from functools import partial
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field, fields
+from functools import cached_property, partial
 from typing import TYPE_CHECKING
 
 from oarlock._controller.commands.futures import Fetch
 from oarlock._controller.saved.client import holds_client
 from oarlock._controller.saved.search import Search
+from oarlock._io.callers import Caller
 from oarlock._io.secret import load_secret
-from oarlock._os.threads import start_thread
 from oarlock._protocol.holds import Part, Release, Renew, Terms
-from oarlock.errors import OarlockError, ResourceExhausted
+from oarlock._version import VERSION
+from oarlock.errors import ChannelTimeout, OarlockError
 
 if TYPE_CHECKING:
     from oarlock._controller.saved.contents import Contents
     from oarlock._controller.saved.cuts import Layout
 
-_RENEWALS_A_LIFE, _LONGEST_GAP_S = 4, 60.0
+FORMAT = 2
+"""Of a pickled `Saved`. Format 1, of Oarlock 0.7.0, is a plain pickle of its fields. Users store both, so
+the names that they hold must stay, and a new field needs a default."""
+RENEWALS_A_LIFE = 4
+_LONGEST_GAP_S, _RECONNECT_S, _LONGEST_RETRY_S = 5.0, 0.25, 3600.0
 
 
 @dataclass(frozen=True, eq=False, repr=False)
@@ -64,30 +69,44 @@ class Saved:
         """Restarts its time to live, as `restore` does. Never blocks: the future says whether it is whole."""
         return self._tell(Renew(self._terms.id))
 
-    def _tell(self, request: Renew | Release, hosts: Sequence[str] = (), secret: bytes = b"") -> Fetch:
+    @cached_property
+    def _last_found(self) -> dict[str, list[str]]:
+        """By each part's name. The hosts that led there may have gone since."""
+        return {}
+
+    def _tell(
+        self, request: Renew | Release, secret: bytes = b"", on_end: Callable[[Search], object] = bool
+    ) -> Fetch:
         client, secret = holds_client(), secret or load_secret()
         future = Fetch(client.callbacks)
 
         def settle(search: Search) -> None:
             if not search.pending:
+                on_end(search)
                 client.unfinished.discard(future)
                 client.callbacks.submit(partial(future.set_result, all(search.found.values())))
 
         client.unfinished.add(future)
-        self._search(request, hosts, secret, settle)
+        self._search(request, secret, settle)
         return future
 
     def _search(
-        self,
-        request: Renew | Release,
-        hosts: Sequence[str],
-        secret: bytes,
-        on_change: Callable[[Search], object],
-        *since_s: float,
+        self, request: Renew | Release, secret: bytes, on_change: Callable[[Search], object], *since_s: float
     ) -> None:
-        holds_client().latest_hosts = hosts = hosts or holds_client().latest_hosts
-        guesses = (host for each in (self._terms.spares, hosts) for host in each)
-        holds_client().soon(Search(request, self._places, guesses, secret, on_change, *since_s).begin)
+        def hear(search: Search) -> None:
+            if not search.pending:
+                self._last_found.update((name, hosts) for name, hosts in search.found.items() if hosts)
+            on_change(search)
+
+        def guesses() -> Iterator[str]:
+            yield from itertools.chain(*self._last_found.values(), self._terms.spares)
+
+        holds_client().soon(Search(request, self._places, guesses(), secret, hear, *since_s).begin)
+
+    def __reduce__(self) -> tuple[Callable[[int, bytes], Saved], tuple[int, bytes]]:
+        """The fields are pickled apart, so that the format is judged before their classes are needed."""
+        state = {each.name: getattr(self, each.name) for each in fields(self)}
+        return saved_by_oarlock_0_8_or_later, (FORMAT, pickle.dumps(state, 5))
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, Saved) and other._terms.id == self._terms.id
@@ -99,16 +118,26 @@ class Saved:
         return f"<Saved {self._terms.id[:8]}: {self.size_bytes} bytes from {len(self.ranks)} ranks>"
 
 
+def saved_by_oarlock_0_8_or_later(format_number: int, state: bytes) -> Saved:
+    """Unpickles a `Saved`. Oarlock 0.7.0 lacks this function, and its error gives the name."""
+    if format_number > FORMAT:
+        raise pickle.UnpicklingError(
+            f"this Saved has format {format_number}, and Oarlock {VERSION} reads only up to {FORMAT}: "
+            "upgrade this program's Oarlock"
+        )
+    return Saved(**pickle.loads(state))
+
+
 @dataclass(eq=False)
 class Claim:
-    """Keeps values alive until it is closed, even if their savers release them. Any thread may use it."""
+    """Keeps values alive until it is closed, even if their savers release them. Any thread may use it.
+
+    It keeps its connections to their holders open. By those, they tell a paused program from a dead one.
+    """
 
     id: str = field(default_factory=partial(secrets.token_hex, 8))
-    read_hosts: Callable[[], Sequence[str]] = tuple
-    """Gives the fleet as it is now, to which copies may have moved. It may block."""
     _claimed: dict[Saved, bytes] = field(default_factory=dict)
-    _holders: dict[Saved, list[str]] = field(default_factory=dict)
-    """Where each was last found."""
+    _callers: set[Caller] = field(default_factory=set)
     _is_closed: bool = False
 
     def add(self, saved: Saved, secret: bytes) -> None:
@@ -118,32 +147,41 @@ class Claim:
             holds_client().soon(partial(self._renew_later, saved))
 
     def _renew_later(self, saved: Saved) -> None:
-        gap_s = min(saved._terms.ttl_s / _RENEWALS_A_LIFE, _LONGEST_GAP_S)
+        gap_s = min(saved._terms.ttl_s / RENEWALS_A_LIFE, _LONGEST_GAP_S)
         holds_client().loop.after(gap_s, partial(self._renew, saved))
 
     def _renew(self, saved: Saved) -> None:
         if not self._is_closed:
-            self._look(saved, self._holders.get(saved, ()), may_widen=True)
+            self._look(saved)
             self._renew_later(saved)
 
-    def _look(self, saved: Saved, hosts: Sequence[str], may_widen: bool) -> None:
-        def note(search: Search) -> None:
-            if all(search.found.values()):
-                self._holders[saved] = list({host for each in search.found.values() for host in each})
-            elif may_widen and not search.pending:
-                with contextlib.suppress(ResourceExhausted):  # The next renewal tries again.
-                    start_thread("oarlock-lookup", self._look_in_fleet, saved)
+    def _look(self, *values: Saved) -> None:
+        for saved in () if self._is_closed else values:
+            saved._search(Renew(saved._terms.id, self.id), self._claimed[saved], self.stay_in_touch)
 
-        saved._search(Renew(saved._terms.id, self.id), hosts, self._claimed[saved], note)
+    def stay_in_touch(self, search: Search) -> None:
+        """With the holders that a renewal has found so far. Call it on the client's thread."""
+        for host in () if self._is_closed else {*itertools.chain(*search.found.values())}:
+            self._callers.add(caller := search.callers[host])
+            caller.watchers.add(self._reconnect)
 
-    def _look_in_fleet(self, saved: Saved) -> None:
-        with contextlib.suppress(OarlockError, OSError, ValueError):
-            random.Random().shuffle(hosts := list(self.read_hosts()))  # One search asks only so many.
-            if not self._is_closed:
-                self._look(saved, hosts, may_widen=False)
+    def _reconnect(self, _: OarlockError) -> None:
+        self._callers = {each for each in self._callers if each.is_open}
+        holds_client().loop.after(_RECONNECT_S, partial(self._look, *self._claimed))
 
     def close(self) -> None:
         """Never blocks."""
         self._is_closed = True
-        for saved, secret in self._claimed.copy().items():
-            saved._tell(Release(saved._terms.id, self.id), self._holders.get(saved, ()), secret)
+        for saved in self._claimed.copy():
+            self._release(saved, _LONGEST_GAP_S)
+
+    def _release(self, saved: Saved, retry_s: float) -> None:
+        def end(search: Search) -> None:
+            while self._callers:
+                self._callers.pop().watchers.discard(self._reconnect)
+            # A holder that is cut off takes this program for paused.
+            is_cut_off = any(isinstance(each, ChannelTimeout) for each in search.errors.values())
+            if is_cut_off and not all(search.found.values()) and retry_s < _LONGEST_RETRY_S:
+                holds_client().loop.after(retry_s, partial(self._release, saved, 2 * retry_s))
+
+        saved._tell(Release(saved._terms.id, self.id), self._claimed[saved], end)

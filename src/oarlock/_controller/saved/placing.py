@@ -5,19 +5,23 @@ It runs on the client's thread, in rounds. Each asks several hosts at once, and 
 
 from __future__ import annotations
 
+import contextlib
 import itertools
 import math
 import random
+import socket
 import time
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Collection, Generator, Iterable, Iterator
 from functools import partial
 from typing import TypeAlias
 
 from oarlock._controller.generation import Generation
 from oarlock._controller.saved.client import holds_client
-from oarlock._io.addresses import is_loopback, join_address, split_address
+from oarlock._io.addresses import is_loopback, join_address, normal_host, resolve, split_address
+from oarlock._io.byte_stream import deadline
 from oarlock._io.callers import Caller
-from oarlock._protocol.holds import Confirm, Held, Keep, Part, Release, Terms
+from oarlock._protocol.hold_addresses import is_here, on_machine
+from oarlock._protocol.holds import Confirm, Held, Keep, Part, Release, Share, Terms
 from oarlock.errors import OarlockError, Refused, Unavailable
 
 Places: TypeAlias = dict[str, list[str]]
@@ -25,37 +29,54 @@ _Round: TypeAlias = list[tuple[str, Keep | Confirm]]
 _SPARES, _MOST_FAILURES = 8, 32
 _PATIENCE_S = 15.0
 """After a host has failed, others are tried for this long."""
-_AVOID_S = 60.0
+_AVOID_S, _LOOKUP_S = 60.0, 1.0
 
 
-def _is_here(address: str) -> bool:
-    host = split_address(address)[0]
-    return host in ("localhost", "0.0.0.0", "::", "::1") or host.startswith("127.")
+def _outward_ip(hosts: Iterable[str]) -> str:
+    """This machine's address on the way to the first of those that is elsewhere, if any. Nothing is sent."""
+    for host in itertools.islice(itertools.filterfalse(is_here, hosts), 1):
+        with contextlib.suppress(OSError, OarlockError):
+            family, target = resolve(*split_address(host), deadline(_LOOKUP_S, "its lookup"))[0]
+            with socket.socket(family, socket.SOCK_DGRAM) as sock:
+                sock.connect(target)
+                return "" if is_loopback(ip := sock.getsockname()[0]) else normal_host(ip)
+    return ""
 
 
 class Fleet:
-    """The hosts on which one generation saves. Its own come first, and the rest in an order of its own."""
+    """The hosts on which one generation saves, while its list is `listed`.
 
-    def __init__(self, generation: Generation) -> None:
+    Its own come first, and the rest in an order of its own.
+    """
+
+    def __init__(self, generation: Generation, listed: list[str], earlier: Fleet | None) -> None:
         connectors = {node.address: generation.connector_of(node.first) for node in generation.spec.nodes}
-        self.own, listed = list(connectors), {each.address for each in connectors.values()}
-        self.others = [host for host in dict.fromkeys(generation.hosts) if host not in {*listed, *self.own}]
+        self.own, self.listed, self.secret = list(connectors), listed, generation.secret
+        own = {*self.own, *(each.address for each in connectors.values())}
+        self.others = [str(host) for host in listed if host not in own]
         random.Random().shuffle(self.others)  # The shared generator belongs to user code.
-        self.hosts, self.secret = self.own + self.others, generation.secret
         self.identities = {host: each.agent or host for host, each in connectors.items()}
         """Of those that have answered. The list may have one agent under several names."""
-        self._own_names = [
-            host if _is_here(each.address) else each.address for host, each in connectors.items()
-        ]
+        self._names = {host: each.address for host, each in connectors.items() if not is_here(each.address)}
         """A host that restarts may keep its name and change its address."""
-        self.failed_at_s: dict[str, float] = {}
+        if any(map(is_here, listed)) and (ip := _outward_ip(listed)):
+            self._outward = {host: on_machine(ip, host) for host in filter(is_here, self.own + self.others)}
+        else:
+            self._outward = {}
+        self.failed_at_s: dict[str, float] = earlier.failed_at_s if earlier else {}
 
     @property
     def count(self) -> int:
-        return len(self.hosts) - len(self.identities) + len(set(self.identities.values()))
+        return len(self.own) + len(self.others) - len(self.identities) + len(set(self.identities.values()))
+
+    def lasting_names(self, hosts: Collection[str]) -> list[str]:
+        """For a handle, which may go to a machine where loopback means another host."""
+        outward = [self._outward[host] for host in hosts if host in self._outward]
+        return [self._names.get(host, host) for host in hosts] + outward
 
     def spares(self) -> list[str]:
-        return (self.others[: _SPARES - 2] + self._own_names + self.others[_SPARES - 2 : _SPARES])[:_SPARES]
+        hosts = self.others[: _SPARES - 2] + self.own + self.others[_SPARES - 2 : _SPARES]
+        return self.lasting_names(hosts[:_SPARES])
 
     def candidates(self, source: str) -> Iterator[str]:
         at, failed = self.own.index(source), []
@@ -88,10 +109,10 @@ class Placing:
         self._watchers: list[tuple[Caller, Callable[[OarlockError], None]]] = []
         self._holders: dict[Part, dict[str, str]] = {}
         """By their identities."""
+        self._released: set[str] = set()
         self._rounds, self._is_over = self._plan(), False
 
     def begin(self) -> None:
-        holds_client().latest_hosts = self._fleet.hosts
         self._ask(next(self._rounds))
 
     def _plan(self) -> Generator[_Round, list[Held], Places]:
@@ -110,16 +131,22 @@ class Placing:
             places[name := part.name] = list(map(self._address, hosts))
             for host in hosts:
                 held.setdefault(host, []).append(name)
-        save = self._terms.id
+        save, terms = self._terms.id, self._terms
+        further = [host for host in self._fleet.lasting_names(held) if host not in terms.spares]
+        terms.spares = terms.spares + further
         answers = yield [
-            (host, Confirm(save, {n: places[n] for n in names}, self._address(host)))
+            (host, Confirm(save, {n: places[n] for n in names}, self._address(host), further))
             for host, names in held.items()
         ]
         for (host, names), answer in zip(held.items(), answers, strict=True):
             if not {*names} <= {*answer.names}:
                 raise _failure("lost a copy", {host: answer if answer.problem else Held(problem="it let go")})
         kept = {self._callers[host].identity for host in held}
-        self._release([host for host, each in self._callers.items() if each.identity not in {"", *kept}])
+        copies = min(terms.copies, *map(len, places.values()))
+        for host in [host for host, each in self._callers.items() if each.identity not in {"", *kept}]:
+            # Not a release: a holder that is leaving may already have moved a confirmed copy there.
+            tidying = Share(save, self._address(host), "", copies, {}, {}, ())
+            self._hosts.ask(host, self._fleet.secret, tidying, bool)
         return places
 
     def _spread(self, sources: dict[str, list[Part]]) -> Generator[_Round, list[Held], None]:
@@ -200,9 +227,11 @@ class Placing:
         if not self._is_over and any(host in each.values() for each in self._holders.values()):
             self._end(_failure("lost a copy", {host: Held(problem=str(error))}))
 
-    def _release(self, hosts: list[str]) -> None:
-        for host in hosts:
-            self._hosts.ask(host, self._fleet.secret, Release(self._terms.id), bool)
+    def _release(self, answer: Held | OarlockError) -> None:
+        """On the hosts that it names. A copy that was confirmed may have moved."""
+        for host in {*answer.hosts} - self._released if isinstance(answer, Held) else ():
+            self._released.add(host)
+            self._hosts.ask(host, self._fleet.secret, Release(self._terms.id), self._release)
 
     def _end(self, outcome: Places | OarlockError) -> None:
         self._is_over = True
@@ -210,7 +239,7 @@ class Placing:
             caller, watcher = self._watchers.pop()
             caller.watchers.discard(watcher)
         if isinstance(outcome, OarlockError):
-            self._release(list(self._callers))
+            self._release(Held(hosts=list(self._callers)))
         self._on_done(outcome)
 
 

@@ -26,23 +26,26 @@ from oarlock._controller.commands.tickets import Ticket, ticket
 from oarlock._controller.saved import cuts, opening
 from oarlock._controller.saved.client import holds_client
 from oarlock._controller.saved.contents import Contents, classes_for_format1
-from oarlock._controller.saved.handle import Saved
+from oarlock._controller.saved.handle import RENEWALS_A_LIFE, Saved
 from oarlock._controller.saved.search import Search
+from oarlock._controller.saved.source_record import Failing
 from oarlock._controller.transfer.jobs import Batch, Jobs
 from oarlock._controller.transfer.sender import Exchange
 from oarlock._io.byte_stream import SLICE_S
+from oarlock._io.callers import SILENCE_S
 from oarlock._os.latch import Latch
 from oarlock._protocol import commands
+from oarlock._protocol.hold_addresses import is_remote, on_machine
 from oarlock._protocol.holds import OWN_FILE_BYTES, SAVERS_CLAIM, Part, Renew
 from oarlock._protocol.shard_cache import chunk_count
 from oarlock._protocol.transfer import Arrived, FromCache, FromHosts, Shard, ShardRequest, Source
-from oarlock.errors import Unavailable
+from oarlock.errors import ChannelTimeout, Unavailable
 
 _GRACE_S, _RETRY_GRACE_S = 0.05, 0.25
 """Once every part has a source, others are waited for this long. A retry must try them all at once."""
 _GIVE_UP_S, _PAUSE_S = 4.5, 0.1
 """For a host that answers the controller, but gives workers nothing."""
-_SLOW_CHUNK_S = 3.0
+_SLOW_CHUNK_S, _SLOW_FAILURE_S = 3.0, 1.5
 _MOST_SOURCES, _MOST_REQUESTS, _SHORT_DEPTH, _HOST_THREADS = 4, 64, 8, 8
 _LARGE_BYTES, _CHUNKS_A_THREAD = 8 << 20, 4
 
@@ -92,10 +95,10 @@ class Restore:
         self._called_s, self._ticket = time.monotonic(), Ticket()
         self._transfers: list[int] = []
         self._targets: list[_Target] = []
-        self._failures: tuple[dict[str, tuple[float, float]], ...] = {}, self._saves.failures
-        """Its own, and those of all restores. Otherwise those in line would each wait for the same host."""
-        self._request = Renew(saved._terms.id, claim.id if (claim := self._saves.claim) else SAVERS_CLAIM)
-        if claim:
+        self._failures: dict[str, Failing] = {}
+        self._untold: list[tuple[str, str, Failing]] = []
+        self._claim, self._renewed_s = self._saves.claim, self._called_s
+        if claim := self._claim:
             claim.add(saved, self._generation.secret)
 
     @property
@@ -115,8 +118,24 @@ class Restore:
                 for part, transfer in zip(parts, self._transfers, strict=False)
             ]
             staged = Fetch(holds_client().callbacks)
+            stack.callback(holds_client().chores.discard, self._keep_alive)
+            holds_client().chores.add(self._keep_alive)
             self._find(partial(self._queue_up, staged))
             yield staged
+
+    def _keep_alive(self) -> None:
+        if time.monotonic() > self._renewed_s + self._saved._terms.ttl_s / RENEWALS_A_LIFE:
+            self._renew(bool)
+
+    def _renew(self, on_change: Callable[[Search], object]) -> None:
+        def hear(search: Search) -> None:
+            if self._claim:
+                self._claim.stay_in_touch(search)
+            on_change(search)
+
+        self._renewed_s = now_s = time.monotonic()
+        request = Renew(self._saved._terms.id, self._claim.id if self._claim else SAVERS_CLAIM)
+        self._saved._search(request, self._generation.secret, hear, max(self._called_s, now_s - SILENCE_S))
 
     def _find(self, on_found: Callable[[Search], object]) -> None:
         """Calls back once, on the client's thread, when every part has a source or all have answered."""
@@ -130,21 +149,24 @@ class Restore:
             nonlocal is_waiting
             if not search.pending:
                 end(search)
-            elif callbacks and all(any(map(self._is_usable, hosts)) for hosts in search.found.values()):
-                if not (self._is_large or self._failures[0]) and own.isdisjoint(search.pending):
+            elif callbacks and self._has_sources(search.found):
+                if not (self._is_large or self._failures) and own.isdisjoint(search.pending):
                     end(search)
                 elif not is_waiting:
                     is_waiting = True
                     holds_client().loop.after(
-                        _RETRY_GRACE_S if self._failures[0] else _GRACE_S, partial(end, search)
+                        _RETRY_GRACE_S if self._failures else _GRACE_S, partial(end, search)
                     )
 
-        hosts, secret = self._saves.fleet.hosts, self._generation.secret
-        self._saved._search(self._request, hosts, secret, look, self._called_s)
+        self._renew(look)
 
     def _is_usable(self, host: str) -> bool:
-        times = (each.get(host, (0, 0)) for each in self._failures)
-        return all(last_s - max(since_s, self._called_s) < _GIVE_UP_S for since_s, last_s in times)
+        own, shared = self._failures.get(host), self._saves.sources.lately(host, time.monotonic())
+        records = [own, shared] if own else [shared] * shared.is_slow
+        return all(each.last_s - max(each.since_s, self._called_s) < _GIVE_UP_S for each in records)
+
+    def _has_sources(self, found: dict[str, list[str]]) -> bool:
+        return all(any(map(self._is_usable, hosts)) for hosts in found.values())
 
     def _queue_up(self, staged: Future[None], search: Search) -> None:
         def settle(job: Future[None]) -> None:
@@ -182,6 +204,8 @@ class Restore:
             if (first := firsts.setdefault(key, each)) is not each:
                 first.shard.shared = True
                 others.append(each)
+        if self._saves.sources.outdated_s > self._called_s or not self._has_sources(search.found):
+            search = self._find_again(jobs)  # The other is from before the wait in line.
         sources = self._sources(search)
         near = [each for each in firsts.values() if each.host in sources[each.shard.name]]
         self._run(jobs, [each for each in near if each.part.size_bytes > OWN_FILE_BYTES], None)
@@ -195,10 +219,22 @@ class Restore:
         """Returns the latest sources."""
         self._run(jobs, targets, sources, retries := 0)
         while any(each.missing for each in targets):
-            time.sleep(_PAUSE_S)
-            sources = self._sources(self._find_again(jobs))
+            time.sleep(_PAUSE_S if retries and self._has_sources(sources) else 0)  # It may only have moved.
+            self._tell_others(search := self._find_again(jobs))
+            sources = self._sources(search)
             self._run(jobs, targets, sources, retries := retries + 1)
         return sources
+
+    def _tell_others(self, search: Search) -> None:
+        """Of the latest failures, but for those of hosts that no longer have what they were asked for."""
+        while self._untold:
+            host, name, failing = self._untold.pop()
+            if isinstance(search.errors.get(host), ChannelTimeout):
+                self._saves.sources.add(host, Failing(failing.since_s, time.monotonic(), is_slow=True))
+            elif host in search.found[name] or host in search.pending:
+                self._saves.sources.add(host, failing)
+            else:
+                self._saves.sources.outdated_s = time.monotonic()
 
     def _find_again(self, jobs: Jobs) -> Search:
         found, searches = Latch(), list[Search]()
@@ -227,7 +263,7 @@ class Restore:
             hosts = [
                 each
                 for each in sources[target.shard.name]
-                if self._failures[0].get(each, (0, 0))[1] < began_s
+                if self._failures.get(each, Failing()).last_s < began_s
             ]
             if not hosts:
                 return None
@@ -245,7 +281,12 @@ class Restore:
 
     def _choose(self, hosts: list[str], target: _Target, retries: int) -> FromHosts:
         """Patience with slow hosts grows, since all of them may be slow."""
-        hosts.sort(key=lambda host: (host in self._saves.failures, host != target.host))
+        hosts.sort(
+            key=lambda host: (
+                host in self._failures or host in self._saves.sources.failing,
+                host != target.host,
+            )
+        )
         is_alone = not retries and (not self._is_large or hosts[0] == target.host)
         patience_s = _SLOW_CHUNK_S * 2 ** min(retries, 20) if hosts[1:] else math.inf
         return FromHosts(
@@ -255,6 +296,9 @@ class Restore:
     def _start(self, jobs: Jobs, target: _Target, source: Source, threads: int) -> Exchange:
         moved_s, chunks = time.monotonic(), sorted(target.missing)
         hosts = source.addresses if isinstance(source, FromHosts) else []
+        names, ends = hosts, self._generation._reservation_of(target.rank).ends
+        if isinstance(source, FromHosts) and is_remote(*ends):
+            source.addresses = names = [on_machine(ends[0], host) for host in hosts]
         gives_way = self._is_large and self._pusher.serving.beside(self._ranks.stream)
         threads = 1 if gives_way else max(1, min(threads, len(chunks) // _CHUNKS_A_THREAD))
 
@@ -262,17 +306,21 @@ class Restore:
             nonlocal moved_s
             target.missing.difference_update(answer.chunks)
             moved_s = time.monotonic() if answer.chunks else moved_s
-            for host in hosts if answer.final else ():
-                for failures in self._failures:
-                    if host in answer.failed or (target.missing and host not in answer.busy):
-                        # Hosts that fail this restore together share one wait.
-                        alike = map(failures.get, hosts if failures is self._failures[0] else [host])
-                        earlier = [each[0] for each in alike if each and len(target.missing) == len(chunks)]
-                        failures[host] = min(earlier, default=moved_s), time.monotonic()
-                    elif host in answer.busy:
-                        failures[host] = (time.monotonic(),) * 2  # It stays usable, but is asked last.
-                    elif hosts == [host]:  # Of several, a silent one may only have been outrun.
-                        failures.pop(host, None)
+            now_s, own, shared = time.monotonic(), self._failures, self._saves.sources.failing
+            for host, name in zip(hosts, names, strict=True) if answer.final else ():
+                if name in answer.failed or (target.missing and name not in answer.busy):
+                    failing = Failing(moved_s, now_s, now_s - moved_s > _SLOW_FAILURE_S)
+                    if len(target.missing) < len(chunks):
+                        own[host] = shared[host] = failing
+                    else:  # Hosts that fail this restore together share one wait.
+                        since_s = min(own.get(each, failing).since_s for each in hosts)
+                        own[host] = failing._replace(since_s=since_s)
+                        self._untold.append((host, target.shard.name, failing))
+                elif name in answer.busy:
+                    own[host] = shared[host] = Failing(now_s, now_s)  # It stays usable, but is asked last.
+                elif hosts == [host]:  # Of several, a silent one may only have been outrun.
+                    own.pop(host, None)
+                    shared.pop(host, None)
 
         on_progress = partial(self._generation.health.note_push, self._ranks.stream, self._ranks.members)
         connections = self._pusher.connections

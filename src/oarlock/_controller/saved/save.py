@@ -49,7 +49,10 @@ class Save:
         saves: Saves = queue.streams.pusher.saves
         saves.generation.refuse_if_forked()
         self._saves, self._order, self._client, self._axis = saves, order, holds_client(), axis
-        self._terms = Terms(secrets.token_hex(16), saves.owner, float(ttl_s), copies, saves.fleet.spares())
+        self._fleet = saves.fleet()
+        self._terms = Terms(
+            secrets.token_hex(16), saves.owner, float(ttl_s), copies, self._fleet.spares(), True
+        )
 
     def __enter__(self) -> Save:
         return self
@@ -125,4 +128,4 @@ class Save:
             )
             settle(partial(future.set_result, saved))
 
-        Placing(self._saves.fleet, self._terms, offered, home, self._may_lower, end).begin()
+        Placing(self._fleet, self._terms, offered, home, self._may_lower, end).begin()

@@ -1,8 +1,8 @@
 """Takes one request to the hosts that hold a saved value, wherever its copies are by now.
 
 It asks the hosts that had them when it was saved, and any that those name. If that soon leaves a part
-unaccounted for, it also asks the save's spares and some of the caller's own hosts. If a part is still
-missing, it asks once more: a copy may have moved from a host that answered late to one that answered early.
+unaccounted for, it also asks the save's spares, and then any host of the program's that may have it. Last,
+it asks once more: a copy may have moved from a host that answered late to one that answered early.
 That includes hosts that hung up, as a healthy one does after this process has paused or held its GIL.
 """
 
@@ -14,11 +14,14 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 
 from oarlock._controller.saved.client import holds_client
+from oarlock._controller.saved.sweep import Seeker
+from oarlock._io.callers import Caller
 from oarlock._protocol.holds import Held, Release, Renew
 from oarlock.errors import OarlockError, PeerClosed
 
-_WIDEN_AFTER_S = 0.25
-_MOST_GUESSES = 80
+_WIDEN_AFTER_S, _SWEEP_AFTER_S = 0.25, 1.0
+_FLEET = ""
+"""Is pending during a sweep."""
 
 
 class Search:
@@ -37,7 +40,8 @@ class Search:
         self._request, self._places, self._guesses, self._secret = request, places, guesses, secret
         self._on_change, self._since_s, self._client = on_change, since_s, holds_client()
         self._asked: set[str] = set()
-        self._may_ask_again = True
+        self._may_ask_again = self._may_sweep = True
+        self.callers: dict[str, Caller] = {}
         self.pending: set[str] = set()
         self.found: dict[str, list[str]] = {name: [] for name in places}
         """By each part's name, the hosts that have said that they hold it."""
@@ -45,7 +49,12 @@ class Search:
 
     def begin(self) -> None:
         self._ask(itertools.chain(*self._places.values()))
-        self._client.loop.after(_WIDEN_AFTER_S, self._widen)
+        self._client.loop.after(_WIDEN_AFTER_S, self._hurry)
+
+    def _hurry(self) -> None:
+        if self.pending:
+            self._widen()
+            self._client.loop.after(_SWEEP_AFTER_S, lambda: self._sweep() if self.pending else None)
 
     def _ask(self, hosts: Iterable[str]) -> None:
         for host in hosts:
@@ -55,7 +64,8 @@ class Search:
                 if silence := self._client.hosts.silence_since(host, self._since_s):
                     self._client.loop.after(0, partial(self._hear, host, silence))
                 else:
-                    self._client.hosts.ask(host, self._secret, self._request, partial(self._hear, host))
+                    hear = partial(self._hear, host)
+                    self.callers[host] = self._client.hosts.ask(host, self._secret, self._request, hear)
 
     def _hear(self, host: str, answer: Held | OarlockError) -> None:
         self.pending.remove(host)
@@ -64,9 +74,18 @@ class Search:
         else:
             for name in self.found.keys() & answer.names:
                 self.found[name] += [host] * (host not in self.found[name])
+            if self._request.claim in answer.released and not any(self.found.values()):
+                self._may_sweep = False
             self._ask(answer.hosts)
+        self._go_on()
+
+    def _go_on(self) -> None:
+        if all(self.found.values()):
+            self.pending.discard(_FLEET)
         if not self.pending:
             self._widen()
+        if not self.pending:
+            self._sweep()
         if not self.pending and self._may_ask_again and not all(self.found.values()):
             self.errors = {host: why for host, why in self.errors.items() if not isinstance(why, PeerClosed)}
             answered, self._asked, self._may_ask_again = self._asked, {*self.errors}, False
@@ -76,4 +95,18 @@ class Search:
     def _widen(self) -> None:
         if not all(self.found.values()):
             guesses, self._guesses = self._guesses, ()
-            self._ask(itertools.islice(guesses, _MOST_GUESSES))
+            self._ask(guesses)
+
+    def _sweep(self) -> None:
+        def ask(host: str) -> None:
+            self._ask([host] * (_FLEET in self.pending))
+
+        def end() -> None:
+            if _FLEET in self.pending:
+                self.pending.remove(_FLEET)
+                self._go_on()
+
+        if self._may_sweep and not all(self.found.values()):
+            self._may_sweep = False
+            self.pending.add(_FLEET)
+            self._client.sweeps.join(self._secret, Seeker(self._since_s, ask, end))

@@ -10,6 +10,7 @@ from functools import cached_property
 from oarlock._controller.generation import PUSH_THREAD, Generation
 from oarlock._controller.saved.handle import Claim
 from oarlock._controller.saved.placing import Fleet
+from oarlock._controller.saved.source_record import SourceRecord
 from oarlock._os.thread_pool import Pool
 
 _AT_ONCE = 4
@@ -24,12 +25,15 @@ class Saves:
         self.claim: Claim | None = None
         """While an update runs, it gets all that is restored."""
         self.threads = {is_large: Pool(_AT_ONCE, PUSH_THREAD) for is_large in (False, True)}
-        self.failures: dict[str, tuple[float, float]] = {}
-        """Since when workers have failed to read from each host, and when they last did."""
+        self.sources = SourceRecord()
+        self._fleet: Fleet | None = None
 
-    @cached_property
     def fleet(self) -> Fleet:
-        return Fleet(self.generation)
+        """By the session's list as it is now."""
+        listed = self.generation.host_list.current() if self.generation.host_list else []
+        if not (fleet := self._fleet) or fleet.listed != listed:
+            fleet = self._fleet = Fleet(self.generation, listed, fleet)
+        return fleet
 
     @cached_property
     def hosts(self) -> list[str]:

@@ -11,7 +11,6 @@ from collections.abc import Callable, Sequence
 from contextvars import ContextVar, copy_context
 from typing import Any, Generic, TypeVar
 
-from oarlock._controller.placement.placement import FleetPlacement
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.replica import Replica, Update
 from oarlock._controller.supervision.rollout import Rollout, Run
@@ -32,9 +31,6 @@ def apply(update: Update, session: Session, value: object) -> None:
     streams, results = session._streams, session._generation.results
     earlier = dict(enumerate(each.number for each in streams.sequencers()))
     has_requests = bool(streams.exclusive.callers_block)
-
-    if isinstance(session._placement, FleetPlacement):
-        update.claim.read_hosts = session._placement._host_list.read
 
     def is_earlier(key: int) -> bool:
         stream, command = split_key(key)

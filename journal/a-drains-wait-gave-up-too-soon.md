@@ -1,0 +1,13 @@
+# `drain --wait` gave up too soon
+
+**Found by.** An independent check of the operator's commands under network faults, run by a model.
+
+**How it showed.** The host that should take a value was cut off for 10 s, and the command said that there was no room. It also failed at once when the draining host paused for 3.7 s.
+
+**Cause.** The agent reported any failure to copy as a lack of room, and the command did not repeat a poll that failed.
+
+**Fix.** There is no room only if every host that could take a copy has refused it. Otherwise the command says what it waits for, once a minute. It polls until `--timeout`, and then says that it could not reach the host.
+
+**Cost.** With one host dead and the rest full, it waits until its timeout.
+
+**Test.** `test_a_drain_waits_for_a_host_that_is_out_of_reach_and_through_its_own_pause` in tests/saved/test_stopping.py.

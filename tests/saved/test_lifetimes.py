@@ -1,0 +1,113 @@
+"""Only its owner's release, or its time to live, ends a confirmed value."""
+
+import asyncio
+import queue
+import threading
+import time
+from functools import partial
+
+import pytest
+
+import oarlock
+from oarlock._controller.saved import restore
+from oarlock._controller.saved.client import holds_client
+from oarlock._io.callers import Callers
+from oarlock._io.secret import load_secret
+from oarlock._protocol.holds import Confirm, Renew
+from tests.saved.agents import PATIENCE_S, await_values, held
+from tests.saved.values import check, noise, save
+from tests.support.fleet import paused
+from tests.support.sessions import python
+
+
+def test_a_saves_tidying_spares_a_copy_that_has_moved_to_a_host_that_refused_it(agents, monkeypatch):
+    ask, unheard = Callers.ask, queue.SimpleQueue()
+
+    def ask_and_hear_late(callers, host, secret, request, on_answer):
+        def hear_late(answer):
+            unheard.put(partial(on_answer, answer))
+
+        return ask(callers, host, secret, request, hear_late if isinstance(request, Confirm) else on_answer)
+
+    hosts = agents.add(3, OARLOCK_SAVE_MIB="1")
+    with oarlock.Session(3, hosts=hosts) as session:
+        filler = save(session.on(1), 1, 1_000_000, copies=1)
+        monkeypatch.setattr(Callers, "ask", ask_and_hear_late)
+        future = session.save(session.on(0).call(noise, 2, 500_000))
+        answers = [unheard.get(timeout=PATIENCE_S) for _ in range(2)]
+        filler.release().result(PATIENCE_S)
+        held(hosts[0], "drain")
+        await_values(hosts, [0, 1, 1])
+        for answer in answers:
+            holds_client().soon(answer)
+        check(session.on(0).restore(future.result(PATIENCE_S)), 2, 500_000)
+        assert [held(host).values for host in hosts] == [0, 1, 1]
+
+
+def test_what_a_supervisor_keeps_outlasts_a_pause_of_its_program(agents):
+    program = """
+        import sys, time, oarlock
+        from tests.saved.values import save
+        with oarlock.Supervisor(lambda session: session, 1, hosts=sys.argv[1:]) as supervisor:
+            supervisor.update(lambda session: session.restore(save(session, 1, ttl_s=4)))
+            print("updated", flush=True)
+            time.sleep(600)
+    """
+    with python(program, *(hosts := agents.add(1))) as controller:
+        controller.line()
+        with paused(controller.process.pid):
+            time.sleep(6)
+            assert held(*hosts).values == 1
+
+
+@pytest.fixture
+def in_line(monkeypatch):
+    """Gathers restores, which find their values and then wait in line until `meanwhile` has returned."""
+    stage, arrivals, turn = restore.Restore._stage, threading.Semaphore(0), threading.Event()
+
+    def wait_and_stage(*arguments):
+        arrivals.release()
+        turn.wait(PATIENCE_S)
+        stage(*arguments)
+
+    async def gather(session, values, meanwhile):
+        restores = asyncio.gather(*map(session.aio.restore, values), return_exceptions=True)
+        assert await asyncio.to_thread(arrivals.acquire, timeout=PATIENCE_S)
+        try:
+            meanwhile()
+        finally:
+            turn.set()
+        return await restores
+
+    monkeypatch.setattr(restore.Restore, "_stage", wait_and_stage)
+    monkeypatch.setattr("oarlock._controller.saved.state._AT_ONCE", 1)
+    return lambda *arguments: asyncio.run(gather(*arguments))
+
+
+def test_a_value_does_not_expire_while_its_restore_waits(in_line):
+    with oarlock.Session(1) as session:
+        (ref,) = in_line(session, [save(session, 1, ttl_s=4)], partial(time.sleep, 6))
+        check(ref, 1)
+
+
+@pytest.mark.parametrize("change", ["release", "drain"])
+def test_a_host_that_no_longer_has_one_value_is_not_given_up_for_others(agents, in_line, monkeypatch, change):
+    monkeypatch.setattr(restore, "_GIVE_UP_S", 1e-6)
+    with oarlock.Session(3, hosts=(hosts := agents.add(3))) as session:
+        values = [save(session.on(0), seed, copies=1) for seed in range(3)]
+        changes = dict(
+            release=lambda: values[0].release().result(PATIENCE_S),
+            drain=lambda: [held(hosts[0], "drain"), await_values(hosts[:1], [0])],
+        )
+        refs = in_line(session.on(2), values, changes[change])
+        for seed in 1, 2:
+            check(refs[seed], seed)
+
+
+def test_an_unknown_request_is_answered_and_its_connection_stays(agents):
+    (host,), client, answers = agents.add(1), holds_client(), queue.SimpleQueue()
+    for request in ["FromTheFuture", 1], ["Renew", "", "", b"", "a later field"], Renew(""):
+        client.soon(partial(client.hosts.ask, host, load_secret(), request, answers.put))
+    unknown, *known = (answers.get(timeout=PATIENCE_S) for _ in range(3))
+    assert "does not know that request" in unknown.problem
+    assert not any(each.problem for each in known)
