@@ -21,7 +21,7 @@ A save has no `config.json`, so it refuses what only that file could vouch for. 
 
 The seeded test found a gap in the first version, in 24 of 200 seeds. One saver cuts nothing, so a layer with unknown blocks was confirmed, and refused only at the restore.
 
-A value of 0.7.0 is checked by the workers that restore it, for what is no plain slice and for quantized layers. Its heads are cut as its rule said, since refusing would strand a running service's weights.
+A value of 0.7.0 is checked by the workers that restore it, for what is no plain slice, for unequal copies of a head and for quantized layers. A bare axis through its `q_proj` is cut just as it says, since refusing would strand a running service's weights.
 
 **Tests.** `tests/saved/test_exact_cuts.py`, whose seeded test compares random structures with real loads, and `conformance/test_saved_tensors.py`.
 

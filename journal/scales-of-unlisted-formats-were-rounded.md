@@ -6,7 +6,7 @@
 
 **Cause.** A scale was protected only as part of a layer, and a layer was found from its weight. The search for unknown formats looked only under the weight's own prefix, which quanto nests, and skipped scales of one value.
 
-**Fix.** An unknown layer now takes every tensor of its module but the bias, whatever the names. A tensor in no layer is protected if only a quantizer would use its name, or if the configuration names a quantization and the name may be a scale's.
+**Fix.** An unknown layer now takes every tensor of its module but the bias, whatever the names. A tensor in no layer is protected if only a quantizer would use its name, or if the configuration names a quantization and the name may be a scale's. Such a scale is not cut either, since nothing could compare its cut with its weight's.
 
 **Not done.** Refusing `dtype=` for every unknown `quant_method` would stop loads that are right, and would not help quanto, which writes no such key. Protecting every `scale` would leave the norms of plain models unconverted.
 

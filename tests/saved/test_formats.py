@@ -97,6 +97,15 @@ def test_a_quantized_layer_of_format_1_is_not_cut_inside_a_block(four):
     works(four)
 
 
+def test_unequal_copies_of_a_head_in_format_1_are_not_dropped(four):
+    shared = Cut(oarlock.Split(0, heads=2, kv_heads=1, layout="k"), (((0, 1),),) * 2)
+    saved = save_bytes(four, [Serialized(np.full(1, rank)).whole() for rank in (0, 1)])
+    saved = dataclasses.replace(saved, _contents=None, _layout=Layout([shared], (0,)))
+    assert four.on([0, 1]).restore(saved).gather() == [0, 1]
+    with pytest.raises(oarlock.CommandError, match="share a key-value head"):
+        four.on(0).restore(saved).get()
+
+
 def test_another_pythons_code_in_format_1_is_refused_unread(four):
     code = marshal.dumps((lambda: len("")).__code__)
     at = CODE_START.match(code).end() + 4

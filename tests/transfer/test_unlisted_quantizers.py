@@ -46,8 +46,10 @@ def test_a_layer_of_an_unlisted_format_is_neither_rounded_nor_cut(session, tmp_p
         ("fp8", "k_scale"),
     ],
 )
-def test_a_scale_whose_weight_is_in_another_file_is_not_rounded(session, tmp_path, method, name):
+def test_a_scale_whose_weight_is_in_another_file_is_neither_rounded_nor_cut(session, tmp_path, method, name):
     assert_only_others_are_converted(session, tmp_path, method, {name: COLUMN})
+    with pytest.raises(ValueError, match="weight that is elsewhere"):
+        session.load_checkpoint(tmp_path, {f"up.{name}": 0})
 
 
 def test_the_scales_of_a_model_that_is_not_quantized_are_converted(session, tmp_path):

@@ -242,6 +242,12 @@ def around_new_slices(
     return reader._replace(slices=made).read(own)
 
 
+def with_copies(layout: Layout, parts: list[int]) -> list[int]:
+    """Those parts, and all that share a head with one. A save of format 1 did not compare the copies."""
+    held = [(cut.ranges, {run for part in parts for run in cut.ranges[part]}) for cut in layout.cuts]
+    return sorted({*parts, *(at for ranges, runs in held for at, own in enumerate(ranges) if runs & {*own})})
+
+
 def check_format1(layout: Layout, value: Any, workers: int) -> None:
     """Its layout has no sample, and its save could not be asked for heads. Raises `ValueError`."""
     sample = _sample(layout, ((name, *_dtype_and_shape(leaf)) for name, leaf in leaves_of(value)))
@@ -256,6 +262,13 @@ def join(layout: Layout, plan: Plan, *values: Any) -> Any:
         lengths = {at: array.shape[splits[at].axis] for at, array in each.arrays.items()}
         if lengths != {at: _size(layout.cuts[layout.of_leaves[at]].ranges[part]) for at in slices[0].arrays}:
             raise ValueError("the parts are not slices of the same arrays: restore them on as many workers")
+    for at, (name, _) in enumerate(leaves_of(values[0])):
+        if at in slices[0].arrays:
+            places = [(part, len(layout.cuts[0].ranges)) for part in plan[0]]
+            heads = (
+                _shared_heads(s.arrays[at], splits[at], p, bool) for s, p in zip(slices, places, strict=True)
+            )
+            _refuse_differences([Leaf(name, splits[at], "", (), (), each) for each in heads], plan[0])
     rest = (writer := Writer()).block(values[0], slices[0].numbers).whole()
     reader = Reader({class_name(each): each for each in writer.classes})
     if len(reader.classes) < len(writer.classes):

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from oarlock._codec.tensor_slices import TensorSlice
 from oarlock._controller.transfer.checkpoint_checks import check_splits
 from oarlock._controller.transfer.checkpoint_config import Config
-from oarlock._controller.transfer.checkpoint_layers import find_layers
+from oarlock._controller.transfer.checkpoint_layers import find_layers, lone_scales
 from oarlock._controller.transfer.checkpoint_projections import is_projection
 from oarlock._controller.transfer.checkpoint_rules import Range, Split
 
@@ -31,6 +31,7 @@ def sample_of(tensors: Iterable[Tensor]) -> tuple[Tensor, ...]:
         kinds.setdefault((*((name.removeprefix(prefix), *rest) for name, *rest in layer),), layer)
     sample = [tensor for layer in kinds.values() for tensor in layer]
     quantized = {name for layer in find_layers(_wholes(sample), False) for name in layer.names.values()}
+    quantized.update(lone_scales((each[0] for each in sample), False))
     return tuple(each for each in sample if each[0] in quantized or is_projection(each[0]))
 
 

@@ -77,6 +77,8 @@ class Restore:
                 self._shares = cuts.pieces_for(saved._layout, len(order))
                 used = ({piece[0] for pieces in share for piece in pieces} for share in self._shares)
                 self._needs = [sorted(each) or [0] for each in used]
+                if self._format == 1:
+                    self._needs = [cuts.with_copies(saved._layout, each) for each in self._needs]
             elif not is_chosen and saved._workers == len(order):
                 order = list(saved.ranks)
             else:

@@ -9,7 +9,7 @@ from oarlock._codec.tensor_slices import TensorSlice
 from oarlock._controller.transfer.checkpoint_blocks import refuse_unlike
 from oarlock._controller.transfer.checkpoint_config import Config, Towers
 from oarlock._controller.transfer.checkpoint_heads import is_cut_anywhere, refuse_cut
-from oarlock._controller.transfer.checkpoint_layers import Layer
+from oarlock._controller.transfer.checkpoint_layers import Layer, lone_scales
 from oarlock._controller.transfer.checkpoint_projections import Projection, is_projection, projection_of
 from oarlock._controller.transfer.checkpoint_quantized import LayerCheck, cut_in
 from oarlock._controller.transfer.checkpoint_rules import Split, refusing
@@ -39,6 +39,13 @@ def check_splits(
         each.layer.names[each.layer.weight]: (each.layout.lengths, each.layout.letters) for each in found
     }
     followers = {name for layer in layers for name in layer.names.values()} - layouts.keys()
+    for name in lone_scales(sorted(cut - followers - layouts.keys()), bool(config.quantization)):
+        if "input" not in name:  # The others follow a weight's cut.
+            with refusing(name, wholes[name].stored_shape):
+                raise ValueError(
+                    "it may be the scale of a weight that is elsewhere, so its cut cannot be checked."
+                    " Take the two together, as from their folder, or leave it whole"
+                )
     blocks = defaultdict[str, list[Projection]](list)
     for name in filter(is_projection, sorted(cut - followers)) if checks_projections else ():
         model = towers.section_for(name)
