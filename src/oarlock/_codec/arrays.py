@@ -2,15 +2,17 @@
 
 from __future__ import annotations
 
+import ctypes
 import itertools
 import math
 import operator
 from collections.abc import Callable, Iterator
-from typing import Any, Literal
+from typing import Any, Literal, NamedTuple
 
 import numpy as np
 
 from oarlock._codec.attributes import pickles_itself, restore, state_of
+from oarlock._codec.regions import any_overlap
 
 ALIGN = 64
 PADDINGS = [bytes(count) for count in range(ALIGN)]
@@ -32,10 +34,41 @@ def allocate(size_bytes: int) -> memoryview:
     return block.data[start : start + size_bytes]
 
 
+class Memory(ctypes.c_char * (1 << 46)):  # type: ignore[misc]
+    """Shows NumPy the memory at an address. `Tensor.numpy` would forbid resizing the storage for ever."""
+
+    __slots__ = ("storage",)
+
+
+class SharedMemory(Memory):
+    """Received `data` in which several arrays or tensors lie. The first tensor makes the `storage`."""
+
+    __slots__ = ("data", "has_only_tensors")
+
+    @classmethod
+    def over(cls, data: memoryview, has_only_tensors: bool) -> SharedMemory:
+        shared: SharedMemory = cls.from_address(np.frombuffer(data, np.uint8).ctypes.data)
+        shared.data, shared.has_only_tensors, shared.storage = data, has_only_tensors, None
+        return shared
+
+
+class View(NamedTuple):
+    """Takes the place of an array's own bytes, if it overlaps others. `strides` are in the order of those."""
+
+    memory: SharedMemory
+    offset: int
+    strides: tuple[int, ...]
+    is_writable: bool
+
+
 def view_array(
-    data: memoryview, dtype: np.dtype, shape: tuple[int, ...], order: Literal["C", "F"]
+    data: memoryview | View, dtype: np.dtype, shape: tuple[int, ...], order: Literal["C", "F"]
 ) -> np.ndarray:
-    return np.ndarray(shape, dtype, data, order=order)
+    if not isinstance(data, View):
+        return np.ndarray(shape, dtype, data, order=order)
+    array = np.ndarray(shape, dtype, data.memory, data.offset, data.strides[:: 1 if order == "C" else -1])
+    array.flags.writeable = data.is_writable
+    return array
 
 
 class LazyArray:
@@ -53,10 +86,10 @@ class Strided(LazyArray):
     def __init__(self, array: np.ndarray) -> None:
         super().__init__(array.dtype, array.shape)
         # Copying a structured array by its fields would leave the padding between them uninitialized.
-        self._array = array.view(f"V{array.itemsize}") if array.dtype.names else array
+        self.array = array.view(f"V{array.itemsize}") if array.dtype.names else array
 
     def read(self, start: int, stop: int) -> memoryview:
-        array = self._array
+        array = self.array
         row_bytes = self.nbytes // len(array)
         first, last = start // row_bytes, -(-stop // row_bytes)
         if array.ndim == 1 or row_bytes <= stop - start:
@@ -113,7 +146,7 @@ def bundled(value: Any) -> Any:
         return value
     dtypes = list(map(_DTYPE, arrays))
     distinct = dict(zip(map(id, dtypes), dtypes, strict=True)).values()
-    if len(set(map(id, arrays))) < len(arrays) or not all(map(is_simple, distinct)):
+    if not all(map(is_simple, distinct)) or any_overlap(arrays):
         return value
     return Bundle(list(value), arrays)
 

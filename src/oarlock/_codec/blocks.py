@@ -1,27 +1,37 @@
 """A pickle and its buffers as one run of bytes, which is read in ranges and never joined unless asked.
 
 A block is a table of lengths, the pickle, and then the buffers, each on a 64-byte boundary. The receiver
-keeps a block in one piece of memory, and its arrays are views of that.
+keeps a block in one piece of memory, and its arrays are views of that. A flag says that further bodies
+follow, for arrays that overlap (views.py).
 """
 
 from __future__ import annotations
 
 import bisect
 import itertools
+import marshal
 import pickle
 import struct
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from oarlock._codec.arrays import ALIGN, PADDINGS, LazyArray, bytes_of
+from oarlock._codec.arrays import ALIGN, PADDINGS, LazyArray, SharedMemory, View, bytes_of
 
 _BRIEF_BYTES = 1 << 20
+_CANONICAL, _HAS_VIEWS = 1, 2
 
 Progress = Callable[[], object]
 Body = tuple[list[Any], list[int]]
 """The parts of a pickle or of one buffer, and their lengths in bytes."""
+
+
+class ViewTable(NamedTuple):
+    """A last body, with an entry for each of those just before it."""
+
+    parts: list[Any]
+    lengths: list[int]
 
 
 class Block:
@@ -29,7 +39,8 @@ class Block:
 
     def __init__(self, bodies: list[Body], canonical: bool = False) -> None:
         sizes = [sum(lengths) for _, lengths in bodies]
-        table = struct.pack(f"<II{len(sizes)}Q", len(sizes), canonical, *sizes)
+        flags = _CANONICAL * canonical | _HAS_VIEWS * (type(bodies[-1]) is ViewTable)
+        table = struct.pack(f"<II{len(sizes)}Q", len(sizes), flags, *sizes)
         self._parts: list[Any] = [table]
         self._lengths, at = [len(table)], len(table)
         for (parts, lengths), size_bytes in zip(bodies, sizes, strict=True):
@@ -40,7 +51,7 @@ class Block:
             self._lengths += lengths
             at += padding + size_bytes
         self._starts = [0, *itertools.accumulate(self._lengths)]
-        self.lazy = any(isinstance(parts[0], LazyArray) for parts, _ in bodies)
+        self.lazy = any(isinstance(parts[-1], LazyArray) for parts, _ in bodies)
         self.size_bytes = at
 
     def whole(self) -> bytes:
@@ -116,6 +127,14 @@ class _Reader:
         raise pickle.UnpicklingError("protocol 5 has no lines")
 
 
+def _with_views(bodies: list[Any]) -> list[Any]:
+    for has_only_tensors, views in reversed(marshal.loads(bodies.pop())):
+        memory = SharedMemory.over(bodies.pop(), has_only_tensors)
+        for index, *place in views:
+            bodies[index] = View(memory, *place)
+    return bodies
+
+
 def load(
     data: bytes | bytearray | memoryview, on_progress: Progress | None = None, seeds: Sequence[object] = ()
 ) -> Any:
@@ -125,13 +144,13 @@ def load(
     those that the pickler's memo was seeded with.
     """
     block = memoryview(bytearray(data) if isinstance(data, bytes) else data)
-    count, canonical = struct.unpack_from("<II", block)
+    count, flags = struct.unpack_from("<II", block)
     bodies, at = [], 8 * (count + 1)
     for length in struct.unpack_from(f"<{count}Q", block, 8):
         at += -at % ALIGN
         bodies.append(block[at : at + length])
         at += length
-    text, buffers = bodies[0], [*seeds, *bodies[1:]]
-    if canonical or (on_progress and len(text) > _BRIEF_BYTES):
+    text, buffers = bodies[0], [*seeds, *(_with_views(bodies[1:]) if flags & _HAS_VIEWS else bodies[1:])]
+    if flags & _CANONICAL or (on_progress and len(text) > _BRIEF_BYTES):
         return _Unpickler(_Reader(text, on_progress), buffers=buffers).load()
     return pickle.loads(text, buffers=buffers)

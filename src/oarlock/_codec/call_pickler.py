@@ -89,7 +89,7 @@ class CallPickler(Pickler):
         self.used_tokens: dict[int, bytes] = {}
         self.memo = _MEMO
         self.scope = {}
-        self.handles = []
+        self.handles, self.object_arrays = [], []
         self.pins: list[Any] = []
         self.functions: list[FunctionType] = []
         self.classes: list[SentClass] = []

@@ -117,7 +117,8 @@ class Encoder:
             brought = pickler.pickle((fn, args, kwargs), self._known)
             text, handles, pins, named = pickler.text, pickler.handles, pickler.pins, pickler.classes
             payload: bytes | Serialized
-            if not pickler.buffers and len(text) == 1 and len(whole := PREFIX + text[0]) <= limit_bytes:
+            has_arrays = pickler.buffers or pickler.object_arrays
+            if not has_arrays and len(text) == 1 and len(whole := PREFIX + text[0]) <= limit_bytes:
                 form, payload = PICKLE, whole
             else:
                 form, payload = BLOCK, Serialized.of(pickler.written(), handles)
@@ -178,10 +179,10 @@ class Encoder:
                 refs.append(arg)
                 flat_args[index] = (arg.key,)
             else:
-                # An array that is passed twice must arrive as one, which takes pickle.
-                if tail and any(arg is other for other in tail):
-                    return None
                 if not (flat := flatten(arg, tail, tail_bytes, limit_bytes)):
+                    return None
+                # Arrays that overlap must arrive so, which takes pickle.
+                if len(tail) > 2 and any(np.may_share_memory(arg, other) for other in tail[2::2]):
                     return None
                 flat_args[index], tail_bytes = flat, flat[-1]
         if tail or kwargs:

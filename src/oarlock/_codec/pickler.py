@@ -15,7 +15,7 @@ from typing import Any, ClassVar
 
 import numpy as np
 
-from oarlock._codec import copied_modules, functions, generic_models, hints, module_functions
+from oarlock._codec import copied_modules, functions, generic_models, hints, module_functions, views
 from oarlock._codec.arrays import Bundle, LazyArray, Strided, is_simple, reduce_subclass, unbundle, view_array
 from oarlock._codec.blocks import Body, Progress
 from oarlock._codec.exceptions import reduce_exception
@@ -25,7 +25,7 @@ from oarlock._codec.sent_modules import packages_of, sent, with_check
 from oarlock._codec.tensors import is_tensor, reduce_tensor
 from oarlock._compat.classes import is_heap_type
 from oarlock._compat.enums import enum_members
-from oarlock._compat.pickling import SINGLETONS, cloudpickle_reducers
+from oarlock._compat.pickling import SINGLETONS, cloudpickle_reducers, pickled
 
 _REDUCERS: dict[type, Callable[[Any], Any]] = cloudpickle_reducers() | {
     CodeType: functions.reduce_code,
@@ -65,7 +65,7 @@ def is_left_to_pickle(cls: type) -> bool:
 
 
 class Pickler(pickle.Pickler):
-    __slots__ = ("bodies", "buffers", "handles", "scope", "text")
+    __slots__ = ("bodies", "buffers", "handles", "object_arrays", "scope", "text")
     may_be_resized: ClassVar[bool] = False
     """Whether other threads are free to change the value until it has been sent."""
 
@@ -76,6 +76,7 @@ class Pickler(pickle.Pickler):
         self.scope: functions.Scope = {}
         """Always empty here. Each pickle holds it once, and the receiver fills its copy."""
         self.bodies: dict[pickle.PickleBuffer, Body] = {}
+        self.object_arrays: list[np.ndarray] = []
         # Pickle hands a large `bytes` to `write` as it is, so collecting the writes copies nothing.
         write = functools.partial(_write_and_report, text, on_progress) if on_progress else text.append
         super().__init__(SimpleNamespace(write=write), 5, buffer_callback=self.buffers.append)
@@ -91,10 +92,15 @@ class Pickler(pickle.Pickler):
     def written(self) -> list[Body]:
         if bytearray in map(type, self.text):
             _freeze_bytearrays(self.text)
-        bodies = [(self.text.copy(), list(map(len, self.text)))]
-        return bodies + [
-            self.bodies.get(each) or ([each.raw()], [each.raw().nbytes]) for each in self.buffers
-        ]
+        if self.object_arrays:
+            views.refuse_overlaps(self.object_arrays, self._objects)
+        bodies = [self.bodies.get(each) or ([each.raw()], [each.raw().nbytes]) for each in self.buffers]
+        if len(bodies) > 1:
+            bodies = views.join_overlaps(bodies, self._objects)
+        return [(self.text.copy(), list(map(len, self.text))), *bodies]
+
+    def _objects(self) -> list[Any]:
+        return [each for _, each in pickled(self).values()]
 
     def reduce_class(self, cls: type) -> Any:
         raise NotImplementedError
@@ -171,6 +177,7 @@ class Pickler(pickle.Pickler):
         if type(array) not in (np.ndarray, np.memmap):
             return reduce_subclass(array)
         if (dtype := array.dtype).hasobject:
+            self.object_arrays += [array] if array.size else []
             return NotImplemented
         if not array.nbytes:
             return np.ndarray, (array.shape, dtype)

@@ -139,6 +139,7 @@ class _FingerprintPickler(_AttributePickler):
 
     def reset(self) -> None:
         self.clear_memo()
+        self.object_arrays.clear()
         for collected in (self.text, self.buffers, self.bodies, self.handles, self.classes, self.methods):
             collected.clear()
 

@@ -5,7 +5,6 @@ PyTorch is optional. It is imported only to rebuild a tensor, so only by a progr
 
 from __future__ import annotations
 
-import ctypes
 import functools
 import sys
 from collections.abc import Callable
@@ -13,14 +12,17 @@ from typing import Any, TypeAlias
 
 import numpy as np
 
+from oarlock._codec.arrays import Memory, SharedMemory
 from oarlock._codec.attributes import pickles_itself, restore, state_of
-from oarlock._codec.movable import Movable
+from oarlock._codec.movable import Gathered, Movable
 from oarlock._compat.torch_tensors import (
     as_plain_tensor,
     as_tensor_subclass,
     completed,
     recording_test,
     warn_of_hooks,
+    with_memory,
+    with_signs_flipped,
 )
 
 _BITS = {1: "|u1", 2: "=u2", 4: "=u4", 8: "=u8", 16: "=c16"}
@@ -44,12 +46,6 @@ def dtype_named(name: str) -> np.dtype:
 
 def _is_extension(name: str) -> bool:
     return name == "bfloat16" or name.startswith("float8_")
-
-
-class Memory(ctypes.c_char * (1 << 46)):  # type: ignore[misc]
-    """Shows NumPy the memory at an address. `Tensor.numpy` would forbid resizing the storage for ever."""
-
-    __slots__ = ("storage",)
 
 
 def is_dense(tensor: Any) -> bool:
@@ -148,6 +144,8 @@ def _from_bits(
     import torch
 
     tensor = torch.empty(0, dtype=dtype, device="cpu")
+    if isinstance(shared := bits.base, SharedMemory):
+        return tensor.set_(*_place_in(shared, bits), shape, _reopened(shape, strides, bits))
     storage = tensor.untyped_storage()
     if bits.size:
         storage = torch.from_numpy(bits.reshape(-1).view(np.uint8)).untyped_storage()
@@ -155,14 +153,39 @@ def _from_bits(
     return tensor.set_(storage.clone() if resizable else storage, 0, shape, strides)
 
 
-def _movable_bits(tensor: Any) -> np.ndarray | Movable:
-    bits = Movable(tensor, np.dtype(_BITS[tensor.element_size()]))
-    if not (tensor.is_conj() or tensor.is_neg()):
-        return bits if tensor.is_contiguous() else bits.gathered()
-    strides = _dense_strides(bits.shape, list(range(tensor.ndim)))
-    copy = _from_bits(bits.gathered(), tensor.dtype, bits.shape, strides, False)
-    copy = copy.conj() if tensor.is_conj() else copy
-    return _bits_of(-copy if tensor.is_neg() else copy)
+def _place_in(shared: SharedMemory, bits: np.ndarray) -> tuple[Any, int]:
+    """The one storage of all the tensors that overlap there, and the offset of `bits` in it."""
+    import torch
+
+    whole = np.frombuffer(shared.data, np.uint8)
+    if shared.storage is None:
+        storage = torch.from_numpy(whole).untyped_storage()
+        shared.storage = storage.clone() if shared.has_only_tensors else storage
+    offset, rest = divmod(bits.ctypes.data - whole.ctypes.data, bits.itemsize)
+    if rest:
+        raise TypeError("tensors overlap in the middle of their elements: send a clone of each")
+    return shared.storage, offset
+
+
+def _reopened(shape: tuple[int, ...], closed: tuple[int, ...], bits: np.ndarray) -> list[int]:
+    """The strides of a tensor whose elements, in the order of `_in_memory_order`, lie as those of `bits`."""
+    strides = list(closed)
+    axes = [axis for axis in _memory_order(closed) if shape[axis] > 1 and closed[axis]]
+    steps = [step for length, step in zip(bits.shape, bits.strides, strict=True) if length > 1]
+    for axis, step in zip(axes, steps, strict=True):
+        strides[axis] = step // bits.itemsize
+    return strides
+
+
+def _movable_bits(tensor: Any) -> Movable:
+    kind = Movable if tensor.is_contiguous() else Gathered
+    return kind.of(tensor, np.dtype(_BITS[tensor.element_size()]))
+
+
+def _with_signs(is_conj: bool, is_neg: bool, *arguments: Any) -> Any:
+    """For a tensor that was lazily conjugated or negated. It stays so only if it shares its memory."""
+    tensor = with_signs_flipped(_from_bits(*arguments), is_conj, is_neg)
+    return tensor if isinstance(arguments[0].base, SharedMemory) else tensor.resolve_conj().resolve_neg()
 
 
 def reduce_tensor(tensor: Any, may_move: bool = False, with_flags: bool = True) -> Any:
@@ -180,12 +203,15 @@ def reduce_tensor(tensor: Any, may_move: bool = False, with_flags: bool = True) 
     if pickles_itself(kind, bases, ["__reduce_ex__"]):
         return NotImplemented
     if is_dense(tensor):
-        plain = as_plain_tensor(tensor)
+        plain = with_memory(as_plain_tensor(tensor))
+        plain = with_signs_flipped(plain, *(signs := (plain.is_conj(), plain.is_neg())))
         in_order, strides = _in_memory_order(plain)
         resizable = with_flags and plain.untyped_storage().resizable()
         is_movable = may_move and resizable and plain.numel() and plain.untyped_storage().nbytes()
         bits = _movable_bits(in_order) if is_movable else _bits_of(in_order)
         data: Any = _from_bits, (bits, plain.dtype, tuple(plain.shape), strides, resizable)
+        if any(signs):
+            data = _with_signs, (*signs, *data[1])
     elif tensor.layout is not torch.strided and (tensor.requires_grad or kind is not torch.Tensor):
         # PyTorch's pickling of sparse tensors forgets `requires_grad`.
         data = _same, (as_plain_tensor(tensor),)
@@ -218,11 +244,15 @@ def _in_memory_order(tensor: Any) -> tuple[Any, tuple[int, ...]]:
     strides = tensor.stride()
     if 0 in strides:
         tensor = tensor[tuple(slice(None if stride else 1) for stride in strides)]
-    order = sorted(range(len(strides)), key=lambda axis: -strides[axis])
+    order = _memory_order(strides)
     if not (in_order := tensor.permute(order)).is_contiguous():
         dense = _dense_strides(tensor.shape, order)
         strides = tuple(stride and closed for stride, closed in zip(strides, dense, strict=True))
     return in_order, strides
+
+
+def _memory_order(strides: tuple[int, ...]) -> list[int]:
+    return sorted(range(len(strides)), key=lambda axis: -strides[axis])
 
 
 def _dense_strides(shape: tuple[int, ...], order: list[int]) -> tuple[int, ...]:

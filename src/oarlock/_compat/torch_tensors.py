@@ -70,6 +70,17 @@ def warn_of_hooks(tensor: Any) -> None:
         torch.utils.hooks.warn_if_has_hooks(tensor)
 
 
+def with_memory(tensor: Any) -> Any:
+    """Autograd stands for a derivative of zero by a tensor that has none."""
+    return tensor.new_zeros(tensor.shape) if tensor._is_zerotensor() else tensor
+
+
+def with_signs_flipped(tensor: Any, conj: bool, neg: bool) -> Any:
+    """The same memory, read as its conjugate or its negative."""
+    tensor = tensor.conj() if conj else tensor
+    return tensor._neg_view() if neg else tensor
+
+
 def lacks_elements(tensor: Any) -> bool:
     """Whether it is a meta tensor, or a fake one, which claims to be on a real device."""
     return bool(tensor.is_meta or isinstance(tensor, sys.modules["torch"]._subclasses.FakeTensor))

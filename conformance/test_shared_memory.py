@@ -1,0 +1,68 @@
+"""Tensors that overlap in one value arrive overlapping, as they do after `torch.save`."""
+
+import numpy as np
+import pandas as pd
+import pytest
+import torch
+
+import oarlock
+
+VIEWS = {
+    "a row": lambda whole: [whole, whole[1]],
+    "shifted columns": lambda whole: [whole[:, 1:3], whole[:, 2:4].T],
+    "an expanded column": lambda whole: [whole[:, 2], whole[:, 2:3].expand(4, 3), whole[1:2, None]],
+    "other dtypes": lambda whole: [
+        whole.view(torch.uint8)[0, 3:],
+        whole[0, 1:],
+        whole.view(torch.int64)[:, 1],
+    ],
+    "a parameter": lambda whole: [whole[0], torch.nn.Parameter(whole)],
+    "an array": lambda whole: [whole[2:], whole.numpy()[:, 1]],
+    "a conjugate": lambda whole: [each := whole.view(torch.complex64), each.conj(), each.conj().imag],
+}
+
+
+@pytest.fixture(scope="module")
+def session():
+    with oarlock.Session(1, preload=["torch"]) as opened:
+        yield opened
+
+
+@pytest.mark.parametrize("case", VIEWS)
+def test_a_write_through_one_view_shows_in_the_others(session, case):
+    views_of = VIEWS[case]
+
+    def make():
+        return views_of(torch.arange(24.0).reshape(4, 6))
+
+    def write(views):
+        views[0].add_(1)
+        return [each.tolist() for each in views]
+
+    assert session.call(write, make()).get() == write(make())
+    assert write(session.call(make).get()) == write(make())
+    assert write(session.put(make()).get()) == write(make())
+
+
+def test_overlapping_tensors_can_still_be_resized(session):
+    whole = torch.zeros(4)
+    assert session.call(lambda both: len(both[0].resize_(9)), [whole, whole[1:]]).get() == 9
+
+
+def test_frames_that_share_memory_until_a_write_stay_independent(session):
+    def write(frame, other, column):
+        frame.iloc[0, 0] = 7
+        return other.iloc[0, 0], column.iloc[0]
+
+    frame = pd.DataFrame({"x": np.zeros(3), "name": np.array([(), (), None], object)})
+    assert session.call(write, frame, frame.reset_index(drop=True), frame["x"]).get() == (0, 0)
+
+
+def test_a_derivative_of_zero_that_has_no_memory_travels_both_ways(session):
+    def curvature():
+        x = torch.tensor([1.0, -2.0], requires_grad=True)
+        (slope,) = torch.autograd.grad(x.abs().sum(), x, create_graph=True)
+        return torch.autograd.grad(slope, x, torch.ones(2))[0]
+
+    assert session.call(curvature).get().tolist() == [0, 0]
+    assert session.call(torch.Tensor.tolist, curvature()).get() == [0, 0]
