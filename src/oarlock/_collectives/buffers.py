@@ -19,6 +19,8 @@ _BLOCK_BYTES = 4 << 20
 _MAX_DTYPE_CHARS, _MAX_DIMENSIONS = 200, 64
 _FLAT = int, float, np.generic, str, bytes, bytearray, memoryview, ArrayType, mmap, range, dict
 """NumPy finds no arrays in these."""
+new_array: Callable[[Any, np.dtype], np.ndarray] = np.ndarray
+"""Takes a shape and a dtype. `np.empty` would widen strings of no width."""
 
 
 def as_array(x: Any) -> np.ndarray:
@@ -29,7 +31,8 @@ def as_array(x: Any) -> np.ndarray:
         return x
     if hasattr(x, "__array__"):
         x = np.asanyarray(x)
-    if (masked := sys.modules.get("numpy.ma")) and _holds(x, masked.MaskedArray):
+    # Another stream may be half way through importing it.
+    if (masked := getattr(sys.modules.get("numpy.ma.core"), "MaskedArray", None)) and _holds(x, masked):
         raise TypeError(
             "a collective would drop this array's mask: pass x.filled(value), or use one that takes any "
             "value, such as allgather_object"
@@ -137,7 +140,7 @@ def destination(
         flags = (array := to_overwrite(out)).flags
     if array.dtype != dtype or array.shape != shape:
         if array.shape == shape and not array.dtype.isnative and array.dtype.newbyteorder("=") == dtype:
-            return np.empty(shape, dtype)
+            return new_array(shape, dtype)
         raise ValueError(f"out is {array.dtype} {array.shape}, but the result is {dtype} {shape}")
     if flags.c_contiguous and (
         in_place
@@ -145,7 +148,7 @@ def destination(
         else array.base is source.base is None or not np.may_share_memory(array, source)
     ):
         return array
-    return np.empty(shape, dtype)
+    return new_array(shape, dtype)
 
 
 def deliver(result: np.ndarray, out: Any, moved: Callable[[], None]) -> Any:
@@ -158,7 +161,7 @@ def contiguous(array: np.ndarray, moved: Callable[[], None], dtype: np.dtype | N
     """`array` itself, if it is in C order and no other `dtype` is wanted."""
     if dtype is None and array.flags.c_contiguous:
         return array
-    _copy(array, result := np.empty(array.shape, array.dtype if dtype is None else dtype), moved)
+    _copy(array, result := new_array(array.shape, array.dtype if dtype is None else dtype), moved)
     return result
 
 

@@ -14,7 +14,7 @@ import numpy as np
 
 from oarlock._codec.tensors import is_tensor
 from oarlock._codec.values import Serialized, allocate, load
-from oarlock._collectives.buffers import as_array, new_tensor
+from oarlock._collectives.buffers import as_array, new_array, new_tensor
 from oarlock._collectives.communicator import Communicator
 from oarlock._collectives.data_movement import ALLGATHER, ALLTOALL
 from oarlock._collectives.matching import OWN_SCOPE
@@ -173,4 +173,4 @@ def _new_rows(x: Any, rows: np.ndarray, count: int) -> tuple[Any, np.ndarray]:
     shape = count, *rows.shape[1:]
     if x is not rows and is_tensor(x):
         return (tensor := new_tensor(shape, rows.dtype)), as_array(tensor)
-    return (array := np.empty(shape, rows.dtype)), array
+    return (array := new_array(shape, rows.dtype)), array

@@ -22,7 +22,7 @@ from msgspec.structs import replace
 
 from oarlock._codec.tensors import to_array
 from oarlock._codec.values import allocate
-from oarlock._collectives.buffers import new_tensor
+from oarlock._collectives.buffers import new_array, new_tensor
 from oarlock._collectives.communicator import break_off
 from oarlock._collectives.links import Links
 from oarlock._collectives.revocation import Stamp
@@ -246,7 +246,7 @@ class Reader(_Direction):
             elif header.kind == "tensor":
                 array = to_array(value := new_tensor(header.shape, header.dtype))
             else:
-                value = array = np.empty(header.shape, header.dtype)
+                value = array = new_array(header.shape, header.dtype)
             self.stream.receive_chunks(self.count[0] + 1, array, self._on_progress)
             self.count[0] += 1
             return value

@@ -16,7 +16,7 @@ from typing import Any
 import numpy as np
 
 from oarlock._codec.tensors import Elements, plain_elements
-from oarlock._collectives.buffers import new_tensor
+from oarlock._collectives.buffers import new_array, new_tensor
 from oarlock._collectives.messages import Form, Kind, Reader, Writer, pack_form, unpack_form
 from oarlock._collectives.nonblocking import Driver
 from oarlock._collectives.revocation import Stamp
@@ -60,7 +60,7 @@ class Inlet(Route):
 
         A route with no `driver` is for the driver's own steps, which call `fill`.
         """
-        super().__init__(*_arguments(reader, driver, (reader, "made_an_object", *unset), np.empty))
+        super().__init__(*_arguments(reader, driver, (reader, "made_an_object", *unset), new_array))
         self._first_taken = taken
 
     @staticmethod

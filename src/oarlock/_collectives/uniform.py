@@ -20,6 +20,7 @@ from oarlock._collectives.buffers import (
     deliver,
     describe,
     destination,
+    new_array,
     new_tensor,
     to_overwrite,
     writable,
@@ -46,7 +47,7 @@ _MOST_FITTED_ROUNDS = 16
 """Past this a move gets a plan of its own, in which a long part has the room that short ones leave."""
 _REDUCE_SCATTER = Pattern("reduce_scatter", scattered=True)
 _NOTHING = np.empty(0, np.uint8)
-_ndarray, _empty, _INT64 = np.ndarray, np.empty, np.dtype(np.int64)
+_ndarray, _INT64 = np.ndarray, np.dtype(np.int64)
 
 
 class _Call(NamedTuple):
@@ -95,7 +96,7 @@ class UniformCollectives:
     def allreduce(self, x: Any, op: str = "sum", *, out: Any = None, _name: str = "allreduce") -> Any:
         """Combines the members' `x`. An integer that does not fit raises `OverflowError` on all."""
         if type(x) is _ndarray:
-            result = _empty(x.shape, x.dtype) if out is None else out
+            result = new_array(x.shape, x.dtype) if out is None else out
             if self._comm.repeat(self._reductions, _name, op, x, result):
                 return result
         self._finish_pending()
@@ -111,7 +112,7 @@ class UniformCollectives:
             return self.allreduce(self._native(source), op, out=out, _name=_name)
         plan, result_dtype, _, _ = self._reduction(_name, op, dtype, shape)
         dtype = _with_metadata(result_dtype, dtype)
-        result = np.empty(shape, dtype) if out is None else destination(out, dtype, shape, source, True)
+        result = new_array(shape, dtype) if out is None else destination(out, dtype, shape, source, True)
         self._comm.run(plan, source, result)
         return result if out is None or out is result else deliver(result, out, self._health.moved)
 
@@ -167,7 +168,7 @@ class UniformCollectives:
             what = f"{name} of rows of {describe(rows.dtype, rows.shape[1:])} of int64 ({len(counts)},)"
             self._budget.make_room(self, 0)
             plan = self._for_parts[key] = self._comm.plan(what, move_steps, ALLGATHER, 0, 8 * len(counts))
-        self._comm.run(plan, np.array(counts, _INT64), matrix := _empty((self.size, len(counts)), _INT64))
+        self._comm.run(plan, np.array(counts, _INT64), matrix := new_array((self.size, len(counts)), _INT64))
         return matrix
 
     def _move_parts(
@@ -242,7 +243,7 @@ class UniformCollectives:
         if wants_tensor:
             out = new_tensor(shape, dtype)
         in_place = pattern is BROADCAST  # In the others, rows arrive while some are still leaving.
-        result = np.empty(shape, dtype) if out is None else destination(out, dtype, shape, source, in_place)
+        result = new_array(shape, dtype) if out is None else destination(out, dtype, shape, source, in_place)
         self._comm.run(plan, source, result)
         return result if out is None or out is result else deliver(result, out, self._health.moved)
 
