@@ -92,3 +92,18 @@ def test_a_module_of_code_and_constants_travels_and_its_classes_keep_their_state
     assert session.call(through_the_module).get() == (2, 5, 2)
     assert session.put(through_the_module).get()() == (1, 5, 2)
     assert session.call(module.scaler([1])).get() == [1, 1]
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "def f(): setattr(f, 'last', 1)",
+        "def f(): vars(f)['last'] = 1",
+        "def note(owner): owner.last = 1\ndef g(): pass\ndef f(): note(g)",
+        "async def f(): setattr(f, 'last', 1)",
+    ],
+)
+def test_a_command_fails_if_it_leaves_state_on_one_of_the_modules_functions(session, module, source):
+    exec(source, vars(module))
+    with pytest.raises(oarlock.CommandError, match=r"the attribute last.*py_modules"):
+        session.call(module.f).get()

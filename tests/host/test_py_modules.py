@@ -346,3 +346,26 @@ def test_a_damaged_archive_is_not_unpacked(tmp_path):
     with pytest.raises(ValueError, match="checksum"):
         unpack_files(archive[:-1] + b"2", tmp_path / "copy")
     assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize(
+    ("value", "read"), [("{}", "SCALE"), ("dict(by={}, of={{'a', 'b'}})", "SCALE['by']")]
+)
+def test_a_lambda_of_older_code_is_refused_if_its_globals_have_changed(value, read, write):
+    source = f"""
+        SCALE, offset = {value}, 0
+        def scaled(x): return x * {read}
+        def unscaler():
+            global offset
+            offset = 1
+            return lambda x: scaled(x) // {read} + offset
+    """
+    write("sent.py", source.format(10))
+    unscale = (old := importlib.import_module("sent")).unscaler()
+    with oarlock.Session(1, py_modules=[old]) as first:
+        assert first.call(unscale, 5).get() == 6
+        write("sent.py", source.format(1000))
+        with first.restart() as second:
+            with pytest.raises(oarlock.CommandError, match=r"sent\.SCALE, which differs .* Reload it"):
+                second.call(unscale, 5).get()
+            assert second.call(importlib.reload(old).unscaler(), 5).get() == 6

@@ -54,6 +54,8 @@ class Registry:
         """Held while a class is built, updated or compared with its record."""
         self.by_uid: weakref.WeakValueDictionary[bytes, ClassRecord] = weakref.WeakValueDictionary()
         self.by_class: WeakIdentityMap[ClassRecord] = WeakIdentityMap()
+        self.holdings = 0
+        """Grows whenever workers may have got a class with other mutable objects."""
         os.register_at_fork(after_in_child=lambda: setattr(self, "lock", threading.RLock()))
 
 
@@ -79,6 +81,8 @@ class ClassRecord:
         """By attribute, the objects that came in it and have cached properties, and what those may share."""
         self.named: dict[str, list[int]] = {}
         """On the class's owner, by attribute, the positions of the containers that workers remember."""
+        self.object_ids = frozenset[int]()
+        """On the class's owner, those of the mutable objects that it last held. Some may have gone."""
         self.is_controllers = False
         """Whether a command has brought it."""
         self.is_used = False

@@ -7,8 +7,10 @@ No reading of the code can tell whether it changes an object, so any object that
 from __future__ import annotations
 
 import functools
-from collections.abc import Iterable
-from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
+import threading
+import weakref
+from collections.abc import Awaitable, Iterable
+from types import BuiltinFunctionType, CoroutineType, FunctionType, MethodType, ModuleType
 from typing import Any, NoReturn
 
 from oarlock._codec import cached
@@ -17,6 +19,8 @@ from oarlock._codec.names import is_sent_by_value, name_of
 
 _MADE_FOR_EACH_CALL = ("torch.autograd.grad_mode",)
 """A decorator such as `torch.no_grad()` only clones its object."""
+watched: dict[weakref.ref[FunctionType], int] = {}
+"""The copies of such modules' functions that have arrived, each with the thread that is to check it."""
 
 
 def check(
@@ -25,8 +29,11 @@ def check(
     assigned: Iterable[str],
     cells: list[Any],
     attributes: Iterable[tuple[str, str]],
-) -> None:
-    """`used` are the globals in its code. The functions that it leads to are checked as they travel."""
+) -> bool:
+    """`used` are the globals in its code. The functions that it leads to are checked as they travel.
+
+    Returns whether such a module keeps the function.
+    """
     namespace, name = function.__globals__, function.__qualname__
     own = dict(zip(function.__code__.co_freevars, cells, strict=True))
     if is_sent_by_value(module := str(namespace.get("__name__"))):
@@ -48,6 +55,37 @@ def check(
         own["a default"] = (*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values())
         for variable, value in own.items():
             _check_value(module, f"{variable} of {name}", value)
+        return True
+    return False
+
+
+class Watch:
+    """Has the receiver watch its copy of a function, to which any code can give an attribute."""
+
+    def __init__(self, function: FunctionType) -> None:
+        self._function = function
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _watch, (self._function,)
+
+
+def _watch(copy: FunctionType) -> None:
+    watched[weakref.ref(copy, lambda gone: watched.pop(gone, None))] = threading.get_ident()
+
+
+def checked(result: Any) -> Any:
+    """A command's result, unless the command has left state on a function that it brought."""
+    if type(result) is CoroutineType:
+        return _checked_later(result)
+    for reference, thread in watched.copy().items():
+        if thread == threading.get_ident() and watched.pop(reference, 0) and (copy := reference()):
+            for name in _without_pythons(vars(copy)):
+                _refuse(copy.__module__, f"a command gives {copy.__qualname__} the attribute {name}")
+    return result
+
+
+async def _checked_later(command: Awaitable[Any]) -> Any:
+    return checked([await command])[0]
 
 
 def reduce(module: ModuleType) -> tuple[Any, ...]:

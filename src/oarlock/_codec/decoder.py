@@ -20,6 +20,7 @@ from oarlock._codec import classes, functions, methods
 from oarlock._codec.arrays import view_array
 from oarlock._codec.blocks import Progress, load
 from oarlock._codec.classes import ClassRecord
+from oarlock._codec.copied_modules import checked, watched
 from oarlock._codec.flat import unflatten
 from oarlock._codec.names import known_places, look_up
 from oarlock._codec.namespaces import kept, load_or_undo
@@ -254,7 +255,8 @@ class Decoder:
         self._before_call()
         if self.on_call:
             self.on_call(function)
-        return function(*args, **kwargs)
+        result = function(*args, **kwargs)
+        return checked(result) if watched else result
 
 
 def remedy_for(error: BaseException) -> str:

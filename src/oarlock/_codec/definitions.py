@@ -14,6 +14,7 @@ import contextlib
 import itertools
 import sys
 import weakref
+from abc import get_cache_token
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
@@ -234,8 +235,23 @@ class Definitions:
         for sent in named:
             if sent.named_to is not ranks:
                 for each in sent.family:
+                    is_new = each.record not in self._users
                     self._users.setdefault(each.record, set()).update(ranks)
+                    registry.holdings += is_new and bool(each.containers)
                 sent.named_to = ranks
+
+    def holders(self) -> list[ClassRecord]:
+        """The classes with mutable objects that any stream's commands have named."""
+        return [each for key in self._users.keyrefs() if (each := key()) and each.object_ids]
+
+    def current_class(self, cls: type) -> SentClass:
+        """Sends it only if it has changed."""
+        sent = self.sent_class(cls)
+        if not (sent and sent.abc_token == get_cache_token() and is_unchanged(sent.guard, None)) or (
+            sent.with_data and not all(each.is_current() for each in sent.with_data)
+        ):
+            sent = self.send_class(cls)
+        return sent
 
     def has_users(self, named: list[SentClass]) -> bool:
         return any(each.record in self._users for sent in named for each in sent.family)

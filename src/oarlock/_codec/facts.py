@@ -21,6 +21,7 @@ import numpy as np
 
 from oarlock._codec import cells, compiled, methods, sent_modules
 from oarlock._codec.call_pickler import CallPickler
+from oarlock._codec.classes import registry
 from oarlock._codec.constants import PICKLE_HOOKS, is_only_a_dict
 from oarlock._codec.definitions import Definitions, SentClass, SentFunction
 from oarlock._codec.marks import Marker
@@ -88,6 +89,7 @@ class Facts:
         registries = BY_VALUE_MODULES, (copyreg.dispatch_table,), sent_modules.sent
         self.guards: list[Any] = [make_guard((*registries, (sys.modules, "torch")), None), None]
         self.facts: list[Any] = [Marker, "found_assigned", Marker.found_assigned]
+        self._note(vars(registry), "holdings")
         self._note(vars(compiled), "_is_torch_named")
         require(not BY_VALUE_MODULES)
         self.captures: dict[Any, Any] = {}

@@ -18,7 +18,7 @@ from typing import Any
 from oarlock._codec import compiled, copied_modules, namespaces
 from oarlock._codec.names import BY_VALUE_MODULES, load_module, name_of
 from oarlock._codec.namespaces import Empty
-from oarlock._codec.sent_modules import check_code
+from oarlock._codec.sent_modules import EDITED, check_code, check_globals, edited, is_within
 from oarlock._compat.bytecode import attributes_of, is_generated, nested_code, variables_of
 from oarlock._compat.classes import annotations_of
 from oarlock._native import build_function
@@ -110,10 +110,11 @@ def library_of(function: FunctionType) -> str:
     return str(name) if is_standard and vars(sys.modules.get(str(name), sys)) is function.__globals__ else ""
 
 
-def _check_if_a_modules(function: FunctionType) -> None:
-    if not (is_generated(function) or library_of(function)):
-        info, cells = code_info(function.__code__), list(map(contents_of, function.__closure__ or ()))
-        copied_modules.check(function, info.globals, info.assigned, cells, info.attributes)
+def _check_if_a_modules(function: FunctionType) -> bool:
+    if is_generated(function) or library_of(function):
+        return False
+    info, cells = code_info(function.__code__), list(map(contents_of, function.__closure__ or ()))
+    return copied_modules.check(function, info.globals, info.assigned, cells, info.attributes)
 
 
 def describe(function: FunctionType) -> tuple[Any, ...]:
@@ -122,6 +123,8 @@ def describe(function: FunctionType) -> tuple[Any, ...]:
         _check_if_a_modules(function)
     namespace = function.__globals__
     module_globals = {name: namespace[name] for name in _MODULE_GLOBALS if name in namespace}
+    if edited and is_within(module_globals.get("__name__"), edited):
+        module_globals[EDITED] = True
     annotations = annotations_of(function)
     return function.__code__, labels_of(function), annotations, module_globals, library_of(function)
 
@@ -190,8 +193,8 @@ def capture(
 
     `also` is unpickled along with them.
     """
-    if BY_VALUE_MODULES and function.__module__ != "__main__":
-        _check_if_a_modules(function)
+    if BY_VALUE_MODULES and function.__module__ != "__main__" and _check_if_a_modules(function):
+        also = also, copied_modules.Watch(function)
     namespace, values, cells, attributes = function.__globals__, {}, [], None
     for name in names:
         if name in namespace:
@@ -212,6 +215,8 @@ def fill(function: FunctionType, captured: Captured) -> None:
     if namespaces.KEY in (namespace := function.__globals__) and values:
         namespaces.store(namespace, values)
     else:
+        if EDITED in namespace:
+            check_globals(namespace, values)
         namespace.update(values)
     if cells:
         closure: Any = function.__closure__

@@ -15,6 +15,7 @@ from functools import lru_cache, partial
 from types import FrameType
 from typing import Any
 
+from oarlock._codec.sent_modules import EDITED, check_globals
 from oarlock._compat.bytecode import variables_by_offset
 
 KEY = "__oarlock_namespace__"
@@ -132,6 +133,8 @@ def note_old_value(
 
 
 def store(namespace: dict[str, Any], values: dict[str, Any]) -> None:
+    if EDITED in namespace:
+        check_globals(namespace, {name: each for name, each in values.items() if each is not Empty})
     held = _loading.held
     for name, value in values.items():
         if held and is_withheld((namespace[KEY].uid, name), store, namespace, {name: value}):

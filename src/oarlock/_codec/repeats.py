@@ -67,6 +67,7 @@ class Start:
     def __init__(
         self, sent: Definitions, whole: CallPickler, function: FunctionType, arguments: Any, finish: Finish
     ) -> None:
+        require(not whole.stand_ins)
         closure = function.__closure__ if function in whole.functions else None
         named = named_in((arguments, *map(functions.contents_of, closure or ())))
         self._abc_token, facts = get_cache_token(), Facts(sent)

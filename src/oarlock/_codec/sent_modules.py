@@ -2,7 +2,7 @@
 
 Workers have the files as they were when their generation began, and the controller has whatever it once
 imported. A name simply means the receiver's own object. But an instance brings the sender's fields, and a
-function without a name brings the sender's code, so the receiver compares those with its own.
+function without a name brings the sender's code and globals, so the receiver compares those with its own.
 """
 
 from __future__ import annotations
@@ -18,13 +18,18 @@ from types import CodeType
 from typing import Any
 from weakref import WeakKeyDictionary
 
-from oarlock._compat.bytecode import nested_code
+from oarlock._codec.likeness import description, meaning
+from oarlock._compat.bytecode import nested_code, variables_of
 from oarlock._compat.classes import annotations_of
 
 sent: set[str] = set()
 """In a worker, the modules and packages that it was sent. In a controller, all that it has sent."""
 received: set[str] = set()
 """The same in a worker, and empty in a controller."""
+edited: set[str] = set()
+"""In a controller, those with a file that may have changed since it imported them."""
+EDITED = "__oarlock_edited__"
+"""Marks a copy of such a module's globals."""
 _known_fields: WeakKeyDictionary[type, tuple[tuple[str, ...], str]] = WeakKeyDictionary()
 _REMEDY = (
     "The controller and the workers have different versions of that module of py_modules. "
@@ -97,14 +102,26 @@ def check_code(code: CodeType, module_globals: dict[str, Any]) -> None:
     module = module_globals.get("__name__")
     is_from_file = is_within(module, received) and code.co_filename == module_globals.get("__file__")
     # The sender may run with `-O`.
-    if is_from_file and not any(_meaning(code) in _meanings_in(module, level) for level in range(3)):
+    if is_from_file and not any(meaning(code) in _meanings_in(module, level) for level in range(3)):
         raise TypeError(f"the sender's {code.co_qualname} is not in this worker's {module}. {_REMEDY}")
 
 
-def _meaning(code: CodeType) -> CodeType:
-    """Equal for functions that differ only in where they are."""
-    constants = tuple(_meaning(each) if type(each) is CodeType else each for each in code.co_consts)
-    return code.replace(co_consts=constants, co_firstlineno=1, co_linetable=b"")
+def check_globals(copy: dict[str, Any], values: dict[str, Any]) -> None:
+    """Raises if `values` differ from a received module's own, but for those that its functions assign."""
+    if values and is_within(module := copy["__name__"], received):
+        own = vars(importlib.import_module(module))
+        for name in (values.keys() & own.keys()) - _assigned_in(module):
+            if values[name] is not own[name] and description(values[name]) != description(own[name]):
+                raise TypeError(
+                    f"a function brings the sender's {module}.{name}, which differs from this worker's. "
+                    f"{_REMEDY}. If the program itself changes that value, pass it as an argument"
+                )
+
+
+@functools.cache
+def _assigned_in(module: str) -> frozenset[str]:
+    functions = (each for each in _meanings_in(module, 0) if each.co_name != "<module>")
+    return frozenset(name for each in functions for name in variables_of(each)[1])
 
 
 @functools.cache
@@ -113,4 +130,4 @@ def _meanings_in(module: str, optimize: int) -> frozenset[CodeType]:
         return frozenset()
     with open(spec.origin, "rb") as file:
         whole = compile(file.read(), spec.origin, "exec", dont_inherit=True, optimize=optimize)
-    return frozenset(nested_code(_meaning(whole)))
+    return frozenset(nested_code(meaning(whole)))

@@ -240,7 +240,9 @@ class Snapshot:
                 self._add_cached(name, attributes, mutable)
             # A library's own tables, such as `__pydantic_fields__`, are not the program's to share.
             containers = {
-                name: [] if name.endswith("__") else list(aliases.containers_in([value]))
+                name: aliases.shareable_in(value, pickled(attributes[name].pickler))
+                if mutable[name] and not name.endswith("__")
+                else []
                 for name, value in values.items()
             }
             skeleton = _AttributePickler(self.record)
@@ -260,7 +262,10 @@ class Snapshot:
             self.serial, self.has_data = self.record.serial, bool(self._data)
             versions = self.record.versions()
             self.containers = self._places_of(containers)
-            """By id, where the class holds each dict, list and set."""
+            """By id, where the class holds each mutable object."""
+            if self.record.object_ids != self.containers.keys():
+                self.record.object_ids = frozenset(self.containers)
+                registry.holdings += 1
             self._containers = containers  # So that no other object gets their ids.
             of_record = make_guard(((vars(self.record), "serial", ...),), None)
         methods.note_owner(cls)

@@ -14,6 +14,7 @@ from oarlock._controller.commands.api import SessionCommands
 from oarlock._controller.commands.refs import Ref
 from oarlock._controller.environment import POLL_S, ImportTimer, refusal, start_failure
 from oarlock._controller.generation import Generation
+from oarlock._controller.py_modules import edited_sources
 from oarlock._os.limits import error_quoted_in
 from oarlock._protocol.environment import Environment
 from oarlock._protocol.module_commands import check_imports, import_modules, receive_files, use_files
@@ -37,6 +38,7 @@ def load_modules(
                 _wait(generation, session.call(use_files, names, spec.generation), timer)
             # Only now. This lasts as long as the process, and a refused name may be a library's.
             sent_modules.sent.update(names)
+            sent_modules.edited.update(edited_sources(wanted.py_modules))
         if wanted.preload:
             with _refusing("preloading", spec):
                 _wait(generation, session.call(import_modules, wanted.preload), timer)

@@ -14,6 +14,7 @@ from types import ModuleType
 from typing import TypeAlias
 
 from oarlock._os.limits import exhaustion
+from oarlock._os.process_stat import program_began_s
 from oarlock._protocol.module_archive import File, pack_files
 from oarlock.errors import Refused
 
@@ -100,6 +101,24 @@ def read_sources(sources: Sources) -> bytes:
                 raise
             problem = str(error)
     raise Refused(f"py_modules cannot be read: {problem}")
+
+
+def edited_sources(sources: Sources) -> Iterator[str]:
+    """The modules whose files may have changed since this program began, and so since it imported them."""
+    began_s = program_began_s()
+    for module, source in sources:
+        try:
+            root = Path(os.fsdecode(source))
+            places = [path.lstat() for path in root.parents]
+            places += [each for _, path, status in _walk(module, root) for each in (status, path.lstat())]
+            # A folder that has only gained an entry has equal times, and one that was moved does not.
+            moved = (
+                each for each in places if not stat.S_ISDIR(each.st_mode) or each.st_ctime > each.st_mtime
+            )
+            if any(each.st_ctime >= began_s for each in moved):
+                yield module
+        except (OSError, Refused):
+            yield module
 
 
 def _listing(sources: Sources) -> list[tuple[str, Path, int, object]]:

@@ -18,6 +18,7 @@ from oarlock._io.fd_passing import FdSocket
 from oarlock._io.handshake import Hello
 from oarlock._io.loop import Loop
 from oarlock._os.process_control import flush_c_streams, set_name, signal_on_parent_exit
+from oarlock._os.process_stat import stat_of
 from oarlock.errors import ChannelError, Refused
 
 
@@ -95,21 +96,16 @@ def fork_helper(name: str, keep: Iterable[int], main: Callable[[ByteStream], obj
     return near
 
 
-def _stat(pid: int) -> list[bytes]:
-    with open(f"/proc/{pid}/stat", "rb") as file:
-        return file.read().rpartition(b")")[2].split()
-
-
 def is_stopped(pid: int) -> bool:
     try:
-        return _stat(pid)[0] == b"T"
+        return stat_of(pid)[0] == b"T"
     except OSError:
         return False
 
 
 def reaped_cpu_ns(pid: int) -> int:
     """The processor time of the children that it has waited for. Raises `OSError` if it is gone."""
-    return sum(map(int, _stat(pid)[13:15])) * 10**9 // os.sysconf("SC_CLK_TCK")
+    return sum(map(int, stat_of(pid)[13:15])) * 10**9 // os.sysconf("SC_CLK_TCK")
 
 
 def on_child_exit(loop: Loop, action: Callable[[int, int], None]) -> None:
