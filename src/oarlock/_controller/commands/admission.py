@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import contextlib
 import contextvars
+import itertools
 import math
 import threading
 import time
@@ -72,6 +73,8 @@ class Admission:
         self._movers: dict[Line, _Sleeper] = {}
         self._awaited: set[Running] = set()
         self._reported: dict[Line, contextlib.ExitStack] = {}
+        self._owing: dict[Line, set[int]] = {}
+        """By the line that they hold up, the ranks that owe progress. Replaced, and never changed."""
         self._clock = _Sleeper(generation, self._tick)
 
     def line_of(self, stream: int) -> Line:
@@ -168,7 +171,8 @@ class Admission:
                 if exclusive.keeps_caller_out():
                     continue
                 entry.unit = unit = join_unit() if join_unit else None
-                is_full = entry.line.is_full_for(unit)
+                if is_full := entry.line.is_full_for(unit, bool(own)):
+                    entry.line.full_at_s = time.monotonic()
                 if unit:
                     unit.has_waited |= is_full
                     if unit.has_waited and unit.expiry_s <= time.monotonic():
@@ -298,25 +302,45 @@ class Admission:
     def _tick(self) -> float:
         with self.lock:
             for stream, line in enumerate(self._lines.all):
-                self._tell_monitor(stream, line)
+                self._excuse_waits_for_inputs(stream, line)
+            self._tell_monitor()
         return self._keep_deadlines()
 
-    def _tell_monitor(self, stream: int, line: Line) -> None:
+    def _excuse_waits_for_inputs(self, stream: int, line: Line) -> None:
+        """The rest of an admitted step may be behind a command that needs another stream's result."""
+        if (first := line.first()) and first.unit and any(each.is_waiting for each in first.inputs):
+            owed = itertools.takewhile(lambda each: each.serial <= line.owed_until, line.entries)
+            for unit in {first.unit, *(each.unit for each in owed if each.unit and each.unit.is_admitted)}:
+                self._generation.health.note_push(stream, unit.ranks)
+
+    def _tell_monitor(self) -> None:
         """Of the waits that workers would have reported, had they got the commands.
 
-        A rank that hangs would have all work withdrawn until the command timeout. But a long command is no
-        fault while others merely wait, so the queue counts as full only while withdrawals go on.
+        A rank that hangs would have all work withdrawn or blocked until the command timeout. But a long
+        command is no fault while others merely wait, so the queue counts as full only while either goes on.
         """
-        health, first = self._generation.health, line.first()
-        if first and first.unit and any(each.is_waiting for each in first.inputs):
-            health.note_push(stream, first.unit.ranks)
-        since_s = time.monotonic() - _LATELY_S
-        line.withdrawn_at_s = {ranks: at_s for ranks, at_s in line.withdrawn_at_s.items() if at_s > since_s}
-        if line.withdrawn_at_s and line not in self._reported:
-            self._reported[line] = report = contextlib.ExitStack()
-            report.enter_context(health.blocked(stream, lambda: [*set().union(*line.withdrawn_at_s)]))
-        elif not line.withdrawn_at_s and line in self._reported:
-            self._reported.pop(line).close()
+        since_s, owing = time.monotonic() - _LATELY_S, dict[Line, set[int]]()
+        for line in self._lines.all:
+            line.withdrawn_at_s = {
+                ranks: at_s for ranks, at_s in line.withdrawn_at_s.items() if at_s > since_s
+            }
+            ahead, ranks = self._lines.holding_up(line), set[int]().union(*line.withdrawn_at_s)
+            if line.full_at_s > since_s:
+                ranks.update(*[each.ranks.members for each in ahead.in_the_way()])
+            if ranks:
+                owing.setdefault(ahead, set()).update(ranks)
+        self._owing = owing
+        for stream, line in enumerate(self._lines.all):
+            if line in owing and line not in self._reported:
+                self._reported[line] = report = contextlib.ExitStack()
+                report.enter_context(
+                    self._generation.health.blocked(stream, partial(self._ranks_owing, line))
+                )
+            elif line not in owing and line in self._reported:
+                self._reported.pop(line).close()
+
+    def _ranks_owing(self, line: Line) -> list[int]:
+        return list(self._owing.get(line, ()))
 
     def _keep_deadlines(self) -> float:
         with self.lock:

@@ -132,6 +132,7 @@ class AsyncBridge:
         finally:
             may_block.reset(token)
         context, own = contextvars.copy_context(), Ticket()
+        own.has_waited = is_quick or bool(backlog.calls) or self._exclusive.keeps_caller_out()
         context.run(ticket.set, own)
         try:
             issued = asyncio.wrap_future(backlog.add(partial(context.run, call)))

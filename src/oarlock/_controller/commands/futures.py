@@ -27,7 +27,7 @@ from oarlock._os.threads import start_thread
 from oarlock.errors import ResourceExhausted
 
 Job: TypeAlias = Callable[[], object]
-_LOOK_S = 0.001
+_LOOK_S, _SETTLING_S = 0.001, 1.0
 _STAND_IN_LOOK_S = 0.01
 _log = logging.getLogger("oarlock")
 
@@ -200,6 +200,14 @@ class Fetch(Future[Any]):
 
         Otherwise it returns False, and if the command fails, its error goes to `on_error`.
         """
+        if is_cancelled := self.leave():
+            self._callbacks.wait(
+                self._settled, _SETTLING_S
+            )  # `concurrent.futures.wait` reads only the state.
+        return is_cancelled
+
+    def leave(self) -> bool:
+        """Like `cancel`, but never waits."""
         self._is_abandoned = True
         self._on_abandoned()
         return bool(self._in_line and self._in_line.cancel()) and self.cancelled()
@@ -213,8 +221,9 @@ class Fetch(Future[Any]):
 
     def settle_cancelled(self) -> None:
         """Not on the thread that cancelled, where Ctrl-C could leave waiters untold."""
-        if not self._settled.is_set and super().cancel():
-            self.set_running_or_notify_cancel()
+        with self._condition:
+            if not self._settled.is_set and super().cancel():
+                self.set_running_or_notify_cancel()
 
     def add_done_callback(self, fn: Callable[[Future[Any]], object]) -> None:
         if copy := asyncio_copy_made_by(fn):
@@ -272,7 +281,7 @@ class Fetch(Future[Any]):
                 yield from settled.wait().__await__()
             except asyncio.CancelledError:
                 if self._awaiters == 1:
-                    self.cancel()
+                    self.leave()
                 raise
             finally:
                 self._awaiters -= 1

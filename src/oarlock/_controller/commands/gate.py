@@ -12,6 +12,7 @@ from __future__ import annotations
 import contextlib
 import itertools
 import marshal
+import math
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import CancelledError
@@ -25,14 +26,16 @@ from oarlock._controller.commands.deadlines import callers_timeout_s
 from oarlock._controller.commands.exclusive_and_busy import BY_THREAD, Block, from_line
 from oarlock._controller.commands.issuers import Issuer, recovered_at_s
 from oarlock._controller.commands.lines import Entry, Reason, Running, Unit
+from oarlock._controller.commands.push_limits import PushLimits
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.refs import Ref
 from oarlock._controller.commands.results import Request
 from oarlock._controller.commands.sequencer import Look, Sequencer
 from oarlock._controller.commands.steps import inside
-from oarlock._controller.commands.tickets import ticket
+from oarlock._controller.commands.tickets import TooLate, ticket
 from oarlock._protocol import commands
 from oarlock._protocol.commands import DEFINE, INLINE_BYTES, SEND
+from oarlock.errors import Expired
 
 CommandQueue: TypeAlias = Any
 """That of queue.py, which imports this module."""
@@ -64,6 +67,8 @@ class Prepared(NamedTuple):
     staged: Staged | None = None
     is_kept: bool = False
     """Whether it was encoded before the session's first depth, and so has no remainder."""
+    waiting_since_s: float = 0
+    """Set if it has had to wait before it could join its line."""
 
     def issue(self, queue: CommandQueue) -> Any:
         """Returns the ref, if it has a result."""
@@ -97,6 +102,15 @@ class AliasedRef(Ref):
         return super().describe() if self.command else f"the result of a command that {state}"
 
 
+class _Definition(Entry):
+    """Workers may take as long over it as its caller's `busy` allows."""
+
+    def __init__(self, gate: Gate, issue: Callable[[], object]) -> None:
+        busy = gate.queue.streams.busy
+        timeout_s = busy.timeout_s() if busy.open_blocks else 0
+        super().__init__(gate.line, busy.block(timeout_s)(issue) if timeout_s else issue)
+
+
 class _Command(Entry):
     """With the caller's surroundings, which the line's thread takes on to number it."""
 
@@ -108,11 +122,14 @@ class _Command(Entry):
     remainder: Callable[[], object] | None = None
     """Stores the variables that it brings, if it is withdrawn."""
 
-    def __init__(self, gate: Gate, ranks: Ranks, issue: Callable[[], Ref | None]) -> None:
+    def __init__(self, gate: Gate, ranks: Ranks, issue: Callable[[], Ref | None], since_s: float = 0) -> None:
         super().__init__(gate.line, partial(self._issue, issue))
         self.gate, self.ranks = gate, ranks
         streams, sequencer, own = gate.queue.streams, gate.sequencer, ticket.get()
-        self.called_s = own.called_s if own else time.monotonic()
+        self.called_s = own.called_s if own else since_s or time.monotonic()
+        self.waiting_since_s = since_s
+        self.awaiters: set[object] = set()
+        """Coroutines whose fetches of its result have yet to join the line."""
         self.issuer = sequencer.callers_issuer().as_of_now()
         self.change = streams.exclusive.callers_change() if streams.exclusive.changes else 0
         self._busy_s = streams.busy.timeout_s() if streams.busy.open_blocks else 0
@@ -154,6 +171,7 @@ class _Command(Entry):
     def on_withdrawn(self) -> bool:
         if self.staged:
             self.gate.sequencer.discard_now(self.staged.transfer)
+            self.gate.pushes.note_withdrawn(self.staged.bytes_by_rank)
         if self.unit and not self.unit.is_step:
             self.gate.revoke_for(self)
         if self.unit and len(self.unit.ranks) > 1 and not self.unit.lost_input:
@@ -283,7 +301,11 @@ class Gate:
         """The latest `exclusive` block that has had a command on this stream."""
         self.sequencer.in_turn = partial(admission.after_waiting, self.line)
         self.line.numbering, self.sequencer.set_limit = self.sequencer.numbering, self.set_limit
-        self.sequencer.needs_line = self.needs_line
+        self.sequencer.needs_line, self.line.has_open_step = self.needs_line, self._has_open_step
+        self.pushes = PushLimits(queue.streams.generation, self.sequencer, queue.streams.exclusive, self.line)
+
+    def _has_open_step(self) -> bool:
+        return any(step.unit and step.unit.is_admitted for step in self.sequencer.issuers.steps.half_issued())
 
     def needs_line(self) -> bool:
         """Whether a call does even under the limit: to follow a chore, or to share its step's fate."""
@@ -306,27 +328,50 @@ class Gate:
         queue, payload = self.queue, prepared.payload
         if isinstance(payload, Serialized):
             if payload.size_bytes > INLINE_BYTES:
-                # Pushing what is too late to run would make the calls behind it late too.
-                if prepared.kind == commands.CALL and self._waited_s() > self._timeout_s():
-                    with contextlib.suppress(_MustPush):
-                        return self.submit(prepared._replace(payload=b""))
-                with queue.transfer() as transfer:
-                    staged = Staged(transfer, queue.stage(transfer, payload, prepared.ranks, prepared.detail))
-                    detail, name = prepared.detail | commands.STAGED, marshal.dumps(transfer)
-                    return self.submit(prepared._replace(detail=detail, payload=name, staged=staged))
+                return self._push(prepared, payload)
             prepared = prepared._replace(payload=payload.whole())
         elif isinstance(payload, list):
             prepared = prepared._replace(payload=b"".join(payload))
         if not prepared.brought:
             return self._enter(prepared)
-        return queue.streams.shared.keep_order(
-            self.sequencer, queue.issue_definitions, prepared.brought, partial(self._enter, prepared)
-        )
+        shared = queue.streams.shared
+        waits, began_s = shared.waits, prepared.waiting_since_s or time.monotonic()
+
+        def enter(is_in_block: bool) -> Any:
+            own = prepared if shared.waits == waits else prepared._replace(waiting_since_s=began_s)
+            return self._enter(own, is_in_block)
+
+        return shared.keep_order(self.sequencer, queue.issue_definitions, prepared.brought, enter)
+
+    def _push(self, prepared: Prepared, payload: Serialized) -> Any:
+        """Pushing what is too late to run would make the calls behind it late too."""
+        queue, began_s = self.queue, time.monotonic()
+        timeout_s = self.timeout_s() if prepared.kind == commands.CALL else math.inf
+        if self._waited_s() > timeout_s:
+            with contextlib.suppress(_MustPush):
+                return self.submit(prepared._replace(payload=b""))
+        while True:
+            with contextlib.suppress(TooLate), queue.transfer() as transfer:
+                with self.pushes.within(timeout_s):
+                    staged = Staged(transfer, queue.stage(transfer, payload, prepared.ranks, prepared.detail))
+                detail, name = prepared.detail | commands.STAGED, marshal.dumps(transfer)
+                return self.submit(prepared._replace(detail=detail, payload=name, staged=staged))
+            with contextlib.suppress(_MustPush):
+                return self.submit(prepared._replace(payload=b"", waiting_since_s=began_s))
+            timeout_s = math.inf
+
+    def expired_scatter(self, ranks: Ranks, began_s: float) -> Ref:
+        """The ref of one whose push was too late. Its values cannot be read again."""
+        empty = Prepared(commands.SCATTER, 0, b"", ranks, (), tuple, None, waiting_since_s=began_s)
+        with contextlib.suppress(_MustPush):
+            ref: Ref = self.submit(empty)
+            return ref
+        raise Expired("a push was still under way at its deadline, so no worker got its value")
 
     def _enter(self, prepared: Prepared, is_in_block: bool | None = None) -> Any:
-        kind, _, payload, ranks, refs, _, pins, brought, staged, is_kept = prepared
+        kind, _, payload, ranks, refs, _, pins, brought, staged, is_kept, since_s = prepared
         issue = partial(self._issue, prepared)
-        entry = Entry(self.line, issue) if kind == DEFINE else _Command(self, ranks, issue)
+        entry = _Definition(self, issue) if kind == DEFINE else _Command(self, ranks, issue, since_s)
         assert isinstance(payload, bytes)
         entry.size_bytes = len(payload) + (max(staged.bytes_by_rank.values(), default=0) if staged else 0)
         if variables := brought and (brought.ahead or (brought.mutable and brought.remainder)):
@@ -379,7 +424,7 @@ class Gate:
         unit.is_kept |= is_kept
         unit.has_result |= has_result
         unit.ranks = unit.ranks | entry.ranks.members if unit.ranks else entry.ranks.members
-        timeout_s, waited_s = self._timeout_s(), self._waited_s()
+        timeout_s, waited_s = self.timeout_s(), self._waited_s(entry.waiting_since_s)
         unit.has_waited |= waited_s > 0
         expiry_s = entry.called_s - sum([step.waited_s for step in steps]) + timeout_s
         if expiry_s < unit.expiry_s:
@@ -388,15 +433,16 @@ class Gate:
             raise _MustPush
         return unit
 
-    def _timeout_s(self) -> float:
+    def timeout_s(self) -> float:
         return callers_timeout_s(self.queue.scope, self.queue.streams.scope)
 
-    def _waited_s(self) -> float:
-        """What the caller has spent of its deadline: for its step's turn, and among the `aio` calls."""
+    def _waited_s(self, since_s: float = 0) -> float:
+        """What the caller has spent of its deadline: for its step's turn, and on its way to the line."""
         if not self.line.depth:
             return 0
         own, steps = ticket.get(), self.sequencer.issuers.steps.callers_steps()
-        return sum([step.waited_s for step in steps], time.monotonic() - own.called_s if own else 0)
+        since_s = own.called_s if own and (own.has_waited or since_s) else since_s
+        return sum([step.waited_s for step in steps], time.monotonic() - since_s if since_s else 0)
 
     def _issue(self, prepared: Prepared) -> Any:
         for ref in prepared.refs:
@@ -430,14 +476,18 @@ class Gate:
         if isinstance(ref, AliasedRef) and (reason := ref.entry.reason):
             raise reason.kind(reason.text)
 
+    @staticmethod
+    def awaiters_of(ref: Ref) -> set[object]:
+        return ref.entry.awaiters if isinstance(ref, AliasedRef) else set()
+
     def abandon(self, ref: Ref) -> None:
         """For an await that was cancelled before its fetch had joined the line."""
         if isinstance(ref, AliasedRef):
             self.cancel(ref.entry)
 
-    def cancel(self, entry: Entry) -> None:
+    def cancel(self, entry: _Command) -> None:
         """Unless a fetch still wants it."""
-        if entry.unit and self.line.depth and entry.unit.may_be_withdrawn:
+        if entry.unit and self.line.depth and entry.unit.may_be_withdrawn and not entry.awaiters:
             self.admission.refuse_if_unsafe()
             with self.admission.lock:
                 if not any(isinstance(each, Fetching) and each.is_wanted() for each in entry.dependents):

@@ -24,6 +24,7 @@ from oarlock._native import Numbering
 
 MAX_WAITING, MAX_WAITING_BYTES = 16_384, 64 << 20
 """A caller blocks while its stream has this many commands waiting, or this much of their arguments."""
+_ROOM_AHEAD_OF_A_STEP = 16
 _MAX_ENTRIES = 4 * MAX_WAITING
 """With fetches and definitions, which a caller must be able to add to a full line."""
 
@@ -120,6 +121,10 @@ class Line:
         """Quick actions, each due once the entries up to a serial have gone. Adding one needs no lock."""
         self.withdrawn_at_s: dict[frozenset[int], float] = {}
         """For the ranks of each unit that had several and was lately withdrawn, when it was."""
+        self.full_at_s = -math.inf
+        """When a caller last found no room."""
+        self.has_open_step: Callable[[], bool] = bool
+        """Whether a step has been admitted, and may have more to issue."""
         self.owed_until = 0
         """The serial of the last entry of an admitted unit. Those ahead of it cannot wait for room, since the
         unit's first stages may be waiting for its last."""
@@ -138,12 +143,17 @@ class Line:
             return entry.called_s
         return math.inf
 
-    def is_full_for(self, unit: Unit | None) -> bool:
-        """The rest of an admitted step gets more room, since the line may not move without it."""
+    def is_full_for(self, unit: Unit | None, is_aio: bool = False) -> bool:
+        """The rest of an admitted step gets more room, since the line may not move without it.
+
+        So does an `aio` call while there is such a step, whose rest may be behind it.
+        """
         if unit and not unit.is_admitted:
-            return (
-                len(self.commands) >= MAX_WAITING or self.size_bytes >= MAX_WAITING_BYTES or self._is_long(1)
+            factor = _ROOM_AHEAD_OF_A_STEP if is_aio and self.has_open_step() else 1
+            is_past = (
+                len(self.commands) >= factor * MAX_WAITING or self.size_bytes >= factor * MAX_WAITING_BYTES
             )
+            return is_past or self._is_long(1)
         return self._is_long(2)
 
     def _is_long(self, factor: int) -> bool:
@@ -225,6 +235,12 @@ class Lines:
 
     def is_behind_a_block(self, entry: Entry) -> bool:
         return any((first := line.first()) and first.epoch < entry.epoch for line in self.all)
+
+    def holding_up(self, line: Line) -> Line:
+        """The line that must move before this one can, which may be itself."""
+        if (own := line.first()) and self.is_behind_a_block(own):
+            return min(self.all, key=lambda each: first.epoch if (first := each.first()) else math.inf)
+        return line
 
     def may_go(self, entry: Entry) -> bool:
         """Of the first in its line."""

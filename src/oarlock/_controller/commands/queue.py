@@ -375,6 +375,8 @@ class CommandQueue:
 
     def await_staging_room(self, ranks: Iterable[int]) -> None:
         """Waits until each of `ranks` has at most one staged value waiting, or less than a window of them."""
+        if self.gate and not from_line.get():
+            self.gate.pushes.await_room()
         done = self._results.done[self.index]
         for rank in ranks:
             while len(self._staged) > 1:

@@ -170,14 +170,17 @@ class AsyncRef:
         issued: list[tuple[Request, Fetch]] = []
         if ref.queue.gate:  # Not behind the `aio` calls that came meanwhile.
             ref.queue.gate.raise_if_withdrawn(ref)
+        own, awaiters = object(), ref.queue.gate.awaiters_of(ref) if ref.queue.gate else set()
 
         def ask_once() -> Fetch:
             if not issued:
                 request, sequencer, ranks = ref._request(count, earlier)
                 issued.append((request, fetches.fetch(request, sequencer, ranks, rank)))
+                awaiters.discard(own)
             return issued[0][1]
 
         try:
+            awaiters.add(own)
             with contextlib.ExitStack() as place:
                 if earlier and place.enter_context(bridge.ahead_of_commands(ask_once, ref.holders.stream)):
                     await fetches.wait_behind(earlier, ref._request(count)[0])
@@ -187,8 +190,9 @@ class AsyncRef:
                 )
             value = await future
         except BaseException as error:
+            awaiters.discard(own)
             if (gate := ref.queue.gate) and isinstance(error, sys.modules["asyncio"].CancelledError):
-                issued[0][1].cancel() if issued else gate.abandon(ref)
+                issued[0][1].leave() if issued else gate.abandon(ref)
             is_on_its_way = issued and issued[0][0].fetch and not issued[0][1].done()
             if is_on_its_way and ref._give_up(issued[0][0], rank, wasted):
                 # An error would undo the cancellation, and the next caller may be another client.

@@ -37,6 +37,7 @@ from oarlock.errors import Refused
 _log = logging.getLogger("oarlock")
 LASTING_S = 30.0
 """A command that has run for this long may be a loop."""
+_MOST_WAITS = 2
 
 
 class _IsChange(Exception):
@@ -66,6 +67,8 @@ class SharedState:
         self._running: dict[int, tuple[int, float]] = {}
         """By stream, its first unfinished command, and since when it has been."""
         self._has_said = 0
+        self.waits = 0
+        """Grows while any caller waits here."""
         self._exclusive.await_turn, self._exclusive.take_turn = self._await_turn, self._take_turn
         generation.soon(lambda: generation.loop.every(PING_S, self._tick))
 
@@ -213,7 +216,17 @@ class SharedState:
         return {each.everyone.stream: max(each.sets.latest()) for each in self._sequencers()}
 
     def _await_others(self, stream: int, what: str, expiry_s: float, check: Look) -> bool:
-        """Before a barrier. It adds no wait for a command that a ref or the user's own block waits for."""
+        """Before a barrier. A loop may begin during a long wait, but a busy stream may never be idle."""
+        for _ in range(_MOST_WAITS):
+            began_s = time.monotonic()
+            if not self._await_issued(stream, what, expiry_s, check):
+                return False
+            if time.monotonic() - began_s < PING_S:
+                break
+        return True
+
+    def _await_issued(self, stream: int, what: str, expiry_s: float, check: Look) -> bool:
+        """It adds no wait for a command that a ref or the user's own block waits for."""
         self._exclusive.keeps_caller_out()  # It sets the barrier of a block that has ended.
         self._settle()
         barrier, passed = {} if self._changes else self._exclusive.barrier, self._sequencers()[stream].passed
@@ -273,6 +286,7 @@ class SharedState:
                             self._results.add(request)
                         sequencer.force_sync()
                         self._generation.links.flush()
+                    self.waits += 1
                     reached.wait(min(left_s, LOOK_S))
             finally:
                 if request:

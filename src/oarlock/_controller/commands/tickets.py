@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import time
 from contextvars import ContextVar
 
@@ -18,10 +19,17 @@ class MustJoinLine(Exception):
     """A call was not issued, because its stream has a line that it cannot be sure to pass."""
 
 
+class TooLate(Exception):
+    """A push was given up, because its command's deadline has passed."""
+
+
 class Ticket:
     """That of a call which a thread makes for a coroutine. It is cancelled under `Exclusive.lock`."""
 
     is_cancelled = is_pushing = False
+    has_waited = False
+    """For anything but its thread."""
+    expiry_s = math.inf
 
     def __init__(self) -> None:
         self.task, self.called_s = calling_task(), time.monotonic()
@@ -29,6 +37,8 @@ class Ticket:
     def check(self) -> None:
         if self.is_cancelled:
             raise WouldBlock
+        if self.has_waited and self.expiry_s < time.monotonic():
+            raise TooLate
 
 
 ticket: ContextVar[Ticket | None] = ContextVar("oarlock_ticket", default=None)

@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import contextlib
 import marshal
+import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial
 from typing import Any
@@ -12,6 +14,7 @@ from oarlock._controller.commands.gate import Prepared, Staged
 from oarlock._controller.commands.queue import CommandQueue
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.refs import Ref
+from oarlock._controller.commands.tickets import TooLate
 from oarlock._controller.transfer.push import Progress
 from oarlock._controller.transfer.shard_names import CheckpointShare
 from oarlock._protocol import commands
@@ -83,6 +86,22 @@ def place(
     progress: Progress | None = None,
 ) -> Ref:
     """Gives each rank its share, all at one command number. A list is pushed in parallel."""
+    if not queue.gate:
+        return _place(queue, ranks, shares, keep, progress, contextlib.nullcontext())
+    began_s, limit = time.monotonic(), queue.gate.pushes.within(queue.gate.timeout_s())
+    with contextlib.suppress(TooLate):
+        return _place(queue, ranks, shares, keep, progress, limit)
+    return queue.gate.expired_scatter(ranks, began_s)
+
+
+def _place(
+    queue: CommandQueue,
+    ranks: Ranks,
+    shares: Iterable[Share],
+    keep: bool,
+    progress: Progress | None,
+    limit: contextlib.AbstractContextManager[None],
+) -> Ref:
     inline: dict[int, bytes] = {}
     large: list[tuple[Serialized, list[int]]] = []
     used: list[Ref] = []
@@ -98,29 +117,30 @@ def place(
         return used
 
     with queue.transfer() as transfer:
-        for take, owners in shares:
-            serialized = _serialize(queue, take(), owners, keep)
-            pins.append(serialized.pins)
-            if serialized.handles:
-                queue.check(serialized.handles, queue.sets.of(owners))
-                uses.append((serialized.handles, queue.sets.of(owners)))
-                used += serialized.handles
-            cost_bytes = serialized.size_bytes * len(owners)
-            if cost_bytes <= room_bytes and not (keep and serialized.size_bytes >= MIN_KEPT_BYTES):
-                is_in_files = isinstance(serialized, CheckpointShare)
-                whole = queue.streams.pusher.read(serialized.whole) if is_in_files else serialized.whole()
-                inline |= dict.fromkeys(owners, whole)
-                room_bytes -= cost_bytes
-            else:
-                queue.await_staging_room(owners)
-                staged_bytes |= dict.fromkeys(owners, serialized.size_bytes)
-                if isinstance(shares, list):
-                    large.append((serialized, owners))
+        with limit:
+            for take, owners in shares:
+                serialized = _serialize(queue, take(), owners, keep)
+                pins.append(serialized.pins)
+                if serialized.handles:
+                    queue.check(serialized.handles, queue.sets.of(owners))
+                    uses.append((serialized.handles, queue.sets.of(owners)))
+                    used += serialized.handles
+                cost_bytes = serialized.size_bytes * len(owners)
+                if cost_bytes <= room_bytes and not (keep and serialized.size_bytes >= MIN_KEPT_BYTES):
+                    is_in_files = isinstance(serialized, CheckpointShare)
+                    whole = queue.streams.pusher.read(serialized.whole) if is_in_files else serialized.whole()
+                    inline |= dict.fromkeys(owners, whole)
+                    room_bytes -= cost_bytes
                 else:
-                    # An iterator may reuse its buffer for the next value, so this one must go first.
-                    queue.streams.pusher.push(transfer, ranks, [(serialized, owners)], keep)
-            del serialized
-        queue.streams.pusher.push(transfer, ranks, large, keep, progress)
+                    queue.await_staging_room(owners)
+                    staged_bytes |= dict.fromkeys(owners, serialized.size_bytes)
+                    if isinstance(shares, list):
+                        large.append((serialized, owners))
+                    else:
+                        # An iterator may reuse its buffer for the next value, so this one must go first.
+                        queue.streams.pusher.push(transfer, ranks, [(serialized, owners)], keep)
+                del serialized
+            queue.streams.pusher.push(transfer, ranks, large, keep, progress)
         payload, staged = marshal.dumps((transfer, inline)), Staged(transfer, staged_bytes)
         prepared = Prepared(
             commands.SCATTER, 0, payload, ranks, used, admit, pins, None, staged if staged_bytes else None
