@@ -10,6 +10,8 @@ Under uvloop, an idle survivor also skipped its tasks' `finally` blocks.
 **Fix.** Half a second before the kill, after the files have been flushed, a signal raises the ending in the main thread's command. Commands on other streams were already left behind at that point.
 A command that is handling the error is not interrupted, since it may be saving. Tasks that outlive the collection have their coroutines closed.
 
+**A mistake.** The watch on scripts took the new handler for one of the script's own, which might yet act, and so reported no deadlock. The existing tests of scripts' hangs showed it.
+
 **What remains, and why.** A native call that does not return at a signal runs no Python, so there are no exit handlers. Running them on another thread would let one save an array that the call is still writing.
 If the call also keeps the GIL, files are not flushed either. Their buffers are private to objects that need the GIL, and the promise of 10 s leaves no time to wait for it. The only other way is to take buffering away from every file.
 

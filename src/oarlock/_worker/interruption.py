@@ -16,19 +16,19 @@ from oarlock._health.stream_health import StreamHealth
 from oarlock._worker.executor import Executor
 from oarlock.errors import SessionEnded
 
-_SIGNAL = signal.SIGRTMIN + 8
+INTERRUPT_SIGNAL = signal.SIGRTMIN + 8
 
 
 class Interrupter:
     def __init__(self, health: StreamHealth) -> None:
         """On the main thread."""
         self._health, self._thread = health, threading.get_ident()
-        signal.signal(_SIGNAL, self._raise_the_ending)
+        signal.signal(INTERRUPT_SIGNAL, self._raise_the_ending)
 
     def interrupt(self) -> None:
         """From any thread, once the generation has ended. A script gets torchrun's signals instead."""
         if not self._health.words[RUNS_ALONE]:
-            signal.pthread_kill(self._thread, _SIGNAL)
+            signal.pthread_kill(self._thread, INTERRUPT_SIGNAL)
 
     def _raise_the_ending(self, _: int, frame: FrameType | None) -> None:
         """A command that is already handling it may be saving its work, and keeps all of its time."""
