@@ -94,5 +94,5 @@ def test_a_handle_of_a_later_format_is_refused_with_the_remedy(local, monkeypatc
     with monkeypatch.context() as later:
         later.setattr(handle, "FORMAT", handle.FORMAT + 1)
         pickled = pickle.dumps(saved)
-    with pytest.raises(pickle.UnpicklingError, match="upgrade this program"):
+    with pytest.raises(ValueError, match="upgrade this program"):
         pickle.loads(pickled)

@@ -121,7 +121,7 @@ class Saved:
 def saved_by_oarlock_0_8_or_later(format_number: int, state: bytes) -> Saved:
     """Unpickles a `Saved`. Oarlock 0.7.0 lacks this function, and its error gives the name."""
     if format_number > FORMAT:
-        raise pickle.UnpicklingError(
+        raise ValueError(
             f"this Saved has format {format_number}, and Oarlock {VERSION} reads only up to {FORMAT}: "
             "upgrade this program's Oarlock"
         )
