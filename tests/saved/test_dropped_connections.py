@@ -41,9 +41,6 @@ def test_a_dropped_connection_does_not_pass_for_a_lost_value(drops):
         assert not saved.renew().result(60)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=oarlock.Unavailable, reason="an unconfirmed copy goes with its connection"
-)
 def test_a_save_outlasts_a_dropped_connection(drops):
     with oarlock.Session(1) as session:
         drops.append(Confirm)

@@ -1,7 +1,10 @@
 """Only its owner's release, or its time to live, ends a confirmed value."""
 
 import asyncio
+import contextlib
+import os
 import queue
+import signal
 import threading
 import time
 from functools import partial
@@ -11,6 +14,7 @@ import pytest
 import oarlock
 from oarlock._controller.saved import restore
 from oarlock._controller.saved.client import holds_client
+from oarlock._controller.saved.search import Search
 from oarlock._io.callers import Callers
 from oarlock._io.secret import load_secret
 from oarlock._protocol.holds import Confirm, Renew
@@ -102,6 +106,15 @@ def test_a_host_that_no_longer_has_one_value_is_not_given_up_for_others(agents, 
         refs = in_line(session.on(2), values, changes[change])
         for seed in 1, 2:
             check(refs[seed], seed)
+
+
+def test_a_restore_that_is_still_searching_raises_its_sessions_ending(monkeypatch):
+    with contextlib.suppress(oarlock.SessionEnded), oarlock.Session(1) as session:
+        saved, pid = save(session, 1), session.members[0].pid
+        monkeypatch.setattr(Search, "begin", lambda _: os.kill(pid, signal.SIGKILL))
+        with pytest.raises(oarlock.WorkerLost) as caught:
+            asyncio.run(asyncio.wait_for(session.aio.restore(saved), PATIENCE_S))
+    assert caught.value.rank == 0
 
 
 def test_an_unknown_request_is_answered_and_its_connection_stays(agents):

@@ -185,3 +185,13 @@ def test_equal_parts_take_room_once_until_the_last_save_of_them_goes():
         assert "no room" in holds.refusal("c", [Part(1, b"y")])
         holds.release(name, "", 0)
     assert not (holds.saved_bytes or holds.by_name or holds.by_peer)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an agent watches only the holders of its own parts"
+)
+def test_status_shows_a_value_that_has_lost_every_copy_of_a_part(agents):
+    with oarlock.Session(2, hosts=(hosts := agents.add(2))) as session:
+        save(session, 1, copies=1)
+    agents.stop(hosts[0])
+    until(lambda: held(hosts[1]).short_values, 8)

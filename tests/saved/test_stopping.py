@@ -43,7 +43,7 @@ def test_holders_that_stop_together_do_not_count_on_each_other(agents, tmp_path)
     assert [agents.processes[host].wait(PATIENCE_S) for host in hosts] == [0, 0]
 
 
-def test_only_a_later_second_signal_stops_at_once_and_what_that_loses_is_named(agents, tmp_path):
+def test_only_a_later_sigint_stops_at_once_and_what_that_loses_is_named(agents, tmp_path):
     with (log := tmp_path / "log").open("w") as file:
         saves = save_two(hosts := agents.add(1, log=file))
     agent = agents.processes[hosts[0]]
@@ -52,6 +52,9 @@ def test_only_a_later_second_signal_stops_at_once_and_what_that_loses_is_named(a
         agent.send_signal(signal.SIGINT)
     await_waiting(log)
     agent.terminate()
+    with pytest.raises(subprocess.TimeoutExpired):
+        agent.wait(1)
+    agent.send_signal(signal.SIGINT)
     assert agent.wait(PATIENCE_S) == 1
     assert all(saved._terms.id[:8] in log.read_text().splitlines()[-1] for saved in saves.values())
 

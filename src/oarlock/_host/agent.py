@@ -126,9 +126,10 @@ class Agent:
             CoreShares(self._loop, lambda: [each.relay.mark for each in self._reservations if each.relay])
         run_through_shortages(self._loop.run, "the agent", self._launcher.suspend)
 
-    def _hear_signal(self, *_: object) -> None:
+    def _hear_signal(self, number: int, _: object) -> None:
+        """A second SIGTERM is no order to lose anything, since tools repeat it to a process that is slow."""
         self._quitting, self._signalled_s = True, min(self._signalled_s, time.monotonic())
-        self._is_hurried |= time.monotonic() >= self._signalled_s + _SAME_SIGNAL_S
+        self._is_hurried |= number == signal.SIGINT and time.monotonic() >= self._signalled_s + _SAME_SIGNAL_S
 
     def _watch_certificates(self) -> None:
         if (fault := tls.fault_in_files()) != self._certificate_fault:
@@ -260,9 +261,7 @@ class Agent:
             self._saved.holds.is_closing = True
             self._saved.repairs.leave()
             if count := len(self._saved.holds.by_id):
-                self._history.note(
-                    f"moving {count} saved values to other hosts; a second signal stops at once"
-                )
+                self._history.note(f"moving {count} saved values to other hosts; SIGINT now stops at once")
         if self._quitting:
             for reservation in self._reservations:
                 if reservation.relay:
@@ -285,7 +284,7 @@ class Agent:
             self._reminded_s = time.monotonic()
             self._history.note(
                 f"waiting with the last copies of {count} saved values: start another agent, release them, "
-                "or name hosts with `oarlock drain --to`. A second signal stops at once, and loses them. "
+                "or name hosts with `oarlock drain --to`. SIGINT stops at once, and loses them. "
                 + self._saved.repairs.problem
             )
 

@@ -1,7 +1,8 @@
 """Carries out what workers and controllers ask about this host's saved values.
 
 Nothing that has not been confirmed outlasts whoever could confirm it. An offer goes with its generation, and
-a hold with the connection that asked for it.
+a hold with the connection that asked for it. An offer stays until its save is confirmed, so a controller
+whose connection was dropped can begin again.
 """
 
 from __future__ import annotations
@@ -55,6 +56,8 @@ class _Offer:
     entries: dict[str, Entry] = field(default_factory=dict)
     problem: str = ""
     orphaned_s: float = 0
+    is_counted: bool = True
+    """Not while a hold has taken room for it."""
 
 
 class HoldServer:
@@ -99,6 +102,8 @@ class HoldServer:
     def share(self, news: Share) -> Held:
         # If this process was paused, the message has waited since about the last sweep.
         held = self.holds.share(news, min(time.monotonic(), self._swept_s + 2 * _SWEEP_S))
+        if not news.sender:  # It is a confirmed save's tidying.
+            self.drop_offer(news.id)
         held.is_leaving = bool(self.holds.departure)
         return held
 
@@ -120,7 +125,7 @@ class HoldServer:
             return
         try:
             offer.entries[name] = entry = self.entry(name) or self._files.take(name, fd)
-            self._count(entry, 1)
+            self._count(entry, offer.is_counted)
         except OSError as error:
             offer.problem = f"it could not store a part: {error.strerror}"
 
@@ -128,11 +133,16 @@ class HoldServer:
         self._offered_bytes += sign * entry.size_bytes
         self._offered_files += sign * (entry.size_bytes > OWN_FILE_BYTES)
 
-    def _take_offer(self, save: str) -> _Offer:
-        offer = self._offers.pop(save, None) or _Offer("")
+    def count_offer(self, save: str, is_counted: bool) -> _Offer:
+        offer = self._offers.get(save) or _Offer("")
         for entry in offer.entries.values():
-            self._count(entry, -1)
+            self._count(entry, is_counted - offer.is_counted)
+        offer.is_counted = is_counted
         return offer
+
+    def drop_offer(self, save: str) -> None:
+        self.count_offer(save, False)
+        self._offers.pop(save, None)
 
     def _sweep(self) -> None:
         self._swept_s = time.monotonic()
@@ -141,20 +151,20 @@ class HoldServer:
         for save, offer in list(self._offers.items()):
             offer.orphaned_s += _SWEEP_S * (offer.generation not in running)
             if offer.orphaned_s > _ORPHANED_S:
-                self._take_offer(save)
+                self.drop_offer(save)
 
     def keep(self, request: Keep, answer: Callable[[Held], None]) -> None:
         terms, names = request.terms, {part.name for part in request.parts}
         offer = _Offer("")
         if not request.source:
             self.hear_workers()
-            offer = self._take_offer(terms.id)
+            offer = self.count_offer(terms.id, False)
         if self.holds.is_closing or (self.holds.departure and request.source and not request.is_last_resort):
             state = "stopping" if self.holds.is_closing else "draining"
             return answer(Held(problem=f"it is {state}", is_leaving=True))
         if problem := self.holds.refusal(terms.id, request.parts) or offer.problem:
             return answer(Held(problem=problem, is_full=True))
-        if not request.source and not names <= offer.entries.keys():
+        if not request.source and not all(map(self.entry, names - offer.entries.keys())):
             return answer(Held(problem="its agent did not get a part from its worker"))
         hold = self.holds.add(terms, request.parts)
         for name in names:
@@ -185,7 +195,7 @@ class HoldServer:
         )
 
     def release(self, request: Release) -> Held:
-        self._take_offer(request.id)
+        self.drop_offer(request.id)
         if request.id not in self.holds.by_id:
             self._given_up[request.id] = None
             if len(self._given_up) > _REMEMBERED_RELEASES:
@@ -250,6 +260,7 @@ class _Client:
         else:
             self._unconfirmed.discard(request.id)
             if isinstance(request, Confirm):
+                self._server.drop_offer(request.id)
                 answer(
                     self._holds.confirm(
                         request.id, request.places, request.address, time.monotonic(), request.spares
@@ -267,3 +278,4 @@ class _Client:
         for save in self._unconfirmed:
             if (hold := self._holds.by_id.get(save)) and not hold.claims:
                 self._holds.remove(hold, hold.parts)
+                self._server.count_offer(save, True)

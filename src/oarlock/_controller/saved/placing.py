@@ -1,6 +1,7 @@
 """Has enough hosts keep each part of one save, and then confirms it. If it fails, they free all of it.
 
 It runs on the client's thread, in rounds. Each asks several hosts at once, and waits for all their answers.
+It begins again if a host hangs up, as a healthy one does after this process has paused or held its GIL.
 """
 
 from __future__ import annotations
@@ -22,11 +23,13 @@ from oarlock._io.byte_stream import deadline
 from oarlock._io.callers import Caller
 from oarlock._protocol.hold_addresses import is_here, on_machine
 from oarlock._protocol.holds import Confirm, Held, Keep, Part, Release, Share, Terms
-from oarlock.errors import OarlockError, Refused, Unavailable
+from oarlock.errors import OarlockError, PeerClosed, Refused, Unavailable
 
 Places: TypeAlias = dict[str, list[str]]
 _Round: TypeAlias = list[tuple[str, Keep | Confirm]]
-_SPARES, _MOST_FAILURES = 8, 32
+_SPARES, _MOST_FAILURES, _RESTARTS = 8, 32, 3
+_RESTART_S = 0.05
+"""Other connections that were dropped are found closed meanwhile."""
 _PATIENCE_S = 15.0
 """After a host has failed, others are tried for this long."""
 _AVOID_S, _LOOKUP_S = 60.0, 1.0
@@ -106,14 +109,16 @@ class Placing:
         self._fleet, self._terms, self._offered, self._home = fleet, terms, offered, home
         self._on_done, self._hosts = on_done, holds_client().hosts
         self._callers: dict[str, Caller] = {}
-        self._watchers: list[tuple[Caller, Callable[[OarlockError], None]]] = []
+        self._watchers: dict[str, Callable[[OarlockError], None]] = {}
         self._holders: dict[Part, dict[str, str]] = {}
         """By their identities."""
         self._released: set[str] = set()
-        self._rounds, self._is_over = self._plan(), False
+        self._rounds: Generator[_Round, list[Held], Places] | None = None
+        self._restarts = _RESTARTS
 
     def begin(self) -> None:
-        self._ask(next(self._rounds))
+        self._holders, self._rounds = {}, (rounds := self._plan())
+        self._ask(next(rounds))
 
     def _plan(self) -> Generator[_Round, list[Held], Places]:
         sources: dict[str, list[Part]] = {host: [] for host in self._offered}
@@ -204,13 +209,13 @@ class Placing:
         return address
 
     def _ask(self, requests: _Round) -> None:
-        answers: dict[int, Held] = {}
+        answers, rounds = dict[int, Held](), self._rounds
 
         def hear(index: int, answer: Held | OarlockError) -> None:
             answers[index] = answer if isinstance(answer, Held) else Held(problem=str(answer))
-            if len(answers) == len(requests) and not self._is_over:
+            if len(answers) == len(requests) and rounds and rounds is self._rounds:
                 try:
-                    self._ask(self._rounds.send([answers[at] for at in range(len(requests))]))
+                    self._ask(rounds.send([answers[at] for at in range(len(requests))]))
                 except StopIteration as finished:
                     self._end(finished.value)
                 except OarlockError as error:
@@ -218,13 +223,16 @@ class Placing:
 
         for index, (host, request) in enumerate(requests):
             caller = self._hosts.ask(host, self._fleet.secret, request, partial(hear, index))
-            if host not in self._callers:
-                self._callers[host] = caller
-                self._watchers.append((caller, watcher := partial(self._lose, host)))
-                caller.watchers.add(watcher)
+            if host not in self._watchers:
+                self._callers[host], self._watchers[host] = caller, partial(self._lose, host)
+                caller.watchers.add(self._watchers[host])
 
     def _lose(self, host: str, error: OarlockError) -> None:
-        if not self._is_over and any(host in each.values() for each in self._holders.values()):
+        if isinstance(error, PeerClosed) and self._restarts:
+            self._stop()
+            self._restarts -= 1
+            holds_client().loop.after(_RESTART_S, self.begin)
+        elif any(host in each.values() for each in self._holders.values()):
             self._end(_failure("lost a copy", {host: Held(problem=str(error))}))
 
     def _release(self, answer: Held | OarlockError) -> None:
@@ -233,11 +241,14 @@ class Placing:
             self._released.add(host)
             self._hosts.ask(host, self._fleet.secret, Release(self._terms.id), self._release)
 
-    def _end(self, outcome: Places | OarlockError) -> None:
-        self._is_over = True
+    def _stop(self) -> None:
+        self._rounds = None
         while self._watchers:
-            caller, watcher = self._watchers.pop()
-            caller.watchers.discard(watcher)
+            host, watcher = self._watchers.popitem()
+            self._callers[host].watchers.discard(watcher)
+
+    def _end(self, outcome: Places | OarlockError) -> None:
+        self._stop()
         if isinstance(outcome, OarlockError):
             self._release(Held(hosts=list(self._callers)))
         self._on_done(outcome)

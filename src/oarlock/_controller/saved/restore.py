@@ -98,6 +98,7 @@ class Restore:
         self._transfers: list[int] = []
         self._targets: list[_Target] = []
         self._failures: dict[str, Failing] = {}
+        self._is_searching = True
         self._untold: list[tuple[str, str, Failing]] = []
         self._claim, self._renewed_s = self._saves.claim, self._called_s
         if claim := self._claim:
@@ -120,13 +121,17 @@ class Restore:
                 for part, transfer in zip(parts, self._transfers, strict=False)
             ]
             staged = Fetch(holds_client().callbacks)
-            stack.callback(holds_client().chores.discard, self._keep_alive)
-            holds_client().chores.add(self._keep_alive)
+            stack.callback(holds_client().chores.discard, chore := partial(self._attend, staged))
+            holds_client().chores.add(chore)
             self._find(partial(self._queue_up, staged))
             yield staged
 
-    def _keep_alive(self) -> None:
-        if time.monotonic() > self._renewed_s + self._saved._terms.ttl_s / RENEWALS_A_LIFE:
+    def _attend(self, staged: Future[None]) -> None:
+        """Keeps the value alive, and does not let the first search hold up the news of an ending."""
+        if (cause := self._generation.cause) and self._is_searching:
+            self._is_searching = False
+            staged.set_exception(cause.error(self._generation.spec.generation))
+        elif time.monotonic() > self._renewed_s + self._saved._terms.ttl_s / RENEWALS_A_LIFE:
             self._renew(bool)
 
     def _renew(self, on_change: Callable[[Search], object]) -> None:
@@ -174,6 +179,9 @@ class Restore:
         def settle(job: Future[None]) -> None:
             staged.set_exception(error) if (error := job.exception()) else staged.set_result(None)
 
+        if not self._is_searching:
+            return
+        self._is_searching = False
         try:
             self._sources(search)
             pool = self._saves.threads[self._is_large]
