@@ -71,11 +71,8 @@ class AsyncWorkers:
         from oarlock._controller.saved.save import Save
 
         with Save(self._queue, self._target._holders_of(ref), copies, axis, ttl_s) as save:
-            if ref.queue is not self._queue:
-                await ref.queue.bridge.run(bool)  # Behind the calls that wait to be issued there.
-            return await self._run(
-                partial(save.follow, await self._ref(partial(save.issue, ref), ref.queue is self._queue))
-            )
+            taken = await self._run(partial(save.issue, ref), also_in=ref.queue.bridge)
+            return await self._run(partial(save.follow, taken))
 
     async def restore(self, saved: Saved) -> Ref:
         """It takes its place among the stream's calls only once the workers have the value."""

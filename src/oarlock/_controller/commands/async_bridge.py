@@ -25,6 +25,8 @@ from oarlock.errors import SessionEnded
 
 _T = TypeVar("_T")
 TURN_S = 0.001
+_adding_to_both = threading.Lock()
+"""Two such calls in opposite orders would wait for each other."""
 
 
 class _Backlog:
@@ -44,6 +46,28 @@ class _Backlog:
             # With no call between them, Ctrl-C cannot part these two.
             self._added += 1
             self.calls += [(future, call)]
+        return future
+
+    def add_to_both(self, other: _Backlog, call: Callable[[], _T]) -> Future[_T]:
+        """The call also has a place in `other`, whose thread waits there."""
+        has_come, is_done = threading.Event(), threading.Event()
+
+        def wait_in_place() -> None:
+            has_come.set()
+            is_done.wait()
+
+        def call_in_turn() -> _T:
+            has_come.wait()
+            return call()
+
+        try:
+            with _adding_to_both:
+                other.add(wait_in_place)
+                future = self.add(call_in_turn)
+            future.add_done_callback(lambda _: is_done.set())
+        except BaseException:
+            is_done.set()
+            raise
         return future
 
     def after_calls(self, action: Callable[[], object]) -> None:
@@ -111,20 +135,24 @@ class AsyncBridge:
         is_quick: bool = True,
         capture: Callable[[], Callable[[], _T]] | None = None,
         look: Look | None = None,
+        also_in: AsyncBridge | None = None,
     ) -> _T:
         """`call` issues one command. If it raises `WouldBlock` it is called again, so it must allow that.
 
         `capture` gives a call to make later in its place, which other tasks can no longer alter.
-        Only a call that changes nothing on the workers has a `look`.
+        Only a call that changes nothing on the workers has a `look`. With `also_in`, it keeps to that one's
+        order too.
         By the time that this raises `CancelledError`, the command has been issued or never will be, and no
         push is reading the caller's arrays.
         """
         import asyncio  # Slow to import, and already loaded wherever something is awaited.
 
         backlog = self._backlog()
+        other = also_in._backlog() if also_in and also_in is not self else backlog
+        add = backlog.add if other is backlog else partial(backlog.add_to_both, other)
         token = may_block.set(False)
         try:
-            if is_quick and not backlog.calls:
+            if is_quick and not (backlog.calls or other.calls):
                 with contextlib.suppress(WouldBlock):
                     return call()
             if capture:
@@ -135,7 +163,7 @@ class AsyncBridge:
         own.has_waited = is_quick or bool(backlog.calls) or self._exclusive.keeps_caller_out()
         context.run(ticket.set, own)
         try:
-            issued = asyncio.wrap_future(backlog.add(partial(context.run, call)))
+            issued = asyncio.wrap_future(add(partial(context.run, call)))
             try:
                 while look and not (await asyncio.wait([issued], timeout=LOOK_S))[0]:
                     look()

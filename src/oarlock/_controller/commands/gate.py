@@ -14,8 +14,9 @@ import itertools
 import marshal
 import math
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import CancelledError
+from contextvars import ContextVar
 from functools import partial
 from typing import Any, NamedTuple, TypeAlias
 
@@ -30,7 +31,7 @@ from oarlock._controller.commands.push_limits import PushLimits
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.refs import Ref
 from oarlock._controller.commands.results import Request
-from oarlock._controller.commands.sequencer import Look, Sequencer
+from oarlock._controller.commands.sequencer import Look, Post, Sequencer
 from oarlock._controller.commands.steps import inside
 from oarlock._controller.commands.tickets import TooLate, ticket
 from oarlock._protocol import commands
@@ -41,6 +42,17 @@ CommandQueue: TypeAlias = Any
 """That of queue.py, which imports this module."""
 _CANCELLED = Reason(CancelledError, "a command was cancelled while it waited, so it ran on no worker")
 _MANY_ISSUERS = 1024
+_one_unit: ContextVar[Unit | None] = ContextVar("oarlock_one_unit", default=None)
+
+
+@contextlib.contextmanager
+def as_one_command() -> Iterator[None]:
+    """For the commands that make up one call on one stream. They are admitted or withdrawn together."""
+    token = _one_unit.set(Unit())
+    try:
+        yield
+    finally:
+        _one_unit.reset(token)
 
 
 class _MustPush(Exception):
@@ -69,11 +81,16 @@ class Prepared(NamedTuple):
     """Whether it was encoded before the session's first depth, and so has no remainder."""
     waiting_since_s: float = 0
     """Set if it has had to wait before it could join its line."""
+    post: Post | None = None
+    """For `Sequencer.issue`, if it brings nothing."""
+    after: Sequence[Entry] = ()
+    """Entries of other lines that must go first."""
 
     def issue(self, queue: CommandQueue) -> Any:
         """Returns the ref, if it has a result."""
         remote = self.admit()
-        issue = partial(queue.issue_shared, self.brought) if self.brought else queue.sequencer.issue
+        issue: Any = partial(queue.issue_shared, self.brought) if self.brought else queue.sequencer.issue
+        issue = partial(issue, post=self.post) if self.post else issue
         number = queue.using(self.refs, issue, self.kind, self.detail, self.payload, self.ranks)
         if self.staged:
             queue.note_staged(number, self.staged.bytes_by_rank)
@@ -369,7 +386,7 @@ class Gate:
         raise Expired("a push was still under way at its deadline, so no worker got its value")
 
     def _enter(self, prepared: Prepared, is_in_block: bool | None = None) -> Any:
-        kind, _, payload, ranks, refs, _, pins, brought, staged, is_kept, since_s = prepared
+        kind, _, payload, ranks, refs, _, pins, brought, staged, is_kept, since_s, *_ = prepared
         issue = partial(self._issue, prepared)
         entry = _Definition(self, issue) if kind == DEFINE else _Command(self, ranks, issue, since_s)
         assert isinstance(payload, bytes)
@@ -378,6 +395,8 @@ class Gate:
             refs, entry.size_bytes = [*refs, *variables.handles], entry.size_bytes + variables.size_bytes
         if refs:
             entry.inputs = [ref.entry for ref in refs if isinstance(ref, AliasedRef) and not ref.command]
+        if prepared.after:
+            entry.inputs = [*entry.inputs, *prepared.after]
         if not isinstance(entry, _Command):
             return self._submit(entry)
         entry.staged, entry.is_call = staged, commands.is_programs_call(kind, prepared.detail)
@@ -415,6 +434,7 @@ class Gate:
         steps = self.sequencer.issuers.steps.callers_steps()
         is_kept = is_kept or bool(entry.change) or any([step.is_kept for step in steps])
         unit: Unit | None = next((step.unit for step in steps if step.unit), None)
+        unit = unit if steps or entry.change else _one_unit.get()
         if not unit or (is_kept and unit.reason):
             if entry.change and self._change[0] != entry.change:
                 self._change = entry.change, Unit()

@@ -259,10 +259,15 @@ class Sequencer:
 
     def force_sync(self, ranks: Ranks | None = None) -> int:
         """Like `sync`, but takes no lock, and needs no room. After the end it does nothing."""
-        kind, payload = (
-            self._wrap(commands.SYNC, b"", ranks) if ranks and ranks.mask else (commands.SYNC, b"")
-        )
-        return max(self.numbering.post(self.write, kind, 0, payload, None, _UNLIMITED), 0)
+        return self._force_for(ranks or self.everyone, commands.SYNC, b"")
+
+    def force_after(self, stream: int, number: int, ranks: Ranks) -> None:
+        """Likewise has `ranks` wait for another stream's command."""
+        self._uncounted.append(self._force_for(ranks, commands.AFTER, marshal.dumps([(stream, number)])))
+
+    def _force_for(self, ranks: Ranks, kind: int, payload: bytes) -> int:
+        outer, wrapped = self._wrap(kind, payload, ranks) if ranks.mask else (kind, payload)
+        return max(self.numbering.post(self.write, outer, 0, wrapped, None, _UNLIMITED), 0)
 
     def acknowledge_at_once(self, ranks: Ranks) -> None:
         """Has `ranks` tell of the latest command as soon as they have finished it."""

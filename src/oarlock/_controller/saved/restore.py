@@ -19,7 +19,7 @@ from typing import Any
 
 from oarlock._codec.values import Serialized
 from oarlock._controller.commands.futures import Fetch
-from oarlock._controller.commands.gate import Prepared, Staged
+from oarlock._controller.commands.gate import Prepared, Staged, as_one_command
 from oarlock._controller.commands.queue import CommandQueue
 from oarlock._controller.commands.refs import Ref
 from oarlock._controller.commands.tickets import Ticket, ticket
@@ -340,6 +340,7 @@ class Restore:
         )
         return exchange
 
+    @as_one_command()
     def adopt(self) -> Ref:
         self._queue.send_place()
         refs = [self._scatter(transfer, {}) for transfer in self._transfers]

@@ -14,6 +14,7 @@ from typing import Any
 from oarlock._controller.commands.futures import Fetch
 from oarlock._controller.commands.queue import CommandQueue
 from oarlock._controller.commands.refs import Ref
+from oarlock._controller.commands.two_streams import CallOnTwoStreams
 from oarlock._controller.saved import cuts
 from oarlock._controller.saved.client import holds_client
 from oarlock._controller.saved.contents import Contents
@@ -22,7 +23,7 @@ from oarlock._controller.saved.placing import Places, Placing
 from oarlock._controller.saved.state import Saves
 from oarlock._controller.saved.taking import Taken, take_part
 from oarlock._controller.transfer.checkpoint_rules import Split
-from oarlock._protocol.commands import CALL, READS, identity
+from oarlock._protocol.commands import CALL, READS
 from oarlock._protocol.holds import Part, Release, Terms
 from oarlock.errors import OarlockError
 
@@ -50,6 +51,7 @@ class Save:
         saves.generation.refuse_if_forked()
         self._saves, self._order, self._client, self._axis = saves, order, holds_client(), axis
         self._fleet = saves.fleet()
+        self._on_both: CallOnTwoStreams | None = None
         self._terms = Terms(
             secrets.token_hex(16), saves.owner, float(ttl_s), copies, self._fleet.spares(), True
         )
@@ -62,17 +64,13 @@ class Save:
             self._give_up()
 
     def issue(self, ref: Ref) -> Ref:
-        """The stream that made `ref` may use it too. If that is another, the two meet for the copy."""
+        """The stream that made `ref` may use it too, so the copy has a place in that one's order as well."""
         self._queue.check([ref], self._ranks)
-        order = () if self._axis is None else self._order
-        maker = self._queue.streams.queues[ref.holders.stream]
-        if maker is not self._queue:
-            ref = maker.command(CALL, maker.sets.of(self._order), identity, (ref,), {}, READS)
-        taken: Ref = self._queue.command(
-            CALL, self._ranks, take_part, (ref, self._terms.id, self._axis, *order), {}, READS
-        )
-        if maker is not self._queue:
-            maker.command(CALL, maker.sets.of(self._order), identity, (taken,), {}, READS)
+        arguments = ref, self._terms.id, self._axis, *(() if self._axis is None else self._order)
+        if (maker := self._queue.streams.queues[ref.holders.stream]) is not self._queue:
+            self._on_both = self._on_both or CallOnTwoStreams(self._queue, maker, self._ranks)
+            return self._on_both.issue(take_part, *arguments)
+        taken: Ref = self._queue.command(CALL, self._ranks, take_part, arguments, {}, READS)
         return taken
 
     def follow(self, taken: Ref) -> Fetch:
