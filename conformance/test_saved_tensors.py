@@ -8,7 +8,7 @@ import oarlock
 
 def state_of(workers):
     weight = torch.arange(6 * 8, dtype=torch.bfloat16).reshape(6, 8)
-    rows, columns = (weight.tensor_split(workers, axis)[oarlock.rank()] for axis in (0, 1))
+    rows, columns = (weight.clone().tensor_split(workers, axis)[oarlock.rank()] for axis in (0, 1))
     return {
         "rows": torch.nn.Parameter(rows),
         "columns": columns,
@@ -65,6 +65,12 @@ def distributed():
 def test_a_tensor_that_is_more_than_its_elements_is_refused_at_the_save(torch_session, make):
     with pytest.raises(ValueError, match=r"cannot cut 'weight'.*to_local\(\)"):
         torch_session.save(torch_session.call(lambda: {"weight": make()}), axis=0).result(120)
+
+
+def test_overlapping_tensors_are_refused_at_the_save(torch_session):
+    views = torch_session.call(lambda: [flat := torch.ones(8), flat[2:4]])
+    with pytest.raises(ValueError, match="'1', which overlaps"):
+        torch_session.save(views, axis={"1": 0}).result(120)
 
 
 def test_the_result_of_a_functional_collective_is_cut_as_its_tensor(torch_session):

@@ -8,7 +8,7 @@ Two suspicions proved true as well: a dict that pickles in another order got its
 **Cause.** The restore walked the first part's containers, copied each, and put in a new leaf by position. That was a second, poorer pickle: it had no memo, and knew nothing of attributes.
 
 **Fix.** A part holds its slices in one pickle, and the rest in another, which refers to them by number. A restore joins the slices, and unpickles the rest once around them. So all that `pickle` keeps is kept.
-Two objects over the very same elements are one slice, since that is how `state_dict()` gives tied weights. A digest of the containers, attributes and ties must agree among the ranks.
+Two objects over the very same elements are one slice, since that is how `state_dict()` gives tied weights. Any other overlap with a slice is refused. A digest of the containers, attributes and ties must agree among the ranks.
 
 **Rejected.** `copy.deepcopy` with a seeded memo is shorter, but fails on modules and copies `object()` markers. Swapping arrays after unpickling misses a container that copies its items as it is built.
 

@@ -1,7 +1,8 @@
 """What earlier releases stored, and a way to give it to today's agents.
 
 `format1/` has what 0.7.0 stored under Python 3.11: for each function of `stored_script.py`, the pickled
-`Saved` and the parts of two ranks. Those files must never change. To record another format, run
+`Saved` and the parts of two ranks. `format2/` has those of 0.8.0.
+Those files must never change. To record another format, run
 `python -m tests.saved.stored FOLDER NAME...` with its release.
 """
 
@@ -28,12 +29,12 @@ def in_script(program, *arguments):
     return run((_HERE / "stored_script.py").read_text() + textwrap.dedent(program), *arguments)
 
 
-def handle_of(name):
-    return (_HERE / "format1" / f"{name}.handle").read_bytes()
+def handle_of(name, number=1):
+    return (_HERE / f"format{number}" / f"{name}.handle").read_bytes()
 
 
-def parts_of(name):
-    return [(_HERE / "format1" / f"{name}.{rank}").read_bytes() for rank in (0, 1)]
+def parts_of(name, number=1):
+    return [(_HERE / f"format{number}" / f"{name}.{rank}").read_bytes() for rank in (0, 1)]
 
 
 def _verbatim(writer, data):
@@ -54,10 +55,10 @@ def save_bytes(session, parts):
     return saved
 
 
-def plant(session, name):
+def plant(session, name, number=1):
     """Has the session's one host hold a stored value. Its handle gets only a new id and a new port."""
-    saved = save_bytes(session, parts_of(name))
-    handle = _HOST.sub(saved.hosts[0].encode(), handle_of(name))
+    saved = save_bytes(session, parts_of(name, number))
+    handle = _HOST.sub(saved.hosts[0].encode(), handle_of(name, number))
     return pickle.loads(_ID.sub(saved._terms.id.encode(), handle, count=1))
 
 

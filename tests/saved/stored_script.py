@@ -1,4 +1,4 @@
-"""The values in `format1/`. This text runs as a script, so that its classes are a script's."""
+"""The values in `format1/` and `format2/`. This text runs as a script, so that its classes are a script's."""
 
 import collections
 import dataclasses
@@ -79,11 +79,19 @@ def cut_tensors(rank, workers):
     return collections.OrderedDict(weight=torch.nn.Parameter(rows), norm=torch.ones(3, dtype=torch.float16))
 
 
+def views(rank, workers):
+    """Since format 2."""
+    whole = np.arange(6) + rank
+    return whole, whole[1::2]
+
+
 def objects(rank, workers):
     return {"request": Request([5] * (rank + 1), Phase.DECODE), "span": Span(rank, 9), "scale": scaled}
 
 
 def nameless(rank, workers):
+    """Only in format 1."""
+
     class Local:
         def answer(self):
             return scaled(rank)

@@ -60,6 +60,11 @@ def test_one_array_under_several_keys_stays_one(session, after):
     assert session.on(0).call(train, moved(session, make, {"w?": 0}, after=after)).get() == (True,) * 3
 
 
+def test_views_that_share_no_element_are_cut(session):
+    columns = moved(session, lambda: np.hsplit(np.arange(4).reshape(2, 2), 2), 0, before=2).get()
+    assert [each.ravel().tolist() for each in columns] == [[0, 2] * 2, [1, 3] * 2]
+
+
 def test_a_container_is_unpickled_around_its_new_slices(session):
     def make():
         return Attributes(rows=np.full(2, rank())), Sorted(
@@ -104,6 +109,8 @@ REFUSED = {
     "empty lists": (lambda: {"w": np.ones(2), rank(): []}, 0, "containers.* differ"),
     "tied on some": (lambda: [w := np.ones(2), w if rank() % 2 else w + 0], 0, "tied arrays differ"),
     "tied and whole": (lambda: [np.ones(2)] * 2, {"0": 0}, "are one array"),
+    "views": (lambda: [w := np.ones((4, 4)), w.T], 0, "'0', which overlaps"),
+    "a view in an object": (lambda: [w := np.ones(4), types.SimpleNamespace(v=w[1:])], {"0": 0}, "overlaps"),
     "a shared head": (lambda: np.full(1, rank()), KEYS, "ranks 2 and 3, though with kv_heads=2"),
     "heads": (lambda: {"q_proj.weight": np.ones((8, 8))}, 0, "heads are unknown"),
     "fused": (lambda: {"gate_up_proj": {"weight": np.ones((8, 8))}}, 0, "parts=2"),

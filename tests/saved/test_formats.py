@@ -1,4 +1,4 @@
-"""What 0.7.0 stored opens, whole, through the handles that it pickled."""
+"""What each release stored opens, whole, through the handles that it pickled."""
 
 import dataclasses
 import json
@@ -32,15 +32,20 @@ def four(fleet):
         yield session
 
 
-def test_a_handle_of_format_1_describes_its_value():
-    saved = pickle.loads(handle_of("arrays"))
-    assert (saved.ranks, saved.size_bytes) == ((0, 1), sum(map(len, parts_of("arrays"))))
+@pytest.fixture(params=range(1, stored.FORMAT + 1))
+def number(request):
+    return request.param
+
+
+def test_a_stored_handle_describes_its_value(number):
+    saved = pickle.loads(handle_of("arrays", number))
+    assert (saved.ranks, saved.size_bytes) == ((0, 1), sum(map(len, parts_of("arrays", number))))
     assert len(saved.hosts) == 1 and pickle.loads(pickle.dumps(saved)) == saved
 
 
-def test_arrays_of_format_1_are_restored_renewed_and_released(four):
+def test_stored_arrays_are_restored_renewed_and_released(four, number):
     for make in stored_script.many_arrays, stored_script.arrays:
-        values = four.on([0, 1]).restore(saved := plant(four, make.__name__)).gather(60)
+        values = four.on([0, 1]).restore(saved := plant(four, make.__name__, number)).gather(60)
         assert repr(values) == repr([make(rank, 2) for rank in (0, 1)])
         assert saved.renew().result(60) and saved.release().result(60)
         with pytest.raises(oarlock.Unavailable):
@@ -48,19 +53,24 @@ def test_arrays_of_format_1_are_restored_renewed_and_released(four):
     assert values[1]["again"] is values[1]["rows"] and values[1]["columns"].flags.f_contiguous
 
 
-def test_markers_errors_hints_and_modules_of_format_1_are_restored(four):
-    marker, again, error, hint, module = four.on([0, 1]).restore(plant(four, "oddities")).get(1)
+def test_stored_markers_errors_hints_and_modules_are_restored(four, number):
+    marker, again, error, hint, module = four.on([0, 1]).restore(plant(four, "oddities", number)).get(1)
     assert type(marker) is object and marker is again and module is np
     assert (type(error), error.pos, hint.__supertype__) == (json.JSONDecodeError, 1, int)
 
 
 @pytest.mark.parametrize("workers", [1, 2, 4])
-def test_a_value_of_format_1_is_cut_anew(four, workers):
-    values = four.on(range(workers)).restore(plant(four, "cut_arrays")).gather(60)
+def test_a_stored_value_is_cut_anew(four, workers, number):
+    values = four.on(range(workers)).restore(plant(four, "cut_arrays", number)).gather(60)
     assert repr(values) == repr([stored_script.cut_arrays(rank, workers) for rank in range(workers)])
 
 
-def test_objects_of_format_1_get_the_restoring_scripts_classes_and_keep_their_own_functions(fleet):
+def test_views_of_format_2_still_overlap(four):
+    whole, odd = four.on([0, 1]).restore(plant(four, "views", 2)).get(1)
+    assert odd.tolist() == [2, 4, 6] and np.shares_memory(whole, odd)
+
+
+def test_stored_objects_get_the_restoring_scripts_classes_and_keep_their_own_functions(fleet):
     program = """
         import sys
         from tests.saved.stored import plant
@@ -73,17 +83,17 @@ def test_objects_of_format_1_get_the_restoring_scripts_classes_and_keep_their_ow
             return own[0].answer(), own[1](), own[2]()
 
         with oarlock.Session(2, hosts=sys.argv[1:]) as session:
-            for name, function in ("objects", use), ("nameless", call_each):
+            for function, *value in (use, "objects", 1), (use, "objects", 2), (call_each, "nameless", 1):
                 try:
-                    print(session.call(function, session.restore(plant(session, name))).get(1))
+                    print(session.call(function, session.restore(plant(session, *value))).get(1))
                 except ValueError as error:
                     print(error)
     """
     lines = in_script(program, *fleet.hosts).splitlines()
     if sys.version_info[:2] == (3, 11):
-        assert lines == ["(6, 9, 6)", "(3, 11, 3)"]
+        assert lines == ["(6, 9, 6)", "(6, 9, 6)", "(3, 11, 3)"]
     else:
-        assert [f"Python {stored.PYTHON} cannot run" in each for each in lines] == [True, True]
+        assert [f"Python {stored.PYTHON} cannot run" in each for each in lines] == [True] * 3
 
 
 def test_a_quantized_layer_of_format_1_is_not_cut_inside_a_block(four):

@@ -13,6 +13,7 @@ import numpy as np
 
 from oarlock._codec.arrays import allocate
 from oarlock._codec.blocks import Progress
+from oarlock._codec.regions import Region
 from oarlock._codec.stored import Reader, Writer, class_name
 from oarlock._codec.tensors import is_tensor
 from oarlock._controller.saved.model_checks import Tensor, check_model, sample_of
@@ -65,12 +66,17 @@ def divide(
     Raises `ValueError` or `TypeError` if `axis` does not fit the value.
     """
     leaves = list(leaves_of(value))
-    digests, with_arrays = dict[int, bytes](), set[int]()
+    digests, with_arrays, uncut = dict[int, bytes](), set[int](), list[Region]()
+
+    def likeness_of(leaf: Any) -> Likeness:
+        uncut.extend((likeness := Likeness(leaf, on_progress)).regions)
+        return likeness
+
     for _, leaf in leaves:
         if is_array(leaf):
             with_arrays |= {id(leaf)} if leaf.ndim else set()
         elif id(leaf) not in digests:
-            digests[id(leaf)] = (likeness := Likeness(leaf, on_progress)).digest
+            digests[id(leaf)] = (likeness := likeness_of(leaf)).digest
             with_arrays |= {id(leaf)} if likeness.arrays else set()
     # A generator's arrays are its own state.
     ruled = [
@@ -90,7 +96,7 @@ def divide(
     for (name, leaf), split in zip(leaves, splits, strict=True):
         dtype, shape = _dtype_and_shape(leaf)
         if split.axis is None:
-            digest = digests.get(id(leaf)) or Likeness(leaf, on_progress).digest
+            digest = digests.get(id(leaf)) or likeness_of(leaf).digest
             described.append(Leaf(name, split, dtype, shape, (digest,)))
             continue
         others = [None if at == split.axis % len(shape) else length for at, length in enumerate(shape)]
@@ -102,6 +108,7 @@ def divide(
             "axis cannot cut an array that is an attribute of a container or a tensor, or that a container"
             " copies as it is pickled. Save the arrays in a plain dict"
         )
+    slices.refuse_overlaps(uncut)
     return [*described, Leaf(_STRUCTURE, _WHOLE, "", (), (rest.digest,))], slices
 
 

@@ -16,6 +16,7 @@ from xxhash import xxh3_128
 
 from oarlock._codec.blocks import Block, Progress
 from oarlock._codec.constants import is_simple
+from oarlock._codec.regions import Region, overlapping
 from oarlock._codec.stored import PartPickler
 from oarlock._codec.tensors import is_dense, is_tensor, reduce_tensor
 from oarlock._codec.values import Canonical
@@ -73,6 +74,24 @@ class Slices:
             if split.axis is not None:
                 self.arrays.setdefault(first, array)
                 self.numbers[id(leaf)] = first
+        self._names = [name for name, _ in leaves]
+
+    def refuse_overlaps(self, others: Sequence[Region]) -> None:
+        """`others` is the memory of all that is not cut. New slices would share none."""
+        own = [(at, _region_of(array)) for at, array in self.arrays.items() if 0 not in array.shape]
+        for first, *_ in overlapping([*(region for _, region in own), *others]):
+            if first < len(own):
+                raise ValueError(
+                    f"axis cannot cut {called(self._names[own[first][0]])}, which overlaps another of the "
+                    "value's arrays. Save a copy of it, or only the array that they are views of"
+                )
+
+
+def _region_of(array: Any) -> Region:
+    if not is_tensor(array):
+        return Region.of(array)
+    size = array.element_size()
+    return Region(array.data_ptr(), size, tuple(array.shape), tuple(size * each for each in array.stride()))
 
 
 def _refuse_unless_a_slice(name: str, leaf: Any, axis: int) -> None:
@@ -90,9 +109,7 @@ def _memory_of(array: Any) -> object:
     """Equal for two objects over the same elements, as a `state_dict` has for tied weights."""
     if 0 in array.shape:
         return None
-    if is_tensor(array):
-        return array.data_ptr(), array.shape, array.stride(), array.dtype, array.is_conj(), array.is_neg()
-    return array.ctypes.data, array.shape, array.strides, array.dtype
+    return _region_of(array), array.dtype, is_tensor(array) and (array.is_conj(), array.is_neg())
 
 
 def joined(runs: Sequence[Any], axis: int, like: Sequence[Any]) -> Any:
@@ -116,6 +133,7 @@ class Likeness(Canonical, PartPickler):
         self._masked, self._addresses = masked, dict[int, int]()
         self.arrays: set[int] = set()
         """The ids of those in the value that have an axis."""
+        self.regions: list[Region] = []
         block, state = Block(self.write(value)), xxh3_128()
         for index in range(chunk_count(block.size_bytes)):
             state.update(block.read(*chunk_bounds(block.size_bytes, index)))
@@ -132,6 +150,8 @@ class Likeness(Canonical, PartPickler):
     def reducer_override(self, value: Any) -> Any:
         if is_array(value) and value.ndim:
             self.arrays.add(id(value))
+        if isinstance(value, np.ndarray) and value.size and id(value) not in self._numbers:
+            self.regions.append(Region.of(value))  # A tensor's elements come here too.
         if type(value) is CodeType:  # Later versions of marshal mark the objects that have other references.
             return marshal.loads, (marshal.dumps(value, 2),)
         if is_tensor(value) and id(value) not in self._numbers:
