@@ -202,3 +202,37 @@ def test_a_compiled_method_assigns_its_closure_beside_another_stream(script):
         net = other.call(script["compiled"], other.call(cls))
         for stream in (session, other, session):
             assert stream.call(add_twice, net, cls).get() == ([2, 3], 3)
+
+
+def assert_each_slope_is_seen(call, body, calls):
+    source = f"""
+        import torch
+        def helper(x): return x * SLOPE
+        def scaled(x): return {body}
+        def apply(fn, x): return fn(x)
+        def use(kept, fn, x): return {call}.item()
+    """
+    exec(textwrap.dedent(source), own := {"__name__": "__main__"})
+    with oarlock.Session(1, preload=["torch"]) as session:
+        kept = session.call(torch.compile, own["apply"], backend="eager", fullgraph=True)
+        for slope in range(calls):
+            own["SLOPE"] = torch.tensor(float(slope))
+            assert session.call(own["use"], kept, own["scaled"], torch.ones(1)).get() == slope
+
+
+@pytest.mark.parametrize(
+    ("call", "body", "calls"),
+    [
+        ("kept(fn, x)", "x * SLOPE", 12),  # More than torch would compile anew.
+        ("kept(fn, x)", "(lambda: x * SLOPE)()", 12),
+        ("torch.cond(x.sum() > 0, fn, fn, (x,))", "x * SLOPE", 12),
+        ("kept(lambda x: fn(x), x)", "helper(x)", 3),
+    ],
+)
+def test_compiled_code_that_a_worker_keeps_sees_the_globals_of_each_calls_argument(call, body, calls):
+    assert_each_slope_is_seen(call, body, calls)
+
+
+@pytest.mark.xfail(strict=True, raises=oarlock.CommandError, reason="an earlier copy still holds the code")
+def test_an_argument_that_calls_a_helper_is_not_compiled_anew_for_each_call():
+    assert_each_slope_is_seen("kept(fn, x)", "helper(x)", 40)

@@ -7,6 +7,7 @@ object that it has seen must not run with other globals.
 from __future__ import annotations
 
 import sys
+import weakref
 from types import CodeType
 
 from oarlock._compat.bytecode import nested_code
@@ -14,6 +15,7 @@ from oarlock._compat.bytecode import nested_code
 COMPILER = "torch._dynamo.convert_frame"
 """Nothing has been compiled unless this module has been imported."""
 _is_torch_named = False
+_tied = weakref.WeakValueDictionary[int, CodeType]()
 
 
 def note_code(code: CodeType) -> bool:
@@ -29,9 +31,14 @@ def is_torch_used() -> bool:
     return _is_torch_named or "torch" in sys.modules
 
 
+def note_tied(code: CodeType) -> None:
+    """It was traced as part of other code, with guards that read the globals which it had then."""
+    _tied[id(code)] = code
+
+
 def has_seen(codes: list[CodeType]) -> bool:
     seen = getattr(sys.modules.get(COMPILER), "input_codes", ())
-    return any(map(seen.__contains__, codes))
+    return any(each in seen or id(each) in _tied for each in codes)
 
 
 def unseen_copy(code: CodeType) -> CodeType:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import types
+from collections.abc import Callable
 from typing import Any
 
 TRACER_MODULE = "torch._dynamo.symbolic_convert"
@@ -25,11 +26,12 @@ def hide_from_compiler(*functions_and_classes: Any) -> None:
                 vars(function)["_torchdynamo_disable"] = True
 
 
-def guard_copied_globals(tracer: Any) -> None:
+def guard_copied_globals(on_tied: Callable[[types.CodeType], object], tracer: Any) -> None:
     """Lets `torch.compile` trace into a function whose globals are a copy, and so have no `__spec__`.
 
-    It takes any globals but the outermost frame's for those of the module that they name. This gives them
-    the guards that it uses for globals with no name. A torch that lacks what this needs is left as it is.
+    It takes any globals but the outermost frame's for those of the module that they name. This has the
+    guards read them through the function, since the next call may have another copy. Failing that, they are
+    tied to this copy, and `on_tied` gets the code. A torch that lacks what this needs is left as it is.
     """
     with contextlib.suppress(AttributeError):
         cls, build = tracer.InliningInstructionTranslator, tracer.VariableBuilder
@@ -39,10 +41,26 @@ def guard_copied_globals(tracer: Any) -> None:
             tracer.DictGetItemSource,
         )
 
+        of_attribute = tracer.AttrSource
+
+        def through_a_function(frame: Any, own: dict[str, Any]) -> Any:
+            """A function that traced code has made has the globals of its maker."""
+            while function := getattr(frame, "funcvar", None):
+                if (
+                    frame.f_globals is own
+                    and type(function).__name__ == "UserFunctionVariable"
+                    and function.source
+                ):
+                    return of_attribute(function.source, "__globals__")
+                frame = frame.parent
+            return None
+
         def source_and_value(self: Any, name: str) -> Any:
             if "__spec__" in (own := self.f_globals) or "__name__" not in own:
                 return original(self, name)
-            source = of_global(self.output.install_global_by_id("___unnamed_scope", own))
+            if not (source := through_a_function(self, own)):
+                on_tied(self.f_code)
+                source = of_global(self.output.install_global_by_id("___unnamed_scope", own))
             return own, build(self, source)(own), of_item(source, name)
 
         cls.get_globals_source_and_value = source_and_value

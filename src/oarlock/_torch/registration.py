@@ -12,6 +12,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from typing import Any
 
+from oarlock._codec.compiled import note_tied
 from oarlock._collectives import api
 from oarlock._collectives.context import current
 from oarlock._collectives.handles import GroupHandle
@@ -43,7 +44,7 @@ def install() -> None:
     when_imported(_register, C10D_MODULE)
     when_imported(lambda saver: reroute_background_saves(saver, _route_for_save), SAVER_MODULE)
     when_imported(complete_before_pickling, LAZY_RESULTS_MODULE)
-    when_imported(guard_copied_globals, TRACER_MODULE)
+    when_imported(lambda tracer: guard_copied_globals(note_tied, tracer), TRACER_MODULE)
     when_imported(lambda _: hide_from_compiler(run_or_hold), TRACER_MODULE)
 
 
