@@ -1,6 +1,8 @@
 """A call has one place in the order, wherever in the controller it waits."""
 
 import asyncio
+import contextvars
+import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
@@ -114,6 +116,59 @@ def test_an_error_is_unseen_for_the_aio_calls_that_began_before_it_was_got(depth
         with pytest.raises(oarlock.CommandError, match="CollectiveRefused"):
             (await early).get()
         assert late.get() == 2
+
+    with oarlock.Session(2, depth=depth) as session:
+        asyncio.run(main(session))
+
+
+class Pickled:
+    """Tells when a call has captured it, and all before it."""
+
+    def __init__(self):
+        self.event = threading.Event()
+
+    def __reduce__(self):
+        self.event.set()
+        return int, (1,)
+
+
+@pytest.mark.parametrize("depth", [None, 2])
+@pytest.mark.parametrize(("old", "new"), [(1, 2), ([1], [2])], ids=["constant", "mutable"])
+def test_a_call_that_a_swap_overtakes_does_not_put_the_old_variables_back(old, new, depth):
+    cls, set_factor = scaler()
+    set_factor(old)
+    with oarlock.Session(2, depth=depth) as session, ThreadPoolExecutor() as pool:
+        model, one = session.call(cls), Pickled()
+        with session.exclusive():
+            request = pool.submit(session.call, cls.apply, model, one)
+            one.event.wait()
+            set_factor(new)
+            session.send(cls.apply, model)
+        assert request.result().gather() == [new] * 2
+        assert session.call(lambda model: model.apply(1), model).gather() == [new] * 2
+
+
+@pytest.mark.parametrize("depth", [None, 2])
+@pytest.mark.parametrize(("old", "new"), [(1, 2), ([1], [2]), ([1], [1])])
+def test_such_an_aio_call_is_refused_unless_they_are_unchanged(old, new, depth):
+    cls, set_factor = scaler()
+    set_factor(old)
+
+    async def main(session):
+        model = session.call(cls)
+        async with session.aio.exclusive():
+            request = asyncio.create_task(
+                session.aio.call(cls.apply, model, 1), context=contextvars.Context()
+            )
+            await asyncio.sleep(0)
+            set_factor(new)
+            await session.aio.send(cls.apply, model)
+        if old == new:
+            assert (await request).get() == new
+        else:
+            with pytest.raises(oarlock.Refused, match=r"'factor'.*make the call again"):
+                await request
+        assert session.call(lambda model: model.apply(1), model).gather() == [new] * 2
 
     with oarlock.Session(2, depth=depth) as session:
         asyncio.run(main(session))

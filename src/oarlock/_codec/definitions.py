@@ -122,6 +122,8 @@ class Payload(Serialized):
 
     on_issued: Callable[[], object] = bool
     brought: Brought | None = None
+    digest = b""
+    """That of its variables."""
     stores: object = None
     """Equal for those that store the same variables."""
 

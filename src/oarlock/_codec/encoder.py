@@ -15,6 +15,7 @@ from types import FunctionType
 from typing import Any
 
 import numpy as np
+from xxhash import xxh3_128_digest
 
 from oarlock._codec import classes, methods
 from oarlock._codec.arrays import bundled
@@ -70,6 +71,7 @@ class Encoder:
         tables = known_names, self._sent.bare, BY_VALUE_MODULES
         self.positional = functools.partial(marshal_positional, *tables, inline_bytes - _HEAD_BYTES)
         """Takes the rest of the arguments of `marshal_positional`."""
+        self._finish_start = functools.partial(self._with_remainder, always=True)
         self._idle: list[CallPickler] = []
 
     def encode(
@@ -80,11 +82,12 @@ class Encoder:
         ranks: frozenset[int],
         limit_bytes: int,
         is_value: bool = False,
+        is_for_later: bool = False,
     ) -> Encoded:
         """A payload that is not `Serialized` is at most `limit_bytes`.
 
         `is_value` is for a `put`, which some workers may fail to load with no harm, so changes to classes
-        that are in use go ahead of it.
+        that are in use go ahead of it. A call that `is_for_later` always has its variables apart too.
         """
         is_function = type(fn) is FunctionType
         may_repeat = is_function and len(ranks) == self._size and not is_value
@@ -129,9 +132,9 @@ class Encoder:
                     brought = (brought or Brought({}))._replace(ahead=ahead)
                 self._sent.note_users(named, ranks)
             if may_repeat and form == PICKLE:
-                note_whole_call(self._sent, pickler, fn, (args, kwargs), self._with_remainder)
+                note_whole_call(self._sent, pickler, fn, (args, kwargs), self._finish_start)
             if brought:
-                brought = self._with_remainder(pickler, brought)
+                brought = self._with_remainder(pickler, brought, is_for_later)
             return form, payload, handles, pins, brought
         finally:
             pickler.reset()
@@ -143,12 +146,12 @@ class Encoder:
             return False
         return self._known.has(brought)
 
-    def _with_remainder(self, pickler: CallPickler, brought: Brought) -> Brought:
+    def _with_remainder(self, pickler: CallPickler, brought: Brought, always: bool = False) -> Brought:
         """Later commands must see the same variables, whether or not this one is withdrawn.
 
         Even constants that are no change now may be one by the time that the call joins its line.
         """
-        if brought.ahead or not self._known.called:
+        if brought.ahead or not (always or self._known.called):
             return brought
         return brought._replace(remainder=self._definition(pickler, brought, pickler.classes, True))
 
@@ -227,7 +230,7 @@ class Encoder:
         about = [each for sent in due for each in sent.family]
         payload = self._sent.payload(variables=(has_variables, block, is_final), handles=handles, about=about)
         of_functions = pickler.also and [(others, *values) for others, values in pickler.also[0]]
-        payload.brought = brought
+        payload.brought, payload.digest = brought, xxh3_128_digest(block)
         payload.stores = (
             [sent.version for sent in due],
             of_functions,

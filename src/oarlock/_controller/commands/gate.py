@@ -391,6 +391,8 @@ class Gate:
         entry = _Definition(self, issue) if kind == DEFINE else _Command(self, ranks, issue, since_s)
         assert isinstance(payload, bytes)
         entry.size_bytes = len(payload) + (max(staged.bytes_by_rank.values(), default=0) if staged else 0)
+        if brought:
+            entry.check = partial(self.queue.streams.shared.swaps.admit, brought)
         if variables := brought and (brought.ahead or (brought.mutable and brought.remainder)):
             refs, entry.size_bytes = [*refs, *variables.handles], entry.size_bytes + variables.size_bytes
         if refs:

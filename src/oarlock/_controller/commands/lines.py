@@ -67,6 +67,8 @@ class Entry:
     is_begun = is_attended = False
     """Whether somebody has set about numbering it, and whether that one is still there."""
     is_callers = False
+    check: Callable[[], object] = bool
+    """May refuse it a place."""
     stores: object = None
     """Tells which variables it stores even if it is withdrawn."""
 
@@ -98,7 +100,7 @@ class Entry:
 
     def forget(self) -> None:
         """Lets go of all that it captured, since refs and futures may keep it for long."""
-        self.issue, self.inputs = bool, ()
+        self.issue, self.check, self.inputs = bool, bool, ()
 
 
 class Running(NamedTuple):

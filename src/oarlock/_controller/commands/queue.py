@@ -28,6 +28,7 @@ from oarlock._controller.commands.backlog import Backlog
 from oarlock._controller.commands.exclusive_and_busy import Busy, Exclusive, from_line
 from oarlock._controller.commands.fetches import ErrorHandler, Fetches
 from oarlock._controller.commands.gate import Gate, Prepared
+from oarlock._controller.commands.overtaken import Overtaken, captured_ns
 from oarlock._controller.commands.ranks import Ranks, RankSets
 from oarlock._controller.commands.refs import Ref
 from oarlock._controller.commands.results import Need, Request
@@ -56,6 +57,15 @@ class Captured(NamedTuple):
     definitions: list[Payload]
     """They must go just ahead of it, and not ahead of earlier calls."""
     gate: Gate | None
+    time_ns: int
+    again: Callable[[], Captured]
+
+
+def _if_still_current(old: Captured) -> Captured | None:
+    """Its arguments may have changed, so it can only be kept, if its classes' variables have not."""
+    new = old.again()
+    digests = {each and (each.ahead or each.remainder).digest for each in (old.encoded[-1], new.encoded[-1])}
+    return old._replace(definitions=new.definitions, time_ns=new.time_ns) if len(digests) == 1 else None
 
 
 _capturing: ContextVar[list[Payload] | None] = ContextVar("oarlock_capturing", default=None)
@@ -175,7 +185,7 @@ class CommandQueue:
         if self.log_levels not in up_to_date:
             self._send_log_levels()
         self.send_place()
-        had_gate = self.gate
+        had_gate, began_ns, brought = self.gate, time.monotonic_ns(), None
         try:  # Not `naming_limits`, which would cost every command a microsecond.
             # The code that the payload names stays defined for as long as `_pins` lives.
             form, payload, refs, _pins, brought = (
@@ -185,6 +195,8 @@ class CommandQueue:
                     fn, args, kwargs, ranks.members, self._room(ranks), bits == commands.PUT
                 )
             )
+            if brought:
+                captured_ns.set(fn.time_ns if type(fn) is Captured else began_ns)
             if self.gate and not from_line.get():
                 self.check(refs, ranks)
                 admit = partial(self.admit, refs, ranks)
@@ -207,8 +219,16 @@ class CommandQueue:
                 raise
         except MustJoinLine:  # Another thread has just opened the first stream with a depth.
             return self.command(kind, ranks, fn, args, kwargs, bits)
+        except Overtaken:
+            captured_ns.set(0)
+            if type(fn) is Captured and not (fn := _if_still_current(fn)):
+                raise
+            return self.command(kind, ranks, fn, args, kwargs, bits)
         except (MemoryError, OSError) as error:
             raise named(error)  # noqa: B904
+        finally:
+            if brought:
+                captured_ns.set(0)
         if kind == SEND:
             return None
         return self.ref(number, ranks, remote) if remote else Ref(self, number, ranks)
@@ -243,16 +263,17 @@ class CommandQueue:
         self, ranks: Ranks, fn: Any, args: tuple[Any, ...], kwargs: dict[str, Any], is_value: bool = False
     ) -> Captured:
         """For a later `command`. Copies all but the bytes of large arrays."""
-        gate = self.gate
+        gate, time_ns = self.gate, time.monotonic_ns()
         with self.postponing() as definitions:
             form, payload, refs, pins, brought = self.encoder.encode(
-                fn, args, kwargs, ranks.members, INLINE_BYTES, is_value
+                fn, args, kwargs, ranks.members, INLINE_BYTES, is_value, is_for_later=True
             )
             if isinstance(payload, list):
                 payload = b"".join(payload)
             elif isinstance(payload, Serialized):
                 payload.copy_small_arrays(INLINE_BYTES)
-        return Captured((form, payload, refs, pins, brought), definitions, gate)
+        again = partial(self.capture, ranks, fn, args, kwargs, is_value)
+        return Captured((form, payload, refs, pins, brought), definitions, gate, time_ns, again)
 
     @contextlib.contextmanager
     def postponing(self) -> Iterator[list[Payload]]:

@@ -25,6 +25,7 @@ from typing import Any
 from oarlock._codec.definitions import Payload
 from oarlock._codec.marks import UNKNOWN, Brought, Known
 from oarlock._controller.commands.exclusive_and_busy import BY_THREAD, Block, Busy, Exclusive, from_line
+from oarlock._controller.commands.overtaken import Swaps
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.results import Request
 from oarlock._controller.commands.sequencer import LOOK_S, Look, Sequencer
@@ -60,6 +61,7 @@ class SharedState:
         self._exclusive, self._busy, self._sequencers = exclusive, busy, sequencers
         self._results, self._done = generation.results, generation.results.done
         self.known = Known()
+        self.swaps = Swaps(exclusive, self.known)
         self._changes: dict[int, tuple[float, str]] = {}
         """By stream, its latest change that may be unfinished, and what that changes."""
         self._misses = 0
@@ -112,6 +114,7 @@ class SharedState:
     ) -> int:
         known, marks = self.known, brought.marks
         with self._exclusive.lock:
+            self.swaps.admit(brought)
             if (is_known := known.has(brought)) and not brought.mutable:
                 return sequencer.numbering.post(*arguments)
             if is_known and not known.has_streams:  # A hot path: a fresh copy on the only stream.

@@ -11,6 +11,7 @@ from typing import Any
 
 from oarlock._codec.values import Serialized, bundled
 from oarlock._controller.commands.gate import Prepared, Staged
+from oarlock._controller.commands.overtaken import Overtaken, captured_at
 from oarlock._controller.commands.queue import CommandQueue
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.refs import Ref
@@ -63,7 +64,7 @@ def capture_scatter(
 def _capture_shares(
     queue: CommandQueue, ranks: Ranks, shares: Iterable[Share], keep: bool
 ) -> Callable[[], Ref]:
-    captured: list[Share] = []
+    captured, time_ns = list[Share](), time.monotonic_ns()
     with queue.postponing() as definitions:
         for take, owners in shares:
             serialized = _serialize(queue, take(), owners, bool(keep))
@@ -72,7 +73,8 @@ def _capture_shares(
 
     def issue() -> Ref:
         queue.send_place()
-        queue.issue_definitions(definitions)
+        with captured_at(time_ns):
+            queue.issue_definitions(definitions)
         return place(queue, ranks, captured, keep)
 
     return issue
@@ -152,11 +154,11 @@ def _place(
 
 def _serialize(queue: CommandQueue, value: Any, owners: list[int], canonical: bool) -> Serialized:
     """A checkpoint's shares come ready-made, as do a coroutine's."""
-    return (
-        value
-        if isinstance(value, Serialized)
-        else queue.encoder.serialize(value, frozenset(owners), canonical)
-    )
+    if isinstance(value, Serialized):
+        return value
+    while True:
+        with contextlib.suppress(Overtaken), captured_at(time.monotonic_ns()):
+            return queue.encoder.serialize(value, frozenset(owners), canonical)
 
 
 def _one_each(order: list[int], values: Iterable[Any]) -> Iterator[Share]:
