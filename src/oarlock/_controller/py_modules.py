@@ -13,6 +13,7 @@ from pathlib import Path
 from types import ModuleType
 from typing import TypeAlias
 
+from oarlock._os.file_changes import has_changed_since
 from oarlock._os.limits import exhaustion
 from oarlock._os.process_stat import program_began_s
 from oarlock._protocol.module_archive import File, pack_files
@@ -109,13 +110,7 @@ def edited_sources(sources: Sources) -> Iterator[str]:
     for module, source in sources:
         try:
             root = Path(os.fsdecode(source))
-            places = [path.lstat() for path in root.parents]
-            places += [each for _, path, status in _walk(module, root) for each in (status, path.lstat())]
-            # A folder that has only gained an entry has equal times, and one that was moved does not.
-            moved = (
-                each for each in places if not stat.S_ISDIR(each.st_mode) or each.st_ctime > each.st_mtime
-            )
-            if any(each.st_ctime >= began_s for each in moved):
+            if has_changed_since(began_s, [*root.parents, *(path for _, path, _ in _walk(module, root))]):
                 yield module
         except (OSError, Refused):
             yield module

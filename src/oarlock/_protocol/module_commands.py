@@ -50,10 +50,10 @@ class _NotedFiles:
 
     def find_spec(self, name: str, path: Sequence[str] | None = None, target: object = None) -> None:
         if (spec := PathFinder.find_spec(name, path)) and spec.origin:
-            self.digests.setdefault(spec.origin, _digest_of(spec.origin))
+            self.digests.setdefault(spec.origin, digest_of(spec.origin))
 
 
-def _digest_of(path: str) -> int | None:
+def digest_of(path: str) -> int | None:
     """By content, since every rank's import may generate the same module again."""
     try:
         return xxh3_64_intdigest(Path(path).read_bytes())
@@ -62,6 +62,11 @@ def _digest_of(path: str) -> int | None:
 
 
 _noted = _NotedFiles()
+
+
+def is_preloading() -> bool:
+    """`check_imports` compares those files, and has the start tried again."""
+    return _noted in sys.meta_path
 
 
 def import_modules(names: tuple[str, ...]) -> None:
@@ -76,7 +81,7 @@ def check_imports() -> None:
     """Once all ranks have imported. A file that has gone may have been a temporary one."""
     while _noted.digests:
         path, digest = _noted.digests.popitem()
-        if _digest_of(path) not in (digest, None):
+        if digest_of(path) not in (digest, None):
             raise ImportError(
                 f"{path} changed during the imports: start again once it has settled. "
                 "If a preload generates it, give it the same text every time, or each rank its own file"

@@ -29,6 +29,7 @@ from oarlock._protocol.spec import Member, Spec
 from oarlock._protocol.timing import KILL_AFTER_S
 from oarlock._torch import registration
 from oarlock._worker import late_work, open_files, shutdown
+from oarlock._worker.import_versions import ImportVersions
 from oarlock._worker.inbox import Inbox
 from oarlock._worker.interruption import Interrupter
 from oarlock._worker.receiver import Receiver
@@ -93,6 +94,8 @@ def run_worker(start: WorkerStart) -> NoReturn:
             # Last, since everybody leaves it at once, and whatever follows delays the first command.
             join(store, Member(start.rank, start.table.node.host, os.getpid()), spec.size)
             health.words[JOINED] = 1
+            if spec.size > 1:
+                ImportVersions(store, start.rank).install()
             streams.run()
         except ChannelError as error:
             health.fail(f"lost its link with the controller: {error}")

@@ -1,0 +1,17 @@
+# A deploy gave ranks different versions of a module
+
+**Found by** an independent check of the manual's caveats, run by a model.
+
+**How it showed.** A file was edited between two ranks' first imports of it. Their sum was 101, for 2 or 200.
+
+**Cause.** Only `preload` compared versions.
+
+**Fix.** The first rank to import a file records its digest in the store. Another rank that finds other contents raises `ImportError`, if either's file or a link to it has changed since its worker began.
+Hosts whose files differed all along are left alone, and so is `importlib.reload`. Refusing every file that is newer than the session needs no store, but would stop a notebook from importing what it has just written.
+
+**Still open.** Packages in Python's own folders are not compared, since each would cost thousands of round trips. Nor is anything while the store is full or out of reach. A data file that a program opens cannot be told from one that is meant to change,
+such as new weights, so no fix is known for those. `py_modules` covers both for the program's own packages.
+
+**Cost.** A store call, and a key, for each of the program's own modules that a worker imports.
+
+**Tests.** tests/host/test_deploys.py.

@@ -1,0 +1,62 @@
+"""Files that change under a running generation."""
+
+import importlib
+
+import pytest
+
+import oarlock
+
+
+@pytest.fixture
+def current(tmp_path, monkeypatch):
+    """A link on the path, to the first of two releases."""
+    for scale in (1, 100):
+        (release := tmp_path / str(scale)).mkdir()
+        (release / "layer.py").write_text(f"SCALE = {scale}\n")
+        (release / "scale.txt").write_text(str(scale))
+    (link := tmp_path / "current").symlink_to("1")
+    monkeypatch.syspath_prepend(link)
+    return link
+
+
+def edit(current):
+    (current / "layer.py").write_text("SCALE = 100\n")
+
+
+def relink(current):
+    current.unlink()
+    current.symlink_to("100")
+
+
+def scale():
+    return importlib.import_module("layer").SCALE
+
+
+@pytest.mark.parametrize("deploy", [edit, relink])
+def test_a_rank_does_not_import_another_version_than_an_earlier_rank(current, deploy):
+    with oarlock.Session(2) as session:
+        assert session.on(0).call(scale).get() == 1
+        deploy(current)
+        with pytest.raises(oarlock.CommandError, match=r"layer\.py has changed.*rank 0.*restart\(\)"):
+            session.call(scale).gather()
+        with session.restart() as second:
+            assert second.call(scale).gather() == [100, 100]
+
+
+def test_all_ranks_may_import_or_reload_what_was_written_during_the_session(current):
+    with oarlock.Session(2) as session:
+        edit(current)
+        assert session.call(scale).gather() == [100, 100]
+        (current / "layer.py").write_text("SCALE = 5\n")
+        assert session.call(lambda: importlib.reload(__import__("layer")).SCALE).gather() == [5, 5]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the program's own modules are compared")
+def test_ranks_do_not_mix_two_versions_of_a_data_file(current):
+    def load(cache):
+        return cache.setdefault("scale", (current / "scale.txt").read_text())
+
+    with oarlock.Session(2) as session:
+        session.on(0).call(load, cache := session.put({})).get()
+        relink(current)
+        assert len(set(session.call(load, cache).gather())) == 1
