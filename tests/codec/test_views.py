@@ -98,3 +98,11 @@ def test_overlaps_that_cannot_be_kept_are_refused(local):
     with pytest.raises(TypeError, match=r"spread over 256 MiB.*Pass a copy"):
         local.call(print, huge[0], huge[:, -1])
     assert local.call(np.append, words[:1], words[2:]).get().tolist() == ["a", "c"]
+
+
+def test_each_of_many_arrays_keeps_its_own_dtype():
+    sent = {at: np.ones(1, each) for at, each in enumerate(["m8[1000ms]", "m8[s]", "l", "q"] * 20)}
+    got = load(Serialized(sent).whole())
+    assert all(
+        (got[at].dtype.str, got[at].dtype.char) == (x.dtype.str, x.dtype.char) for at, x in sent.items()
+    )

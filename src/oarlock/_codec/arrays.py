@@ -20,6 +20,8 @@ BUNDLE_ARRAYS = 64
 _CONTIGUOUS, _DTYPE, _NBYTES, _SHAPE = map(
     operator.attrgetter, ("flags.c_contiguous", "dtype", "nbytes", "shape")
 )
+_EXACT_DTYPE = operator.attrgetter("dtype.char", "dtype.str", "dtype")
+"""Equality alone takes 1,000 ms for a second."""
 
 
 def bytes_of(array: np.ndarray) -> memoryview:
@@ -114,7 +116,10 @@ class Bundle:
         if gaps.any():
             self.parts = _interleave(arrays, [PADDINGS[gap] for gap in gaps.tolist()])
             self.lengths = _interleave(self.lengths, gaps.tolist())
-        self.columns = names, *_index(map(_SHAPE, arrays)), *_index(map(_DTYPE, arrays)), offsets.tolist()
+        kinds, rows = _index(map(_EXACT_DTYPE, arrays))
+        # NumPy pickles a `long long` as a `long`.
+        dtypes = [letter if letter in "qQ" and dtype.isnative else dtype for letter, _, dtype in kinds]
+        self.columns = names, *_index(map(_SHAPE, arrays)), dtypes, rows, offsets.tolist()
 
 
 def _interleave(even: list[Any], odd: list[Any]) -> list[Any]:

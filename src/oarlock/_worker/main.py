@@ -15,6 +15,7 @@ from typing import NoReturn
 from oarlock._collectives import api, context, tracing  # noqa: F401 (for commands: the template loads them)
 from oarlock._collectives.links import Links
 from oarlock._compat.generators import reseed_libraries
+from oarlock._compat.torch_autograd import number_hooks_apart
 from oarlock._health.rendezvous import join
 from oarlock._health.status_table import JOINED, StatusTable
 from oarlock._health.stream_health import start_health
@@ -125,6 +126,7 @@ def _set_up_interpreter(start: WorkerStart) -> None:
     shutdown.survey.begin()
     mark_inherited_handlers()
     reseed_libraries()
+    number_hooks_apart(start.spec.generation)
     faulthandler.enable()
     faulthandler.register(STACK_SIGNAL, start.stacks, all_threads=False, chain=False)
     guard_stack_dumps(STACK_SIGNAL)
