@@ -13,13 +13,15 @@ from __future__ import annotations
 import os
 from collections.abc import Callable
 from functools import partial
-from typing import TypeAlias
+from typing import TYPE_CHECKING, TypeAlias
 
 from msgspec import Struct, field
 
-from oarlock._codec.blocks import Block
 from oarlock._io.frames import decoder_for
 from oarlock._protocol.shard_cache import DIGEST_BYTES, name_of
+
+if TYPE_CHECKING:  # Agents import no NumPy.
+    from oarlock._codec.blocks import Block
 
 ROUTE = "holds"
 """Of connections to the agent's port, which `_io/callers.py` makes. Each request is answered with `Held`."""
