@@ -11,6 +11,6 @@ That also covers a renewal that has expired, or whose authority is not yet in `c
 
 Holding every new certificate back for a minute would also cover a peer whose own clock is behind. It was not built, since changed files must apply to the next connection.
 
-**Tests.** The last two of tests/io/test_tls_following.py.
+**Tests.** `test_a_renewal_that_would_be_refused_ends_no_session` and the next, in tests/io/test_tls_following.py.
 
 **Cost.** One handshake in memory for each process and renewal.

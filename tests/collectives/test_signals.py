@@ -11,6 +11,8 @@ import oarlock
 from oarlock._collectives.context import current
 from oarlock._collectives.held_signals import held_longer_than
 from tests.support.processes import until
+from tests.support.proxy import Proxy
+from tests.support.sessions import fleet_of
 
 
 def signal_once_waiting(seen, then):
@@ -61,3 +63,29 @@ def test_a_handler_runs_once_its_collective_has_failed(gate, tmp_path):
     with oarlock.Session(2) as session, pytest.raises(oarlock.WorkerLost):
         session.call(step).gather()
     assert (tmp_path / "cause").read_text() == "WorkerLost"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing knows what a handler will save")
+def test_a_handler_saves_no_array_that_a_failed_collective_left_half_written(tmp_path):
+    def step():
+        weights = np.full(4 << 20, 1 - oarlock.rank(), np.float32)
+        signal.signal(signal.SIGUSR1, lambda *_: (tmp_path / "kinds").write_text(f"{np.ptp(weights) + 1:g}"))
+        oarlock.broadcast(weights, 0, out=weights)
+
+    def cut_halfway(piece, *_):
+        passed.append(len(piece))
+        if sum(passed) < 14 << 20 or len(piece) < 1000:
+            return piece
+        os.kill(session.members[1].pid, signal.SIGUSR1)
+        return None
+
+    with (
+        fleet_of(1, 1) as hosts,
+        Proxy(hosts[0]) as first,
+        Proxy(hosts[1]) as second,
+        pytest.raises(oarlock.LinkFailed),
+        oarlock.Session(2, hosts=[first.address, second.address]) as session,
+    ):
+        passed, first.filter, second.filter = [], cut_halfway, cut_halfway
+        session.call(step).gather()
+    assert not (tmp_path / "kinds").exists() or (tmp_path / "kinds").read_text() == "1"

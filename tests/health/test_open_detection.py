@@ -1,8 +1,10 @@
 """Faults that are still reported late, or where there is none."""
 
 import contextlib
+import ctypes
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -14,6 +16,7 @@ from tests.health.test_others_commands import fill_the_queue
 from tests.health.test_simulation import PROMISE_S, each_seed
 from tests.host.test_containers import network
 from tests.support import sessions as rig
+from tests.support.processes import until
 from tests.support.proxy import proxied_session
 
 
@@ -193,3 +196,24 @@ def test_many_streams_share_a_narrow_link():
     limit = "tbf rate 20mbit burst 256k latency 20ms"
     under = network("ip link add probe type veth", f"tc qdisc add dev probe root {limit}", "hash nsenter")
     assert rig.run(CONGESTED, limit, under=under, env=rig.environment(OARLOCK_PLAINTEXT="1")) == ""
+
+
+@pytest.mark.xfail(strict=True, raises=oarlock.WorkerStuck, reason="only a stream's own thread is watched")
+def test_busy_covers_another_stream_whose_job_waits_for_the_gil(tmp_path):
+    def step():
+        with ThreadPoolExecutor() as pool:
+            job = pool.submit(until, (tmp_path / "held").exists)
+            (tmp_path / f"waiting{oarlock.rank()}").touch()
+            job.result()
+        oarlock.barrier()
+
+    def load():
+        until((tmp_path / "waiting1").exists)
+        time.sleep(1)
+        with oarlock.busy(60):
+            ctypes.PyDLL(None).system(f"touch {tmp_path}/held; sleep 12".encode())
+
+    with oarlock.Session(2) as session:
+        stepped = session.stream().call(step).fetch()
+        session.on(1).call(load).get()
+        stepped.result()

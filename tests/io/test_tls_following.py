@@ -147,3 +147,26 @@ def test_a_certificate_that_is_dated_ahead_is_used_once_it_is_valid(folder, tmp_
         assert presented_to(caller, address) == first
         OLD.issue(folder, 2)
         until(lambda: presented_to(caller, address) == (folder / "tls.crt").read_text())
+
+
+def test_a_read_that_waits_for_the_gil_is_not_taken_for_a_stalled_one(folder):
+    source = """
+        import pathlib, sys, time, oarlock
+        from oarlock._io import tls
+        from oarlock._io.handshake import Hello, dial
+        from oarlock._io.secret import load_secret
+        from tests.io.test_tls_following import NEW
+        from tests.support.work import hold_the_gil
+        oarlock.Store(sys.argv[1]).close()
+        def read_behind_a_long_call(folder, read=tls._read_all):
+            hold_the_gil(1)
+            time.sleep(0.02)
+            return read(folder)
+        tls._refresh = lambda: "The follower is behind too."
+        time.sleep(0.1)
+        NEW.fill(pathlib.Path(tls.folder()))
+        tls._read_all = read_behind_a_long_call
+        dial(sys.argv[1], load_secret(), Hello("store"), lambda: None)[0].close()
+    """
+    with lone_store() as store:
+        rig.run(source, rig.address_in(store.line()))

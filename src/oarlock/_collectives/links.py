@@ -23,13 +23,16 @@ from oarlock._io.byte_stream import SLICE_S, ByteStream, Watch, pipe_pair, socke
 from oarlock._io.chunks import narrow
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.handshake import Hello, dial, split_address
-from oarlock._os.tcp_info import tcp_info
+from oarlock._os.tcp_info import quiet_ns, tcp_info
 from oarlock._protocol.health import Wait
 from oarlock._protocol.spec import Spec
+from oarlock._protocol.timing import now_ns
 from oarlock.errors import ChannelError, Refused
 
 _COLLECTIVES, _MESSAGES, _LISTENS, _ALERT = "collectives", "messages", "listens", "alert"
-_NEAR_US = 64
+_NEAR_US, _KERNEL_TICKS_NS = 64, 50_000_000
+ENDED_KEY = "oarlock.run/ended/{}"
+"""In the store, once that rank's script has ended."""
 _MakePair = Callable[[], tuple[ByteStream, ByteStream]]
 
 
@@ -41,6 +44,10 @@ def is_far(spec: Spec, rank: int) -> bool:
 def delay_us(distance: int) -> int:
     """The least that a hop takes on the wire. A distance is coarse, so that it fits beside every frame."""
     return distance and _NEAR_US << distance - 1
+
+
+class _ScriptHasEnded(Exception):
+    """The worker that is being dialled may have no interpreter left to shake hands."""
 
 
 @dataclass
@@ -66,6 +73,9 @@ class Links:
         self._arrived = threading.Condition()
         self._partners: dict[int, Partners] = {}
         self._dialled: list[ByteStream] = []
+        self._unread: list[ByteStream] = []
+        self.has_ended: Callable[[int], bool] = lambda _: False
+        """Whether that rank's script has. It must be set before any further stream opens."""
 
     def for_stream(self, health: StreamHealth) -> Links:
         """The links of another stream, which also arrive through this object's `accept`."""
@@ -125,8 +135,12 @@ class Links:
 
     def outbound(self, peer: int) -> SocketTransport | RingTransport:
         """For messages to `peer`. Call it once."""
-        connection = self._dial(peer, _MESSAGES, ring_pair)
-        self._measure(peer, connection)
+        try:
+            connection = self._dial(peer, _MESSAGES, ring_pair)
+            self._measure(peer, connection)
+        except _ScriptHasEnded:  # A small message needs no receiver, so it gets a link that nobody reads.
+            connection, unread = socket_pair()
+            self._unread.append(unread)
         self._health.moved()
         return connection if isinstance(connection, RingTransport) else SocketTransport(connection)
 
@@ -152,7 +166,13 @@ class Links:
         )
         # The monitor times this wait. If it were not shown, peers would blame this worker for it.
         wait = partial(Wait, health.command, "a connection", dialing=peer)
-        watch, owners_watch = partial(health.stall, wait()), partial(health.stall, wait(is_admitted=True))
+        watch, owners_wait = partial(health.stall, wait()), wait(is_admitted=True)
+
+        def owners_watch() -> None:
+            if purpose == _MESSAGES and self.has_ended(peer):
+                raise _ScriptHasEnded
+            health.stall(owners_wait)
+
         try:
             if spec.transport != "tcp" and (neighbour := self._neighbours.get(peer)):
                 return neighbour.dial(hello, pipe_pair if spec.transport == "pipe" else make_pair, watch)
@@ -200,6 +220,15 @@ class LinkTable:
     def awaited(self) -> tuple[list[int], dict[int, int]]:
         """Whom the last step waited for in vain, and when bytes last came from those that it reads."""
         peers = np.flatnonzero(self._awaited).tolist()
-        read_ns = {peer: int(self._read_ns[peer]) for peer in peers if self._awaited[peer] & 1}
+        read_ns = {peer: self._last_bytes_ns(peer) for peer in peers if self._awaited[peer] & 1}
         self._awaited[:] = 0
         return peers, read_ns
+
+    def _last_bytes_ns(self, peer: int) -> int:
+        """A step cannot read part of a TLS record, but its arrival is progress too."""
+        looked_ns = now_ns()  # First, so that a pause of this thread makes no bytes look newer.
+        ago_ns = quiet_ns(int(self._fds[peer, 0])) if self.rows[peer, 4] else None
+        if ago_ns is not None and (came_ns := looked_ns - ago_ns) > self._read_ns[peer] + _KERNEL_TICKS_NS:
+            self._read_ns[peer] = came_ns
+            self._health.moved()
+        return int(self._read_ns[peer])

@@ -13,13 +13,13 @@ import contextlib
 import os
 import socket
 import sys
-from collections import deque
 from collections.abc import Callable, Mapping
 from typing import Any
 
 from oarlock._health.status_table import CORES, FED_NS, IS_STOLEN, REPLIES_OWED_NS, SPIN_PRICE, StatusTable
 from oarlock._host import cpu_load
 from oarlock._host.processes import Forwarder
+from oarlock._host.reply_window import ReplyWindow
 from oarlock._io.byte_stream import ByteStream, pipe_pair, tcp_pair
 from oarlock._io.channel import Channel
 from oarlock._io.chunks import narrow
@@ -29,9 +29,9 @@ from oarlock._io.loop import Connection, Loop
 from oarlock._os.limits import exhaustion
 from oarlock._os.reserves import has_address_space
 from oarlock._os.tcp_info import tcp_info
-from oarlock._protocol.commands import BATCH, MAX_STREAMS, RECEIPT, RECENT_S, TURN_BYTES, Ack, Launched
+from oarlock._protocol.commands import BATCH, MAX_STREAMS, RECEIPT, RECENT_S, Ack, Launched
 from oarlock._protocol.spec import Spec
-from oarlock._protocol.timing import now_ns
+from oarlock._protocol.timing import now_ns, now_s
 from oarlock._queues.memory import Load, QueueMemory, create_queue_file
 from oarlock._queues.replies import ChannelReplies, RingReplies
 from oarlock.errors import ChannelError, CorruptFrame
@@ -39,8 +39,6 @@ from oarlock.errors import ChannelError, CorruptFrame
 _READ_BYTES = 1 << 20
 _MAX_UNSENT_BYTES = 4 << 20
 """Past this, replies wait on the workers until the controller has read more."""
-_READER_BYTES_PER_US = 2000
-"""More than a controller can take in. A stream's window allows for a round trip at this rate."""
 
 
 def _one_way_tcp_pair() -> tuple[ByteStream, ByteStream]:
@@ -63,7 +61,7 @@ class _Stream:
         self._channels: list[Channel] = []
         self._workers: list[Connection] = []
         self.acknowledged = [0] * table.node.count
-        self.moved_ns = self.unread_bytes = 0
+        self.moved_ns = 0
         self.replies: RingReplies | ChannelReplies
         if spec.transport != "auto":
             self.replies = ChannelReplies(memory, self._channels)
@@ -107,11 +105,9 @@ class CommandRelay:
         self._inboxes: Mapping[int, Forwarder] = {}
         self._buffer, self._header = memoryview(b""), b""
         self._batch_index = self._batch_left_bytes = 0
-        self._received_bytes = self._posted_bytes = 0
-        self._unread: deque[tuple[int, _Stream, int]] = deque()
-        """Replies that no receipt covers yet: where they end on the link, their stream, and their size."""
-        info = tcp_info(link.read_fd)
-        self._window_bytes = 3 * TURN_BYTES + _READER_BYTES_PER_US * (info.least_round_trip_us if info else 0)
+        self._received_bytes, info = 0, tcp_info(link.read_fd)
+        self._window = ReplyWindow(info.least_round_trip_us if info else 0)
+        self._is_receiving = False
         self._peak_bytes = 2 * (_MAX_UNSENT_BYTES + table.node.count * _READ_BYTES)
         """What queueing one more round of replies may take, as the buffer moves."""
         self._stopped = False
@@ -162,13 +158,14 @@ class CommandRelay:
         self._post([], message)
 
     def _post(self, replies: list[Any], message: object) -> None:
-        self._posted_bytes += len(frame := pack(message))
+        self._window.note_message(len(frame := pack(message)))
         self._controller.post([*replies, frame])
 
     def _read_commands(self) -> None:
         try:
             if (count := self._controller.channel.stream.read_into((self._buffer,))) == 0:
                 raise ChannelError("the controller closed it")
+            self._is_receiving = count is None
             if count and not self._stopped:
                 self._fan_out(self._buffer[:count])
         except ChannelError as error:
@@ -210,17 +207,15 @@ class CommandRelay:
         self._received_bytes += HEADER_BYTES
 
     def _take_receipt(self, read_bytes: int) -> None:
-        while self._unread and self._unread[0][0] <= read_bytes:
-            _, stream, size_bytes = self._unread.popleft()
-            stream.unread_bytes -= size_bytes
+        self._window.take_receipt(read_bytes, now_s())
         if any(stream.replies.is_cut for stream in self._streams.values()):
             self.gather()
 
-    def _room_for(self, stream: _Stream) -> int:
+    def _room_for(self, index: int) -> int:
         since_ns = now_ns() - RECENT_S * 1e9
         for other in self._streams.values():
-            if other.moved_ns > since_ns and other is not stream:
-                return max(self._window_bytes - stream.unread_bytes, 0)
+            if other.moved_ns > since_ns and other is not self._streams[index]:
+                return self._window.room_for(index, now_s())
         return sys.maxsize
 
     def _lose_controller(self, error: ChannelError) -> None:
@@ -241,10 +236,10 @@ class CommandRelay:
         try:
             for index, stream in self._streams.items():
                 was_cut = stream.replies.is_cut
-                replies, done[index] = stream.replies.peek(done[index], self._room_for(stream))
+                replies, done[index] = stream.replies.peek(done[index], self._room_for(index))
                 if replies:
                     parts += replies
-                    self._note_unread(stream, sum(map(len, replies)))
+                    self._window.note_replies(index, sum(map(len, replies)), now_s())
                 if was_cut and not stream.replies.is_cut:
                     os.eventfd_write(self._doorbell, 1)  # For the replies that have come meanwhile.
                 for channel, since_ns in stream.replies.late.items():
@@ -252,7 +247,9 @@ class CommandRelay:
         except ChannelError as error:
             self.stop()
             return self._on_fault(f"could not read a worker's reply: {error}")
-        self._post(parts, Ack(self._take_moved(done), self._received_bytes, self.cpu.load is Load.CROWDED))
+        is_crowded = self.cpu.load is Load.CROWDED
+        self._post(parts, Ack(self._take_moved(done), self._received_bytes, is_crowded, self._is_receiving))
+        self._is_receiving = False
         for stream in self._streams.values() if parts else ():
             stream.replies.release()
 
@@ -264,13 +261,6 @@ class CommandRelay:
                     moved[index] = stream.acknowledged = done[index]
                     stream.moved_ns = now_ns()
         return moved
-
-    def _note_unread(self, stream: _Stream, size_bytes: int) -> None:
-        """In parts, since the last `TURN_BYTES` may get no receipt, and must not keep the window shut."""
-        stream.unread_bytes += size_bytes
-        for left_bytes in range(size_bytes, 0, -TURN_BYTES):
-            self._posted_bytes += (part_bytes := min(left_bytes, TURN_BYTES))
-            self._unread.append((self._posted_bytes, stream, part_bytes))
 
     def _await_reply(self, fd: int, since_ns: int) -> None:
         def gather_once() -> None:

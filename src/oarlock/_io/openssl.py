@@ -56,6 +56,9 @@ class Context:
             _check(0)
         self._context = context = _ffi.gc(context, _lib.SSL_CTX_free)
         _check(_lib.SSL_CTX_set_min_proto_version(context, _lib.TLS1_3_VERSION))
+        _check(
+            _lib.SSL_CTX_set_max_proto_version(context, _lib.TLS1_3_VERSION)
+        )  # Whatever OPENSSL_CONF says.
         _check(_lib.SSL_CTX_set_ciphersuites(context, _CIPHERS))
         # Hosts dial each other by whichever IP address works, so the authority's signature is the identity.
         _lib.SSL_CTX_set_verify(

@@ -29,7 +29,8 @@ if TYPE_CHECKING:
 
 _FILES = "ca.crt", "tls.crt", "tls.key"
 _PASSED_BYTES = 1 << 15
-_STALLED_S, _READ_AGAIN_S = 0.5, 30.0
+_POLL_S, _POLLS, _READ_AGAIN_S = 0.01, 50, 30.0
+"""A read has stalled after so many polls. A clock would also count its waits for the GIL."""
 _THREAD_ROOM_BYTES = 512 << 20
 _AWAY_S = 10.0
 """A process that has not read the folder for this long may have missed a change of authority."""
@@ -232,6 +233,7 @@ class _Reading:
     def __init__(self, folder: str) -> None:
         self.files: _Files | None = None
         self.began_at, self.unfinished = time.monotonic(), _thread.allocate_lock()
+        self.polls = 0
         self.unfinished.acquire()
         _thread.start_new_thread(self._run, (folder,))
 
@@ -243,6 +245,13 @@ class _Reading:
 
 def _read_in_time(folder: str) -> _Files | None:
     """None while reads stall, since callers carry heartbeats. With no room for a thread, it blocks."""
+    asked_at = now_s()
+    if (files := _join_a_reading(folder)) and files.read_at < asked_at:
+        return _join_a_reading(folder)
+    return files
+
+
+def _join_a_reading(folder: str) -> _Files | None:
     reading = _readings.get(key := (os.getpid(), folder))
     if not reading or time.monotonic() - reading.began_at > _READ_AGAIN_S:
         if not _has_room_for_a_thread():
@@ -251,9 +260,13 @@ def _read_in_time(folder: str) -> _Files | None:
             reading = _readings[key] = _Reading(folder)
         except (RuntimeError, MemoryError):
             return _read_all(folder)
-    if reading.unfinished.acquire(timeout=max(reading.began_at + _STALLED_S - time.monotonic(), 0)):
-        reading.unfinished.release()
-    if reading.files:
+    while reading.polls < _POLLS:
+        polls = reading.polls  # Threads that wait together count once.
+        if reading.unfinished.acquire(timeout=_POLL_S):
+            reading.unfinished.release()
+            break
+        reading.polls = max(reading.polls, polls + 1)
+    if reading.files and _readings.get(key) is reading:
         _readings.pop(key, None)
     return reading.files
 

@@ -129,6 +129,8 @@ class Ack(Struct, tag=True):
     received_bytes: int
     is_crowded: bool
     """Whether the host is short of CPU time, and so would rather have fewer batches."""
+    is_receiving: bool = False
+    """Whether part of a TLS record has come since the last one, which `received_bytes` cannot show."""
 
 
 class Raised(Struct):

@@ -175,7 +175,9 @@ class StoreConnection:
             if channel.unsent and self._unanswered:
                 self._unanswered.step(self)
             channel.flush()
-            frames = channel.receive()
+            before_bytes, frames = channel.received_bytes, channel.receive()
+            if channel.stream.tls and events == select.POLLIN and channel.received_bytes == before_bytes:
+                self._progress(self._attempt_bytes + 1)  # Part of a record has come.
         if delay:
             delay.end(time.monotonic(), was_woken, frames[0][1])
         if len(frames) > 1 or frames[0][2] != self._number:

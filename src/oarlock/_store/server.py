@@ -35,6 +35,8 @@ class _Client(Connection):
         self.replies_then = server._replies
         """How many replies the store had sent, when it last sent this client one."""
         self.moved_at, self._receipt_at = time.monotonic(), 0.0
+        self._record_parts = 0
+        """Reads of this request that completed no TLS record. Each is reported as a byte."""
         self.on_drained = lambda: server._room.pop(self, None)
 
     def read(self) -> None:
@@ -43,8 +45,12 @@ class _Client(Connection):
             return self._loop.after(_LOOK_AGAIN_S, lambda: self.set_reading(True))
         before_bytes = self.channel.received_bytes
         super().read()
+        is_first = before_bytes <= self._parsed_bytes and not self._record_parts
         if self.channel.received_bytes > max(before_bytes, self._parsed_bytes):
-            self._note_part(is_first=before_bytes <= self._parsed_bytes)
+            self._note_part(is_first)
+        elif self.open and self.channel.stream.tls and self.channel.received_bytes == before_bytes:
+            self._record_parts += 1
+            self._note_part(is_first)
 
     def _note_part(self, is_first: bool) -> None:
         part_bytes = self.channel.received_bytes - self._parsed_bytes
@@ -55,7 +61,7 @@ class _Client(Connection):
             self._receipt_at = now + p.RECEIPT_S
         elif now >= self._receipt_at and not self.channel.unsent:
             self._receipt_at = now + p.RECEIPT_S
-            self.post(encode(p.RECEIVING, part_bytes, 0, b""))
+            self.post(encode(p.RECEIVING, part_bytes + self._record_parts, 0, b""))
 
     def _flush(self) -> None:
         self.moved_at = time.monotonic()
@@ -68,6 +74,7 @@ class _Client(Connection):
 
     def _serve(self, frames: list[Frame]) -> None:
         self.moved_at = now = time.monotonic()
+        self._record_parts = 0
         while frames[0][0] == p.RECEIVING:
             self._parsed_bytes += HEADER_BYTES + len(frames.pop(0)[3])
             if not frames:

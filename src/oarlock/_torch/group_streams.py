@@ -17,6 +17,7 @@ from typing import TYPE_CHECKING
 from xxhash import xxh3_64_hexdigest
 
 from oarlock._collectives import context
+from oarlock._collectives.links import ENDED_KEY
 from oarlock._collectives.p2p import Transfer
 from oarlock._health.status_table import SCRIPT_HAS_ENDED
 from oarlock._protocol.commands import MAX_STREAMS
@@ -26,8 +27,6 @@ from oarlock._store.client import Store
 
 if TYPE_CHECKING:
     from oarlock._torch.operations import Members
-
-_ENDED_KEY = "oarlock.run/ended/{}"
 
 
 class GroupStreams:
@@ -87,7 +86,7 @@ class GroupStreams:
     def say_ended(self) -> None:
         """Lets the others give up their sends to this rank, and the monitor their waits for it."""
         self._first.health.words[SCRIPT_HAS_ENDED] = 1
-        self._first.store.set(_ENDED_KEY.format(self._first.health.rank), b"")
+        self._first.store.set(ENDED_KEY.format(self._first.health.rank), b"")
 
     def finish(self) -> None:
         """Waits for the nonblocking collectives, as a command's end does, and for sends to live scripts."""
@@ -95,5 +94,5 @@ class GroupStreams:
             each.queue.drain()
         self.say_ended()
         for send in filter(None, (each() for each in self.sends.valuerefs())):
-            while not send.done and not self._first.store.check([_ENDED_KEY.format(send.peers[0])]):
+            while not send.done and not self._first.store.check([ENDED_KEY.format(send.peers[0])]):
                 send.sleep(PING_S)

@@ -13,11 +13,11 @@ from dataclasses import dataclass
 from typing import NoReturn
 
 from oarlock._collectives import api, context, tracing  # noqa: F401 (for commands: the template loads them)
-from oarlock._collectives.links import Links
+from oarlock._collectives.links import ENDED_KEY, Links
 from oarlock._compat.generators import reseed_libraries
 from oarlock._compat.torch_autograd import number_hooks_apart
 from oarlock._health.rendezvous import join
-from oarlock._health.status_table import JOINED, StatusTable
+from oarlock._health.status_table import JOINED, RUNS_ALONE, StatusTable
 from oarlock._health.stream_health import start_health
 from oarlock._health.worker_store import WorkerStore
 from oarlock._io import tls
@@ -90,6 +90,9 @@ def run_worker(start: WorkerStart) -> NoReturn:
             streams = Streams(health, start.queue_fds, receiver)
             start_thread("oarlock-accept", Inbox(start.inbox, health, links, receiver, streams).run)
             store = WorkerStore(health, start.secret)
+            links.has_ended = lambda peer: (
+                bool(health.words[RUNS_ALONE]) and store.check([ENDED_KEY.format(peer)])
+            )
             context.install(health, store, links, start.node_memory)
             registration.install()
             # Last, since everybody leaves it at once, and whatever follows delays the first command.

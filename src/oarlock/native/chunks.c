@@ -50,7 +50,8 @@ static PyObject *py_move_buffers(PyObject *module, ARGUMENTS) {
             ssize_t count = step(fd, tls, sending, &rest, end, &sum, &ahead);
             if (count > 0) moved = 1;
             else if (!count || (errno != EAGAIN && errno != EINTR)) error = count ? errno : ENODATA;
-            else poll(&(struct pollfd){fd, sending ? POLLOUT : POLLIN}, 1, SLICE_NS / 1000000);
+            else if (poll(&(struct pollfd){fd, sending ? POLLOUT : POLLIN}, 1, SLICE_NS / 1000000) > 0)
+                moved |= tls && !sending; /* Part of a record gives nothing to read. */
         }
         Py_END_ALLOW_THREADS
         if ((errno = error)) PyErr_SetFromErrno(PyExc_OSError);

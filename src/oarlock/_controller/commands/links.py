@@ -255,13 +255,13 @@ class CommandLinks:
                 host.is_crowded = message.is_crowded
                 for stream, done in message.done.items():
                     results.acknowledge(stream, host.node.first, done)
-                if message.received_bytes > host.acknowledged_bytes:
+                if message.received_bytes > host.acknowledged_bytes or message.is_receiving:
                     host.acknowledged_bytes = message.received_bytes
                     host.owes_ack.renew()
                     host.owes_ack_of_written.stop()
             elif isinstance(message, Ended):
                 self._owner.hear_ending(message.cause)
-        if count:
+        if count or host.channel.stream.tls:  # Part of a TLS record counts as no bytes.
             host.owes_bytes.renew()
             # Acknowledgements that queue behind replies are old, and say nothing of the way down.
             if not frames or any(frame[0] != MESSAGE for frame in frames):

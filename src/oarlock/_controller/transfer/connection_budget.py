@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from oarlock._controller.generation import Generation
-from oarlock._io.byte_stream import ByteStream
+from oarlock._io.byte_stream import ByteStream, Watch
 from oarlock._os.locks import interruptible
 
 _SHARED, _IDLE = 128, 80
@@ -57,14 +57,14 @@ class ConnectionPool:
         self._wake_up: queue.SimpleQueue[None] = queue.SimpleQueue()
 
     @contextlib.contextmanager
-    def share(self, wanted: int) -> Iterator[int]:
-        """Gives how many connections the caller may use at once: 1 to `wanted`. Raises `SessionEnded`."""
+    def share(self, wanted: int, check: Watch) -> Iterator[int]:
+        """Gives how many connections the caller may use at once: 1 to `wanted`. `check` can end its wait."""
         key = object()
         try:
             while not self._grant(key, wanted):
                 with contextlib.suppress(queue.Empty):
                     self._wake_up.get(timeout=_LOOK_S)
-                self._generation.check()
+                check()
             yield _shares[key].connections
         finally:
             # First, and with no lock, so that Ctrl-C cannot come before it.

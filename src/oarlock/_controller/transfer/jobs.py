@@ -73,7 +73,7 @@ class Jobs:
         if not turns:
             return
         depth = min(batch.depth for _, batch in queues)
-        with self._connections.share(len(turns) * depth) as granted:
+        with self._connections.share(len(turns) * depth, self.check) as granted:
             threads, unserved = min(granted, len(turns)), [queue for queue, _ in queues[granted:]]
             emptied = [threading.Event() for _ in queues]
 

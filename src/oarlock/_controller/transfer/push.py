@@ -291,15 +291,20 @@ class _Push:
         return self._pusher.holders.find(wanted, size_bytes, self._jobs.check, run)
 
     def _carry_out_and_review(self, plan: Round) -> list[Value]:
-        """Returns the values whose holders ran out of time. Those that were slow are not asked again."""
+        """Returns the values whose holders ran out of time. Those that were slow are not asked again.
+
+        A value that the controller has seeded is judged in its next round, in which only hosts supply it.
+        """
         readers, began = plan.fed_by_holders(), time.monotonic()
         wanted = {value: len(routes.unseen(each)) for value, each in readers.items()}
+        lacked = {target: len(target.missing) for target in plan.reads}
         self._carry_out(plan)
         for value in readers:
             value.interrupted_hosts.clear()
-        if not readers or (took_s := time.monotonic() - began) < self._review_s:
+        if (took_s := time.monotonic() - began) < self._review_s:
             return []
-        self._review_s *= _REVIEW_GROWTH
+        if readers:
+            self._review_s *= _REVIEW_GROWTH
         rates, streams = {}, self._streams(plan)
         for value, targets in readers.items():
             if left := routes.unseen(targets):
@@ -309,8 +314,16 @@ class _Push:
                 cut_short = sum(streams[each] * len(holders & {*plan.reads[each]}) for each in targets)
                 rates[value] = (arrived + min(cut_short, len(left))) / took_s
                 self._own_rate = self._own_rate or self._time_sending(targets, left)
+            elif behind := [each for each in targets if each.missing]:  # They supply each other.
+                arrived = sum(lacked[each] - len(each.missing) for each in behind)
+                cut_short = sum(
+                    min(streams[each] * len(plan.reads[each]), len(each.missing)) for each in behind
+                )
+                self._own_rate = self._own_rate or self._time_sending(behind[:1], behind[0].missing)
+                if 2 * len(readers) * (arrived + cut_short) / took_s < self._own_rate:
+                    value.failed_hosts.update(*(plan.reads[each] for each in behind))
         plan.drop_slow_holders(rates, self._own_rate)
-        return list(readers)
+        return list(plan.readers())
 
     def _time_sending(self, targets: list[Target], chunks: set[int]) -> float:
         """Sends a few of the chunks, and returns how many that makes in a second."""
@@ -322,10 +335,10 @@ class _Push:
         return plan.streams(self._pusher.is_far and not self._gives_way())
 
     def _carry_out(self, plan: Round) -> None:
-        streams, reviewed = self._streams(plan), plan.fed_by_holders()
+        streams = self._streams(plan)
 
         def read(target: Target) -> None:
-            limit_s = self._review_s if target.value in reviewed else math.inf
+            limit_s = self._review_s
             while True:
                 source, overdue = FromHosts(plan.reads[target], limit_s), time.monotonic() + limit_s
                 self._start(target, target.request(source, sorted(target.missing), streams[target])).finish()

@@ -117,13 +117,16 @@ class Round:
     def has_unsent(self) -> bool:
         return any(chunks & unseen(targets) for targets, chunks in self.sends)
 
+    def readers(self) -> dict[Value, list[Target]]:
+        readers = dict[Value, list[Target]]()
+        for target in self.reads:
+            readers.setdefault(target.value, []).append(target)
+        return readers
+
     def fed_by_holders(self) -> dict[Value, list[Target]]:
         """The readers of each value of which the controller sends nothing."""
-        readers, sent = dict[Value, list[Target]](), {send.targets[0].value for send in self.sends}
-        for target in self.reads:
-            if target.value not in sent:
-                readers.setdefault(target.value, []).append(target)
-        return readers
+        sent = {send.targets[0].value for send in self.sends}
+        return {value: targets for value, targets in self.readers().items() if value not in sent}
 
     def drop_slow_holders(self, rates: dict[Value, float], own_rate: float) -> None:
         """Of the values that the controller could send twice as fast, although they would share its link."""
