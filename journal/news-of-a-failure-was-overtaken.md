@@ -16,6 +16,8 @@ The window was not the whole cause, so taking it out would only have made the bu
 **Fix.** One rule: no acknowledgement passes news that was written before its command finished. Workers count their news in shared memory. A reader notes every stream's progress first, and then empties each stream that has news, whatever its window.
 News can still pass other news, so the controller takes it in any order: an error that came through another stream stands for its root, and a release may precede its failure.
 
+**A mistake.** Over TCP a worker's bytes can reach the relay late. The first version then held back the whole host, which an existing test showed. Only that worker is held now.
+
 **Tests.** tests/commands/test_news_of_failures.py. All six cases fail on 0.7.0.
 
 **Cost.** A failure lets up to 1 MiB a worker of its stream's results go ahead of other streams' replies. A local `get` reads one more row of counters for each other stream.

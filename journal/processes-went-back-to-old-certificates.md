@@ -7,7 +7,7 @@ And a worker that dialled in the middle of a second renewal presented its first 
 
 **Cause.** Only agents, and controllers with an open session, read the folder on a timer. Every other process remembered the files of its last connection.
 
-**Fix.** Every process follows the folder: agents, relays and stores on their loops, and any other on a thread, from its first dial. Three more ways back are closed:
+**Fix.** Every process follows the folder: agents, relays and stores on their loops, and any other on a thread, from its first dial or local agent. That thread belongs to the process, and outlives its sessions. Three more ways back are closed:
 
 - A reading is dated by its start, so a slow one cannot replace the result of a later one.
 - A worker whose other stream kept the GIL for 0.6 s took that for a stalled disk, and dialled with its old files. An independent check of the store, run by a model, found that. A wait now counts its polls, and not the time.

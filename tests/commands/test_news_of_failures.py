@@ -14,8 +14,14 @@ from tests.support.sessions import TRANSPORTS, fleet_of
 from tests.support.work import fail_on
 
 
-def swap(model):
-    fail_on([3])
+class Unloadable:
+    """On rank 3, which then goes on to later commands."""
+
+    def __reduce__(self):
+        return fail_on, ([3],)
+
+
+def swap(model, _):
     model["weights"] = "new"
 
 
@@ -52,7 +58,7 @@ def test_half_a_swap_behind_results_lets_no_other_stream_answer(transport, tmp_p
         with replies_held(proxy):
             fetches = [logits.fetch(0), session.call(bytes, 30_000).fetch(3)]
             with session.exclusive():
-                session.send(swap, model)
+                session.send(swap, model, Unloadable())
             answer = steps.call(dict.get, model, "weights")
             fetches += [answer.fetch(rank) for rank in range(4)]
             steps.send(leave_mark, tmp_path)
@@ -69,7 +75,7 @@ def test_a_caller_that_reads_its_own_reply_hears_of_half_a_swap_first(tmp_path):
         session._generation.soon(lambda: (is_late.set(), may_go_on.wait(2)))
         is_late.wait()
         with session.exclusive():
-            session.send(swap, model)
+            session.send(swap, model, Unloadable())
         answer = steps.call(dict.get, model, "weights")
         steps.send(leave_mark, tmp_path)
         await_marks(tmp_path)

@@ -289,7 +289,7 @@ def test_ctrl_c_anywhere_in_giving_connections_back_loses_none():
     for calls in range(5):
         countdown = itertools.count(calls, -1)
         try:
-            with pool.share(4):
+            with pool.share(4, bool):
                 sys.setprofile(interrupt)
         except KeyboardInterrupt:
             interrupted += 1

@@ -254,12 +254,16 @@ class CommandRelay:
             stream.replies.release()
 
     def _take_moved(self, done: dict[int, list[int]]) -> dict[int, list[int]]:
-        moved = {}
-        if not any(stream.replies.owes_news for stream in self._streams.values()):
-            for index, stream in self._streams.items():
-                if done[index] != stream.acknowledged:
-                    moved[index] = stream.acknowledged = done[index]
-                    stream.moved_ns = now_ns()
+        moved, owing = (
+            {},
+            [worker for stream in self._streams.values() for worker in stream.replies.owes_news],
+        )
+        for index, stream in self._streams.items():
+            last = done[index].copy()
+            for worker in owing:
+                last[worker] = stream.acknowledged[worker]
+            if last != stream.acknowledged:
+                moved[index], stream.acknowledged, stream.moved_ns = last, last, now_ns()
         return moved
 
     def _await_reply(self, fd: int, since_ns: int) -> None:

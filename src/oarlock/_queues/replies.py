@@ -19,7 +19,7 @@ from oarlock._queues.memory import QueueMemory
 
 
 class RingReplies:
-    owes_news = False
+    owes_news: Sequence[int] = ()
 
     def __init__(self, memory: QueueMemory) -> None:
         self._rings = tuple(memory.reply_ring(index).ring for index in range(len(memory.replied_bytes)))
@@ -64,8 +64,8 @@ class ChannelReplies:
     def __init__(self, memory: QueueMemory, channels: list[Channel]) -> None:
         self._replied_bytes, self._channels = memory.replied_bytes, channels
         self._news, self._taken_news = memory.news, [0] * len(memory.news)
-        self.owes_news = False
-        """Whether the late bytes may have news, in which case no stream may be acknowledged."""
+        self.owes_news: list[int] = []
+        """The workers whose late bytes may have news. None of their streams may be acknowledged."""
         self._delivered = [0] * len(memory.replied_bytes)
         """Each worker's last finished command whose replies have all been read."""
         self.late: dict[Channel, int] = {}
@@ -81,7 +81,7 @@ class ChannelReplies:
             return [], self._delivered
         counted = self._replied_bytes.tolist()
         frames: list[Frame] = []
-        was_late, self.late = self.late, {}
+        was_late, self.late, self.owes_news = self.late, {}, []
         for index, (channel, due_bytes) in enumerate(zip(self._channels, counted, strict=False)):
             while (before := channel.received_bytes) < due_bytes:
                 frames += channel.receive()
@@ -89,9 +89,11 @@ class ChannelReplies:
                     done[index], self.late[channel] = self._delivered[index], was_late.get(channel, now_ns())
                     break
                 was_late.pop(channel, None)
-        if not self.late:
-            self._taken_news = news
-        self._delivered, self.owes_news = done, news != self._taken_news
+            if channel not in self.late:
+                self._taken_news[index] = news[index]
+            elif self._taken_news[index] != news[index]:
+                self.owes_news.append(index)
+        self._delivered = done
         return [part for frame in frames for part in (encode_header(*frame), frame[3])], done
 
     def release(self) -> None:

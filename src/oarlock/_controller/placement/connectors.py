@@ -144,6 +144,7 @@ class LocalAgent:
         so they must share this program's session.
         """
         tls.check_files()
+        tls.follow()
         self._owner_pid = os.getpid()
         self.control, theirs = FdSocket.pair()
         close_in_children(self.control)
