@@ -14,7 +14,7 @@ from oarlock._health.mismatch import command_name, missed_change
 from oarlock._health.misses import judge
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.byte_stream import SLICE_S
-from oarlock._protocol.commands import Miss, key_of
+from oarlock._protocol.commands import Miss, key_of, split_key
 from oarlock._protocol.timing import SUSPECT_S
 from oarlock.errors import CollectiveMismatch, CollectiveRefused
 
@@ -58,21 +58,22 @@ def _end(health: StreamHealth, miss: Miss) -> NoReturn:
 
 
 def _refuse(health: StreamHealth, what: str, difference: Difference, gather: Gather) -> NoReturn:
-    targets, (one, other) = difference
+    scope, (one, other) = difference
     for count in (
         _FEW_FAILURES,
         None,
     ):  # Each refusal in a queue adds a failure, behind the one that differs.
-        roots = gather(health.ledger.roots(targets, count) if health.rank in (one, other) else {})
+        roots = gather(health.ledger.roots(scope, count) if health.rank in (one, other) else {})
         if keys := roots[one].keys() ^ roots[other].keys():
             break
     else:
         _end_for_an_old_error(health, what, one, other)
     failed, spared = (one, other) if (key := min(keys)) in roots[one] else (other, one)
-    root = roots[failed][key]
+    root, origin = roots[failed][key]
+    entry = Entry(key, root, *scope, origin)
     if health.rank == failed:
-        health.on_refusal(key, root, failed)
-    raise _refusal(what, Entry(key, root, targets), failed, spared)
+        health.on_refusal(entry, failed)
+    raise _refusal(what, entry, failed, spared)
 
 
 def refuse_value(health: StreamHealth, sender: int, failed: int, entry: Entry) -> NoReturn:
@@ -80,7 +81,7 @@ def refuse_value(health: StreamHealth, sender: int, failed: int, entry: Entry) -
     what = f"a recv from rank {sender}"
     if not entry.root:
         _end_for_an_old_error(health, what, sender, health.rank)
-    health.on_refusal(entry.key, entry.root, failed)
+    health.on_refusal(entry, failed)
     raise _refusal(what, entry, failed, health.rank if failed == sender else sender)
 
 
@@ -93,12 +94,19 @@ def _end_for_an_old_error(health: StreamHealth, what: str, one: int, other: int)
 
 
 def _refusal(what: str, entry: Entry, failed: int, spared: int) -> CollectiveRefused:
-    key, root, targets, _ = entry
+    key, root = entry.origin or entry.key, entry.root
+    name = command_name(key) + (" of the session" if entry.origin and not split_key(key)[0] else "")
     why = f", for want of the result of {command_name(root)}" if root != key else ""
-    unlike = (
-        f"but not on rank {spared}" if targets >> spared & 1 else f"and rank {spared} has run other commands"
-    )
+    if entry.targets >> spared & 1:
+        unlike = f"but not on rank {spared}"
+    else:
+        unlike = (
+            "and other ranks may have gone on"
+            if entry.is_plain
+            else f"and rank {spared} has run other commands"
+        )
     return CollectiveRefused(
-        f"{what} is refused, because {command_name(key)} failed on rank {failed}{why}, {unlike}, so their "
+        f"{what} is refused, because {name} failed on rank {failed}{why}, {unlike}, so their "
         "states may differ. Get that command's error, by a fetch or `sync`, and then issue this one again"
+        + (". If it was a request, issue each inside `with stream.step():`" if entry.is_plain else "")
     )

@@ -17,8 +17,7 @@ import numpy as np
 from oarlock._codec.values import bytes_of
 from oarlock._collectives.messages import Header, Kind
 from oarlock._collectives.nonblocking import Request
-from oarlock._collectives.revocation import Revocation, Stamp, Targets
-from oarlock._health.ledger import Entry
+from oarlock._collectives.revocation import NO_STAMP, Revocation, Stamp, Targets
 from oarlock._health.pair_ledger import News
 
 OWN_SCOPE = ""
@@ -27,15 +26,18 @@ OWN_SCOPE = ""
 class Transfer(Request):
     """A send or a receive that has been started."""
 
-    stamp: Stamp = 0, 0, 0, 0
+    stamp: Stamp = NO_STAMP
+    """That of its value."""
     news: News = None
     """A send's."""
-    command = 0
+    standing = b""
+    """That of a receive's sender."""
+    command = step = 0
     targets: Targets = None
     """Those of the command in which a receive began."""
     refusal: str | None = None
-    unlike: tuple[int, Entry] | None = None
-    """A failure on only one end, which forbids the use of a received value."""
+    is_accepted = False
+    """Whether a wait has handed a receive's value over."""
     is_borrowed = False
     """Whether a send's array may be reused by the next command, if its own fails before it waits."""
 
@@ -49,13 +51,18 @@ class Transfer(Request):
 
     def give_back(self) -> None:
         """The send goes on from a copy."""
-        if self.is_borrowed and (array := self.buffer) is not None:
-            self.buffer, self.is_borrowed = array.copy(), False
+        if self.is_borrowed and (value := self.buffer) is not None:
+            if self.kind == "pickle":
+                value.copy_small_arrays(value.size_bytes)
+            else:
+                self.buffer = value.copy()
+            self.is_borrowed = False
 
     def copy_part(self, start: int, stop: int) -> np.ndarray:
-        """Some of a send's bytes, while another thread may `give_back` the array and overwrite it."""
-        part = np.array(bytes_of(array := self.buffer)[start:stop])
-        return part if array is self.buffer else self.copy_part(start, stop)
+        """Some of a send's bytes, while another thread may `give_back` its arrays and overwrite them."""
+        was_borrowed, value = self.is_borrowed, self.buffer
+        part = np.array(value.read(start, stop) if self.kind == "pickle" else bytes_of(value)[start:stop])
+        return part if was_borrowed == self.is_borrowed else self.copy_part(start, stop)
 
 
 class Message(NamedTuple):
@@ -95,7 +102,7 @@ class Matching:
                 return self.posted.pop(index)
         return None
 
-    def fill_oldest(self, rank: int, command: int, fill: Callable[[Any, int, str], Any]) -> bool:
+    def fill_oldest(self, rank: int, command: int, fill: Callable[[Transfer], Stamp | None]) -> bool:
         """Offers a route the oldest receive that wants `rank`. Returns whether that is now done.
 
         The caller holds the peer's driver, and not `lock`. Meanwhile nobody can pair or refuse the receive.
@@ -105,12 +112,12 @@ class Matching:
             if not transfer or len(transfer.peers) > 1 or transfer.command != command or not transfer.scope:
                 return False
             self.posted.remove(transfer)
-        if (result := fill(transfer.buffer, transfer.tag, transfer.scope)) is None:
+        if (stamp := fill(transfer)) is None:
             with self.lock:
                 self.posted.insert(0, transfer)
                 self.refuse_hopeless()
         else:
-            transfer.unlike = None if result is transfer.buffer else result
+            transfer.stamp = stamp
             transfer.complete()
         return transfer.done
 
@@ -137,7 +144,9 @@ class Matching:
         if not self._revocation.may_refuse():
             return False
         self._follow_failed_senders(transfer)
-        if refusal := self._revocation.refuse_receive(transfer.peers, transfer.command, transfer.targets):
+        if refusal := self._revocation.refuse_receive(
+            transfer.peers, transfer.command, transfer.targets, transfer.step
+        ):
             self._revocation.note_refused(transfer.peers, transfer.command)
             transfer.refusal, transfer.buffer = refusal, None
             transfer.complete()

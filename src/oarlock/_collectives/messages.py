@@ -38,7 +38,7 @@ from oarlock._protocol.timing import now_ns
 
 Kind: TypeAlias = Literal["array", "tensor", "pickle"]
 _BYTE = np.dtype(np.uint8)
-_OPENING = struct.Struct("<qqqqB")
+_OPENING = struct.Struct("<5qB")
 """A stamp, and the size of the standing that follows."""
 _SHORT_STANDING_BYTES = 255
 _LONG = b"\xff"
@@ -221,7 +221,7 @@ class Reader(_Direction):
                 stream = self.stream = self._links.inbound(self._peer, self._on_progress)
                 self.on_linked()
             tag, packed = stream.receive_header(self._on_progress)
-            command, failed_in, marker, first_failed_in, standing_bytes = _OPENING.unpack_from(packed)
+            standing_bytes = (opening := _OPENING.unpack_from(packed))[-1]
             end = _OPENING.size + standing_bytes
             if type(header := _unpack(packed[end:])) is int:
                 stream.receive_chunks(
@@ -230,7 +230,7 @@ class Reader(_Direction):
                 header = pickle.loads(long_header.data)
             elif standing_bytes:
                 header = Header._make((*header[:-1], packed[_OPENING.size : end]))
-            return tag, header, (command, failed_in, marker, first_failed_in)
+            return tag, header, opening[:-1]
         except BaseException as error:
             self.break_off(error)
 

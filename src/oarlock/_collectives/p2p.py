@@ -4,7 +4,8 @@ Messages from one worker to another are written and read in order. Nothing is re
 receive wants that peer, or a command has failed (notices.py).
 
 A blocking call with nothing ahead of it uses the connection directly, since queueing would triple a small
-message's time. For an array or a tensor, callers first try a route (routes.py).
+message's time. For an array or a tensor, callers first try a route (routes.py). A call that could outlive its
+command always queues, which keeps its place and lets a failure take its memory back.
 """
 
 from __future__ import annotations
@@ -21,20 +22,19 @@ import numpy as np
 
 from oarlock._codec.tensors import plain_elements, to_array
 from oarlock._codec.values import Serialized, load
-from oarlock._collectives.agreement import check_message, refuse_value
 from oarlock._collectives.buffers import array_in, deliver, describe, is_plain, to_overwrite
+from oarlock._collectives.judge import Judge
 from oarlock._collectives.links import Links
 from oarlock._collectives.matching import OWN_SCOPE, Matching, Message, Transfer, checked_tag
 from oarlock._collectives.messages import Header, Kind, Reader, Writer
 from oarlock._collectives.nonblocking import Driver
 from oarlock._collectives.notices import Tender
 from oarlock._collectives.peer import Peer
-from oarlock._collectives.revocation import Doubts, Revocation, Stamp, Targets
+from oarlock._collectives.revocation import Doubts, Revocation, Stamp
 from oarlock._collectives.ring_transport import RingTransport
 from oarlock._collectives.routes import Inlet, Outlet
 from oarlock._compat.torch_tensors import note_write
-from oarlock._health.ledger import Entry
-from oarlock._health.pair_ledger import News, PairLedger
+from oarlock._health.pair_ledger import PairLedger
 from oarlock._health.status_table import IDLE, RUNS_ALONE
 from oarlock._health.stream_health import StreamHealth
 from oarlock._health.thread_waits import on_helper_thread
@@ -71,6 +71,7 @@ class PointToPoint:
         os.register_at_fork(after_in_child=lambda: setattr(self, "_is_forked", True))
         health.ledger.before_forgetting = self._prune_ledgers
         self._tender = Tender(health, links, self._revocation, self._tend)
+        self._judge = Judge(health, self._revocation, self._matching, self._tender.wake)
         self._tender.wake()
 
     def send(self, value: Any, rank: int, tag: int) -> None:
@@ -81,9 +82,9 @@ class PointToPoint:
         elif type(value) is not np.ndarray:
             kind, value = "tensor", to_array(value)
         stamp, news = self._stamp(rank), peer.ledger.tell(self._first_key + health.command)
-        if not peer.writing.acquire_idle():
+        if (is_guest := self._is_guest()) or not peer.writing.acquire_idle():
             transfer = Transfer(True, (rank,), OWN_SCOPE, tag, kind, value)
-            transfer.stamp, transfer.news = stamp, news
+            transfer.stamp, transfer.news, transfer.is_borrowed = stamp, news, is_guest
             peer.sends.append(transfer)
             self.wait(transfer)
             return
@@ -113,11 +114,11 @@ class PointToPoint:
 
     def _receive(self, peer: Peer, rank: int, tag: int, into: np.ndarray | None) -> tuple[Kind, Any]:
         health, revocation = self._health, self._revocation
-        command, targets = health.command, health.targets
-        if peer.reading.acquire_idle():
+        command, targets, step = health.command, health.targets, health.step
+        if not self._is_guest() and peer.reading.acquire_idle():
             try:
                 if not self._matching.unexpected and not (
-                    revocation.may_refuse() and revocation.refuse_receive((rank,), command, targets)
+                    revocation.may_refuse() and revocation.refuse_receive((rank,), command, targets, step)
                 ):
                     entered_ns, value = health.enter_exchange(), None
                     sent_tag, header, stamp = peer.reader.read_header()
@@ -129,19 +130,16 @@ class PointToPoint:
                         self._dispatch(rank, sent_tag, header, stamp)
                     health.leave_exchange("recv", entered_ns, peer.reader.note_caller())
                     if value is not None:
-                        if header.standing or health.misses.known:
-                            check_message(health, rank, stamp[0], header.standing)
-                        if unlike := self._judge(peer, stamp, header.news, command):
-                            self._refuse_value(rank, command, unlike)
+                        peer.ledger.hear(self._first_key + stamp[0], header.news)
+                        self._judge.accept(rank, peer.ledger, stamp, header.standing, command, step)
                         return header.kind, value
             finally:
                 peer.reading.release()
-        self.wait(transfer := self._post_receive(into, (rank,), OWN_SCOPE, tag, command, targets))
+        self.wait(transfer := self._post_receive(into, (rank,), OWN_SCOPE, tag))
         return transfer.kind, transfer.buffer
 
-    def _judge(self, peer: Peer, stamp: Stamp, news: News, command: int) -> tuple[int, Entry] | None:
-        peer.ledger.hear(sent_in := self._first_key + stamp[0], news)
-        return peer.ledger.take(sent_in, self._first_key + command)
+    def _is_guest(self) -> bool:
+        return not (self._health.is_command_thread() or self._health.words[RUNS_ALONE])
 
     def _add_routes(self, rank: int, peer: Peer) -> None:
         health, revocation, matching = self._health, self._revocation, self._matching
@@ -150,16 +148,20 @@ class PointToPoint:
             found = self._stamp(rank)
             return None if peer.ledger.tell(self._first_key + health.command) else found
 
-        def record(stamp: Stamp) -> tuple[int, Entry] | None:
+        def record(stamp: Stamp) -> None:
             with matching.lock:
                 revocation.note_taken(rank, stamp, health.command, health.targets)
                 revocation.hear(rank, stamp)
-                return self._judge(peer, stamp, None, health.command)
+                peer.ledger.hear(self._first_key + stamp[0], None)
+
+        def filled(stamp: Stamp) -> None:
+            peer.filled = stamp
+            record(stamp)
 
         def taken(stamp: Stamp) -> None:
             try:
-                if unlike := record(stamp):
-                    self._refuse_value(rank, health.command, unlike)
+                record(stamp)
+                self._judge.accept(rank, peer.ledger, stamp, b"", health.command, health.step)
             finally:
                 peer.reading.release()
 
@@ -169,7 +171,7 @@ class PointToPoint:
         if not routes[2 * rank + 1] and type(peer.reader.stream) is RingTransport:
             queued = matching, "posted", matching, "unexpected", self, "_started"
             unusual = *failures, peer, "is_draining"
-            peer.inlet = Inlet(peer.reader, None, unusual, record)
+            peer.inlet = Inlet(peer.reader, None, unusual, filled)
             routes[2 * rank + 1] = Inlet(peer.reader, peer.reading, unusual + queued, taken)
 
     def isend(self, array: np.ndarray, rank: int, scope: str, tag: int) -> Transfer:
@@ -187,7 +189,7 @@ class PointToPoint:
     def irecv(self, into: np.ndarray, ranks: Sequence[int], scope: str, tag: int) -> Transfer:
         """Starts to receive from any one of `ranks`. `into` is the transfer's `buffer`."""
         peers, tag = [self._peer(rank, "recv from") for rank in ranks], checked_tag(tag)
-        transfer = self._post_receive(into, ranks, scope, tag, self._health.command, self._health.targets)
+        transfer = self._post_receive(into, ranks, scope, tag)
         if not transfer.done:
             for peer in peers:
                 peer.reader.note_caller()
@@ -196,25 +198,10 @@ class PointToPoint:
 
     def wait(self, transfer: Transfer, timeout_s: float = math.inf) -> bool:
         """Returns whether the transfer finished in time. Raises `SessionEnded`, or a receive's refusal."""
-        if (is_done := self._wait(transfer, timeout_s)) and transfer.refusal:
-            for rank in transfer.peers:
-                self._peers[rank].ledger.note_step(self._first_key + transfer.command)
-            self._note_refusal(transfer.command)
-            raise MessageRefused(transfer.refusal)
-        if is_done and transfer.unlike:
-            self._refuse_value(transfer.peers[0], transfer.command, transfer.unlike)
+        waiter = None if transfer.is_send or transfer.is_accepted else self._judge.waiter(transfer)
+        if (is_done := self._wait(transfer, timeout_s)) and waiter:
+            self._judge.claim(transfer, [self._peers[rank].ledger for rank in transfer.peers], *waiter)
         return is_done
-
-    def _refuse_value(self, sender: int, command: int, unlike: tuple[int, Entry]) -> NoReturn:
-        self._note_refusal(command)
-        refuse_value(self._health, sender, *unlike)
-
-    def _note_refusal(self, command: int) -> None:
-        """It is a failure even if the command catches the error."""
-        with self._matching.lock:
-            self._revocation.fail(command)
-            self._matching.refuse_hopeless()
-        self._tender.wake()
 
     def _wait(self, transfer: Transfer, timeout_s: float) -> bool:
         health, peer = self._health, self._peers[transfer.peers[0]]
@@ -294,19 +281,20 @@ class PointToPoint:
     def _stamp(self, rank: int) -> Stamp:
         """For a value that the caller is about to send, if it may."""
         health, revocation = self._health, self._revocation
-        if revocation.failed_in and (refusal := revocation.refuse_send(rank, health.targets)):
+        if revocation.failed_in and (refusal := revocation.refuse_send(rank, health.targets, health.step)):
+            self._judge.note_refusal(health.command)
             raise MessageRefused(refusal)
         if rank not in self._partners.listeners:
             self._partners.listeners.add(rank)
             self._tender.wake()
-        return revocation.stamp(health.command)
+        return revocation.stamp(health.command, health.step)
 
     # A waiting thread may run these steps. If a signal handler raises in one, its message is lost.
 
     def _write_next(self, writer: Writer, sends: deque[Transfer]) -> None:
         try:
             transfer = sends[0]
-            read = transfer.copy_part if transfer.is_borrowed and on_helper_thread() else None
+            read = transfer.copy_part if transfer.is_borrowed and self._is_guest() else None
             writer.write(
                 transfer.scope,
                 transfer.tag,
@@ -327,7 +315,7 @@ class PointToPoint:
         peer = self._peers[rank]
         try:
             if peer.inlet and not on_helper_thread():
-                if self._matching.fill_oldest(rank, self._health.command, peer.inlet.fill):
+                if self._matching.fill_oldest(rank, self._health.command, peer.fill):
                     return self._spread_failure()
                 self._health.enter_exchange()  # The route has stopped that clock.
             self._dispatch(rank, *peer.reader.read_header())
@@ -345,13 +333,17 @@ class PointToPoint:
             self._ended_in = health.command
             self._matching.drop_stale(self._next_command())
             self._matching.refuse_hopeless()
+        self._tender.wake()
+        self.take_memory_back()
+
+    def take_memory_back(self) -> None:
+        """After `revoke`. Leaves no send reading the program's arrays, and no receive filling them."""
         for peer in list(self._peers.values()):
             try:
                 for send in list(peer.sends):
                     send.give_back()
             except MemoryError as error:
                 peer.writer.break_off(error)
-        self._tender.wake()
         for receive in filter(None, [peer.filling for peer in list(self._peers.values())]):
             self._wait(receive, math.inf)
 
@@ -377,7 +369,7 @@ class PointToPoint:
                     markers.append(marker := Transfer(False, (rank,), _NOTICE_SCOPE, 0, "array", None))
                     self._link(rank).marker = marker
         for marker in markers:
-            self.wait(marker)
+            self._wait(marker, math.inf)
         with self._matching.lock:
             undelivered = [each.stamp[0] for each in self._matching.unexpected]
             return [revocation.find_unsettled(each, undelivered) for each in doubts]
@@ -419,20 +411,12 @@ class PointToPoint:
 
     # Matching
 
-    def _post_receive(
-        self,
-        into: np.ndarray | None,
-        ranks: Sequence[int],
-        scope: str,
-        tag: int,
-        command: int,
-        targets: Targets,
-    ) -> Transfer:
-        transfer = Transfer(False, ranks, scope, tag, "array", into)
-        transfer.command, transfer.targets = command, targets
+    def _post_receive(self, into: np.ndarray | None, ranks: Sequence[int], scope: str, tag: int) -> Transfer:
+        health, transfer = self._health, Transfer(False, ranks, scope, tag, "array", into)
+        transfer.command, transfer.targets, transfer.step = health.command, health.targets, health.step
         with self._matching.lock:
             if self._matching.unexpected and self._revocation.may_refuse():
-                self._matching.drop_stale(command)
+                self._matching.drop_stale(transfer.command)
             message = self._matching.post(transfer)
         if message:
             self._finish(transfer, message)
@@ -474,11 +458,7 @@ class PointToPoint:
 
     def _finish(self, transfer: Transfer, message: Message) -> None:
         self._check(message.peer, transfer.tag, transfer.buffer, message.tag, message.header)
-        check_message(self._health, message.peer, message.stamp[0], message.header.standing)
-        with self._matching.lock:
-            transfer.unlike = self._peers[message.peer].ledger.take(
-                self._first_key + message.stamp[0], self._first_key + transfer.command
-            )
+        transfer.stamp, transfer.standing = message.stamp, message.header.standing
         if transfer.scope == OWN_SCOPE:
             transfer.buffer = message.value
         elif message.value is not transfer.buffer:  # It came before its receive, for which nobody need wait.

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from oarlock._collectives.matching import Transfer
 from oarlock._collectives.messages import Reader, Writer
 from oarlock._collectives.nonblocking import Driver
-from oarlock._collectives.revocation import Stamp
+from oarlock._collectives.revocation import NO_STAMP, Stamp
 from oarlock._collectives.routes import Inlet
 from oarlock._health.pair_ledger import PairLedger
 
@@ -32,3 +32,10 @@ class Peer:
     """While `recover` waits for the peer's."""
     inlet: Inlet | None = None
     """The route for a receive that has been posted."""
+    filled: Stamp = NO_STAMP
+    """That of the latest value which came by that route."""
+
+    def fill(self, receive: Transfer) -> Stamp | None:
+        """Tries that route. Returns the stamp of the value, if one has come."""
+        assert self.inlet
+        return None if self.inlet.fill(receive.buffer, receive.tag, receive.scope) is None else self.filled

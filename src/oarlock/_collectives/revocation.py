@@ -1,9 +1,9 @@
 """Which of one stream's messages may still be delivered after a command has failed. No I/O.
 
 Values pair with receives by their order, and nobody can know which calls a failed command would have made.
-So from a failure at either end until `recover`, order counts only within a command: a value goes to a receive
-of the command that sent it, or to none. It goes to none if the stages may be running a step apart in their
-shared commands, since its number then does not say whose it is.
+So from a failure at either end until `recover`, order counts only within a command of a `step` block: a value
+goes to a receive of the command that sent it, or to none. Outside a block its command does not say whose it
+is, since stages may run a step apart.
 """
 
 from __future__ import annotations
@@ -15,14 +15,17 @@ from typing import TypeAlias
 
 Targets: TypeAlias = frozenset[int] | None
 """The ranks that got a command, if not all did."""
-Stamp: TypeAlias = tuple[int, int, int, int]
+Stamp: TypeAlias = tuple[int, int, int, int, int]
 """What each message says of its sender: the first command in which it may yet send, which for a value is its
-own; its latest failed command since `recover`, or zero; the latest `recover` that it has reached; and its
-first failed command since."""
+own; its latest failed command since `recover`, or zero; the latest `recover` that it has reached; its first
+failed command since; and the number of a value's `step` block, or zero."""
+NO_STAMP: Stamp = 0, 0, 0, 0, 0
 Doubts: TypeAlias = tuple[int, frozenset[int], int]
 """The commands that may be parts of half-issued steps: all up to one, some others, and all after one."""
 _KEPT_COMMANDS = 1 << 14
-_REMEDY = "call `recover()` on the session or stream, between steps, and then issue the step again"
+_REMEDY = (
+    "call `recover()` on the session or stream, and then issue the step again, inside `with stream.step():`"
+)
 
 
 @dataclass(slots=True)
@@ -37,6 +40,8 @@ class _Heard:
     """The latest command that received from it, if both got that command and it took another's value."""
     was_level: bool = False
     """Whether one command both sent and received its latest value."""
+    refused_in: int = 0
+    """The latest command that has had a receive from it refused. That one's value may yet come."""
 
 
 class Revocation:
@@ -75,12 +80,12 @@ class Revocation:
         if not self.failed_in:
             self.failed_in = self.first_failed_in = self.recovered_in + 1
 
-    def stamp(self, command: int) -> Stamp:
-        return command, self.failed_in, self.marker, self.first_failed_in
+    def stamp(self, command: int, step: int = 0) -> Stamp:
+        return command, self.failed_in, self.marker, self.first_failed_in, step
 
     def hear(self, peer: int, stamp: Stamp) -> None:
         heard = self.heard[peer]
-        heard.command, heard.failed_in, heard.marker, heard.first_failed_in = stamp
+        heard.command, heard.failed_in, heard.marker, heard.first_failed_in, _ = stamp
         self._latest_news = max(self._latest_news, heard.failed_in, heard.marker)
 
     def may_refuse(self) -> bool:
@@ -90,7 +95,8 @@ class Revocation:
     def may_take(self, peer: int, stamp: Stamp, command: int) -> bool:
         if not (self.failed_in or stamp[1]):
             return stamp[2] <= command
-        return stamp[0] == command and self._is_level(peer, stamp[3], stamp[1])
+        is_own = stamp[0] == command > max(self.failed_in, self.heard[peer].refused_in)
+        return is_own and stamp[4] > 0 and self._is_level(peer, stamp[3], stamp[1])
 
     def _is_level(self, peer: int, *its_failures: int) -> bool:
         """Where no value has shown that, a failure of the sender alone may have been a step's head start."""
@@ -113,35 +119,46 @@ class Revocation:
 
     def is_stale(self, stamp: Stamp, next_command: int) -> bool:
         """Whether no receive of `next_command`, or of a later one, may take that value."""
-        return bool(self.failed_in or stamp[1]) and stamp[0] < next_command
+        return bool(self.failed_in or stamp[1]) and stamp[0] < max(next_command, self.failed_in + 1)
 
     def note_dropped(self, peer: int, stamp: Stamp) -> None:
         if not self._failed(stamp[0]):
             self._overrun.add(peer)  # A later command may have been about to take it.
             self._unsettle(stamp[0], has_failed=False)
 
+    def note_crossed(self, peer: int) -> None:
+        """A receive has met another step's value, so the next may be out of place too."""
+        self._overrun.add(peer)
+
     def note_refused(self, peers: Sequence[int], command: int) -> None:
         """A sender's failure spreads only when the receive is waited for, so a group's members fail alike."""
+        for each in peers:
+            self.heard[each].refused_in = max(self.heard[each].refused_in, command)
         if all(self.heard[each].failed_in <= self.recovered_in for each in peers):
             self.fail(command)
         else:
             self._unsettle(command, has_failed=True)
 
-    def refuse_send(self, peer: int, targets: Targets) -> str | None:
-        return None if _includes(targets, peer) else self.explain(f"a send to rank {peer}", [])
+    def refuse_send(self, peer: int, targets: Targets, step: int) -> str | None:
+        return None if step and _includes(targets, peer) else self.explain(f"a send to rank {peer}", [])
 
-    def refuse_receive(self, peers: Sequence[int], command: int, targets: Targets) -> str | None:
+    def refuse_receive(self, peers: Sequence[int], command: int, targets: Targets, step: int) -> str | None:
         """Says why no further value from `peers` can be for a receive that began in `command`."""
         heard = [self.heard[peer] for peer in peers]
         failed_in = max(self.failed_in, *(each.failed_in for each in heard))
         if command >= max(self.marker, min(each.marker for each in heard)):
             if failed_in <= self.recovered_in:
                 return None
-            if failed_in < command and any(
-                _includes(targets, peer)
-                and each.command <= command
-                and self._is_level(peer, each.first_failed_in, each.failed_in)
-                for peer, each in zip(peers, heard, strict=True)
+            if (
+                step
+                and failed_in < command
+                and any(
+                    _includes(targets, peer)
+                    and each.command <= command
+                    and each.refused_in < command
+                    and self._is_level(peer, each.first_failed_in, each.failed_in)
+                    for peer, each in zip(peers, heard, strict=True)
+                )
             ):
                 return None
         return self.explain(f"a recv from {f'rank {peers[0]}' if len(peers) == 1 else 'any rank'}", peers)
@@ -152,7 +169,7 @@ class Revocation:
             if self.orphan and command == self.recovered_in + 1:
                 return (
                     f"{call} is refused, because it may be the rest of the step of command {self.orphan}, "
-                    f"whose thread or task has ended: {_REMEDY}, inside `with stream.step():`"
+                    f"whose thread or task has ended: {_REMEDY}"
                 )
             if command > self.recovered_in:
                 return (

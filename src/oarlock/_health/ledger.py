@@ -6,7 +6,10 @@ reach one verdict.
 
 Members differ if a command failed on one of them and not on another that got it. Separate commands can make
 one change too, so they also differ if the other never got it, but has succeeded in a call that the first did
-not get, at any time. Sets of ranks are bit masks.
+not get, at any time.
+
+A *plain* failure, outside any `step` block, may be half a swap, which a third worker could join. So it counts
+against every other member, unless no worker can have made the rest of that change. Sets of ranks are masks.
 """
 
 from __future__ import annotations
@@ -18,19 +21,23 @@ from typing import NamedTuple, TypeAlias
 
 from xxhash import xxh3_64_intdigest
 
+from oarlock._protocol.commands import split_key
+
 EVERYONE = -1
 KEPT_FAILURES = 10_000
 """An older one stays in its digest, and only `clear_up_to` can clear it."""
 _versions = itertools.count(1)
 
-Summary: TypeAlias = tuple[dict[int, int], int]
-"""A digest of the failures for each set of targets, and the ranks that got all that has succeeded here."""
+Scope: TypeAlias = tuple[int, bool]
+"""The targets of a command, and whether it was plain."""
+Summary: TypeAlias = tuple[dict[Scope, int], int, int]
+"""A digest of the failures in each scope, `company` and `never_left_out`."""
 
 
 class Difference(NamedTuple):
-    """Two members that differ over the commands for `targets`."""
+    """Two members that differ over the commands in `scope`."""
 
-    targets: int
+    scope: Scope
     ranks: tuple[int, int]
 
 
@@ -40,7 +47,15 @@ class Entry(NamedTuple):
     key: int
     root: int
     targets: int
+    is_plain: bool = True
+    origin: int = 0
+    """The key of another stream's command, if this one only stands for that."""
     is_step: bool = False
+    """Whether it, or the command whose result it needed, sent or received here."""
+
+    @property
+    def scope(self) -> Scope:
+        return self.targets, self.is_plain
 
 
 def _digest(key: int) -> int:
@@ -50,14 +65,18 @@ def _digest(key: int) -> int:
 class Ledger:
     """Only the stream's own thread changes it, between commands, except by `touch` and `drop_common`."""
 
-    def __init__(self, size: int) -> None:
+    def __init__(self, size: int, sibling: Ledger | None = None) -> None:
+        self.never_left_out: set[int] = sibling.never_left_out if sibling else set(range(size))
+        """The ranks that got every call, on all of this worker's streams, which share it."""
         self.company = frozenset(range(size))
         """The ranks that got every call that has succeeded here."""
         self.version = memoryview(bytearray(8)).cast("q")
         """native/runner.c compares it with the one that a group last found in order."""
-        self.digests: dict[int, int] = {}
-        self._failures: dict[int, tuple[int, int]] = {}
-        """By key, oldest first: the key of the command that raised the error, and the targets."""
+        self.digests: dict[Scope, int] = {}
+        self._failures: dict[int, Entry] = {}
+        """By key, oldest first."""
+        self._foreign: dict[int, int] = {}
+        """By root, the origins of other streams' unseen failures, on any rank."""
         self._skipped: dict[int, set[int]] = {}
         """By a failed command's key, those that failed for want of its result."""
         self._seen: dict[int, int] = {}
@@ -66,100 +85,114 @@ class Ledger:
         """Called while `is_cleared` still knows of the oldest of those."""
         self.step = 0
         """The key of the latest command that sent or received here, or waited in vain for a value."""
-        self._failed_steps: set[int] = set()
         self.recovered_in = 0
         """The key of the latest `recover`."""
-        self.latest = self._last_unnamed = self._all_seen_to = self._common_to = 0
-        self._was_shown = False
+        self.latest = self._last_unnamed = self._last_unnamed_plain = self._all_seen_to = self._common_to = 0
+        self.was_shown = False
 
     def narrow(self, targets: frozenset[int]) -> None:
         """A call for only these ranks has succeeded here, which may overturn a verdict."""
         self.company &= targets
-        if self._was_shown:
+        if self.was_shown:
             self.touch()
 
     def touch(self) -> None:
         """Has every group of this stream compare again."""
         self.version[0] = next(_versions)
 
-    def add(self, key: int, root: int, targets: int) -> None:
+    def add(self, key: int, root: int, targets: int, is_plain: bool = True, origin: int = 0) -> None:
         if key in self._failures:
             return
-        if key == self.step:
-            self._failed_steps.add(key)
-        self._failures[key], self.latest = (root, targets), key
+        is_step = key == self.step or (root in self._failures and self._failures[root].is_step)
+        self._failures[key] = entry = Entry(key, root, targets, is_plain, origin, is_step)
+        self.latest = key
         if root != key:
             self._skipped.setdefault(root, set()).add(key)
-        self._toggle(key, targets)
+        self._toggle(entry)
         self.touch()
         if len(self._failures) > KEPT_FAILURES:
             self._last_unnamed = next(iter(self._failures))
-            self._forget(self._last_unnamed)
+            if self._forget(self._last_unnamed).is_plain:
+                self._last_unnamed_plain = self._last_unnamed
+
+    def note_foreign(self, origin: int, root: int) -> None:
+        self._foreign[root] = origin
+        if len(self._foreign) > 2 * KEPT_FAILURES:
+            self._foreign = dict(list(self._foreign.items())[KEPT_FAILURES:])
+
+    def clear_foreign(self, seen: int, told_in: int) -> None:
+        """Like `clear_up_to`, for a command of another stream."""
+        for root, origin in list(self._foreign.items()):
+            if origin <= seen and split_key(origin)[0] == split_key(seen)[0]:
+                self.clear(root, told_in)
 
     def clear(self, seen: int, told_in: int) -> None:
         """The program has had a command's error, and so that of the commands that needed its result."""
         self._seen[seen] = told_in
+        self._foreign.pop(seen, None)
         if len(self._seen) > 2 * KEPT_FAILURES:
             self.before_forgetting()
             self._seen = dict(list(self._seen.items())[KEPT_FAILURES:])
         for key in {seen, *self._skipped.get(seen, ())} & self._failures.keys():
-            self._toggle(key, self._forget(key))
+            self._toggle(self._forget(key))
 
     def clear_up_to(self, seen: int) -> None:
         """The program has had every error of this stream up to that command."""
         self._all_seen_to = max(self._all_seen_to, seen)
         if self._last_unnamed <= seen:
             self.digests.clear()
-            for key, (_, targets) in list(self._failures.items()):
+            for key, entry in list(self._failures.items()):
                 if key <= seen:
                     self._forget(key)
                 else:
-                    self._toggle(key, targets)
+                    self._toggle(entry)
 
     def drop_common(self) -> None:
         """All the workers have found that they agree, so the commands for all can never matter again."""
-        if self.digests.pop(EVERYONE, None):
-            for key in self.roots(EVERYONE):
-                self._common_to = key
-                self._forget(key)
+        for scope in (EVERYONE, False), (EVERYONE, True):
+            if self.digests.pop(scope, None):
+                for key in self.roots(scope):
+                    self._common_to = max(self._common_to, key)
+                    self._forget(key)
 
     def failures_after(self, after: int) -> list[Entry]:
         """Oldest first. Any thread may ask."""
-        newer = itertools.takewhile(lambda each: each[0] > after, reversed(self._failures.copy().items()))
-        steps = self._failed_steps
-        entries = [Entry(key, root, targets, key in steps or root in steps) for key, (root, targets) in newer]
+        entries = list(
+            itertools.takewhile(lambda each: each.key > after, reversed(self._failures.copy().values()))
+        )
         if self._last_unnamed > after:
-            entries.append(Entry(self._last_unnamed, 0, EVERYONE))
+            entries.append(Entry(self._last_unnamed, 0, EVERYONE, self._last_unnamed_plain > after))
         return entries[::-1]
 
     def is_cleared(self, entry: Entry) -> bool:
         """Of a failure on any rank."""
-        key, root, targets, _ = entry
+        key, root, targets = entry[:3]
         if key <= self._all_seen_to or not root:
             return key <= self._all_seen_to
         is_common = targets == EVERYONE and key <= self._common_to
         return is_common or key in self._seen or key <= self._seen.get(root, 0)
 
-    def _toggle(self, key: int, targets: int) -> None:
-        if digest := self.digests.pop(targets, 0) ^ _digest(key):
-            self.digests[targets] = digest
+    def _toggle(self, entry: Entry) -> None:
+        if digest := self.digests.pop(entry.scope, 0) ^ _digest(entry.key):
+            self.digests[entry.scope] = digest
 
-    def _forget(self, key: int) -> int:
-        root, targets = self._failures.pop(key)
-        self._failed_steps.discard(key)
+    def _forget(self, key: int) -> Entry:
+        root = (entry := self._failures.pop(key)).root
         if root != key:
             self._skipped[root].remove(key)
             if not self._skipped[root]:
                 del self._skipped[root]
-        return targets
+        return entry
 
     def summary(self) -> Summary:
-        self._was_shown = True
-        return self.digests, mask_of(self.company)
+        self.was_shown = True
+        return self.digests, mask_of(self.company), mask_of(frozenset(self.never_left_out))
 
-    def roots(self, targets: int, count: int | None = None) -> dict[int, int]:
-        """For each of the oldest failed commands for `targets`, the key of the one that raised its error."""
-        roots = ((key, root) for key, (root, each) in self._failures.items() if each == targets)
+    def roots(self, scope: Scope, count: int | None = None) -> dict[int, tuple[int, int]]:
+        """The root and the origin of each of the oldest failed commands in `scope`."""
+        roots = (
+            (key, (each.root, each.origin)) for key, each in self._failures.items() if each.scope == scope
+        )
         return dict(itertools.islice(roots, count))
 
 
@@ -170,12 +203,18 @@ def mask_of(ranks: frozenset[int] | None) -> int:
 
 def differences(summaries: dict[int, Summary]) -> Iterator[Difference]:
     """Every member finds the same ones, in the same order."""
-    holders: dict[tuple[int, int], int] = {}
-    for rank, (digests, _) in summaries.items():
+    holders: dict[tuple[Scope, int], int] = {}
+    for rank, (digests, *_) in summaries.items():
         for entry in digests.items():
             holders[entry] = holders.get(entry, 0) | 1 << rank
-    for (targets, digest), failed in holders.items():
-        for rank, (digests, company) in summaries.items():
-            unlike = failed * (digests.get(targets) != digest) if targets >> rank & 1 else failed & ~company
+    for (scope, digest), failed in holders.items():
+        targets, is_plain = scope
+        for rank, (digests, company, never_left_out) in summaries.items():
+            if targets >> rank & 1:
+                unlike = failed * (digests.get(scope) != digest)
+            elif is_plain:
+                unlike = failed & ~never_left_out if failed == targets else failed
+            else:
+                unlike = failed & ~company
             if unlike:
-                yield Difference(targets, (unlike.bit_length() - 1, rank))
+                yield Difference(scope, (unlike.bit_length() - 1, rank))

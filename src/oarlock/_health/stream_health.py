@@ -21,7 +21,7 @@ from typing import NoReturn, TypeAlias
 from msgspec.structs import replace
 
 from oarlock._compat.threads import is_daemon
-from oarlock._health.ledger import Ledger
+from oarlock._health.ledger import Entry, Ledger
 from oarlock._health.misses import Misses
 from oarlock._health.rounds import Round
 from oarlock._health.status_table import (
@@ -93,10 +93,12 @@ class StreamHealth:
         """Whether that thread is a daemon, and no thread that is not one has had to wait for the work."""
         self.unheard: list[BaseException] = []
         """The refusals of that work for which nobody has waited. They fail the command."""
-        self.ledger = Ledger(self.size)
-        self.misses: Misses = streams[0].misses if stream else Misses(self.rank, self._touch_ledgers)
-        self.on_refusal: Callable[[int, int, int], object] = lambda _key, _root, _rank: None
-        """Gets the key, root and rank of a failure that has had a collective or a value refused."""
+        self.step = 0
+        """The number of the current command's `step` block, or zero."""
+        self.ledger: Ledger = Ledger(self.size, streams[0].ledger if stream else None)
+        self.misses: Misses = streams[0].misses if stream else Misses(self.rank, self.touch_ledgers)
+        self.on_refusal: Callable[[Entry, int], object] = lambda _entry, _rank: None
+        """Gets a failure that has had a collective or a value refused, and its rank."""
         self.spans: deque[Span] | None = None
         """While a trace is being recorded: what this stream has done."""
         self._thread, self._local = 0, threading.local()
@@ -116,9 +118,10 @@ class StreamHealth:
         """The same worker's other streams. Only one thread may make the first call for each."""
         return self._streams.get(index) or StreamHealth(self.worker, index, self._streams)
 
-    def _touch_ledgers(self) -> None:
+    def touch_ledgers(self, only_shown: bool = False) -> None:
         for health in list(self._streams.values()):
-            health.ledger.touch()
+            if health.ledger.was_shown or not only_shown:
+                health.ledger.touch()
 
     def adopt_thread(self) -> None:
         """Makes the calling thread the one that runs this stream's commands."""

@@ -23,8 +23,12 @@ RAW = 1
 """The detail of a SCATTER whose staged bytes are themselves the value, for a later command to open."""
 ALIAS = 2
 """The detail of a CONFIGURE that carries an alias, and the key that it stands for."""
+SPLIT = 3
+"""That of one which tells of another stream's failure: its key, root and targets, and who had it."""
 IN_BLOCK = 13
-"""Wraps a call that is part of an `exclusive` block or an update, outside any other wrapping."""
+"""Wraps a call that is part of an `exclusive` block or an update, outside SUBSET and BUSY."""
+IN_STEP = 26
+"""Wraps a call that is part of a `step` block, outside any other wrapping."""
 RECEIPT = 14
 """To a relay: an empty frame which says that the controller has read `number` bytes from it."""
 BATCH = 15
@@ -33,6 +37,8 @@ BATCH = 15
 FLAT_VALUE, VALUE_SIZE, VALUE_CHUNK, NO_VALUE, FAILURE, RELEASED, PREFETCHED = range(16, 23)
 MISSED, BLAMED = 23, 24
 """With a key too: a `Miss` and its traceback, and the root of a failure that has had a collective refused."""
+PLAIN_FAILURE = 25
+"""Follows the FAILURE of a call that was in no step, with its key. It carries the call's targets."""
 
 STAGED = 0x100
 """A bit in a command's detail: its payload only names a transfer, which has brought the real one."""

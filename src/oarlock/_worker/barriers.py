@@ -7,10 +7,10 @@ from collections.abc import Callable
 from typing import Any
 
 from oarlock._health.stream_health import StreamHealth
-from oarlock._protocol.commands import BUSY, CALL, IN_BLOCK, SCATTER, SEND, SUBSET
+from oarlock._protocol.commands import BUSY, CALL, IN_BLOCK, IN_STEP, SCATTER, SEND, SUBSET
 from oarlock.errors import WorkerStuck
 
-_USERS = SEND, CALL, SCATTER, SUBSET, BUSY, IN_BLOCK
+_USERS = SEND, CALL, SCATTER, SUBSET, BUSY, IN_BLOCK, IN_STEP
 
 
 def wait_for(

@@ -40,6 +40,7 @@ class EarlyFrees:
     ) -> None:
         self._receive, self._free, self._first_key = receive, free, first_key
         self._prefix_bytes = {
+            commands.IN_STEP: commands.BLOCK_PREFIX.size,
             commands.IN_BLOCK: commands.BLOCK_PREFIX.size,
             commands.SUBSET: (size + 7) // 8 + 1,
             commands.BUSY: commands.BUSY_PREFIX.size,

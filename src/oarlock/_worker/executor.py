@@ -84,7 +84,9 @@ class Executor:
         self._handlers: dict[int, Callable[[int, int, Payload], object]] = {
             SEND: self._send,
             CALL: self._call,
-            commands.CONFIGURE: lambda detail, _number, payload: _configure(detail, marshal.loads(payload)),
+            commands.CONFIGURE: lambda detail, _number, payload: self._configure(
+                detail, marshal.loads(payload)
+            ),
             commands.DEFINE: self._define,
             commands.SCATTER: self._scatter,
             commands.FETCH: self._fetch,
@@ -95,6 +97,7 @@ class Executor:
             commands.SUBSET: self._subset,
             commands.BUSY: self._busy,
             commands.IN_BLOCK: self._in_block,
+            commands.IN_STEP: self._in_step,
         }
 
     def run(self) -> None:
@@ -284,6 +287,8 @@ class Executor:
 
     def _subset(self, detail: int, number: int, payload: Payload) -> None:
         health, width = self._health, self._mask_bytes
+        if health.ledger.never_left_out and _is_call(detail, payload, width):
+            self._outcomes.note_targets(_ranks_in(bytes(payload[:width])))
         if payload[health.rank >> 3] >> (health.rank & 7) & 1:
             mask = payload[:width]
             health.targets = _ranks_in(mask if type(mask) is bytes else bytes(mask))
@@ -300,6 +305,21 @@ class Executor:
         if self._health.called_in == number and not self._outcomes.block & commands.IN_UPDATE:
             self._outcomes.note_block_has_run()
         self._outcomes.block = 0
+
+    def _in_step(self, detail: int, number: int, payload: Payload) -> None:
+        self._health.step, kind = commands.BLOCK_PREFIX.unpack_from(payload)
+        self._handlers[kind](detail, number, payload[commands.BLOCK_PREFIX.size :])
+        self._health.step = 0
+
+    def _configure(self, detail: int, change: Any) -> None:
+        if detail == commands.SPLIT:
+            self._outcomes.hear_split(*change)
+        elif detail == commands.ALIAS:
+            aliases.update([change, change[::-1]])
+        elif detail:
+            places.follow(Place(*change))
+        else:
+            _change_levels(change)
 
     def _busy(self, detail: int, number: int, payload: Payload) -> None:
         timeout_s, kind = commands.BUSY_PREFIX.unpack_from(payload)
@@ -325,6 +345,8 @@ class Executor:
         health.tell(Failure(health.rank, number, raised.traceback, health.stream, bool(exhaustion(error))))
         self._replier.failure(commands.FAILURE, self._first_key + number, raised)
         permits.end_command(health)
+        if not is_value:  # A job may have been just about to send.
+            this_worker().context(health).p2p.take_memory_back()
         health.unheard.clear()
         self._outcomes.tell_blamed()
         return raised
@@ -362,15 +384,6 @@ def _is_call(detail: int, payload: Payload, kind_at: int) -> bool:
     """Whether a wrapped command runs a function of the program's."""
     kind_at += commands.BUSY_PREFIX.size * (payload[kind_at] == commands.BUSY)
     return commands.is_programs_call(payload[kind_at], detail)
-
-
-def _configure(detail: int, change: Any) -> None:
-    if detail == commands.ALIAS:
-        aliases.update([change, change[::-1]])
-    elif detail:
-        places.follow(Place(*change))
-    else:
-        _change_levels(change)
 
 
 def _change_levels(changes: commands.LevelChanges) -> None:

@@ -11,7 +11,7 @@ from collections import Counter
 from collections.abc import Iterable
 
 from oarlock._codec.decoder import Stale
-from oarlock._health.ledger import mask_of
+from oarlock._health.ledger import Entry, mask_of
 from oarlock._health.mismatch import missed_change
 from oarlock._health.stream_health import StreamHealth
 from oarlock._protocol import commands
@@ -24,8 +24,8 @@ class Outcomes:
         self._health, self._replier, self._everyone = health, replier, frozenset(range(health.size))
         self.block = 0
         """The number of the `exclusive` block or the update that the current command is part of, or 0."""
-        self.blamed: dict[int, tuple[int, int]] = {}
-        """By key, the root and rank of each failure that caused a refusal, until the controller is told."""
+        self.blamed: dict[int, tuple[int, int, bool]] = {}
+        """By key, what the controller has yet to be told of each failure that caused a refusal."""
         self._failed_in = 0
         health.on_refusal = self._blame
         health.misses.add_stream(health.stream, health.words)
@@ -34,7 +34,10 @@ class Outcomes:
         health, self._failed_in = self._health, self._health.command
         if is_withdrawal and not self.block:  # Like the withdrawn command, it has run on no worker.
             return
-        health.ledger.add(key_of(health.stream, health.command), raised.root, mask_of(health.targets))
+        key, targets = key_of(health.stream, health.command), mask_of(health.targets)
+        health.ledger.add(key, raised.root, targets, is_plain=not health.step)
+        if not health.step:
+            self._replier.tell(commands.PLAIN_FAILURE, key, marshal.dumps(targets))
         if is_load or self.block:
             miss = self._miss(
                 health.targets or self._everyone, commands.NOT_LOADED if is_load else raised.type_name, raised
@@ -48,10 +51,25 @@ class Outcomes:
         health = self._health
         if what == commands.Told.SEEN:
             health.ledger.clear(key, key_of(health.stream, health.command))
+        elif what == commands.Told.ALL_SEEN and commands.split_key(key)[0] != health.stream:
+            health.ledger.clear_foreign(key, key_of(health.stream, health.command))
         elif what == commands.Told.ALL_SEEN:
             health.ledger.clear_up_to(key)
         else:
             health.misses.settle(key)
+
+    def hear_split(self, origin: int, root: int, targets: int, failed_ranks: int) -> None:
+        """Of another stream's failure. The current command stands for it."""
+        health = self._health
+        health.ledger.note_foreign(origin, root)
+        if failed_ranks >> health.rank & 1:
+            health.ledger.add(key_of(health.stream, health.command), root, targets, origin=origin)
+
+    def note_targets(self, targets: frozenset[int]) -> None:
+        """Of a call for only some ranks."""
+        if not (ledger := self._health.ledger).never_left_out <= targets:
+            ledger.never_left_out &= targets
+            self._health.touch_ledgers(only_shown=True)
 
     def note_own_call(self, targets: frozenset[int]) -> None:
         """The current command was a call for only some ranks, this one among them."""
@@ -92,8 +110,8 @@ class Outcomes:
             self._replier.tell(commands.MISSED, key, marshal.dumps((miss[:], raised.traceback)))
         return miss
 
-    def _blame(self, key: int, root: int, rank: int) -> None:
-        self.blamed[key] = root, rank
+    def _blame(self, entry: Entry, rank: int) -> None:
+        self.blamed[entry.origin or entry.key] = entry.root, rank, not entry.origin
         if self._health.is_command_thread():  # No other may write replies.
             self.tell_blamed()
 

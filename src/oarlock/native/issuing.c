@@ -3,7 +3,7 @@
 #include <marshal.h>
 
 typedef struct {
-    PyObject *sequencer, *special, *numbering, *post, *issuers, *of_thread, *inside, *links, *freed;
+    PyObject *sequencer, *special, *numbering, *post, *issuers, *of_thread, *links, *freed;
     PyObject *call_kind, *free_kind, *subset_kind, *not_issuing;
     PyObject *kind, *detail, *payload, *ranks;
 } Arguments;
@@ -30,11 +30,10 @@ static bool is_set(PyObject *item) {
     return is_true(value);
 }
 
-/* Only a thread that runs no event loop, and has never opened a step, is known without asking. */
+/* Only a thread that runs no event loop is known without asking. */
 static PyObject *callers_issuer(const Arguments *a) {
     Owned *asyncio = Py_XNewRef(PyDict_GetItemWithError(PyImport_GetModuleDict(), _asyncio_name));
-    if (!is_set(a->inside) &&
-        !(asyncio && asyncio != Py_None && is_true(CALL_METHOD(_get_running_loop, asyncio)))) {
+    if (!(asyncio && asyncio != Py_None && is_true(CALL_METHOD(_get_running_loop, asyncio)))) {
         Owned *issuer = PyObject_GetAttr(a->of_thread, issuer_name);
         if (issuer != Py_None) return Py_XNewRef(issuer);
     }

@@ -14,7 +14,7 @@ enum { USUAL_ENVELOPE_BYTES = 224, MOST_ENVELOPE_BYTES = 2048, MOST_DIMENSIONS =
 enum { SCOPE, KIND, DTYPE, PACKED, FORM_FIELDS }; /* As in messages.py, like the envelope's layout. */
 enum { TENSOR = 4 }; /* In `Elements`, of _codec/tensors.py. */
 typedef struct {
-    int64_t command, failed_in, marker, first_failed_in;
+    int64_t command, failed_in, marker, first_failed_in, step;
 } Stamp;
 
 static PyObject *routes;
@@ -134,7 +134,8 @@ static PyObject *send(Route *self, bool vouched, PyObject *const *args) {
         Owned *stamp = is_usual(self) ? CALL_METHOD(_stamp, (PyObject *)self) : NULL;
         Stamp *s = &self->stamp;
         if (!stamp || stamp == Py_None ||
-            !PyArg_ParseTuple(stamp, "LLLL", &s->command, &s->failed_in, &s->marker, &s->first_failed_in))
+            !PyArg_ParseTuple(stamp, "LLLLL", &s->command, &s->failed_in, &s->marker, &s->first_failed_in,
+                              &s->step))
             return decline();
         self->command = command;
     }
@@ -257,8 +258,8 @@ static PyObject *receive(Route *self, bool vouched, bool is_locked, PyObject *co
     if (command != self->command || stamp.command != self->stamp.command) {
         Owned *is_held =
             is_locked ? Py_NewRef(Py_True) : CALL_METHOD(acquire, PyTuple_GET_ITEM(self->locks, 0));
-        Owned *fields =
-            Py_BuildValue("LLLL", stamp.command, stamp.failed_in, stamp.marker, stamp.first_failed_in);
+        Owned *fields = Py_BuildValue("LLLLL", stamp.command, stamp.failed_in, stamp.marker,
+                                      stamp.first_failed_in, stamp.step);
         Owned *reply = is_held && fields ? CALL_METHOD(_first_taken, (PyObject *)self, fields) : NULL;
         if (reply != Py_None) return Py_XNewRef(reply);
         self->command = command, self->stamp = stamp;

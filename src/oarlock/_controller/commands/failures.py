@@ -137,17 +137,17 @@ class Failures:
         failure.is_claimed = True
         self.unreported.pop(failure, None)
 
-    def _is_unseen(self, failure: Failure) -> bool:
-        return bool(failure.folded_into) or self.unseen.get(failure.raised.root) is failure
+    def is_unseen(self, failure: Failure) -> bool:
+        return failure.folded_into in self._folds.values() or self.unseen.get(failure.raised.root) is failure
 
     def note_blamed(self, failure: Failure, now_s: float) -> bool:
         """It has had a collective refused. Returns whether that has gone on for too long."""
         failure.blamed_at_s = failure.blamed_at_s or now_s
-        return now_s - failure.blamed_at_s > UNSEEN_S and self._is_unseen(failure)
+        return now_s - failure.blamed_at_s > UNSEEN_S and self.is_unseen(failure)
 
     def is_lost(self, failure: Failure) -> bool:
         """Whether it is unseen, and no ref or future could raise it."""
-        if not self._is_unseen(failure):
+        if not self.is_unseen(failure):
             return False
         is_claimed = failure.is_claimed and failure not in list(self.abandoned)
         return not (failure.named or is_claimed or any(request() for request in failure.fed))

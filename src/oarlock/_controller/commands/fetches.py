@@ -362,7 +362,7 @@ class Fetches:
         for command, ranks in request.needs:  # Folded errors have no keys left to be cleared by.
             has_folded = self._failures.may_be_folded(ranks.first_key + 1)
             if has_folded and not request.error and not self._failures.is_anothers:
-                self._tell(self._sequencers()[ranks.stream], [ranks.first_key + command], Told.ALL_SEEN)
+                self._tell_workers([ranks.first_key + command], Told.ALL_SEEN)
         return not request.error
 
     def drain(self, sequencers: Sequence[Sequencer]) -> None:

@@ -438,6 +438,8 @@ class Gate:
         unit: Unit | None = next((step.unit for step in steps if step.unit), None)
         unit = unit if steps or entry.change else _one_unit.get()
         if not unit or (is_kept and unit.reason):
+            for step in steps if unit else ():
+                step.has_lost_a_part = True
             if entry.change and self._change[0] != entry.change:
                 self._change = entry.change, Unit()
             unit = self._change[1] if entry.change else Unit(is_step=bool(steps))

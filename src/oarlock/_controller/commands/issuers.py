@@ -27,17 +27,19 @@ recovered_at_s = ContextVar("oarlock_recovered_at", default=0.0)
 
 
 class Issuer:
-    __slots__ = ("caller", "issuing_after", "numbers")
+    __slots__ = ("caller", "issuing_after", "numbers", "step")
 
-    def __init__(self, caller: Callable[[], Any] = NoneType, numbers: deque[int] | None = None) -> None:
-        self.caller = caller
+    def __init__(
+        self, caller: Callable[[], Any] = NoneType, numbers: deque[int] | None = None, step: int = 0
+    ) -> None:
+        self.caller, self.step = caller, step
         self.numbers: deque[int] = deque(maxlen=_KEPT_COMMANDS) if numbers is None else numbers
         """Replaced between steps, and never cleared, since waiting commands get their numbers later."""
         self.issuing_after = NOT_ISSUING
         """While it has a command that is not yet in `numbers`, an earlier one."""
 
     def as_of_now(self) -> Issuer:
-        return Issuer(self.caller, self.numbers)
+        return Issuer(self.caller, self.numbers, self.step)
 
 
 Callers = list[tuple[Issuer, bool]]
@@ -63,8 +65,8 @@ class Issuers:
 
     def of(self, task: Any) -> Issuer:
         """The caller's, given the task that it is or works for, if any."""
-        if inside.get() and self.steps.note_command():
-            return self._in_steps
+        if inside.get() and (step := self.steps.callers_number()):
+            return Issuer(NoneType, self._in_steps.numbers, step)
         if not (issuer := self._all.get(key := weakref.ref(task or threading.current_thread()))):
             with self.steps.lock:
                 if len(self._all) >= self._sweep_at:

@@ -119,6 +119,8 @@ class Streams:
                 # With no call between them, Ctrl-C cannot part these two.
                 self.exclusive.numberings += [queue.sequencer.numbering]
                 self.queues += [queue]
+            with (results := self.generation.results).lock:
+                results.splits.add_stream(queue.index, queue.sequencer.splits)
         return queue
 
     def limit_first(self, depth: int) -> None:

@@ -26,6 +26,7 @@ from oarlock._codec.values import allocate
 from oarlock._controller.commands.changes import Changes
 from oarlock._controller.commands.failures import KEPT_ERRORS, Failure, Failures
 from oarlock._controller.commands.ranks import Ranks
+from oarlock._controller.commands.splits import Splits
 from oarlock._controller.exhaustion import named
 from oarlock._health.ledger import mask_of
 from oarlock._health.mismatch import BROKEN_CHANGE, lost_error, missed_change
@@ -101,6 +102,7 @@ class Results:
         self.requests: dict[int, Request] = {}
         """Those that are not settled, each after its inputs."""
         self.failures, self.changes = Failures(), Changes()
+        self.splits = Splits(self.failures, spec.size)
         self.is_wary = False
         """Whether any request may have to be held back."""
         self.stuck: Cause | None = None
@@ -144,6 +146,8 @@ class Results:
     def acknowledge(self, stream: int, first: int, done: list[int]) -> None:
         self.done[stream][first : first + len(done)] = done
         self.timelines[stream].acknowledge(self.done[stream])
+        if self.splits.in_doubt:
+            self.splits.review(stream, self.done[stream])
         if self.is_wary:
             self._review_changes(stream)
         if not (waiting := self._waiting[stream]):
@@ -214,13 +218,17 @@ class Results:
 
         self.add(Request([(command, holders)], on_settled=check, ignores_failures=True))
 
-    def _check_blamed(self, key: int, root: int, rank: int) -> None:
-        """Ends the generation if nobody can fetch that error, since collectives would be refused for ever."""
+    def _check_blamed(self, key: int, root: int, rank: int, is_own: bool) -> None:
+        """Ends the generation if nobody can fetch that error, since its stream would be refused for ever."""
         failures = self.failures
         if not (failure := failures.by_key.get(key) or failures.unseen.get(root)):
-            if failures.may_be_folded(root):
+            if is_own and failures.may_be_folded(root):
                 self._fault(lost_error(self._spec, rank, key, f"It is over {KEPT_ERRORS} errors old."))
-        elif failures.is_lost(failure) and failure not in map(self.known_error, self.requests.values()):
+        elif (
+            is_own
+            and failures.is_lost(failure)
+            and failure not in map(self.known_error, self.requests.values())
+        ):
             self._fault(lost_error(self._spec, rank, key, failure.raised.traceback))
         elif failures.note_blamed(failure, time.monotonic()):
             self.stuck = self.stuck or lost_error(
@@ -291,6 +299,8 @@ class Results:
         if kind == commands.MISSED:
             self.is_wary, (miss, traceback) = True, marshal.loads(payload)
             return self.changes.hear(Miss(*miss), traceback)
+        if kind == commands.PLAIN_FAILURE:
+            return self.splits.hear(number, marshal.loads(payload))
         if kind == commands.BLAMED:
             return self._check_blamed(number, *marshal.loads(payload))
         if kind == commands.RELEASED:

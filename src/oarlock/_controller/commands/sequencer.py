@@ -40,7 +40,17 @@ from oarlock._native import Numbering, issue_call
 from oarlock._os.latch import Latch
 from oarlock._os.locks import interruptible
 from oarlock._protocol import commands
-from oarlock._protocol.commands import CALL, FETCH, FREE, MIN_COST_BYTES, SCATTER, SEND, WINDOW_BYTES
+from oarlock._protocol.commands import (
+    CALL,
+    CONFIGURE,
+    FETCH,
+    FREE,
+    MIN_COST_BYTES,
+    SCATTER,
+    SEND,
+    SPLIT,
+    WINDOW_BYTES,
+)
 from oarlock._protocol.health import LONG_BACKLOG
 from oarlock._protocol.timing import PING_S
 from oarlock.errors import SessionEnded
@@ -110,6 +120,8 @@ class Sequencer:
         """
         self.told: set[int] = set()
         """Each `told_key` stays until it has been issued, so that no thread's command can overtake it."""
+        self.splits: dict[int, bytes] = {}
+        """Likewise the news of other streams' failures (splits.py), which goes ahead of those."""
         self.shared: dict[int, set[Sequencer]] = {}
         """By key, the other streams that have used a result of this one."""
         self.last_uses: dict[int, int] = {}
@@ -130,8 +142,10 @@ class Sequencer:
         self._uncounted: deque[int] = deque()
         """Fetches, frees and the like that may be unfinished. A worker is not behind by those."""
         self._backlog: contextlib.ExitStack | None = None
-        special = self._postponed, self.told, self._busy_blocks, self._changes, ticket, in_changes
-        parts = self.numbering, self.numbering.post, self.issuers, self._of_thread, inside, self._links
+        self._begun = self.issuers.steps.begun
+        blocks = self._busy_blocks, self._changes, in_changes, inside, self._begun
+        special = self._postponed, self.told, self.splits, ticket, from_line, *blocks
+        parts = self.numbering, self.numbering.post, self.issuers, self._of_thread, self._links
         constants = CALL, FREE, commands.SUBSET, NOT_ISSUING
         self.issue_call = partial(issue_call, self, special, *parts, self.freed, *constants)
         """`issue` for a SEND or a CALL. It is native while each of `special` is empty, or is not set."""
@@ -170,16 +184,16 @@ class Sequencer:
             raise MustJoinLine
         if self._postponed and kind != FETCH and kind in _USERS_KINDS:
             self._exclusive.issue_postponed(self._stream)
-        if self.freed or self.told:
+        if self.freed or self.told or self.splits:
             self._free(expiry_s, None, look)
         if is_prefetch := kind == CALL and self.prefetch:
             detail, self.prefetch = detail | is_prefetch, 0
         outer, noted = kind, ranks if kind <= CALL or kind == SCATTER else None
         if ranks.mask or self._busy_blocks:
             outer, payload = self._wrap(kind, payload, ranks)
-        if self._changes or in_changes.get():
-            outer, payload, post = self._wrap_in_blocks(kind, detail, outer, payload, post)
         own, numbering, issuer = ticket.get(), self.numbering, self.callers_issuer()
+        if self._changes or in_changes.get() or inside.get() or from_line.get():
+            outer, payload, post = self._wrap_in_blocks(kind, detail, outer, payload, post, issuer.step)
         if self.issuers.doubted_at_s and kind <= CALL and self.issuers.is_whole_step(issuer):
             detail |= commands.WHOLE_STEP
         try:
@@ -205,13 +219,16 @@ class Sequencer:
         return number
 
     def _wrap_in_blocks(
-        self, kind: int, detail: int, outer: int, payload: bytes | list[Any], post: Post | None
+        self, kind: int, detail: int, outer: int, payload: bytes | list[Any], post: Post | None, step: int
     ) -> tuple[int, bytes | list[Any], Post | None]:
-        if not commands.is_programs_call(kind, detail):
-            return outer, payload, post
-        if change := self._exclusive.callers_change():
-            outer, payload = commands.IN_BLOCK, _prefixed(commands.BLOCK_PREFIX.pack(change, outer), payload)
-        return outer, payload, partial(self._post_in_blocks, post or self.numbering.post, change)
+        change = 0
+        if commands.is_programs_call(kind, detail):
+            change = self._exclusive.callers_change() if self._changes else 0
+            post = partial(self._post_in_blocks, post or self.numbering.post, change)
+        for wrapper, number in (commands.IN_BLOCK, change), (commands.IN_STEP, step):
+            if number and kind <= CALL:
+                outer, payload = wrapper, _prefixed(commands.BLOCK_PREFIX.pack(number, outer), payload)
+        return outer, payload, post
 
     def _post_in_blocks(self, post: Post, change: int, *arguments: Any) -> int:
         """A call that has to wait begins no block yet, since it may be cancelled meanwhile."""
@@ -228,14 +245,16 @@ class Sequencer:
         """A call of the program's is about to get its place. Hold `Exclusive.lock`. Raises `Refused`."""
         if in_changes.get():
             self._exclusive.note_call()
+        if inside.get():
+            self.issuers.steps.note_call()
 
     def callers_issuer(self) -> Issuer:
         """For a caller that is about to issue a command."""
         task = own.task if (own := ticket.get()) else calling_task()
+        if self._begun and not from_line.get():
+            with (steps := self.issuers.steps).lock:
+                steps.revoke_if_broken(self.revoke)
         if task or inside.get() or not (issuer := self._of_thread.issuer):
-            if (steps := self.issuers.steps).last and not steps.callers_step():
-                with steps.lock:
-                    steps.revoke_if_broken(self.revoke)
             issuer = self.issuers.of(task)
         return issuer
 
@@ -467,6 +486,14 @@ class Sequencer:
         return [rank for rank in ranks.order if done[rank] < number and latest[rank] >= done[rank] + place]
 
     def _free(self, expiry_s: float, limit: int | None, look: Look | None = None) -> None:
+        told = list(self.told)  # First, or an error could be told as seen before it is told at all.
+        splits = list(self.splits.copy().items())
+        for key, news in splits if limit is None else splits[:_FREE_AT_ONCE]:
+            post = partial(self._post_split, key)
+            if post(self.write, CONFIGURE, SPLIT, news, None, limit) < 0 and limit is None:
+                self._post_slowly(CONFIGURE, SPLIT, news, None, False, expiry_s, look, post)
+        if limit and len(splits) > _FREE_AT_ONCE:
+            return
         keys: list[Freed] = []
         receipt = SimpleNamespace(last=0, mask=None)
         try:
@@ -475,7 +502,7 @@ class Sequencer:
             for index in range(len(keys)) if self.shared else ():
                 self._share_out(keys, index)
             uses = [self._last_uses_of(keys)] if self.last_uses else []
-            payload = marshal.dumps([*keys, *(told := list(self.told)), *uses])
+            payload = marshal.dumps([*keys, *told, *uses])
             if self.numbering.post(self.write, FREE, 0, payload, receipt, limit) < 0 and limit is None:
                 self._post_slowly(FREE, 0, payload, receipt, False, expiry_s, look)
             self.told.difference_update(told)
@@ -486,6 +513,15 @@ class Sequencer:
             if not receipt.last:
                 self.freed += keys
             raise
+
+    def _post_split(self, key: int, *arguments: Any) -> int:
+        with self._exclusive.lock:
+            if key not in self.splits:  # Another thread has.
+                return 0
+            if (number := self.numbering.post(*arguments)) > 0:
+                self.splits.pop(key, None)
+                self._uncounted.append(number)
+        return number
 
     def _last_uses_of(self, freed: list[Freed]) -> dict[int, int]:
         keys = [each[0] if isinstance(each, tuple) else each for each in freed]
@@ -528,7 +564,11 @@ class Sequencer:
         return self._backed_up(self.number - len(self._uncounted) - LONG_BACKLOG, self.everyone, 2)
 
     def _free_when_idle(self) -> None:
-        if (self.freed or self.told) and not self._generation.cause and self._lock.acquire(False):
+        if (
+            (self.freed or self.told or self.splits)
+            and not self._generation.cause
+            and self._lock.acquire(False)
+        ):
             try:
                 self._repay()
                 # So far inside the window that there is room, whatever other threads add meanwhile.

@@ -3,24 +3,29 @@
 A block covers its thread, or its task and those that the task starts. One that is opened inside another takes
 turns only with its siblings, and holds the outer one's turn until it ends.
 
-A block that an exception ends after its first command may be half issued, so it counts as a failure.
+A block that an exception ends after its first call may be half issued, so it counts as a failure.
+
+Its calls carry the outermost block's number, and so do the values that they send (_collectives/p2p.py).
 """
 
 from __future__ import annotations
 
+import itertools
 import math
 import threading
 import time
+import weakref
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from contextvars import ContextVar
-from queue import SimpleQueue
 from typing import Any, TypeAlias
 
 from oarlock._compat.finalizers import native_method
 from oarlock._compat.tasks import calling_task
+from oarlock._controller.commands.endings import Ending
 from oarlock._controller.commands.lines import Unit
 from oarlock._os.locks import interruptible
+from oarlock.errors import Refused
 
 CommandQueue: TypeAlias = Any
 """That of queue.py, which imports this module."""
@@ -49,24 +54,42 @@ class Steps(Turns):
         """The calls of `recover` that are under way."""
         self.last_recovery: tuple[int, Future[int], object] | None = None
         """Its command, its verdict, and the commands for which it may be refused."""
-        self._begun: set[Step] = set()
-        """Those that have issued a command, until their ends have been looked at."""
+        self.numbers = itertools.count(1)
+        self.begun: set[Step] = set()
+        """Those that have issued a call, until their ends have been looked at."""
 
-    def note_command(self) -> bool:
-        """The caller is about to issue one. Returns whether it is in a block."""
-        self._begun.update(blocks := self.callers_steps())
-        return bool(blocks)
+    def note_call(self) -> None:
+        """The caller is about to give one its place. Raises `Refused` if it has outlived its block."""
+        blocks = self._started_in()
+        if all(each.is_open() for each in blocks):
+            self.begun.update(blocks)
+        if not all(each.is_open() for each in blocks):  # Again, or its end may have found it not begun.
+            raise Refused(
+                "this thread or task has outlived the `step()` block that started it: wait for it inside "
+                "that block, start it outside, or have it open its own"
+            )
+
+    def callers_number(self) -> int:
+        """That of its block, or zero."""
+        return blocks[-1].number if (blocks := self._started_in()) else 0
+
+    def _started_in(self) -> list[Step]:
+        """A block that was left from another context stays in its opener's, which has not outlived it."""
+        own = [each for each in inside.get() if each.steps is self]
+        return [each for each in own if each.is_open() or each.opener() is not _caller()]
 
     def half_issued(self) -> list[Step]:
-        return [each for each in list(self._begun) if each.is_open()]
+        return [each for each in list(self.begun) if each.is_open()]
 
     def revoke_if_broken(self, revoke: Callable[..., None]) -> None:
         """Hold `lock`."""
-        for step in [each for each in list(self._begun) if not each.is_open()]:
-            if step.has_raised():
+        for step in [each for each in list(self.begun) if not each.is_open()]:
+            if step.has_lost_a_part:
+                revoke()
+            elif step.ending.has_raised:
                 # Right behind the step, whose receives may hold the room that later commands wait for.
                 revoke(*[step.unit.serial] if step.unit else ())
-            self._begun.discard(step)
+            self.begun.discard(step)
 
     def callers_steps(self) -> list[Step]:
         """The innermost is first."""
@@ -89,10 +112,12 @@ class Step(Turns):
         self.unit: Unit | None = None
         self.is_kept = False
         """Whether it began before the session's first depth, and so may have commands that no line saw."""
-        self._ending = SimpleQueue[object]()
-        """Gets the type of the exception that ends the block, or None. From then on it is never empty."""
-        self._ended_by: list[object] = []
-        self._exit, self.is_open = self._ending.put, self._ending.empty
+        self.number = 0
+        self.opener: Callable[[], object] = bool
+        self.has_lost_a_part = False
+        """Whether only some of its calls run, even if no exception ends it."""
+        self.ending = Ending(inside)
+        self._exit, self.is_open = self.ending.end, self.ending.is_open
         self._waiting = threading.Lock()
         self._waiting.acquire()
         self._closed: Future[None] | None = None
@@ -143,13 +168,6 @@ class Step(Turns):
         self._exit(kind)
         self._closed.set_result(None)
 
-    def has_raised(self) -> bool:
-        """Of a block that has ended. Hold `Steps.lock`."""
-        if not self._ended_by:
-            self._ending.put(None)
-            self._ended_by += map(self._ending.get, [True])  # Ctrl-C cannot come between taking and keeping.
-        return self._ended_by[0] is not None
-
     def _take_queue(self) -> CommandQueue:
         queue, self._queue = self._queue, None
         if not queue:
@@ -182,6 +200,8 @@ class Step(Turns):
         with self.steps.lock:
             self.steps.revoke_if_broken(queue.sequencer.revoke)
         self._ahead, self.is_kept = None, not queue.gate
+        self.number = line.number if isinstance(line, Step) else next(self.steps.numbers)
+        self.opener = weakref.ref(_caller())
         self._waiting.release()
         queue.sequencer.issuers.note_between_steps(calling_task())
         inside.set((*(each for each in inside.get() if each.is_open()), self))
@@ -189,6 +209,10 @@ class Step(Turns):
     def _nearest_ahead(self) -> Step | None:
         with self.steps.lock:
             return next(_open_from(self._ahead), None)
+
+
+def _caller() -> object:
+    return calling_task() or threading.current_thread()
 
 
 def _event() -> Future[None]:

@@ -1,0 +1,86 @@
+"""Decides whether the program may have a value that a receive has taken. Every value passes here.
+
+Order pairs values with receives, so a call that is skipped, or made by another caller, shifts them. A value
+is therefore handed over only in the `step` block that sent it, or outside any if it was sent outside.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Sequence
+
+from oarlock._collectives.agreement import check_message, refuse_value
+from oarlock._collectives.matching import OWN_SCOPE, Matching, Transfer
+from oarlock._collectives.revocation import Revocation, Stamp
+from oarlock._health.pair_ledger import PairLedger
+from oarlock._health.stream_health import StreamHealth
+from oarlock._native import current_permit
+from oarlock._protocol.commands import key_of
+from oarlock.errors import MessageRefused
+
+
+class Judge:
+    def __init__(
+        self, health: StreamHealth, revocation: Revocation, matching: Matching, on_failure: Callable[[], None]
+    ) -> None:
+        self._health, self._revocation, self._matching = health, revocation, matching
+        self._on_failure, self._first_key = on_failure, key_of(health.stream, 0)
+
+    def accept(
+        self, sender: int, ledger: PairLedger, stamp: Stamp, standing: bytes, command: int, step: int
+    ) -> None:
+        """Raises `MessageRefused`, `CollectiveRefused` or `SessionEnded`."""
+        health = self._health
+        if standing or health.misses.known:
+            check_message(health, sender, stamp[0], standing)
+        with self._matching.lock:
+            unlike = ledger.take(self._first_key + stamp[0], self._first_key + command)
+            if is_crossed := stamp[4] != step:
+                self._revocation.note_crossed(sender)
+        if is_crossed:
+            self.note_refusal(command)
+            raise _crossed(sender, stamp, step)
+        if unlike:
+            self.note_refusal(command)
+            refuse_value(health, sender, *unlike)
+
+    def waiter(self, receive: Transfer) -> tuple[int, int]:
+        """The command and the step that will use its value. An `irecv` may have been posted ahead."""
+        health, permit = self._health, current_permit.get(None)
+        if permit and permit.health is health and not permit.has_expired:
+            return health.command, health.step
+        return receive.command, receive.step
+
+    def claim(self, receive: Transfer, ledgers: Sequence[PairLedger], command: int, step: int) -> None:
+        """Like `accept`, for a finished transfer. `ledgers` are those of its peers."""
+        revocation, sender = self._revocation, receive.peers[0]
+        # The command that would have waited for it may be the one that failed.
+        if (
+            receive.scope != OWN_SCOPE
+            and max(revocation.failed_in, revocation.recovered_in) >= receive.command
+        ):
+            receive.refusal = receive.refusal or revocation.explain(f"an irecv from rank {sender}", [])
+        if receive.refusal:
+            for ledger in ledgers:
+                ledger.note_step(self._first_key + command)
+            # A step may post again what `recover` has voided, since no other's value can pass for its own.
+            if not (step and receive.command < revocation.recovered_in):
+                self.note_refusal(command)
+            raise MessageRefused(receive.refusal)
+        self.accept(sender, ledgers[0], receive.stamp, receive.standing, command, step)
+        receive.is_accepted = True
+
+    def note_refusal(self, command: int) -> None:
+        """It is a failure even if the command catches the error."""
+        with self._matching.lock:
+            self._revocation.fail(command)
+            self._matching.refuse_hopeless()
+        self._on_failure()
+
+
+def _crossed(sender: int, stamp: Stamp, step: int) -> MessageRefused:
+    source = "outside any" if not stamp[4] else "in another" if step else "in a"
+    return MessageRefused(
+        f"a recv from rank {sender} is refused, because command {stamp[0]} sent its value {source} `step()` "
+        "block, so it may be another request's. Issue both ends in one block, and give a thread that issues "
+        "one the block's context, as `asyncio.to_thread` does. Call `recover()` before the next step"
+    )
