@@ -17,7 +17,7 @@ from contextvars import ContextVar
 from oarlock._compat.finalizers import native_method
 from oarlock._compat.threads import holding
 from oarlock._controller.commands.endings import Ending
-from oarlock._controller.commands.steps import Step, Steps, is_in_step
+from oarlock._controller.commands.steps import Step, Steps, inside, is_in_step
 from oarlock._native import Numbering
 from oarlock._os.locks import interruptible
 from oarlock._protocol.commands import IN_UPDATE
@@ -160,6 +160,26 @@ class Exclusive:
                 "this thread or task has outlived an `exclusive` block that an exception ended, so its call "
                 "could be half of a change: start the work outside that block, or have it open its own"
             )
+        if number:
+            self.split_steps("an `exclusive` block")
+
+    @property
+    def has_steps(self) -> bool:
+        return any(each.last for each in self.steps)
+
+    def split_steps(self, change: str) -> None:
+        """Has the rest of each half-issued step refused, or raises `Refused` in the caller's. Hold `lock`."""
+        steps = [step for each in self.steps for step in each.half_issued()]
+        if not in_changes.get() and any(
+            each.has_issued or each.unit for each in steps if each in inside.get()
+        ):
+            raise Refused(
+                f"this call brings {change} into the middle of a `step()` block, whose earlier stages have the "
+                "old version. Name its class in a call before the block, inside `exclusive` if others serve"
+            )
+        for step in steps:
+            if step not in inside.get():
+                step.split_by = change
 
     def take_away_ended(self) -> None:
         """No command follows a change that was broken off."""

@@ -33,7 +33,7 @@ from oarlock._controller.commands.exclusive_and_busy import Block, Busy, Exclusi
 from oarlock._controller.commands.issuers import NOT_ISSUING, Issuer, Issuers
 from oarlock._controller.commands.ranks import Ranks, RankSets
 from oarlock._controller.commands.results import Request
-from oarlock._controller.commands.steps import inside
+from oarlock._controller.commands.steps import Step, inside
 from oarlock._controller.commands.tickets import MustJoinLine, WouldBlock, may_block, ticket
 from oarlock._controller.generation import Generation
 from oarlock._native import Numbering, issue_call
@@ -235,18 +235,19 @@ class Sequencer:
         with (exclusive := self._exclusive).lock:
             if arguments[-1] is None and self.numbering.limit < 0:
                 return -1
-            if not from_line.get():
-                self.note_call()
-            if (number := post(*arguments)) > 0 and change > exclusive.first_call[0]:
-                exclusive.first_call = change, self.everyone.first_key + number
+            steps = [] if from_line.get() else self.note_call()
+            if (number := post(*arguments)) > 0:
+                for step in steps:
+                    step.has_issued = True
+                if change > exclusive.first_call[0]:
+                    exclusive.first_call = change, self.everyone.first_key + number
         return number
 
-    def note_call(self) -> None:
-        """A call of the program's is about to get its place. Hold `Exclusive.lock`. Raises `Refused`."""
+    def note_call(self) -> list[Step]:
+        """Like `Steps.note_call`, for all of the caller's blocks. Hold `Exclusive.lock`."""
         if in_changes.get():
             self._exclusive.note_call()
-        if inside.get():
-            self.issuers.steps.note_call()
+        return self.issuers.steps.note_call() if inside.get() else []
 
     def callers_issuer(self) -> Issuer:
         """For a caller that is about to issue a command."""
@@ -402,8 +403,9 @@ class Sequencer:
         # A barrier between two stages can block both. But a step of this thread, or one whose next call is
         # behind this one among the stream's `aio` calls, cannot end while the caller waits.
         own, thread, until_s = self.issuers.steps, threading.get_ident(), time.monotonic() + STEP_PATIENCE_S
+        is_aio = bool(ticket.get())
         block.may_split = lambda step: (
-            step.steps is own or step.thread == thread or until_s < time.monotonic()
+            (is_aio and step.steps is own) or step.thread == thread or until_s < time.monotonic()
         )
         patience = math.inf if may_block.get() else 0, self._check_ticket
         if not (wait_first(*patience) and self._exclusive.enter(block, *patience)):

@@ -18,6 +18,7 @@ import contextlib
 import logging
 import math
 import time
+import weakref
 from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any
@@ -64,6 +65,8 @@ class SharedState:
         self.swaps = Swaps(exclusive, self.known)
         self._changes: dict[int, tuple[float, str]] = {}
         """By stream, its latest change that may be unfinished, and what that changes."""
+        self._latest = weakref.WeakKeyDictionary[Any, dict[str, Any]]()
+        """The marks that changes have brought. `known` leaves those of a call unknown."""
         self._misses = 0
         """How many the workers had reported when the first unconfirmed change was issued."""
         self._running: dict[int, tuple[int, float]] = {}
@@ -129,8 +132,16 @@ class SharedState:
                 known.note_first_values(marks)
                 return sequencer.numbering.post(*arguments)
             name = brought.mutable or _name_of(*changes[0])
-            if not is_alone and (brought.ahead or known.has_streams):
+            news = [
+                (each, part)
+                for each, part in changes
+                if self._latest.get(each, {}).get(part) != marks[each][part]
+            ]
+            may_split = news and self._exclusive.has_steps and not from_line.get()
+            if not is_alone and (brought.ahead or known.has_streams or may_split):
                 raise _IsChange(name)
+            if may_split:
+                self._split_steps(*news[0])
             self.note_change(stream := sequencer.everyone.stream, math.inf, name)
             if not is_known:
                 known.note_first_values(marks | (brought.fills or {}))
@@ -139,10 +150,16 @@ class SharedState:
                 known.set(*each, UNKNOWN)
             if (number := sequencer.numbering.post(*arguments)) > 0:
                 self._changes[stream] = number, name
+                for holder, variable in news:
+                    self._latest.setdefault(holder, {})[variable] = marks[holder][variable]
                 # A call stores nothing if one of its arguments fails.
                 for holder, variable in changes if kind == DEFINE else ():
                     known.set(holder, variable, marks[holder][variable])
             return number
+
+    def _split_steps(self, holder: Any, variable: str) -> None:
+        with self._exclusive.lock:
+            self._exclusive.split_steps(f"a change of {_name_of(holder, variable)!r}")
 
     def keep_order(
         self,
@@ -160,6 +177,7 @@ class SharedState:
         is_in_block = bool(self._exclusive.blocks and self._exclusive.callers_block)
         with self._exclusive.lock:
             is_new = not called.has(Brought(brought.marks))
+            news = called.differences(brought.marks) if is_new and self._exclusive.has_steps else []
             for each in (called, self.known):
                 if brought.mutable and each.has_a_copy(brought.marks, brought.mutable):
                     name = brought.mutable
@@ -170,9 +188,11 @@ class SharedState:
             name = ""
         order: contextlib.AbstractContextManager[None] = contextlib.nullcontext()
         if name:
-            is_only = not self.known.has_streams
+            is_only = not (self.known.has_streams or news)
             order = self._ending_an_epoch() if is_only else self.alone(sequencer, name, bool(brought.mutable))
         with order:
+            if name and news:
+                self._split_steps(*news[0])
             result = submit(is_in_block)
             if is_new:
                 with self._exclusive.lock:

@@ -58,8 +58,8 @@ class Steps(Turns):
         self.begun: set[Step] = set()
         """Those that have issued a call, until their ends have been looked at."""
 
-    def note_call(self) -> None:
-        """The caller is about to give one its place. Raises `Refused` if it has outlived its block."""
+    def note_call(self) -> list[Step]:
+        """The caller is about to give one its place. Returns its blocks. Raises `Refused`."""
         blocks = self._started_in()
         if all(each.is_open() for each in blocks):
             self.begun.update(blocks)
@@ -68,6 +68,14 @@ class Steps(Turns):
                 "this thread or task has outlived the `step()` block that started it: wait for it inside "
                 "that block, start it outside, or have it open its own"
             )
+        for each in blocks:
+            if each.split_by:
+                each.has_lost_a_part = True
+                raise Refused(
+                    f"{each.split_by} has come in the middle of this `step()` block, whose stages could then "
+                    "see different versions: issue the whole step again, in a new block"
+                )
+        return blocks
 
     def callers_number(self) -> int:
         """That of its block, or zero."""
@@ -116,6 +124,9 @@ class Step(Turns):
         self.opener: Callable[[], object] = bool
         self.has_lost_a_part = False
         """Whether only some of its calls run, even if no exception ends it."""
+        self.has_issued = False
+        self.split_by = ""
+        """A change that could not wait for its end."""
         self.ending = Ending(inside)
         self._exit, self.is_open = self.ending.end, self.ending.is_open
         self._waiting = threading.Lock()
