@@ -10,6 +10,7 @@ from oarlock._health import ledger, pair_ledger
 from tests.collectives.test_unseen_errors import fail_on, quiet, refused, see
 from tests.support import sessions as rig
 from tests.support.processes import until
+from tests.support.steps import InSteps
 
 
 def swap(model, weight, bad_ranks=()):
@@ -44,7 +45,7 @@ def test_a_pipeline_in_one_command_mixes_nothing_after_a_plain_swap(is_warm):
             session.send(step, model)
         failed = session.call(swap, model, 2, [1])
         for _ in range(2):
-            text = refused(session.call(step, model))
+            text = refused(InSteps(session).call(step, model))
             assert f"command {failed.command} failed on rank 1, but not on rank 0" in text
             session.recover()
         see(failed)
@@ -59,7 +60,7 @@ def test_a_stages_own_swap_whose_error_nobody_can_fetch_ends_the_generation(bad_
         for rank in range(2):
             session.on(rank).send(swap, model, 2, [bad_rank])
         with pytest.raises(oarlock.CollectiveMismatch, match=rf"(?s)rank {bad_rank} .*nobody can fetch"):
-            until(lambda: not refused(session.call(step, model)))
+            until(lambda: not refused(InSteps(session).call(step, model)))
 
 
 @pytest.mark.parametrize("seed", rig.seeds(3))
@@ -68,12 +69,12 @@ def test_random_steps_are_refused_just_while_a_partial_swap_is_unseen(layout, se
     choices, (stages, width) = random.Random(f"{layout} {seed}"), [(2, 1), (4, 1), (2, 2)][seed % 3]
     with quiet(size := stages * width, layout) as session:
         stream = session.stream() if seed % 2 else session
-        stream.send(step, model := stream.put({"weight": 0}), width)
+        (requests := InSteps(stream)).send(step, model := stream.put({"weight": 0}), width)
         answers, refusals, kept = [], [], []
 
         def bad_requests():
             for _ in range(choices.choice([0, 0, 1, 3])):
-                bad = stream.call(step, model, width, choices.randrange(stages), choices.randrange(4))
+                bad = requests.call(step, model, width, choices.randrange(stages), choices.randrange(4))
                 if (client := choices.choice(["leaves", "waits", "reads"])) == "reads":
                     assert bad.fetch().exception(rig.PROMISE_S)
                 elif client == "waits":
@@ -87,7 +88,7 @@ def test_random_steps_are_refused_just_while_a_partial_swap_is_unseen(layout, se
             if len(bad_stages) < stages:
                 for _ in range(choices.randint(0, 2)):
                     bad_requests()
-                    refusals.append(stream.call(step, model, width))
+                    refusals.append(requests.call(step, model, width))
                     if choices.random() < 0.2:
                         stream.recover()
                 bad_requests()
@@ -95,15 +96,15 @@ def test_random_steps_are_refused_just_while_a_partial_swap_is_unseen(layout, se
             stream.send(swap, model, weight)
             for _ in range(choices.randint(0, 2)):
                 bad_requests()
-                answers.append((stream.call(step, model, width), weight))
+                answers.append((requests.call(step, model, width), weight))
         assert all(ref.get(size - 1) == [weight] * stages for ref, weight in answers)
         assert all(map(refused, refusals))
 
 
 def test_a_bad_step_stops_no_value_that_goes_the_other_way():
     with quiet(2) as session:
-        session.send(step, session.put({"weight": 1}), 1, 0, 3)
-        assert session.call(lambda: oarlock.send(7, 0) if oarlock.rank() else oarlock.recv(1)).get(0) == 7
+        (requests := InSteps(session)).send(step, session.put({"weight": 1}), 1, 0, 3)
+        assert requests.call(lambda: oarlock.send(7, 0) if oarlock.rank() else oarlock.recv(1)).get(0) == 7
 
 
 def test_a_bad_request_on_one_branch_stops_no_other():
@@ -114,9 +115,9 @@ def test_a_bad_request_on_one_branch_stops_no_other():
         return oarlock.rank() or oarlock.send(7, branch) or oarlock.recv(branch)
 
     with quiet(3) as session:
-        session.send(route, 2, [])
-        session.send(route, 1, [1])
-        assert session.call(route, 2, []).get(0) == 7
+        InSteps(session).send(route, 2, [])
+        InSteps(session).send(route, 1, [1])
+        assert InSteps(session).call(route, 2, []).get(0) == 7
 
 
 def test_a_stage_may_catch_the_refusal_of_a_bad_request():
@@ -125,8 +126,8 @@ def test_a_stage_may_catch_the_refusal_of_a_bad_request():
             return step(*arguments)
 
     with quiet(2) as session:
-        session.send(catching, model := session.put({"weight": 1}), 1, 0, 0)
-        assert session.call(catching, model).get(1) == [1, 1]
+        InSteps(session).send(catching, model := session.put({"weight": 1}), 1, 0, 0)
+        assert InSteps(session).call(catching, model).get(1) == [1, 1]
 
 
 def test_an_error_on_all_stops_no_value_that_crosses_a_barrier():
@@ -152,8 +153,8 @@ def pass_value():
 
 
 def test_an_error_that_was_got_long_ago_stops_no_link_that_has_been_idle(forgetful):
-    (pair := forgetful.on([0, 1])).send(pass_value)
-    failed = pair.call(fail_on, [0])
+    (pair := InSteps(forgetful).on([0, 1])).send(pass_value)
+    failed = forgetful.on([0, 1]).call(fail_on, [0])
     refused(pair.call(pass_value))
     see(failed)
     for _ in range(20):
@@ -162,19 +163,20 @@ def test_an_error_that_was_got_long_ago_stops_no_link_that_has_been_idle(forgetf
 
 
 def test_a_swap_that_is_too_old_to_name_ends_the_generation(forgetful):
-    (pair := forgetful.on([0, 1])).send(fail_on, [1])
+    forgetful.on([0, 1]).send(fail_on, [1])
     for _ in range(5):
         forgetful.on(1).send(fail_on, [1])
     with pytest.raises(oarlock.CollectiveMismatch, match="unseen errors ago"):
-        pair.call(pass_value).get(1)
+        InSteps(forgetful).on([0, 1]).call(pass_value).get(1)
 
 
 def test_recover_forgives_the_dropped_error_of_a_stage_that_has_its_own_commands():
     with quiet(2) as session:
         model = session.put({"weight": 1})
         for bad_at in (None, 0):
-            for rank in range(2):
-                session.on(rank).send(step, model, 1, 0, bad_at)
+            with session.step():
+                for rank in range(2):
+                    session.on(rank).send(step, model, 1, 0, bad_at)
         session.recover()
         assert session.call(step, model).get(1) == [1, 1]
 
@@ -183,14 +185,15 @@ def test_recover_forgives_the_dropped_error_of_a_stage_that_has_its_own_commands
 def test_an_unseen_error_on_part_of_a_later_stage_ends_nothing():
     with quiet(4) as session:
         failed = session.call(swap, model := session.put({"weight": 1}), 2, [3])
-        refused(session.call(step, model, 2))
+        refused(InSteps(session).call(step, model, 2))
         see(failed)
-        assert session.call(step, model, 2).get(3)
+        assert InSteps(session).call(step, model, 2).get(3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it makes the same calls as a bad request")
+@pytest.mark.parametrize("stages", [[[0, 1]], [[0], [1]]], ids=["one command", "a command for each stage"])
+@pytest.mark.parametrize("recovers", [False, True])
 @pytest.mark.parametrize("sends", ["itself", "earlier", None])
-def test_a_plain_swap_that_looks_like_a_bad_request_mixes_nothing(sends):
+def test_a_plain_swap_that_looks_like_a_bad_request_mixes_nothing(sends, recovers, stages):
     with quiet(2) as session:
         model = session.put({"weight": 1})
         if sends == "itself":
@@ -200,22 +203,26 @@ def test_a_plain_swap_that_looks_like_a_bad_request_mixes_nothing(sends):
         else:
             for rank in range(2):
                 session.on(rank).send(swap, model, 7, [1])
+        if recovers:
             session.recover()
-        answer = session.call(step, model).fetch(1)
-        assert answer.exception(60) or answer.result() in ([1, 1], [7, 7])
+        with contextlib.suppress(oarlock.CollectiveMismatch):  # Nobody can fetch the swap's error.
+            with session.step():
+                answer = [session.on(ranks).call(step, model) for ranks in stages][-1]
+            see(answer, "Refused")
 
 
 @pytest.mark.parametrize("client_leaves", [False, True])
 def test_a_command_that_needs_a_bad_steps_result_stops_no_other_request(client_leaves):
     with quiet(3) as session:
-        session.send(step, model := session.put({"weight": 1}))
+        InSteps(session).send(step, model := session.put({"weight": 1}))
         kept = []
         for bad_stage in range(3):
             for bad_at in range(4):
-                kept.append(session.call(len, session.call(step, model, 1, bad_stage, bad_at)))
+                with session.step():
+                    kept.append(session.call(len, session.call(step, model, 1, bad_stage, bad_at)))
                 if client_leaves:
                     kept.clear()
-                assert session.call(step, model).get(2) == [1, 1, 1]
+                assert InSteps(session).call(step, model).get(2) == [1, 1, 1]
 
 
 @pytest.mark.xfail(strict=True, raises=oarlock.OarlockError, reason="the idle branch takes it for a swap")
@@ -229,14 +236,15 @@ def test_a_bad_request_where_branches_meet_stops_no_other_branch(routes):
 
     with quiet(3) as session:
         for each in routes:
-            session.send(route, *each)
-        session.send(route, *routes[0], [0])
-        assert session.call(route, *routes[1]).get(routes[1][1]) == 7
+            InSteps(session).send(route, *each)
+        InSteps(session).send(route, *routes[0], [0])
+        assert InSteps(session).call(route, *routes[1]).get(routes[1][1]) == 7
 
 
 @pytest.mark.xfail(strict=True, raises=oarlock.OarlockError, reason="it moves no value, like a swap")
 def test_a_bad_request_that_fails_ahead_of_its_step_stops_no_other():
     with quiet(2) as session:
         for bad_ranks in ([], [0]):
-            session.send(lambda _: pass_value(), session.call(fail_on, bad_ranks))
-        assert session.call(pass_value).get(1) == 7
+            with session.step():
+                session.send(lambda _: pass_value(), session.call(fail_on, bad_ranks))
+        assert InSteps(session).call(pass_value).get(1) == 7

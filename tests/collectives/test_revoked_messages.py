@@ -2,7 +2,7 @@
 
 A program is a list of words. s, r and b are a command that sends, receives or does both, and a digit is its
 step. ! makes it raise first, and ? afterwards; for b only at the sender (<) or the receiver (>) if so marked.
-"raise" has the program get the last error, and "report" waits until `on_error` has it.
+B is a b in a `step` block. "raise" has the program get the last error, and "report" waits for `on_error`.
 """
 
 import asyncio
@@ -21,6 +21,7 @@ import oarlock
 from oarlock._collectives.context import current
 from tests.support import sessions as rig
 from tests.support.processes import until
+from tests.support.steps import InSteps
 
 REFUSED = "refused"
 LARGE = 24 * rig.MB
@@ -31,10 +32,13 @@ def failing_session(workers, layout="auto", on_error=lambda _: None):
     """It must live to the end, and its unseen errors are no surprise."""
     with rig.open_session(workers, layout, on_error=on_error) as session:
         yield session
-        while True:
-            with contextlib.suppress(oarlock.CommandError):
-                session.sync(rig.PROMISE_S)
-                break
+        see_errors(session)
+
+
+def see_errors(stream):
+    while True:
+        with contextlib.suppress(oarlock.CommandError):
+            return stream.sync(rig.PROMISE_S)
 
 
 def outcome(ref, rank=None):
@@ -59,6 +63,7 @@ def stage(word):
 
 def assert_recovers(session, stream=None):
     (stream := stream or session).recover()
+    see_errors(session)  # Outside a block, any of them could be half a swap.
     stream.on(0).send(stage, "s9")
     assert outcome(stream.on(1).call(stage, "r9")) == 9
 
@@ -81,23 +86,32 @@ PROGRAMS = {  # What each sound `recv` gets, in order. - is a refusal.
     "s0 r0 s1? r1 s2 r2": "01-",
     "s0 r0 b1! s2 r2": "0-",
     "s0 r0 s1! " + "b5! " * 300 + "s2 r1": "0-",
-    "b0 b1!< b2": "02",
-    "b0 b1!< raise b2": "02",
-    "b0 b1!> b2": "02",
-    "b0 b1!> raise b2": "02",
-    "b0 b1! b2": "02",
-    "b0!< b1 b2": "12",
-    "b0!> b1 b2": "12",
-    "b0? b1 b2": "12",
-    "b0! b1 b2": "12",
-    "b0 s1! b2": "02",
-    "b0 r1! b2": "02",
-    "s0 r0 b1!< b2": "02",
+    "B0 B1!< B2": "02",
+    "B0 B1!< raise B2": "02",
+    "B0 B1!> B2": "02",
+    "B0 B1!> raise B2": "02",
+    "B0 B1! B2": "02",
+    "B0!< B1 B2": "12",
+    "B0!> B1 B2": "12",
+    "B0? B1 B2": "12",
+    "B0! B1 B2": "12",
+    "B0 s1! B2": "02",
+    "B0 r1! B2": "02",
+    "s0 r0 B1!< B2": "02",
     # These may run a step apart: the recv of a shared command may be for the value before.
+    "s0! B1 B2": "--",
+    "s0! B1! B2": "-",
+    "B5! s0! B1": "-",
+    "s0 r0 s1! B2": "0-",
+    "s0 r0! B1": "-",
+    # Outside a block any of them may.
+    "b0 b1!< b2": "0-",
+    "b0 b1!< raise b2": "0-",
+    "b0 b1!> raise b2": "0-",
+    "b0 b1! b2": "0-",
+    "b0!> b1 b2": "--",
+    "b0? b1 b2": "--",
     "s0! b1 b2": "--",
-    "s0! b1! b2": "-",
-    "b5! s0! b1": "-",
-    "s0 r0 s1! b2": "0-",
     "s0 r0! b1": "-",
 }
 
@@ -116,7 +130,8 @@ def test_a_recv_gets_its_own_steps_value_or_a_refusal(program, gate):
                 gate.open()
                 assert outcome(failing) == "ValueError"
             else:
-                ref = session.on({"s": [0], "r": [1], "b": [0, 1]}[word[0]]).call(stage, word)
+                stream = InSteps(session) if word[0] == "B" else session
+                ref = stream.on({"s": [0], "r": [1]}.get(word[0], [0, 1])).call(stage, word)
                 if "!" in word or "?" in word:
                     failing = ref
                 elif word[0] != "s":
@@ -165,8 +180,10 @@ def test_random_pipelines_give_no_wrong_value_and_work_after_recover(layout, see
                 plan = left[rank := choices.choice(waiting)].pop(0)
                 workers = stream if is_shared else stream.on(rank)
                 lacks_input = plan[3] is not None and plan[4] < 0 and rank in (None, plan[3])
-                inputs = [workers.call(int, "no number")] if lacks_input else []
-                refs.append((plan, stages - 1 if is_shared else rank, workers.call(relay, *plan, *inputs)))
+                with stream.step() if is_shared else contextlib.nullcontext():
+                    inputs = [workers.call(int, "no number")] if lacks_input else []
+                    ref = workers.call(relay, *plan, *inputs)
+                refs.append((plan, stages - 1 if is_shared else rank, ref))
             if recovers_first := choices.random() < 0.5:
                 stream.recover()
             first_bad = min((plan[0] for plan in steps if plan[3] is not None), default=step + 1)
@@ -248,18 +265,19 @@ def test_stages_that_run_a_step_apart_in_shared_commands_are_not_shifted(bad_ran
         assert [outcome(each, 1) for each in refs[-2:]] == [REFUSED] * 2
 
 
-def test_a_sender_that_fails_in_its_head_start_shifts_no_stage_that_was_level():
+@pytest.mark.parametrize("is_seen", [False, True])
+def test_a_sender_that_fails_in_its_head_start_shifts_no_stage_that_was_level(is_seen):
     with failing_session(2) as session:
         session.send(stage, "b0")
-        refs = [session.call(tick, number, 0, 0) for number in range(2)]
-        assert outcome(refs[1], 1) == "CollectiveRefused"
+        head_start = session.call(tick, 0, 0, 0)
+        assert not is_seen or outcome(head_start) == "ValueError"
+        assert outcome(session.call(tick, 1), 1) == REFUSED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks just like a bad first request")
 def test_a_receiver_that_fails_during_its_senders_head_start_is_not_shifted():
     with oarlock.Session(2) as session:
         answers = [outcome(session.call(tick, number, 1, 0), 1) for number in range(2)]
-    assert answers[1] in (0, REFUSED)
+    assert answers == ["ValueError", REFUSED]
 
 
 def led_stage(text, shares_refusals):
@@ -288,8 +306,9 @@ SKIPS = pytest.mark.xfail(strict=True, raises=oarlock.CollectiveMismatch, reason
 @pytest.mark.parametrize("shares_refusals", [True, pytest.param(False, marks=SKIPS)])
 def test_stages_whose_leaders_alone_send_outlive_a_bad_request(shares_refusals):
     def step(text):
-        session.on([0, 1]).send(led_stage, text, shares_refusals)
-        return session.on([2, 3]).call(led_stage, text, shares_refusals)
+        with session.step():
+            session.on([0, 1]).send(led_stage, text, shares_refusals)
+            return session.on([2, 3]).call(led_stage, text, shares_refusals)
 
     with failing_session(4) as session:
         assert list(map(outcome, [step(text) for text in "1x34"])) == [2, *[REFUSED] * 3]
@@ -354,7 +373,7 @@ def test_a_recv_that_a_failed_commands_thread_is_left_in_takes_no_later_value(re
         assert outcome(session.on(1).call(fail, state)) == "ValueError"
         if recovers:
             session.recover()
-        assert (outcome(session.call(stage, "b1"), 1), state.get().got) == (1, None)
+        assert (outcome(InSteps(session).call(stage, "b1"), 1), state.get().got) == (1, None)
 
 
 def descriptors():

@@ -13,6 +13,7 @@ import oarlock
 from tests.collectives.test_revoked_messages import REFUSED, assert_recovers, failing_session, outcome, stage
 from tests.commands.test_interrupt_sweeps import sweep
 from tests.support.processes import until
+from tests.support.steps import InSteps
 
 STAGES = 3
 
@@ -98,7 +99,7 @@ def test_tasks_serve_on_through_bad_requests_and_clients_that_leave_halfway_thro
 @pytest.mark.parametrize("layout", ["auto", "hosts"])
 def test_queued_steps_of_one_command_need_no_recover_and_a_bad_one_raises_its_own_error(layout, gate):
     def issue(client):
-        return [(text, session.call(part, text).fetch(STAGES - 1)) for text in requests(client)]
+        return [(text, InSteps(session).call(part, text).fetch(STAGES - 1)) for text in requests(client)]
 
     with failing_session(STAGES, layout) as session, ThreadPoolExecutor(4) as pool:
         session.send(gate.wait)
@@ -351,7 +352,9 @@ def test_a_supervisor_replaces_only_a_session_that_keeps_refusing_messages(gate)
         with pytest.raises(TimeoutError):  # It still takes effect.
             sound.recover(timeout_s=0)
         gate.open()
-        assert [outcome(sound.on([0, 1]).call(stage, "b0!<"), 1) for _ in range(5)] == ["ValueError"] * 5
+        assert [outcome(InSteps(sound).on([0, 1]).call(stage, "b0!<"), 1) for _ in range(5)] == [
+            "ValueError"
+        ] * 5
         stages = [sound.on(rank).call(oarlock.recv, rank - 1) for rank in (1, 2, 3)]
         assert list(map(outcome, stages)) == [REFUSED] * 3  # One request, whose client has left.
         refuse(stuck)

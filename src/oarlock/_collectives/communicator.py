@@ -131,7 +131,7 @@ class Communicator(Runner):
         spins_ns = _NETWORK_SPINS_NS if topology.is_far else (COLLECTIVE_SPIN_NS, COLLECTIVE_SPIN_NS)
         counts = health.row.pairs_entered if self._members else health.words[ENTERED:]
         members = np.array(self._members or [0], np.int64)
-        self._is_comparing, self._gathers = False, dict[int, Plan]()
+        self._is_comparing, self._gathers = False, dict[tuple[str, int], Plan]()
         of_stream = resources.in_collective, resources.conditions, health.ledger.version
         shared = health.words, health.table.head, *of_stream, self._cursor
         super().__init__(health, health.worker, *shared, counts, members, *spins_ns, bool(self._borrower))
@@ -225,14 +225,23 @@ class Communicator(Runner):
         finally:
             self._is_comparing = False
 
-    def _gather(self, value: Any, size_bytes: int = _SHORT_BYTES) -> dict[int, Any]:
-        if not (plan := self._gathers.get(size_bytes)):
-            what = "comparison of failed commands"
-            plan = self._gathers[size_bytes] = self.plan(what, move_steps, ALLGATHER, 0, size_bytes)
+    def share(self, value: Any) -> dict[int, Any]:
+        """Gives every member's part of a `recover`, by rank, whatever has failed on them."""
+        try:
+            self._is_comparing = True
+            return self._gather(value, "recover()")
+        finally:
+            self._is_comparing = False
+
+    def _gather(
+        self, value: Any, what: str = "comparison of failed commands", size_bytes: int = _SHORT_BYTES
+    ) -> dict[int, Any]:
+        if not (plan := self._gathers.get((what, size_bytes))):
+            plan = self._gathers[what, size_bytes] = self.plan(what, move_steps, ALLGATHER, 0, size_bytes)
         data, rows = marshal.dumps(value), np.empty((len(self.ranks), size_bytes // 8), np.int64)
         self.run(plan, (len(data).to_bytes(8, "little") + data).ljust(size_bytes), rows)
         if (longest := 8 + int(rows[:, 0].max())) > size_bytes:
-            return self._gather(value, 1 << longest.bit_length())
+            return self._gather(value, what, 1 << longest.bit_length())
         return {rank: marshal.loads(row.data) for rank, row in zip(self.ranks, rows[:, 1:], strict=True)}
 
     def _break_off(self, error: BaseException) -> NoReturn:

@@ -34,7 +34,8 @@ class Context:
         self.p2p, self.queue = PointToPoint(health, links), CollectiveQueue(health)
         self._plans, self._making = Plans(), threading.Lock()
         everybody = tuple(range(health.size))
-        self.world = Group(Communicator(self.resources, everybody), self.p2p, self._plans)
+        self.communicator = Communicator(self.resources, everybody)
+        self.world = Group(self.communicator, self.p2p, self._plans)
         self._groups = weakref.WeakValueDictionary[tuple[tuple[int, ...], str], Group]()
         self._groups[everybody, ""] = self.world
 

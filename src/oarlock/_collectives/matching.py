@@ -123,12 +123,13 @@ class Matching:
 
     def _pair(self, transfer: Transfer, message: Message) -> bool:
         peer, tag, header, stamp, _ = message
-        if is_match := (
-            transfer.scope == header.scope
-            and peer in transfer.peers
-            and (tag == transfer.tag or header.scope == OWN_SCOPE)
-            and self._revocation.may_take(peer, stamp, transfer.command)
-        ):
+        if transfer.scope != header.scope or peer not in transfer.peers:
+            return False
+        if tag != transfer.tag and header.scope != OWN_SCOPE:
+            return False
+        if len(transfer.peers) > 1 and stamp[0] != transfer.command:  # Then a later command's may be missing.
+            self._revocation.follow(transfer.peers)
+        if is_match := self._revocation.may_take(peer, stamp, transfer.command):
             self._revocation.note_taken(peer, stamp, transfer.command, transfer.targets)
             transfer.peers = (peer,)
         return is_match
@@ -143,19 +144,24 @@ class Matching:
     def _refuse_if_hopeless(self, transfer: Transfer) -> bool:
         if not self._revocation.may_refuse():
             return False
-        self._follow_failed_senders(transfer)
+        peers = self._follow_failed_senders(transfer)
         if refusal := self._revocation.refuse_receive(
-            transfer.peers, transfer.command, transfer.targets, transfer.step
+            peers, transfer.command, transfer.targets, transfer.step
         ):
             self._revocation.note_refused(transfer.peers, transfer.command)
             transfer.refusal, transfer.buffer = refusal, None
             transfer.complete()
         return bool(refusal)
 
-    def _follow_failed_senders(self, transfer: Transfer) -> None:
-        """Or a receive from any rank would take another sender's next value in place of the missing one."""
-        if len(transfer.peers) > 1:
-            self._revocation.follow(transfer.peers)
+    def _follow_failed_senders(self, transfer: Transfer) -> Sequence[int]:
+        """Or a receive from any rank would take another sender's next value in place of the missing one.
+
+        Returns the peers whose failures count.
+        """
+        if len(peers := transfer.peers) > 1 and self._revocation.may_refuse():
+            peers = self._revocation.without_later_failures(peers, transfer.command, transfer.targets)
+            self._revocation.follow(peers)
+        return peers
 
     def drop_stale(self, next_command: int) -> None:
         kept = []

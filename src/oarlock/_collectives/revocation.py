@@ -178,6 +178,11 @@ class Revocation:
                 )
         return f"{call} still had no value when `recover()` was called: issue the whole step again"
 
+    def without_later_failures(self, peers: Sequence[int], command: int, targets: Targets) -> Sequence[int]:
+        """Of a receive from any rank. One that shared its command, and failed after it, has sent its part."""
+        rest = [each for each in peers if self.heard[each].first_failed_in <= command]
+        return rest if rest and all(_includes(targets, each) for each in peers) else peers
+
     def follow(self, peers: Sequence[int]) -> None:
         """Takes any failure of theirs for this worker's own."""
         if (

@@ -174,8 +174,8 @@ class Exclusive:
             each.has_issued or each.unit for each in steps if each in inside.get()
         ):
             raise Refused(
-                f"this call brings {change} into the middle of a `step()` block, whose earlier stages have the "
-                "old version. Name its class in a call before the block, inside `exclusive` if others serve"
+                f"this call brings {change} into the middle of a `step()` block, whose earlier stages have "
+                "the old version: name its class in a call before the block"
             )
         for step in steps:
             if step not in inside.get():

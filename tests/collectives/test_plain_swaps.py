@@ -1,0 +1,139 @@
+"""A swap outside `exclusive` that fails on some workers mixes nothing while its error is unseen."""
+
+import contextlib
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import oarlock
+from oarlock._controller.commands import failures
+from tests.collectives.test_pipelines_and_swaps import pass_value, step, swap
+from tests.collectives.test_revoked_messages import see_errors
+from tests.collectives.test_unseen_errors import fail_on, quiet, refused, see, total
+from tests.support.processes import until
+from tests.support.steps import InSteps
+
+SHAPES = {"one command": [[0, 2]], "a command each": [[0], [2]], "the failure first": [[2], [0]]}
+
+
+def through_groups(model):
+    """Rank 1 has no weights, and joins those of the others."""
+    for ranks in [0, 1], [1, 2]:
+        if oarlock.rank() in ranks:
+            oarlock.group(ranks).allreduce(model["weight"])
+
+
+@pytest.mark.parametrize("serve", [step, through_groups])
+@pytest.mark.parametrize("shape", SHAPES)
+@pytest.mark.parametrize("on_another_stream", [False, True])
+def test_no_third_rank_joins_the_halves_of_a_swap(on_another_stream, shape, serve):
+    with quiet(3) as session:
+        requests = InSteps(session.stream() if on_another_stream else session)
+        requests.call(serve, model := session.put({"weight": 1})).gather()
+        swaps = {ranks[-1]: session.on(ranks).call(swap, model, 100, [2]) for ranks in SHAPES[shape]}
+        session.call(int).gather()
+        text = refused(requests.call(serve, model))
+        assert f"because command {swaps[2].command} " in text and "stream.step()" in text
+
+
+@pytest.mark.parametrize("serve", [total, pass_value])
+@pytest.mark.parametrize(("layout", "opens_later"), [("auto", False), ("auto", True), ("hosts", False)])
+def test_another_stream_is_refused_just_until_the_error_is_seen_even_if_only_sync_can(
+    layout, opens_later, serve
+):
+    with quiet(2, layout) as session:
+        stream = None if opens_later else session.stream()
+        session.send(fail_on, [1])
+        session.call(int).gather()
+        requests = InSteps(stream or session.stream())
+        for _ in range(2):
+            assert "of the session failed on rank 1, but not on rank 0" in refused(requests.call(serve))
+        with pytest.raises(oarlock.CommandError, match="a bad request"):
+            session.sync()
+        assert requests.call(serve).get(1) == session.stream().call(serve).get(1) > 0
+
+
+def test_a_sync_clears_other_streams_of_errors_that_were_summed_up(monkeypatch):
+    monkeypatch.setattr(failures, "KEPT_ERRORS", 2)
+    with quiet(2) as session:
+        stream = session.stream()
+        for _ in range(9):
+            session.send(fail_on, [1])
+        session.call(int).gather()
+        until(lambda: len(session._generation.results.failures.unseen) == 2)
+        refused(stream.call(total))
+        see_errors(session)
+        assert stream.call(total).get() == session.stream().call(total).get() == 2
+
+
+def test_errors_on_all_ranks_and_failed_steps_refuse_no_other_stream():
+    with quiet(2) as session:
+        stream = session.stream()
+        for _ in range(50):
+            session.send(fail_on, [0, 1])
+            InSteps(session).send(fail_on, [1])
+            assert stream.call(total).get() == 2
+            session.call(int).gather()
+
+
+@pytest.mark.parametrize(
+    "shape", [[[0, 1, 2, 3]], [[0, 1], [2, 3]]], ids=["one command", "a command a stage"]
+)
+def test_a_supervised_service_goes_on_through_bad_requests_and_clients_that_leave(shape):
+    def answer(pick):
+        session, stream, model = supervisor.current()
+        bad_stage = pick.randrange(2) if pick.random() < 0.03 else None
+        leaves_at = pick.randint(0, len(shape)) if pick.random() < 0.1 else None
+        while True:
+            futures = []
+            with contextlib.suppress(TimeoutError), stream.step():
+                for ranks in shape:
+                    futures.append(
+                        stream.on(ranks).call(step, model, 1, bad_stage, pick.randrange(4)).fetch(ranks[-1])
+                    )
+                    if len(futures) == leaves_at:
+                        raise TimeoutError
+            if leaves_at is not None:
+                return 0
+            errors = {error.type_name for each in futures if (error := each.exception(60))}
+            if errors and len(shape) > 1:
+                stream.recover()
+            if errors != {"MessageRefused"}:
+                assert ("ValueError" in errors) if bad_stage is not None else futures[-1].result() == [1] * 4
+                return session.call(total).get()
+
+    def set_up(session):
+        InSteps(stream := session.stream()).call(step, model := session.put({"weight": 1})).gather()
+        return session, stream, model
+
+    endings = []
+    with oarlock.Supervisor(set_up, 4, on_error=bool, on_failure=endings.append) as supervisor:
+        with ThreadPoolExecutor(6) as clients:
+            assert set(clients.map(answer, map(random.Random, range(400)))) == {0, 4}
+        assert not endings
+        see_errors(supervisor.current()[0])
+
+
+def weights(model):
+    return oarlock.allreduce(model["weight"]).item()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the controller tells other streams")
+def test_a_sum_that_another_stream_got_before_the_controller_heard_of_a_failed_swap_mixes_nothing(gate):
+    with quiet(2) as session:
+        model = session.put({"weight": 1})
+        session.send(gate.wait)
+        session.send(swap, model, 100, [1])
+        summed = session.stream().call(weights, session.call(lambda model: model, model)).fetch()
+        gate.open()
+        got = summed.exception(60) or summed.result()
+    assert got != 101
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it makes the same calls as a handled request")
+def test_a_program_that_gets_a_plain_swaps_error_and_goes_on_mixes_nothing():
+    with quiet(2) as session:
+        see(session.call(swap, model := session.put({"weight": 1}), 100, [1]))
+        got = (summed := session.call(weights, model).fetch()).exception(60) or summed.result()
+    assert got != 101

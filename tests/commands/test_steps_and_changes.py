@@ -1,0 +1,135 @@
+"""The stages of one `step` block see one version, whoever makes a change meanwhile."""
+
+import asyncio
+import contextvars
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import oarlock
+from oarlock._controller.commands import sequencer
+from tests.support.processes import until
+
+
+class Pipeline:
+    def __init__(self, session, stream):
+        class Model:
+            weight = 1
+
+        self.session, self.stream, self.Model, self.model = session, stream, Model, session.call(Model)
+
+    def first(self):
+        self.stream.on(0).send(lambda model: oarlock.send(model.weight, 1), self.model)
+
+    def last(self, *named):
+        return self.stream.on(1).call(lambda model, *_: oarlock.recv(0) + model.weight, self.model, *named)
+
+    def change(self, weight):
+        self.Model.weight = weight
+        self.session.send(self.Model)
+
+    def answer_again(self):
+        self.stream.recover()
+        with self.stream.step():
+            self.first()
+            return self.last(self.Model).get()
+
+
+@pytest.fixture(params=["one stream", "a depth", "two streams"])
+def pipeline(request):
+    with oarlock.Session(2, depth=4 if request.param == "a depth" else None) as session:
+        yield Pipeline(session, session.stream() if request.param == "two streams" else session)
+
+
+def test_a_change_of_a_class_waits_for_a_half_issued_step(pipeline, monkeypatch):
+    monkeypatch.setattr(sequencer, "STEP_PATIENCE_S", 60)
+    exclusive = pipeline.session._streams.exclusive
+    with ThreadPoolExecutor(1) as other:
+        for weight in range(1, 5):
+            with pipeline.stream.step():
+                pipeline.first()
+                changing = other.submit(pipeline.change, weight + 1)
+                until(lambda changing=changing: changing.done() or exclusive.wanted_until_s)
+                answer = pipeline.last()
+            assert (changing.result(), answer.get()) == (None, 2 * weight)
+
+
+def test_the_rest_of_a_step_that_a_change_could_not_wait_for_is_refused(pipeline, monkeypatch):
+    monkeypatch.setattr(sequencer, "STEP_PATIENCE_S", 0)
+    with ThreadPoolExecutor(1) as other, pipeline.stream.step():
+        pipeline.first()
+        other.submit(pipeline.change, 100).result()
+        with pytest.raises(oarlock.Refused, match=r"Model.*whole step again"):
+            pipeline.last()
+    assert pipeline.answer_again() == 200
+
+
+def test_so_is_that_of_one_whose_next_call_would_queue_behind_a_coroutines_change(pipeline):
+    async def run():
+        outside = contextvars.copy_context()
+        async with pipeline.stream.step():
+            pipeline.first()
+            pipeline.Model.weight = 100
+            await asyncio.create_task(pipeline.stream.aio.send(pipeline.Model), context=outside)
+            pipeline.last()
+
+    with pytest.raises(oarlock.Refused, match="whole step again"):
+        asyncio.run(run())
+    assert pipeline.answer_again() == 200
+
+
+def test_only_the_first_call_of_a_step_may_bring_a_change(pipeline):
+    with pipeline.stream.step():
+        pipeline.first()
+        pipeline.Model.weight = 100
+        with pytest.raises(oarlock.Refused, match="before the block"):
+            pipeline.last(pipeline.Model)
+    pipeline.stream.recover()
+    for weight in range(2, 7):
+        pipeline.Model.weight = weight
+        with pipeline.stream.step():
+            pipeline.stream.send(pipeline.Model)
+            pipeline.first()
+            assert pipeline.last(pipeline.Model).get() == 2 * weight
+
+
+def test_a_methods_constant_may_change_between_steps_whose_calls_all_bring_it(pipeline):
+    class Scaled:
+        def run(self):
+            return scale
+
+    scale = 0
+    scaled = (stream := pipeline.stream).call(Scaled)
+    for scale in range(6):
+        with stream.step():
+            assert [stream.call(Scaled.run, scaled).get() for _ in range(3)] == [scale] * 3
+    with stream.step():
+        stream.send(Scaled.run, scaled)
+        scale = 100
+        with pytest.raises(oarlock.Refused, match="'scale'"):
+            stream.send(Scaled.run, scaled)
+
+
+def test_an_exclusive_block_in_another_streams_step_splits_no_step():
+    def swap():
+        with session.step(), session.exclusive():
+            session.send(setattr, pipeline.model, "weight", 100)
+
+    with oarlock.Session(2) as session, ThreadPoolExecutor(1) as other:
+        with (pipeline := Pipeline(session, session.stream())).stream.step():
+            pipeline.first()
+            other.submit(swap).result()
+            with pytest.raises(oarlock.Refused, match=r"exclusive.*whole step again"):
+                pipeline.last()
+        assert pipeline.answer_again() == 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows what a plain command changes")
+def test_a_plain_command_of_another_thread_changes_nothing_between_a_steps_stages():
+    with oarlock.Session(2) as session, ThreadPoolExecutor(1) as other:
+        with (pipeline := Pipeline(session, session)).stream.step():
+            pipeline.first()
+            swapping = other.submit(session.send, setattr, pipeline.model, "weight", 100)
+            swapping.exception(60)
+            answer = pipeline.last()
+        assert answer.get() in (2, 200)
