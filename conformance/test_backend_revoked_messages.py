@@ -11,6 +11,7 @@ import torch.distributed as dist
 import oarlock
 from oarlock._collectives.context import current
 from tests.support.processes import until
+from tests.support.steps import InSteps, see_errors
 
 REFUSED = "MessageRefused"
 
@@ -30,6 +31,7 @@ def workers(request):
 def session(workers):
     yield workers
     workers.recover()
+    see_errors(workers)
     workers.on(0).send(send_step, 9)
     assert outcome(workers.on(1).call(receive_step)) == 9
 
@@ -73,8 +75,8 @@ def test_no_tensor_crosses_an_unseen_error_of_only_one_end(session, bad_rank, so
     def step():
         return receive_step(source=source) if dist.get_rank() else send_step(4)
 
-    (pair := session.on([0, 1])).send(step)
-    failed = pair.call(lambda: check(dist.get_rank() == bad_rank))
+    (pair := InSteps(session).on([0, 1])).send(step)
+    failed = session.on([0, 1]).call(lambda: check(dist.get_rank() == bad_rank))
     assert [outcome(each, 1) for each in (pair.call(step), failed)] == ["CollectiveRefused", "ValueError"]
     assert outcome(pair.call(step), 1) == 4
 
@@ -98,6 +100,7 @@ def test_an_irecv_of_an_earlier_command_fails_and_is_never_filled(session, bad_r
         session.on(bad_rank).send(check, True)
     assert outcome(session.on(1).call(lambda work: work.wait(), work)) == REFUSED
     session.recover()
+    see_errors(session)
     session.on(0).send(send_step, 1)
     assert (outcome(session.on(1).call(receive_step)), int(into.get())) == (1, -1)
 
@@ -112,7 +115,7 @@ def test_a_ring_of_batched_operations_in_one_command_goes_on_by_itself(session, 
             work.wait()
         return int(into.min()), int(into.max())
 
-    refs = [session.call(turn, step, step // 2 if step % 2 else None) for step in range(7)]
+    refs = [InSteps(session).call(turn, step, step // 2 if step % 2 else None) for step in range(7)]
     assert [each.gather() for each in refs[::2]] == [[(step, step)] * 3 for step in (0, 2, 4, 6)]
     assert list(map(outcome, refs[1::2])) == ["ValueError"] * 3
 
@@ -123,8 +126,8 @@ def test_a_receive_from_any_rank_in_one_command_goes_on_by_itself(session):
             return [receive_step(source=None) for _ in range(2)]
         return send_step(step, dist.get_rank() == bad_rank)
 
-    assert outcome(session.call(collect, 0, 2), 1) == "ValueError"
-    refs = [session.call(collect, step, None) for step in range(1, 5)]
+    assert outcome(InSteps(session).call(collect, 0, 2), 1) == "ValueError"
+    refs = [InSteps(session).call(collect, step, None) for step in range(1, 5)]
     assert [outcome(each, 1) for each in refs] == [[step] * 2 for step in range(1, 5)]
 
 
@@ -161,9 +164,10 @@ def test_a_failed_commands_half_read_irecv_does_not_overwrite_the_next_commands_
 
     tensor = session.call(torch.zeros, 1 << 23, dtype=torch.int64)
     session.send(step, tensor)
-    session.on(0).send(lambda tensor: dist.send(tensor.fill_(1), 1), tensor)
-    session.on(1).send(fail, tensor)
-    assert outcome(session.call(step, tensor), 1) == 2
+    with session.step():
+        session.on(0).send(lambda tensor: dist.send(tensor.fill_(1), 1), tensor)
+        session.on(1).send(fail, tensor)
+    assert outcome(InSteps(session).call(step, tensor), 1) == 2
 
 
 def test_a_failed_commands_half_sent_isend_arrives_as_it_was_though_its_tensor_is_reused(session):
@@ -180,3 +184,66 @@ def test_a_failed_commands_half_sent_isend_arrives_as_it_was_though_its_tensor_i
     session.on(0).send(fail, tensor)
     session.on(0).call(lambda tensor: len(tensor.fill_(2)), tensor).get()
     assert outcome(session.on(1).call(receive)) == (1, 1)
+
+
+class Prefetcher:
+    """A last stage that posts each `irecv` a request ahead."""
+
+    def __init__(self):
+        self.into, self.work = torch.tensor([-1]), None
+
+    def run(self, is_bad=False, is_last=False):
+        if is_bad:
+            until(lambda: self.work._transfer.done)
+            check(True)
+        work, self.work = self.work or dist.irecv(self.into, 0), None
+        work.wait()
+        got = int(self.into)
+        self.work = None if is_last else dist.irecv(self.into, 0)
+        return got
+
+
+@pytest.mark.parametrize("in_steps", [False, True])
+@pytest.mark.parametrize("recovers", [False, True])
+def test_an_irecv_that_was_posted_ahead_gives_a_bad_requests_value_to_no_other(session, recovers, in_steps):
+    def ask(number, *arguments):
+        with session.step() if in_steps else contextlib.nullcontext():
+            session.on(0).send(send_step, number)
+            answer = session.on(1).call(Prefetcher.run, stage, *arguments)
+        return outcome(answer)
+
+    stage = session.on(1).call(Prefetcher)
+    assert [ask(1), ask(2), ask(3, True)] == [1, 2, "ValueError"]
+    if recovers:
+        session.recover()
+    assert ask(4) == REFUSED
+    session.recover()
+    assert [ask(4), ask(5, False, True)] == [4, 5]
+
+
+def test_an_irecv_that_was_posted_ahead_spans_no_unseen_error(session):
+    def step(stage):
+        return stage.run() if dist.get_rank() else send_step(1)
+
+    pair, stage = InSteps(session).on([0, 1]), session.call(Prefetcher)
+    assert outcome(pair.call(step, stage), 1) == 1
+    session.on([0, 1]).send(lambda: check(dist.get_rank() == 1 and time.sleep(0.2) is None))
+    assert outcome(pair.call(step, stage), 1) in (REFUSED, "CollectiveRefused")
+
+
+def test_a_later_bad_request_refuses_no_earlier_receive_from_any_rank(session):
+    def collect(step, bad_rank):
+        store, rank = oarlock.store(), dist.get_rank()
+        if rank == 1:
+            first = receive_step(tag=step, source=None)
+            work = dist.irecv(second := torch.tensor([-1]), tag=step)
+            until(lambda: current().p2p._revocation.may_refuse())
+            store.set("has heard", b"")
+            work.wait()
+            return first, int(second)
+        if rank == 2:
+            store.wait(["has heard"], 60)
+        return send_step(step, rank == bad_rank, step)
+
+    good, bad = session.call(collect, 1, None), session.call(collect, 2, 0)
+    assert [outcome(good, 1), outcome(bad, 1)] == [(1, 1), "ValueError"]

@@ -292,7 +292,8 @@ def test_a_recv_that_a_failed_step_left_waiting_takes_no_later_steps_value():
 
     with oarlock.Session(2) as session:
         assert session.on(1).call(fail).fetch().exception().type_name == "ValueError"
-        assert session.call(step).get(1) == [0, 1, 2]
+        with session.step():
+            assert session.call(step).get(1) == [0, 1, 2]
 
 
 def test_a_collective_that_bypasses_the_public_calls_gets_no_later_commands_tag():

@@ -138,7 +138,7 @@ def test_an_error_on_all_stops_no_value_that_crosses_a_barrier():
 
     with quiet(2) as session:
         session.send(fail_on, [0, 1])
-        assert session.call(cross).get(1) == 7
+        assert InSteps(session).call(cross).get(1) == 7
 
 
 @pytest.fixture

@@ -9,10 +9,9 @@ import pytest
 import oarlock
 from oarlock._controller.commands import failures
 from tests.collectives.test_pipelines_and_swaps import pass_value, step, swap
-from tests.collectives.test_revoked_messages import see_errors
 from tests.collectives.test_unseen_errors import fail_on, quiet, refused, see, total
 from tests.support.processes import until
-from tests.support.steps import InSteps
+from tests.support.steps import InSteps, see_errors
 
 SHAPES = {"one command": [[0, 2]], "a command each": [[0], [2]], "the failure first": [[2], [0]]}
 

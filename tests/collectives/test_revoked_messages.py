@@ -21,7 +21,7 @@ import oarlock
 from oarlock._collectives.context import current
 from tests.support import sessions as rig
 from tests.support.processes import until
-from tests.support.steps import InSteps
+from tests.support.steps import InSteps, see_errors
 
 REFUSED = "refused"
 LARGE = 24 * rig.MB
@@ -33,12 +33,6 @@ def failing_session(workers, layout="auto", on_error=lambda _: None):
     with rig.open_session(workers, layout, on_error=on_error) as session:
         yield session
         see_errors(session)
-
-
-def see_errors(stream):
-    while True:
-        with contextlib.suppress(oarlock.CommandError):
-            return stream.sync(rig.PROMISE_S)
 
 
 def outcome(ref, rank=None):

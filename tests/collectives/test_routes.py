@@ -154,7 +154,8 @@ def test_a_value_does_not_span_an_unseen_error(session):
         return "refused"
 
     unseen = session.call(lambda: 1 / (1 - oarlock.rank()))
-    assert session.call(step).gather()[1] == "refused"
+    with session.step():
+        assert session.call(step).gather()[1] == "refused"
     with pytest.raises(oarlock.CommandError, match="ZeroDivisionError"):
         unseen.gather()
 

@@ -14,6 +14,7 @@ import oarlock
 from oarlock._health.ledger import KEPT_FAILURES
 from tests.support.processes import until
 from tests.support.sessions import open_session, seeds, works
+from tests.support.steps import InSteps
 
 
 @contextlib.contextmanager
@@ -132,11 +133,23 @@ def test_a_failure_of_all_that_got_a_command_counts_only_against_ranks_with_comm
     with quiet() as session:
         session.on(0).send(fail_on, [])
         session.on(1).put(1).get()
-        failed = session.on(0).call(fail_on, [0])
+        failed = InSteps(session).on(0).call(fail_on, [0])
         works(session)
         session.on(1).send(fail_on, [])
         assert session.call(total, [0, 2]).get() == 2
         assert "rank 1 has run other commands" in refused(session.call(total))
+        see(failed)
+        works(session)
+
+
+def test_outside_a_step_it_counts_against_all_once_its_rank_has_been_left_out_of_a_call():
+    with quiet() as session:
+        session.on(1).put(1).get()
+        failed = session.on(0).call(fail_on, [0])
+        works(session)
+        (stream := session.stream()).on(1).send(fail_on, [])
+        stream.call(int).gather()
+        refused(session.call(total))
         see(failed)
         works(session)
 
@@ -348,9 +361,9 @@ def test_workers_mix_nothing_while_the_controller_has_yet_to_hear(gate, tmp_path
         stream.call(relay, tmp_path / "warm-up", route).gather()
         session.send(gate.wait)
         for name, ranks in (("alike", [0, 1]), ("mixed", [1])):
-            with session.exclusive():
+            with session.step(), session.exclusive():
                 session.on([0, 1]).send(id, UnloadableOn(ranks))
-            step = stream.call(relay, tmp_path / name, route).fetch()
+            step = InSteps(stream).call(relay, tmp_path / name, route).fetch()
         until(lambda: gate.reached)
         with session._streams.generation.results.lock:
             gate.open()
@@ -366,63 +379,77 @@ def test_a_message_arrives_behind_many_commands_that_nobody_could_load(gate, val
         session.send(gate.wait)
         for _ in range(50):
             session.send(len, Unloadable())
-        received = session.call(lambda: oarlock.send(value, 0) if oarlock.rank() else oarlock.recv(1))
+        received = InSteps(session).call(
+            lambda: oarlock.send(value, 0) if oarlock.rank() else oarlock.recv(1)
+        )
         gate.open()
         assert np.array_equal(received.get(), value)
 
 
 class Model:
-    """One stream, as the manual describes it."""
+    """A session, as the manual describes it."""
 
     def __init__(self):
-        self.unseen, self.successes = {}, set()
+        self.unseen, self.successes, self.left_out = {}, set(), set()
 
-    def ran(self, ref, targets, failing):
-        self.successes |= {(rank, frozenset(targets)) for rank in targets - failing}
+    def ran(self, ref, stream, is_plain, targets, failing):
+        self.successes |= {(stream, rank, frozenset(targets)) for rank in targets - failing}
+        self.left_out |= {0, 1, 2, 3} - targets
         if failing:
-            self.unseen[ref] = targets, failing
+            self.unseen[ref] = stream, is_plain, targets, failing
 
-    def refuses(self, members):
+    def refuses(self, stream, members):
+        def counts(is_plain, targets, failing, one, other):
+            if is_plain:
+                return other in targets or one in self.left_out or members & failing != targets
+            apart = ((stream, other) == each[:2] and one not in each[2] for each in self.successes)
+            return other in targets or any(apart)
+
         return any(
-            other in targets or any(rank == other and one not in got for rank, got in self.successes)
-            for targets, failing in self.unseen.values()
+            counts(is_plain, targets, failing, one, other)
+            for its_stream, is_plain, targets, failing in self.unseen.values()
+            if is_plain or its_stream is stream
             for one in members & failing
             for other in members - failing
         )
 
 
 @pytest.mark.parametrize("seed", seeds(6))
-def test_random_failures_on_several_streams_refuse_just_what_the_model_does(seed):
-    chance, everyone = random.Random(seed), {0, 1, 2, 3}
+@pytest.mark.parametrize("odds_of_plain", [0, 0.5])
+def test_random_failures_on_several_streams_refuse_just_what_the_model_does(odds_of_plain, seed):
+    chance, everyone, model = random.Random(seed), {0, 1, 2, 3}, Model()
 
     def some(ranks, odds_of_all):
         count = len(ranks) if chance.random() < odds_of_all else chance.randint(1, len(ranks))
         return set(chance.sample(sorted(ranks), count))
 
     with quiet(4, ["auto", (2, 2), "tcp"][seed % 3]) as session:
-        streams = [(session, Model(), 1), (session.stream(), Model(), 0.9), (session.stream(), Model(), 0.5)]
+        streams = [(session, 1), (session.stream(), 0.9), (session.stream(), 0.5)]
         kinds, sums = {}, []
         for _ in range(400):
-            stream, model, odds_of_all = chance.choice(streams)
+            stream, odds_of_all = chance.choice(streams)
             targets, action = some(everyone, odds_of_all), chance.random()
+            is_plain = bool(odds_of_plain) and chance.random() < odds_of_plain
+            workers = (stream if is_plain else InSteps(stream)).on(sorted(targets))
             if action < 0.2:
                 failing = some(targets, 0.3) if chance.random() < 0.8 else set()
                 is_change = failing == targets and chance.random() < 0.5
                 call = (id, Unloadable()) if is_change else (fail_on, failing)
                 with session.exclusive() if is_change else contextlib.nullcontext():
-                    kinds[ref := stream.on(sorted(targets)).call(*call)] = "ValueError"
-                model.ran(ref, targets, failing)
+                    kinds[ref := workers.call(*call)] = "ValueError"
+                model.ran(ref, stream, is_plain, targets, failing)
             elif action < 0.6:
                 members = some(targets, 0.5)
-                kinds[ref := stream.on(sorted(targets)).call(total, members)] = "CollectiveRefused"
-                if not (is_refused := model.refuses(members)):
+                kinds[ref := workers.call(total, members)] = "CollectiveRefused"
+                if not (is_refused := model.refuses(stream, members)):
                     sums.append((ref, members))
-                model.ran(ref, targets, members if is_refused else set())
-            elif model.unseen:
-                del model.unseen[ref := chance.choice(list(model.unseen))]
+                model.ran(ref, stream, is_plain, targets, members if is_refused else set())
+            elif own := [ref for ref, each in model.unseen.items() if each[0] is stream]:
+                del model.unseen[ref := chance.choice(own)]
                 see(ref, kinds[ref])
+            if odds_of_plain:  # Other streams hear only of what has finished.
+                stream.call(int).gather()
         assert [ref.get(min(members)) for ref, members in sums] == [len(members) for _, members in sums]
         assert 0 < len(sums) < list(kinds.values()).count("CollectiveRefused")
-        for _, model, _ in streams:
-            for ref in model.unseen:
-                see(ref, kinds[ref])
+        for ref in model.unseen:
+            see(ref, kinds[ref])

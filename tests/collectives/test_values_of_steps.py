@@ -12,10 +12,10 @@ import pytest
 
 import oarlock
 from oarlock._collectives.context import current
-from tests.collectives.test_revoked_messages import REFUSED, failing_session, outcome, see_errors, stage
+from tests.collectives.test_revoked_messages import REFUSED, failing_session, outcome, stage
 from tests.support import sessions as rig
 from tests.support.processes import until
-from tests.support.steps import InSteps
+from tests.support.steps import InSteps, see_errors
 
 
 @pytest.fixture(params=[None, 1], ids=["no depth", "depth"])

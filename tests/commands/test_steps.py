@@ -13,7 +13,7 @@ import oarlock
 from tests.collectives.test_revoked_messages import REFUSED, assert_recovers, failing_session, outcome, stage
 from tests.commands.test_interrupt_sweeps import sweep
 from tests.support.processes import until
-from tests.support.steps import InSteps
+from tests.support.steps import InSteps, see_errors
 
 STAGES = 3
 
@@ -241,7 +241,8 @@ def test_a_caller_that_has_ended_bars_no_recovery_and_the_rest_of_its_step_shift
         assert outcome(on_a_new_thread(step, "s2", "r2")) == 2
         assert outcome(on_a_new_thread(issue, rest)) == REFUSED
         session.recover()
-        assert outcome(on_a_new_thread(session.call, stage, "b3"), 1) == 3
+        see_errors(session)
+        assert outcome(on_a_new_thread(InSteps(session).call, stage, "b3"), 1) == 3
         assert_recovers(session)
 
 

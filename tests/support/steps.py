@@ -1,4 +1,9 @@
-"""Requests of one command each."""
+"""Requests of one command each, and the errors that they leave."""
+
+import contextlib
+
+import oarlock
+from tests.support.sessions import PROMISE_S
 
 
 class InSteps:
@@ -17,3 +22,9 @@ class InSteps:
     def send(self, *arguments):
         with self._stream.step():
             self._workers.send(*arguments)
+
+
+def see_errors(stream):
+    while True:
+        with contextlib.suppress(oarlock.CommandError):
+            return stream.sync(PROMISE_S)

@@ -53,20 +53,20 @@ class Judge:
     def claim(self, receive: Transfer, ledgers: Sequence[PairLedger], command: int, step: int) -> None:
         """Like `accept`, for a finished transfer. `ledgers` are those of its peers."""
         revocation, sender = self._revocation, receive.peers[0]
-        # The command that would have waited for it may be the one that failed.
-        if (
-            receive.scope != OWN_SCOPE
-            and max(revocation.failed_in, revocation.recovered_in) >= receive.command
-        ):
+        is_irecv, is_old = receive.scope != OWN_SCOPE, receive.command < revocation.recovered_in
+        if not (receive.refusal or (is_irecv and is_old)):
+            self.accept(sender, ledgers[0], receive.stamp, receive.standing, command, step)
+        # The command that would have waited for it may be one that failed.
+        if is_irecv and (is_old or revocation.failed_in >= receive.command):
             receive.refusal = receive.refusal or revocation.explain(f"an irecv from rank {sender}", [])
         if receive.refusal:
             for ledger in ledgers:
                 ledger.note_step(self._first_key + command)
-            # A step may post again what `recover` has voided, since no other's value can pass for its own.
-            if not (step and receive.command < revocation.recovered_in):
+            if not (
+                step and is_old
+            ):  # A step may post it again, since no other's value can pass for its own.
                 self.note_refusal(command)
             raise MessageRefused(receive.refusal)
-        self.accept(sender, ledgers[0], receive.stamp, receive.standing, command, step)
         receive.is_accepted = True
 
     def note_refusal(self, command: int) -> None:

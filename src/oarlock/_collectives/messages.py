@@ -154,7 +154,7 @@ class Writer(_Direction):
     ) -> None:
         """`body` is a C-contiguous array or, for a pickle, a `Serialized`.
 
-        `read` copies each chunk of an array that may change, which would otherwise fail its checksum.
+        `read` copies each chunk of a value that may change, which would otherwise fail its checksum.
         """
         health, on_progress = self.health, self._on_progress
         standing = health.misses.pack_standing()
@@ -180,7 +180,9 @@ class Writer(_Direction):
                     np.frombuffer(long, np.uint8),
                     on_progress,
                 )
-            read, size_bytes = (body.read, body.size_bytes) if kind == "pickle" else (read, body.nbytes)
+            read, size_bytes = (
+                (read or body.read, body.size_bytes) if kind == "pickle" else (read, body.nbytes)
+            )
             if read and size_bytes:
                 for start in range(0, size_bytes, CHUNK_BYTES):
                     chunk = np.asarray(read(start, min(start + CHUNK_BYTES, size_bytes)))

@@ -176,7 +176,7 @@ class Revocation:
                     f"{call} is refused, because command {command} failed on rank {rank}, after which a "
                     f"value could reach the wrong recv: {_REMEDY}"
                 )
-        return f"{call} still had no value when `recover()` was called: issue the whole step again"
+        return f"{call} had not finished when `recover()` was called: issue the whole step again"
 
     def without_later_failures(self, peers: Sequence[int], command: int, targets: Targets) -> Sequence[int]:
         """Of a receive from any rank. One that shared its command, and failed after it, has sent its part."""
