@@ -50,7 +50,8 @@ class Engine:
         session, call = self.session, self.session.call
 
         def step(tokens: Sequence[int] | oarlock.Ref) -> tuple[oarlock.Ref, Future[list[int]]]:
-            ref = call(lambda member, cache, tokens: member.step(cache, tokens), self._member, cache, tokens)
+            with session.step():  # So that an error costs only its own request.
+                ref = call(lambda member, *inputs: member.step(*inputs), self._member, cache, tokens)
             return ref, ref.fetch(self._last_rank)
 
         with session.step(), session.deadline(timeout_s):  # The workers get both commands, or neither.

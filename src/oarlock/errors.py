@@ -24,7 +24,7 @@ class CollectiveRefused(OarlockError):
 
 
 class MessageRefused(OarlockError):
-    """On a worker: a `send` or `recv` could pair wrongly, since a command has failed. See `recover`."""
+    """On a worker: a `send` or `recv` could pair wrongly, after a failure or across steps. See `recover`."""
 
 
 class Expired(OarlockError, TimeoutError):

@@ -118,6 +118,18 @@ def weights(model):
     return oarlock.allreduce(model["weight"]).item()
 
 
+def test_no_sum_joins_a_step_of_which_one_part_has_lost_its_input(gate):
+    with quiet(2) as session:
+        model, loader = session.put({"weight": 1}), session.stream(depth=1)
+        loader.send(gate.wait)
+        new = loader.on(0).call(int, 100)
+        with session.step():
+            _unread = session.on(1).call(swap, model, 100), session.on(0).call(swap, model, new)
+        assert new.fetch().cancel()
+        gate.open()
+        refused(session.call(weights, model))
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the controller tells other streams")
 def test_a_sum_that_another_stream_got_before_the_controller_heard_of_a_failed_swap_mixes_nothing(gate):
     with quiet(2) as session:

@@ -32,7 +32,8 @@ class Outcomes:
 
     def note_failure(self, raised: Raised, is_load: bool, is_withdrawal: bool) -> None:
         health, self._failed_in = self._health, self._health.command
-        if is_withdrawal and not self.block:  # Like the withdrawn command, it has run on no worker.
+        # Like the withdrawn command, it has run on no worker. But the rest of a block has.
+        if is_withdrawal and not (self.block or health.step):
             return
         key, targets = key_of(health.stream, health.command), mask_of(health.targets)
         health.ledger.add(key, raised.root, targets, is_plain=not health.step)

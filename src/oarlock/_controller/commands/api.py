@@ -197,6 +197,7 @@ class Stream(Workers):
         """For `with` or `async with`: the commands that this thread or task issues inside are one step.
 
         A stream's blocks take turns, so entering waits for those that are open. It waits for no worker.
+        A value that they send goes only to a `recv` of the same block.
         With a depth, the commands count as one, and are admitted or withdrawn together.
         """
         return Step(self._queue)
