@@ -459,6 +459,8 @@ class PointToPoint:
     def _finish(self, transfer: Transfer, message: Message) -> None:
         self._check(message.peer, transfer.tag, transfer.buffer, message.tag, message.header)
         transfer.stamp, transfer.standing = message.stamp, message.header.standing
+        if transfer.command == self._health.command:  # It may fail before it waits.
+            self._peers[message.peer].ledger.note_step(self._first_key + transfer.command)
         if transfer.scope == OWN_SCOPE:
             transfer.buffer = message.value
         elif message.value is not transfer.buffer:  # It came before its receive, for which nobody need wait.
