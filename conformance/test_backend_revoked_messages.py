@@ -227,8 +227,8 @@ def test_an_irecv_that_was_posted_ahead_spans_no_unseen_error(session):
 
     pair, stage = InSteps(session).on([0, 1]), session.call(Prefetcher)
     assert outcome(pair.call(step, stage), 1) == 1
-    session.on([0, 1]).send(lambda: check(dist.get_rank() == 1 and time.sleep(0.2) is None))
-    assert outcome(pair.call(step, stage), 1) in (REFUSED, "CollectiveRefused")
+    unread = session.on([0, 1]).call(lambda stage: dist.get_rank() and stage.run(is_bad=True), stage)
+    assert [outcome(pair.call(step, stage), 1), outcome(unread)] == ["CollectiveRefused", "ValueError"]
 
 
 def test_a_later_bad_request_refuses_no_earlier_receive_from_any_rank(session):

@@ -13,6 +13,9 @@ Any other failure counts against every worker that did not fail alike. Each path
 One case is still allowed: all of the command's workers are in the collective and have failed, and none has ever been left out of a call, on any stream. Then nobody can have made the rest of a change.
 A trial counted only commands with several targets, which still mixed a swap that had a command for each expert.
 
+The random test then ended a generation in which nothing was wrong. A stage's own command had failed in a step whose client had left, and a step of one command came before `recover()`.
+Since `recover()` clears such an error, that `recv` now raises `MessageRefused`, and ends nothing.
+
 **What stays open.** A program that gets a plain swap's error and goes on uses the mixture. It makes the same calls as one that has handled a bad request, which must go on working.
 
 **Tests.** `tests/collectives/test_plain_swaps.py`, `test_a_plain_swap_that_looks_like_a_bad_request_mixes_nothing` and `test_a_receiver_that_fails_during_its_senders_head_start_is_not_shifted`.

@@ -181,6 +181,16 @@ def test_recover_forgives_the_dropped_error_of_a_stage_that_has_its_own_commands
         assert session.call(step, model).get(1) == [1, 1]
 
 
+def test_until_recover_such_an_error_refuses_a_step_of_one_command_and_ends_nothing():
+    with quiet(2) as session:
+        (requests := InSteps(session)).send(step, model := session.put({"weight": 1}))
+        for rank in range(2):
+            requests.on(rank).send(fail_on, [0])
+        see(requests.call(step, model), "MessageRefused")
+        session.recover()
+        assert requests.call(step, model).get(1) == [1, 1]
+
+
 @pytest.mark.xfail(strict=True, raises=oarlock.CollectiveMismatch, reason="the refused rank skips a sum")
 def test_an_unseen_error_on_part_of_a_later_stage_ends_nothing():
     with quiet(4) as session:

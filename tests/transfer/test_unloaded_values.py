@@ -150,9 +150,11 @@ def test_a_swap_for_each_rank_of_a_value_that_nobody_can_load_leaves_the_old_wei
     with open_session(3, "auto", on_error=lambda _: None) as session:
         model, stream = serving(session), on_another_stream and session.stream()
         new = session.put(Weights(100, 1, [0, 1, 2]))
-        assert swap_each(session, model, new, range(3), stream).get() == 3
+        with pytest.raises(oarlock.CommandError, match="CollectiveRefused"):
+            swap_each(session, model, new, range(3), stream).get()
         with pytest.raises(oarlock.CommandError, match="lacks the module"):
             session.sync()
+        assert swap_each(session, model, new, [], stream).get() == 3
 
 
 LAYER = """

@@ -10,11 +10,11 @@ from collections.abc import Callable, Sequence
 
 from oarlock._collectives.agreement import check_message, refuse_value
 from oarlock._collectives.matching import OWN_SCOPE, Matching, Transfer
-from oarlock._collectives.revocation import Revocation, Stamp
+from oarlock._collectives.revocation import Revocation, Stamp, after_failure
 from oarlock._health.pair_ledger import PairLedger
 from oarlock._health.stream_health import StreamHealth
 from oarlock._native import current_permit
-from oarlock._protocol.commands import key_of
+from oarlock._protocol.commands import key_of, split_key
 from oarlock.errors import MessageRefused
 
 
@@ -41,7 +41,12 @@ class Judge:
             raise _crossed(sender, stamp, step)
         if unlike:
             self.note_refusal(command)
-            refuse_value(health, sender, *unlike)
+            failed, entry = unlike
+            if ledger.is_for_recover(entry):  # So it ends nothing, even if its client has left.
+                raise MessageRefused(
+                    after_failure(f"a recv from rank {sender}", split_key(entry.key)[1], failed)
+                )
+            refuse_value(health, sender, failed, entry)
 
     def waiter(self, receive: Transfer) -> tuple[int, int]:
         """The command and the step that will use its value. An `irecv` may have been posted ahead."""

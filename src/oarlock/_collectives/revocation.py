@@ -172,10 +172,7 @@ class Revocation:
                     f"whose thread or task has ended: {_REMEDY}"
                 )
             if command > self.recovered_in:
-                return (
-                    f"{call} is refused, because command {command} failed on rank {rank}, after which a "
-                    f"value could reach the wrong recv: {_REMEDY}"
-                )
+                return after_failure(call, command, rank)
         return f"{call} had not finished when `recover()` was called: issue the whole step again"
 
     def without_later_failures(self, peers: Sequence[int], command: int, targets: Targets) -> Sequence[int]:
@@ -203,6 +200,13 @@ class Revocation:
         commands = [*self._unsettled, *undelivered, *forgotten[:1], *forgotten[-1:]]
         commands += [each for each in listed if each in forgotten]
         return min((each for each in commands if not up_to < each <= after or each in listed), default=0)
+
+
+def after_failure(call: str, command: int, rank: int) -> str:
+    return (
+        f"{call} is refused, because command {command} failed on rank {rank}, after which a value could "
+        f"reach the wrong recv: {_REMEDY}"
+    )
 
 
 def _includes(targets: Targets, rank: int) -> bool:

@@ -110,9 +110,12 @@ class PairLedger:
                 return failed, entries[0]
         return None
 
+    def is_for_recover(self, entry: Entry) -> bool:
+        """Whether `recover` clears it."""
+        return not (entry.is_plain or entry.targets >> self._rank & entry.targets >> self._peer & 1)
+
     def _is_cleared(self, entry: Entry) -> bool:
-        was_shared = entry.targets >> self._rank & entry.targets >> self._peer & 1
-        is_recovered = not (entry.is_plain or was_shared) and entry.key < self._ledger.recovered_in
+        is_recovered = self.is_for_recover(entry) and entry.key < self._ledger.recovered_in
         return is_recovered or self._ledger.is_cleared(entry)
 
     def _extend(self, entries: deque[Entry], more: Iterable[Entry]) -> None:
