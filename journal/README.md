@@ -1,7 +1,7 @@
 # Journal
 
 Why Oarlock is as it is. Each entry describes the code and the figures of its own time, so a bug that it calls open may have been fixed since.
-[The manual](../README.md#manual) has the present, and [the known issues](../docs/known-issues.md) have what is still open.
+[The manual](../README.md#manual) has the present, and [the known issues](../README.md#known-issues) have what is still open.
 
 [Design decisions](#design-decisions) come first, and then the records of [checks and measurements](#checks-and-measurements) and of [bugs](#bugs).
 
@@ -574,3 +574,101 @@ Most of these say how the bug showed, its cause, the fix and its test.
 - **Example servers:**
   [The chat server gave a 500 for a stray byte](a-stray-byte-failed-a-chat.md) ·
   [The GPT-2 example served nonsense from a replaced or damaged file](the-gpt2-example-read-stale-offsets.md)
+
+### Since 0.7.0
+
+| Entry | In short |
+|---|---|
+| [`copies=2` was confirmed with one copy](two-copies-were-confirmed-with-one.md) | A named number of copies is met, or the save is refused. |
+| [A save's own tidying released it](a-saves-tidying-released-it.md) | Tidying is no longer a release. |
+| [A stopping agent gave up last copies](a-stopping-agent-gave-up-last-copies.md) | It now waits, and moves last copies first. |
+| [One SIGTERM counted as two](one-signal-counted-as-two.md) | Only a later SIGINT stops an agent at once. |
+| [A rolling restart lost a wide value](a-rolling-restart-lost-a-wide-value.md) | Every holder knows all of a value's first hosts. |
+| [A damaged copy began again from its start](a-damaged-copy-began-again.md) | A copy resumes at the chunk that failed. |
+| [A one-way cut made a move crawl, or blocked a repair](a-one-way-cut-made-a-move-crawl.md) | A host that stalls is asked last, and other holders take turns. |
+| [A move dropped a renewal or a release](a-move-dropped-a-renewal.md) | A holder repeats the claims before it lets go. |
+| [A moved value could not be found](a-moved-value-could-not-be-found.md) | Hosts say where a value went, and a search covers the whole fleet. |
+| [A save used an old list of hosts](a-save-used-an-old-list-of-hosts.md) | Each save follows the hosts file. |
+| [A pause lost a supervisor's weights](a-pause-lost-a-supervisors-weights.md) | Its claim lasts as long as its connection, and a day past a silence. |
+| [A value expired during its restore](a-value-expired-during-its-restore.md) | A restore renews its value until it ends. |
+| [Holders kept putting off an expiry](holders-kept-putting-off-an-expiry.md) | A renewal counts once on each holder. |
+| [`localhost` meant the wrong host](localhost-meant-the-wrong-host.md) | Loopback is translated wherever it crosses to another machine. |
+| [Restores in line blamed a healthy host](restores-in-line-blamed-a-healthy-host.md) | A part that has gone is no fault of its host. |
+| [`drain --wait` gave up too soon](a-drains-wait-gave-up-too-soon.md) | It waits through cuts and pauses. |
+| [A dropped connection failed a save](a-dropped-connection-failed-a-save.md) | A save begins again if a host hangs up. |
+| [A restore's search held up its session's ending](a-search-held-up-an-ending.md) | A restore raises the ending at once. |
+| [`status` misses a part that has lost every copy](status-misses-a-lost-part.md) | Open: nobody is left to count it. |
+| [Fused tensors were cut as one, and heads anywhere](fused-tensors-were-cut-as-one.md) | Heads, fusions and whole blocks are checked from one record of each projection. |
+| [Scales of unlisted formats, and of other files, were rounded](scales-of-unlisted-formats-were-rounded.md) | A scale is protected without a known layer around it. |
+| [Two checkpoints that no reader can tell from good ones](two-checkpoints-that-no-reader-can-tell-from-good-ones.md) | Why damage with no digest, and reordered scales, stay open. |
+| [Restored objects had a stranger's class](restored-objects-had-a-strangers-class.md) | A class is now saved as its name, which closes five bugs. |
+| [Another Python's bytecode killed its restorer](another-pythons-bytecode-killed-its-restorer.md) | Parts have a format and a Python, and those of 0.7.0 are surveyed before they are unpickled. |
+| [Cutting anew rebuilt a value leaf by leaf](cutting-anew-rebuilt-a-value-leaf-by-leaf.md) | The value is now unpickled around its new slices. |
+| [Cutting anew took anything for a slice](cutting-anew-took-anything-for-a-slice.md) | Only plain arrays are cut, under `load_checkpoint`'s checks. |
+| [A save on a second stream was three commands](a-save-on-a-second-stream-was-three-commands.md) | It is now one, numbered in one step with a wait on each stream. |
+| [A restore expired behind its own commands](a-restore-expired-behind-its-own-commands.md) | They are now admitted as one. |
+| [A failed update kept its weights](a-failed-update-kept-its-weights.md) | A generator's local variable kept ended generations alive. |
+| [A drain during an update stopped all requests](a-drain-during-an-update-stopped-requests.md) | A replica is not retired for a session that an update has yet to reach. |
+| [An update raised the previous update's error](an-update-got-the-last-ones-error.md) | A restart's failure to repeat the last update does not fail the next. |
+| [`status` said that a serving session had ended](status-called-a-serving-session-ended.md) | It names the hosts that it could not reach. |
+| [`replace` returned workers with old code](replace-returned-old-code.md) | Files are read again for any session that can answer a waiting `replace`. |
+| [Old weights answered after new ones](old-weights-after-new-ones.md) | An update is shown before any request that holds a session can see it. |
+| [A cancelled update killed a request's command](a-cancelled-update-killed-a-command.md) | An update that has not begun on a session leaves it alone, and does not begin on a silent one. |
+| [An update succeeded although its command had failed](an-update-succeeded-though-its-command-failed.md) | An update fails with any of its commands, whoever has seen the error. |
+| [News of a failure was overtaken](news-of-a-failure-was-overtaken.md) | Another stream's step answered from half a swap, and the relay's window was only one of four ways. |
+| [Processes went back to old certificates](processes-went-back-to-old-certificates.md) | Idle stores and workers remembered the files of their last connection. |
+| [A renewal that was dated ahead ended sessions](a-renewal-dated-ahead-ended-sessions.md) | A process now tries a new certificate before it gives up the old one. |
+| [A resumed store answered after its generation's end](a-resumed-store-answered-after-its-end.md) | The store needs a lease, as workers do. |
+| [Strangers' connections ended a session](strangers-connections-ended-a-session.md) | Shares by address were not enough, since Python cannot hang up as fast as others connect. |
+| [A busy survivor lost its files](a-busy-survivor-lost-its-files.md) | A signal gets a worker out of its command, but not out of a native call. |
+| [Files lacked their ends after a worker's exit](files-lacked-their-ends-after-an-exit.md) | Three things that the teardown reached too late, or never. |
+| [Workers' output was lost, and not counted](output-was-lost-and-not-counted.md) | Short writes behind a wrapper are finished, and a lost host's count cannot be known. |
+| [TLS made slow links look silent](tls-made-slow-links-look-silent.md) | Part of a record counted as no bytes, on five kinds of link. |
+| [A first message needs its receiver's interpreter](a-first-message-needs-its-receivers-interpreter.md) | A sender gives up on a script that has ended, but still waits for a held GIL. |
+| [The window for replies stalled fetches](the-window-for-replies-stalled-fetches.md) | It now grows to fill its link, and opens when receipts stop. |
+| [A put crawled at one host's uplink](a-put-crawled-at-one-hosts-uplink.md) | Values that the controller had seeded were never reviewed. |
+| [A handler can save half an array](a-handler-can-save-half-an-array.md) | Undoing a failed collective still leaves half a step. Open. |
+| [`busy` does not cover another stream's job](busy-does-not-cover-another-streams-job.md) | The relay cannot tell which thread a command waits for. Open. |
+| [A broken step's value went to the next pipeline](a-broken-step-was-revoked-late.md) | A broken block was revoked by the next caller that looked. |
+| [A cancelled future was still pending for `wait`](a-cancelled-future-was-pending.md) | The state is set on the callbacks' thread, so that Ctrl-C cannot leave waiters untold. |
+| [A refusal that a stage caught shifted values, or blocked a sender](a-caught-refusal-shifted-values.md) | Three rules disagreed about a command that had been refused and ran on. |
+| [A swap inside `exclusive` could be served half done](a-change-is-all-or-nothing.md) | The runtime took equal types of error for equal states. |
+| [One step saw two versions of a class](a-class-changed-in-the-middle-of-a-step.md) | A change did not wait for a step of its own stream. |
+| [A copied module's function forgot its attribute](a-copied-function-forgot-its-attribute.md) | [The check for state](a-copied-module-has-no-state.md) reads the code, and saw only `f.name`. |
+| [A deadline counted the wrong waits](a-deadline-counted-the-wrong-waits.md) | The time before the line was judged by whether the call had been given to a thread. |
+| [A deploy gave ranks different versions of a module](a-deploy-gave-ranks-different-imports.md) | Only `preload` compared versions. |
+| [A first `np.median` ended another stream's sum](a-first-median-ended-a-sum.md) | NumPy imports `numpy.ma` lazily. |
+| [A dropped value was finalized ahead of earlier commands](a-free-overtook-earlier-commands.md) | [Frees pass the backlog](frees-pass-the-backlog.md) freed any value once no queued command named it. |
+| [A sent module's lambda mixed two versions' constants](a-lambda-mixed-two-versions-constants.md) | A nameless function's code was compared with the worker's file, but the globals that it brought were not. |
+| [A later bad request refused an earlier receive from any rank](a-later-failure-refused-an-earlier-receive.md) | Such a receive takes any sender's failure for its own, or it would take another's next value in place of the missing one. |
+| [A depth's line hid a hung worker](a-line-hid-a-hung-worker.md) | The monitor heard only of withdrawals, and charged them to their own stream, where nothing was running. |
+| [A loop that begins during a change's wait](a-loop-that-begins-during-a-changes-wait.md) | The commands to wait for were listed once. |
+| [A loop whose class reads a mutable variable cannot be stopped](a-loop-with-a-mutable-variable.md) | Each command that names the class brings a fresh copy of the variable, and so runs alone. |
+| [A worker's new hook replaced a sent one](a-new-hook-replaced-a-sent-one.md) | Torch keys hooks by a counter that starts at 0 in each process. |
+| [A new stream overtook a change that waited](a-new-stream-overtook-a-waiting-change.md) | A change began an epoch only if the session had other streams. |
+| [A request in flight undid a change](a-request-in-flight-undid-a-change.md) | Attributes have versions, and variables do not. |
+| [An object that a class shares arrived as two](a-shared-object-arrived-as-two.md) | A variable got the class's own object only if that was a dict, list or set, and the call named the class. |
+| [A stage outside a step takes its partner's room](a-stage-takes-its-partners-room.md) | The depth counts each command outside a step, and a wait that is no `recv` names no rank. |
+| [A step that had issued nothing refused later messages](a-step-that-issued-nothing-was-revoked.md) | A block counted as begun as soon as any command started to be issued, even a fetch. |
+| [A cancelled request's thread shifted every later answer](a-thread-outlived-its-step.md) | The stage was issued after its block had ended, as a plain command. |
+| [A thread's `send` arrived torn, and its `recv` lost its place](a-threads-message-outlived-its-command.md) | A blocking call used the connection directly, and so was in no queue. |
+| [A request got another's value](a-value-keeps-to-its-step.md) | Only its place on the link paired a value with its `recv`. |
+| [A command that waited between a step's stages ended the session](a-waiting-command-between-stages.md) | The line held the `recv` behind that command, but the monitor was told to excuse only that command's ranks. |
+| [A waiting definition lost its `busy`](a-waiting-definition-lost-its-busy.md) | Only commands took their caller's `busy` to the line's thread. |
+| [A withdrawn `aio` call lost its change](a-withdrawn-aio-call-lost-its-change.md) | Whether a constant is new was decided as the call was captured, against the calls that had joined a line. |
+| [A sum joined a step of which one part had lost its input](a-withdrawn-input-left-half-a-step.md) | A command that lacks a withdrawn result has run on no worker, so it was entered in no ledger. |
+| [Fetching a derivative of zero killed its worker](a-zero-tensor-killed-its-worker.md) | Autograd stands for zeros by a tensor whose storage has a size but no memory. |
+| [An `aio` call at a full line deadlocked an admitted step](an-aio-call-deadlocked-an-admitted-step.md) | A stream's `aio` calls have one queue. |
+| [A finished answer waits behind others' pushes](an-answer-waits-behind-pushes.md) | A fetch is ordered like a command, so it queues behind the `aio` calls that came after its own call. |
+| [An expiry waits for another's `exclusive` block](an-expiry-waits-for-a-block.md) | A withdrawn call still needs a place in the line, for its variables and for its revocation of messages, and a block keeps it out. |
+| [An `irecv` that was posted ahead shifted every later request](an-irecv-outlived-its-request.md) | A value was judged as it arrived. |
+| [Another stream summed over half a swap](another-stream-summed-over-half-a-swap.md) | Each stream had only its own failures. |
+| [Compiled code kept an earlier call's globals](compiled-code-kept-an-earlier-calls-globals.md) | Our hook guarded a traced function's globals through the very dict that it had when traced. |
+| [Expired requests filled the workers' memory](expired-requests-filled-workers-memory.md) | A withdrawal freed its room in the line at once, but a worker drops staged bytes only between commands. |
+| [A dict of many arrays merged its dtypes](many-arrays-merged-their-dtypes.md) | Such a dict lists each dtype once, and NumPy calls those equal. |
+| [One client's leaving cancelled another's result](one-client-cancelled-anothers-result.md) | Only fetches in the line counted as wanting the result, and not those behind `aio` calls. |
+| [A swap, or a head start, passed for a bad request](only-a-step-can-be-a-bad-request.md) | The runtime guessed from the calls whether a failure was a request's. |
+| [Queued `aio` sums used half a swap](queued-aio-sums-used-half-a-swap.md) | The word that an error has been seen went behind a depth's line, but ahead of the `aio` calls that were still being pushed. |
+| [`recover()` hid hangs, and hung on a full store](recover-hid-hangs.md) | Workers met in the store, and counted their wait as progress, so that a long command would not be called stuck. |
+| [Strings of no width arrived as garbage](strings-of-no-width.md) | `np.empty` widens `S0` to `S1`. |
+| [Views of one buffer arrived apart](views-arrived-apart.md) | The pickler gave each array a body of its own. |

@@ -1,4 +1,4 @@
-"""Known faults of supervisors. docs/known-issues.md describes each."""
+"""Known faults of supervisors. The README describes each."""
 
 import contextlib
 import os
