@@ -7,7 +7,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from chaos import plan, planted_bugs, remote, saves, sweep, updates
+from chaos import maintenance, plan, planted_bugs, remote, saves, sweep, updates
 from chaos.checks import verdict
 from chaos.record import History
 
@@ -18,6 +18,8 @@ off the controller. A destroyed host leaves no records, and the rest are checked
 
 
 def draw(seed, max_workers):
+    if seed >= maintenance.FIRST_SEED:
+        return maintenance.draw(seed)
     if seed >= saves.FIRST_SEED:
         return saves.draw(seed)
     return updates.draw(seed) if seed >= updates.FIRST_SEED else plan.draw(seed, max_workers)
@@ -30,6 +32,7 @@ def run_sweep(options):
             *seeds,
             *(updates.FIRST_SEED + seed for seed in seeds[4::5]),
             *(saves.FIRST_SEED + seed // 5 for seed in seeds[4::5]),
+            *(maintenance.FIRST_SEED + seed // 10 for seed in seeds[9::10]),
         ]
     plans = [draw(seed, options.max_workers) for seed in seeds]
     plans = [each for each in plans if options.only in plan.summary(each)]

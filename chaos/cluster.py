@@ -62,6 +62,8 @@ class Cluster:
             "TMPDIR": str(self._temporary),
             "CHAOS_CONTROL": self.control,
         }
+        if "save_mib" in plan:
+            self._environment["OARLOCK_SAVE_MIB"] = str(plan["save_mib"])
         if plan["cores"]:  # Every process of the run inherits this.
             usable = sorted(os.sched_getaffinity(0))
             os.sched_setaffinity(0, random.sample(usable, min(plan["cores"], len(usable))))

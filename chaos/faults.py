@@ -16,6 +16,7 @@ LINK_GROUPS = {
     "host-links": lambda link, host: link.crosses(host),
     "command-links": lambda link, host: link.crosses(host) and link.kind in ("command", "push"),
     "peer-links": lambda link, host: link.crosses(host) and link.kind in ("peer", "shard"),
+    "inbound-links": lambda link, host: link.destination == host and link.source not in (host, CONTROLLER),
     "controller-links": lambda link, host: link.source == CONTROLLER,
     "store-links": lambda link, host: link.kind == "store",
     "store-client-links": lambda link, host: link.kind == "store-client",

@@ -13,6 +13,7 @@ from pathlib import Path
 import numpy as np
 
 import oarlock
+from chaos.census import label
 from chaos.conductor_client import tell
 from chaos.record import Recorder, digest
 from oarlock._controller.saved.restore import Restore
@@ -21,11 +22,12 @@ from oarlock._protocol import holds
 
 BUGS = {"older_value": "exactness", "single_copy": "durability", "release_forgotten": "leaks"}
 """Each with the check that must catch it."""
-LONG_LIFE_S, PATIENCE_S = 3600, 60
+LONG_LIFE_S, KEPT_LIFE_S, PATIENCE_S = 3600, 6, 60
 
 
 def content(version, size_bytes, rank):
-    return np.frombuffer(np.random.default_rng([version, rank]).bytes(size_bytes), np.uint8)
+    noise = np.random.default_rng([version, rank]).bytes(size_bytes)
+    return np.frombuffer(label(version, rank) + noise, np.uint8, size_bytes)
 
 
 def overwrite(array, version):
@@ -33,7 +35,8 @@ def overwrite(array, version):
 
 
 class Program:
-    def __init__(self, folder, number, plan, hosts):
+    def __init__(self, folder, number, plan, hosts, hosts_file=None):
+        self.hosts_file = hosts_file
         self.plan, self.hosts, self.recorder = plan, hosts, Recorder(folder, f"saver{number}")
         self.files, self.version = folder / "files", 1000 * number
         self.files.mkdir(exist_ok=True)
@@ -68,7 +71,7 @@ class Program:
         Callers.ask, Restore.adopt = asking, lambda restore: self.reach("adopt") or adopt(restore)
 
     def session(self, role, avoided=()):
-        hosts = [host for host in self.hosts if host not in avoided]
+        hosts = self.hosts_file or [host for host in self.hosts if host not in avoided]
         overdue_s = time.monotonic() + PATIENCE_S
         while role not in self.sessions or self.sessions[role].ending:
             self.close(role)
@@ -93,6 +96,7 @@ class Program:
         with contextlib.suppress(Exception), self.recorder.call(name, **fields) as outcome:
             yield outcome
         self.staged, self.holders = None, []
+        tell("census")
 
     def save(self, array, ttl_s, is_staged=False):
         session, plan = self.sessions["saver"], self.plan
@@ -128,10 +132,11 @@ class Program:
 
     def release(self, version, is_staged=False):
         saved = self.handles()[version]
-        with self.call("release", self.session("reader"), is_staged, version=version):
+        with self.call("release", self.session("reader"), is_staged, version=version) as outcome:
+            tell("census")
             self.reach("release", *saved.hosts)
             if self.plan["bug"] != "release_forgotten":
-                saved.release().result(PATIENCE_S)
+                outcome["was_whole"] = saved.release().result(PATIENCE_S)
 
     def restore_all(self):
         for version in self.handles():
@@ -148,15 +153,33 @@ class Program:
         if saved := self.handles().get(version):
             tell("stage", stage="confirmed", hosts=saved.hosts, workers=[each.pid for each in saver.members])
             self.restore(version, is_staged=True)
-        self.release(released, is_staged=True)
+        if released in self.handles():
+            self.release(released, is_staged=True)
         self.close("saver")
+
+    @contextlib.contextmanager
+    def keeping(self):
+        """A supervisor keeps a value that nobody else restores, and that its saver has released."""
+        with oarlock.Supervisor(
+            lambda each: each, self.plan["workers"], hosts=self.hosts_file, on_failure=bool
+        ) as supervisor:
+            supervisor.current()
+            array = self.session("saver").call(np.zeros, self.plan["size_bytes"], np.uint8)
+            version = self.save(array, KEPT_LIFE_S)
+            saved = self.handles()[version]
+            (self.files / f"{version}.saved").unlink()
+            supervisor.update(lambda session: session.restore(saved))
+            saved.release()
+            with self.recorder.call("keep", version=version):
+                yield
 
     def run(self):
         self.restore_all()
-        while tell("next_round"):
-            self.play_round()
+        with self.keeping() if self.hosts_file else contextlib.nullcontext():
+            while tell("next_round"):
+                self.play_round()
+                self.restore_all()
             self.restore_all()
-        self.restore_all()
         for version, saved in self.handles().items():
             if saved._terms.ttl_s == LONG_LIFE_S:  # The others are left to expire.
                 self.release(version)

@@ -6,17 +6,14 @@ once no agent reports a missing copy, so values from earlier rounds survive only
 """
 
 import asyncio
-import contextlib
 import json
-import os
 import random
 import signal
 import time
-from pathlib import Path
 from types import SimpleNamespace
 
+from chaos import census
 from chaos import plan as plans
-from chaos import processes
 from chaos.checks.saves import verdict
 from chaos.conductor import START_S, Conductor, main, until
 from chaos.proxy import Link, Tripwire
@@ -42,14 +39,22 @@ PAST_ITS_LIFE_S = 12
 
 def blank(seed=FIRST_SEED, hosts=2, slots=1, **settings):
     layout = dict(workers=slots * hosts, hosts=hosts, spare_hosts=hosts + 4)
-    defaults = dict(copies=2, size_bytes=5 << 20, ttl_s=20, duration_s=60)
-    return plans.blank(seed, scenario="save", streams=1, **layout, **defaults | settings)
+    defaults = dict(scenario="save", copies=2, size_bytes=5 << 20, ttl_s=20, duration_s=60)
+    return plans.blank(seed, streams=1, **layout, **defaults | settings)
 
 
-def add_fault(plan, turn, kind, target, point, length_s):
+def add_fault(plan, turn, kind, target, point, length_s, **details):
     """An agent that has exited comes back after `length_s`."""
     expect = "passes" if kind in ("pause", "stall") else "ends"
-    return plans.add_fault(plan, kind, target, expect, point=point, round=turn, length_s=length_s, rank=0)
+    return plans.add_fault(
+        plan, kind, target, expect, point=point, round=turn, length_s=length_s, rank=0, **details
+    )
+
+
+def draw_fault(plan, rng, turn, point, kind, target):
+    least_s, most_s = (6, 11) if kind in ("freeze", "silence") else (0.1, 8)
+    most_s = plans.MAX_PAUSE_S if kind in ("pause", "stall") else most_s
+    add_fault(plan, turn, kind, target, point, rng.uniform(least_s, most_s))
 
 
 def draw(seed):
@@ -58,32 +63,18 @@ def draw(seed):
     random.Random(0).shuffle(pairs)
     settings = dict(copies=rng.choice([1, 2, 2, 2, 3]), size_bytes=rng.choice([1 << 14, 1 << 19, 5 << 20]))
     plan = blank(seed, rng.choice([1, 2]), rng.choice([1, 2]), tls=rng.random() < 0.5, **settings)
-
-    def add(turn, point, kind, target):
-        least_s, most_s = (6, 11) if kind in ("freeze", "silence") else (0.1, 8)
-        most_s = plans.MAX_PAUSE_S if kind in ("pause", "stall") else most_s
-        add_fault(plan, turn, kind, target, point, rng.uniform(least_s, most_s))
-
     for turn in range(ROUNDS):
-        add(turn, *pairs[(seed * ROUNDS + turn) % len(pairs)])
+        draw_fault(plan, rng, turn, *pairs[(seed * ROUNDS + turn) % len(pairs)])
         if plan["faults"][-1]["expect"] == "ends" and rng.random() < 0.4:
-            add(turn, "repair", *rng.choice(SECOND_FAULTS))
+            draw_fault(plan, rng, turn, "repair", *rng.choice(SECOND_FAULTS))
     return plan
-
-
-def stored_bytes(agent_pid):
-    total = 0
-    for path in Path(f"/proc/{agent_pid}/fd").iterdir():
-        with contextlib.suppress(*processes.GONE):
-            total += path.stat().st_blocks * 512 * ("oarlock-saved" in os.readlink(path))
-    return total
 
 
 class SaveConductor(Conductor):
     def __init__(self, plan, folder):
         super().__init__(plan, folder)
         self.is_proxied, self.round, self.revivals = True, -1, []
-        self.starting = asyncio.Lock()
+        self.starting, self.repair_s = asyncio.Lock(), REPAIR_S
 
     async def on_connect(self, pid, address, thread, host, route):
         if route == "shards" and pid == self.cluster.agents[host].pid:
@@ -114,20 +105,35 @@ class SaveConductor(Conductor):
         pids = dict(agent=agent.pid, worker=worker, controller=cluster.controller.pid)
         by_target = {target: [pid] for target, pid in pids.items()}
         self.faults.serving = SimpleNamespace(hosts=[host], by_target=by_target, pids=pids.values())
+        if (
+            fault["kind"] == "kill"
+            and fault["target"] in ("agent", "host")
+            and fault in self.pending(fault["point"])
+        ):
+            cluster.signal([agent.pid], signal.SIGSTOP)
+            fault = fault | dict(parts=census.parts_of(agent.pid))
         if self.faults.strike(fault | dict(host=host)):
             self.revivals.append(asyncio.create_task(self.follow(fault, host, agent, workers)))
 
     async def follow(self, fault, host, agent, workers):
         await self.on_stage(0, "repair", [], workers)
         if fault["kind"] == "drain":
-            status, _ = await self.operate("drain", host, "--wait", "--timeout", str(START_S))
-            self.recorder.write("drained", host=host, status=status, round=fault["round"])
+            await self.drain(fault, host)
             self.cluster.signal([agent.pid], signal.SIGKILL)
         if fault["kind"] in ("kill", "stop", "drain") and fault["target"] in ("agent", "host"):
             await agent.wait()
             await asyncio.sleep(fault["length_s"])
             async with self.starting:
                 await self.cluster.start_agents()
+
+    async def drain(self, fault, host, *options):
+        status, _ = await self.operate("drain", host, "--wait", "--timeout", str(START_S), *options)
+        self.recorder.write("drained", host=host, status=status, round=fault["round"])
+
+    async def on_census(self, pid, event="census"):
+        began_s, pids = time.monotonic(), (agent.pid for agent in self.cluster.agents)
+        holders = census.holders(dict(zip(self.cluster.hosts, pids, strict=True)))
+        self.recorder.write(event, begin=began_s, holders=holders)
 
     async def operate(self, *arguments):
         command = await self.cluster.spawn(len(self.cluster.hosts), "-m", "oarlock", *arguments, stdout=-1)
@@ -147,12 +153,12 @@ class SaveConductor(Conductor):
         began_s = calm_since_s = time.monotonic()
         while self.faults.struck and ((unrest := await self.unrest()) or time.monotonic() < calm_since_s + 2):
             calm_since_s = time.monotonic() if unrest else calm_since_s
-            if calm_since_s > began_s + REPAIR_S:
+            if calm_since_s > began_s + self.repair_s:
                 self.recorder.write("unrepaired", what=str(unrest))
                 break
             await asyncio.sleep(0.5)
         self.proxy.tripwires.clear()
-        self.recorder.write("whole")
+        await self.on_census(pid, "whole")
         self.round += 1
         return self.round <= max((fault["round"] for fault in self.plan["faults"]), default=0)
 
@@ -171,7 +177,7 @@ class SaveConductor(Conductor):
         await self.await_exit()
 
         def left_bytes():
-            return sum(stored_bytes(agent.pid) for agent in self.cluster.agents)
+            return sum(census.stored_bytes(agent.pid) for agent in self.cluster.agents)
 
         if not await until(lambda: not left_bytes(), self.plan["ttl_s"] + PAST_ITS_LIFE_S):
             self.recorder.write("leaked", size_bytes=left_bytes())

@@ -13,6 +13,7 @@ from chaos.cluster import ROOT
 from chaos.plan import summary
 
 PATIENCE_S = 300
+CONDUCTORS = {"update": "chaos.updates", "save": "chaos.saves", "maintenance": "chaos.maintenance"}
 
 
 def run(plan, folder, own_session=False):
@@ -24,7 +25,7 @@ def run(plan, folder, own_session=False):
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir(parents=True)
     (folder / "plan.json").write_text(json.dumps(plan, indent=1))
-    module = {"update": "chaos.updates", "save": "chaos.saves"}.get(plan["scenario"], "chaos.conductor")
+    module = CONDUCTORS.get(plan["scenario"], "chaos.conductor")
     command = [sys.executable, "-m", module, str(folder)]
     options = dict(cwd=ROOT, env=os.environ | {"OPENBLAS_NUM_THREADS": "1"}, start_new_session=own_session)
     with (
