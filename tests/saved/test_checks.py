@@ -1,6 +1,9 @@
 """What holders decide about a value, with the test as their network and their clock."""
 
 import contextlib
+import socket
+import struct
+import time
 from types import SimpleNamespace
 
 import pytest
@@ -8,8 +11,12 @@ from msgspec.structs import replace
 
 from oarlock._host import hold_check
 from oarlock._host.hold_check import Aim, Check
+from oarlock._host.hold_server import HoldServer
 from oarlock._host.holds import Holds
-from oarlock._protocol.holds import Held, Keep, Part, Share, Terms
+from oarlock._io.byte_stream import ByteStream
+from oarlock._io.frames import pack
+from oarlock._io.loop import Loop
+from oarlock._protocol.holds import Held, Keep, Part, Renew, Share, Terms
 
 PART, TTL_S = Part(1, b"x"), 30
 
@@ -37,7 +44,7 @@ class Fleet(dict):
 
     def check(self, host, deliver=None, aim=Aim.SPREAD):
         self.acting, answers = host, None
-        rounds = Check(self[host], self[host].by_id["save"], self.down, self.stalled, aim).rounds
+        rounds = Check(self[host], self[host].changed["save"], self.down, self.stalled, aim).rounds
         with contextlib.suppress(StopIteration):
             while True:
                 answers = [
@@ -140,10 +147,44 @@ def test_a_supervisors_claim_outlasts_its_pause_but_not_its_death(monkeypatch, f
     if fate == "pauses during a move":
         move_and_meanwhile(fleet, bool)
     else:
-        fleet["a:1"].untie("save", "update", connection, now_s, is_silent=fate == "pauses")
+        fleet["a:1"].untie("save", "update", connection, now_s, has_ended=fate == "dies")
     if fate != "dies":
         (holder,) = fleet.holders_at(now_s := 50_000)
         fleet[holder].renew("save", "update", now_s, tie=connection)
-        fleet[holder].untie("save", "update", connection, now_s, is_silent=False)
+        fleet[holder].untie("save", "update", connection, now_s, has_ended=True)
     assert fleet.holders_at(now_s + TTL_S - 1)
     assert not fleet.holders_at(now_s + TTL_S)
+
+
+def test_a_supervisors_death_reaches_the_host_that_its_value_has_just_moved_to(monkeypatch):
+    fleet, connection = Fleet(monkeypatch, copies=1), object()
+    fleet["a:1"].renew("save", "update", 0, tie=connection)
+    move_and_meanwhile(fleet, bool)
+    assert fleet.holders_at(0) == ["b:1"]
+    fleet["a:1"].untie("save", "update", connection, 0, has_ended=True)
+    fleet.check("a:1")
+    assert not fleet.holders_at(TTL_S)
+
+
+@pytest.mark.parametrize("is_reset", [False, True])
+def test_only_an_orderly_close_passes_for_a_supervisors_death(is_reset):
+    with contextlib.closing(Loop()) as loop, socket.create_server(("127.0.0.1", 0)) as listener:
+        holds = (server := HoldServer(loop, b"", 1 << 20, set)).holds
+        hold = holds.add(Terms("save", "owner", 600, 1, []), [PART])
+        holds.confirm("save", {}, "a:1", time.monotonic())
+
+        def run_until(condition):
+            while not condition():
+                loop.running = True
+                loop.after(0.01, loop.stop)
+                loop.run()
+
+        with socket.create_connection(listener.getsockname()) as program:
+            server.admit(None)[1](stream := ByteStream.of(listener.accept()[0]))
+            program.sendall(pack(Renew("save", "update"), 1))
+            run_until(lambda: "update" in hold.claims)
+            program.recv(4096)
+            program.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", is_reset, 0))
+        run_until(lambda: not stream.fds)
+    holds.expire(time.monotonic() + 3600)
+    assert bool(holds.by_id) == is_reset

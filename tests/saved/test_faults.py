@@ -13,6 +13,7 @@ import pytest
 
 import oarlock
 from oarlock._controller.saved import restore
+from oarlock._io.callers import Callers
 from tests.saved.values import LARGE, SMALL, check, noise, save, stored_bytes
 from tests.support.fleet import dead_host, paused, until
 from tests.support.proxy import Proxy
@@ -68,6 +69,23 @@ def test_one_copy_is_enough_and_with_none_every_restore_raises_in_time(fleet, re
     assert {type(each) for each in errors} == {oarlock.Unavailable}
     assert f"{fleet.hosts[0]}: it was silent" in str(caught.value)
     check_all()
+
+
+def test_a_spare_that_falls_silent_during_a_search_costs_no_second_wait(fleet, reader, monkeypatch):
+    ask, questions = Callers.ask, []
+
+    def hear_the_spare_only_once(callers, host, secret, request, on_answer):
+        if host == fleet.hosts[1] and request.id:
+            on_answer = bool if questions else on_answer
+            questions.append(request)
+        return ask(callers, host, secret, request, on_answer)
+
+    with oarlock.Session(1, hosts=fleet.hosts[:2]) as session:
+        saved = save(session, 1, copies=1)
+    monkeypatch.setattr(Callers, "ask", hear_the_spare_only_once)
+    with paused(fleet.pids[0]), pytest.raises(oarlock.Unavailable):
+        asyncio.run(asyncio.wait_for(reader.aio.restore(saved), 30))
+    assert len(questions) == 2
 
 
 @pytest.mark.parametrize("fault", ["flip", "cut", "silence"])

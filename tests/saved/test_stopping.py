@@ -11,6 +11,7 @@ from tests.saved.agents import PATIENCE_S, check_on, held, save_two
 from tests.saved.values import LARGE, SMALL, check, save
 from tests.support.fleet import COMMAND, cli, paused, running, status_of, until
 from tests.support.proxy import Proxy
+from tests.support.resolver import resolve_names
 
 HALF = 1_000_000
 """Of a quota of 2 MiB."""
@@ -78,6 +79,15 @@ def test_a_part_can_move_to_the_first_host_of_any_other_part(agents, monkeypatch
     assert saved.renew().result(PATIENCE_S)
 
 
+def test_a_value_moves_though_its_agent_cannot_look_up_the_names_of_the_sessions_hosts(agents, monkeypatch):
+    first, second = agents.add(2)
+    resolve_names(monkeypatch, **{"x" * 64: [second]})  # A label so long is sent to no nameserver.
+    with oarlock.Session(2, hosts=[first, second.replace("127.0.0.1", "x" * 64)]) as session:
+        saved = save(session.on(0), 1, copies=1)
+    agents.stop(first, signal.SIGTERM)
+    assert saved.renew().result(PATIENCE_S)
+
+
 @pytest.mark.parametrize("size_bytes", [15 << 20, LARGE], ids=["by the agent", "by a forked copier"])
 def test_a_copy_resumes_where_its_link_damaged_it(agents, size_bytes):
     (first, second), clean_bytes = agents.add(2), Counter()
@@ -109,3 +119,13 @@ def test_a_drain_waits_for_a_host_that_is_out_of_reach_and_through_its_own_pause
         assert drain.wait(PATIENCE_S) == 0
     agents.stop(first)
     check_on(second, {SMALL: saved})
+
+
+def test_a_drain_fails_soon_once_its_agent_has_died(agents):
+    save_two(hosts := agents.add(2), copies=1)
+    agents.stop(hosts[1])
+    with running([*COMMAND, "drain", hosts[0], "--wait"], stderr=subprocess.PIPE) as drain:
+        assert "still trying" in drain.stderr.readline()
+        agents.stop(hosts[0])
+        assert drain.wait(PATIENCE_S) == 1
+        assert "could not reach" in drain.stderr.read()

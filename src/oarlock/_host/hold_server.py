@@ -42,7 +42,7 @@ from oarlock._protocol.holds import (
     Share,
     Signpost,
 )
-from oarlock.errors import ChannelTimeout, CorruptFrame, OarlockError
+from oarlock.errors import CorruptFrame, OarlockError, PeerClosed
 
 _SWEEP_S = 0.5
 _ORPHANED_S = 2.0
@@ -273,8 +273,8 @@ class _Client:
     def _end(self, error: OarlockError) -> None:
         self._connection.close()
         self._watchdog.stop()
-        for save, claim in self._tied:
-            self._holds.untie(save, claim, self, time.monotonic(), isinstance(error, ChannelTimeout))
+        for save, claim in self._tied:  # A firewall can reset a connection, but does not close it in order.
+            self._holds.untie(save, claim, self, time.monotonic(), isinstance(error, PeerClosed))
         for save in self._unconfirmed:
             if (hold := self._holds.by_id.get(save)) and not hold.claims:
                 self._holds.remove(hold, hold.parts)

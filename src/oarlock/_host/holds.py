@@ -4,8 +4,8 @@ Nothing is evicted. Equal parts are stored and counted once, for as long as any 
 from the moment that it is asked for, so one that is still being copied is sure of its room.
 
 A supervisor's claim is *tied* to the connection that renews it, and lasts as long as that. If the connection
-falls silent, or the hold leaves this host, the program may only be paused. The claim then gets a *stand-in*,
-which is a long claim that ends when the program is next heard from.
+falls silent or is reset, or the hold leaves this host, the program may still be alive. The claim then gets a
+*stand-in*, which is a long claim that ends when the program is next heard from, or is seen to end.
 """
 
 from __future__ import annotations
@@ -88,6 +88,10 @@ def _principal(claim: str) -> str:
     return claim.partition("/")[0]
 
 
+def _stand_ins(hold: Hold, claim: str) -> list[str]:
+    return [each for each in hold.claims if each != claim == _principal(each)]
+
+
 class Holds:
     def __init__(self, capacity_bytes: int, max_files: int) -> None:
         self.capacity_bytes, self.max_files = capacity_bytes, max_files
@@ -100,8 +104,8 @@ class Holds:
         """Those to which a handle may not lead, at least from another machine."""
         self._elsewhere = OrderedDict[str, list[str]]()
         """Where to send a search. Only their number ends these, since a renewal may pass this host by."""
-        self._ties: dict[tuple[str, str], object] = {}
-        """The connection of each save's claim."""
+        self._ties: dict[tuple[str, str], tuple[object, Hold]] = {}
+        """The connection of each save's claim, and the hold, which may have moved away."""
         self.owners_bytes = Counter[str]()
         self.changed: dict[str, Hold] = {}
         """Those of which the other holders have yet to hear. They may have gone from here."""
@@ -246,8 +250,8 @@ class Holds:
             self._claim(hold, SAVERS_CLAIM, now_s + hold.terms.ttl_s, token)
         if claim != SAVERS_CLAIM and not self._is_released(save, claim):
             self._claim(hold, claim, now_s + hold.life_s(claim), token)
-            self._ties[save, claim] = tie
-            for stand_in in [each for each in hold.claims if each != claim == _principal(each)]:
+            self._ties[save, claim] = tie, hold
+            for stand_in in _stand_ins(hold, claim):
                 self.release(save, stand_in, now_s)
         return self._answer(save, hold.held() if claim in hold.claims else Held(hosts=[*hold.peers]))
 
@@ -256,13 +260,16 @@ class Holds:
         hold.renewals[claim] = *hold.renewals.get(claim, ())[-_REMEMBERED_RENEWALS:], token or os.urandom(8)
         self._next_expiry_s = min(self._next_expiry_s, expiry_s)
 
-    def untie(self, save: str, claim: str, tie: object, now_s: float, is_silent: bool) -> None:
-        if self._ties.get((save, claim)) is tie:
-            del self._ties[save, claim]
-            if (hold := self.by_id.get(save)) and claim in hold.claims:
-                self._claim(hold, claim, now_s + hold.life_s(claim))
-                if is_silent:
-                    self._stand_in(hold, claim, now_s)
+    def untie(self, save: str, claim: str, tie: object, now_s: float, has_ended: bool) -> None:
+        if (save, claim) not in self._ties or self._ties[save, claim][0] is not tie:
+            return
+        hold = self.by_id.get(save, self._ties.pop((save, claim))[1])
+        if claim in hold.claims:
+            self._claim(hold, claim, now_s + hold.life_s(claim))
+            if not has_ended:
+                return self._stand_in(hold, claim, now_s)
+            for stand_in in _stand_ins(hold, claim):
+                self._release(hold, stand_in, now_s)
 
     def hand_over(self, hold: Hold, now_s: float) -> None:
         """Its next holders have none of this host's connections."""
@@ -270,7 +277,7 @@ class Holds:
             self._stand_in(hold, claim, now_s)
 
     def _stand_in(self, hold: Hold, claim: str, now_s: float) -> None:
-        if not any(each != claim == _principal(each) for each in hold.claims):
+        if not _stand_ins(hold, claim):
             self._claim(hold, f"{claim}/{os.urandom(4).hex()}", now_s + _STAND_IN_S)
 
     def released(self, save: str) -> tuple[str, ...]:
@@ -280,24 +287,29 @@ class Holds:
         return not {claim, _principal(claim)}.isdisjoint(self.released(save))
 
     def release(self, save: str, claim: str, now_s: float) -> Held:
+        self._ties.pop((save, claim), None)
         if not (hold := self.by_id.get(save)):
             return self._answer(save, Held())
         # A copy that is not confirmed does not count, or the search would end short of the real holders.
         had = self._answer(save, hold.held() if hold.claims else Held())
+        self._release(hold, claim, now_s)
+        return had
+
+    def _release(self, hold: Hold, claim: str, now_s: float) -> None:
+        released = self.released(save := hold.terms.id)
         ended = [each for each in hold.claims if claim in (each, _principal(each))]
-        if hold.claims and claim not in had.released:
+        if hold.claims and claim not in released:
             until_s = max(
                 now_s + hold.life_s(claim),
                 self._released.get(save, (0,))[0],
                 *map(hold.claims.__getitem__, ended),
             )
             # The saver's stays last, so it is never the one that is forgotten.
-            claims = sorted([*had.released, claim], key=SAVERS_CLAIM.__eq__)[-_REMEMBERED_CLAIMS:]
+            claims = sorted([*released, claim], key=SAVERS_CLAIM.__eq__)[-_REMEMBERED_CLAIMS:]
             self._released[save] = until_s, tuple(claims)
         if ended:
             self.changed[save] = hold
         self._end_claims(hold, *ended)
-        return had
 
     def _end_claims(self, hold: Hold, *claims: str) -> None:
         for claim in claims:
@@ -306,10 +318,9 @@ class Holds:
             self.remove(hold, hold.parts)
 
     def expire(self, now_s: float) -> None:
-        for save, claim in list(self._ties):
-            if not (hold := self.by_id.get(save)) or claim not in hold.claims:
-                del self._ties[save, claim]
-            elif hold.claims[claim] < now_s + hold.life_s(claim) / 2:
+        for save, claim in self._ties:
+            hold = self.by_id.get(save)
+            if hold and hold.claims.get(claim, math.inf) < now_s + hold.life_s(claim) / 2:
                 self._claim(hold, claim, now_s + hold.life_s(claim))
         released = self._released
         while released and (len(released) > MAX_HOLDS or next(iter(released.values()))[0] <= now_s):

@@ -14,24 +14,32 @@ from oarlock._controller.placement.reservation import ANSWER_S
 from oarlock._io.handshake import Hello
 from oarlock._io.secret import load_secret
 from oarlock._protocol.agent import HOST_STATUS, HostStatus
-from oarlock.errors import ChannelError
+from oarlock.errors import ChannelError, ChannelTimeout
 
-_POLL_S, _FIRST_REMINDER_S, _REMINDER_S = 0.2, 15.0, 60.0
+_POLL_S, _FIRST_REMINDER_S, _REMINDER_S = 0.2, 5.0, 60.0
+_REFUSED_S = 10.0
 _MOST_FURTHER_HOSTS = 64
 
 
 def _poll(connector: Connector, overdue: float) -> HostStatus:
-    """A host that is paused or cut off goes on draining."""
+    """A host that is paused or cut off goes on draining. One that keeps refusing has no agent."""
+    silent_at, remind_at = time.monotonic(), time.monotonic() + _FIRST_REMINDER_S
     while True:
         time.sleep(_POLL_S)
         try:
             status: HostStatus = connector.query(Hello("status"), HOST_STATUS, ANSWER_S)
             return status
         except ChannelError as error:
-            if time.monotonic() >= overdue:
-                raise TimeoutError(
-                    f"could not reach {connector.host} to see if it is empty: {error}"
-                ) from None
+            now_s, trouble = (
+                time.monotonic(),
+                f"could not reach {connector.host} to see if it is empty: {error}",
+            )
+            silent_at = now_s if isinstance(error, ChannelTimeout) else silent_at
+            if now_s >= min(overdue, silent_at + _REFUSED_S):
+                raise TimeoutError(trouble) from None
+            if now_s > remind_at:
+                remind_at = now_s + _REMINDER_S
+                print(trouble, file=sys.stderr)
 
 
 def drain(

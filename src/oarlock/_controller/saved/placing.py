@@ -73,9 +73,12 @@ class Fleet:
         return len(self.own) + len(self.others) - len(self.identities) + len(set(self.identities.values()))
 
     def lasting_names(self, hosts: Collection[str]) -> list[str]:
-        """For a handle, which may go to a machine where loopback means another host."""
+        """For a handle, which may go to a machine where loopback means another host.
+
+        Addresses stay behind names, for when DNS fails.
+        """
         outward = [self._outward[host] for host in hosts if host in self._outward]
-        return [self._names.get(host, host) for host in hosts] + outward
+        return [*dict.fromkeys([*(self._names.get(host, host) for host in hosts), *hosts, *outward])]
 
     def spares(self) -> list[str]:
         hosts = self.others[: _SPARES - 2] + self.own + self.others[_SPARES - 2 : _SPARES]

@@ -15,11 +15,13 @@ from functools import partial
 
 from oarlock._controller.saved.client import holds_client
 from oarlock._controller.saved.sweep import Seeker
-from oarlock._io.callers import Caller
+from oarlock._io.callers import Caller, Watchdog
 from oarlock._protocol.holds import Held, Release, Renew
-from oarlock.errors import OarlockError, PeerClosed
+from oarlock.errors import ChannelTimeout, OarlockError, PeerClosed
 
 _WIDEN_AFTER_S, _SWEEP_AFTER_S = 0.25, 1.0
+_SECOND_WAIT_S = 2.0
+"""After one whole wait for a silent host, a second would take a restore past 10 s."""
 _FLEET = ""
 """Is pending during a sweep."""
 
@@ -68,6 +70,8 @@ class Search:
                     self.callers[host] = self._client.hosts.ask(host, self._secret, self._request, hear)
 
     def _hear(self, host: str, answer: Held | OarlockError) -> None:
+        if host not in self.pending:
+            return
         self.pending.remove(host)
         if isinstance(answer, OarlockError):
             self.errors[host] = answer
@@ -90,7 +94,13 @@ class Search:
             self.errors = {host: why for host, why in self.errors.items() if not isinstance(why, PeerClosed)}
             answered, self._asked, self._may_ask_again = self._asked, {*self.errors}, False
             self._ask(answered)
+            if any(isinstance(why, ChannelTimeout) for why in self.errors.values()):
+                Watchdog(self._client.loop, self._give_up, _SECOND_WAIT_S)
         self._on_change(self)
+
+    def _give_up(self, silence: ChannelTimeout) -> None:
+        for host in list(self.pending):
+            self._hear(host, silence)
 
     def _widen(self) -> None:
         if not all(self.found.values()):

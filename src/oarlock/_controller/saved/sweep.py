@@ -17,7 +17,7 @@ from oarlock._io.callers import Callers
 from oarlock._io.loop import Loop
 from oarlock._os.threads import start_thread
 from oarlock._protocol.holds import Held, Renew
-from oarlock.errors import ChannelTimeout, OarlockError, ResourceExhausted
+from oarlock.errors import ChannelTimeout, OarlockError, PeerClosed, ResourceExhausted
 
 _AT_ONCE = 256
 _GAP_S_A_HOST = 0.001
@@ -73,7 +73,9 @@ class Sweeps:
                 return
 
             def hear(answer: Held | OarlockError) -> None:
-                for each in seekers if isinstance(answer, Held) and answer.has_strays else ():
+                # A healthy host hangs up after this process has paused or held its GIL.
+                may_have = answer.has_strays if isinstance(answer, Held) else isinstance(answer, PeerClosed)
+                for each in seekers if may_have else ():
                     each.on_host(host)
                 if unasked:  # A large fleet would use up the descriptors.
                     caller.close_if_idle()
