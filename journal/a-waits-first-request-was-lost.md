@@ -15,7 +15,10 @@ too early. The fault is an error, and only in a program that deletes a key with 
 **Fix.** The clocks are used, but only to refuse. A wait's second request says how old the wait is. If a missing key was deleted more recently than that, the wait raises `Refused`, and does not claim that the key never came.
 A clock that stands still can now cause a needless refusal, and never an early return. A first version took a tenth off the age, in case a clock was being slewed. It missed a key that came a millisecond into a delay of a second.
 
-**What remains.** The store cannot know how long the second request took. If that one is as late as the first, as on a link that is always slow, the key is still missed.
+The second version still missed such a key in one test run of twelve, when the second request itself took longer than that millisecond. So if the first request had to be sent again, the last one adds 3 s to the age.
+That can only turn a `TimeoutError` into `Refused`.
+
+**What remains.** If the first request was slow but not lost, a key is still missed if it came and went within the time that the second takes to arrive.
 Adding the round trip to the age would refuse every program that deletes a key and then waits for it.
 
 **Tests.** `test_a_wait_whose_first_request_was_lost_never_says_that_its_key_did_not_come`, and for the rest an expected failure in tests/store/test_open_store.py.

@@ -138,7 +138,6 @@ def test_a_wait_whose_first_request_was_lost_never_says_that_its_key_did_not_com
     def lose(*delivery):
         other.multi_set({"gone": b"", "kept": b""})
         other.delete("gone")
-        time.sleep(1)
         cut(*delivery)
 
     with Proxy(server.address) as proxy:
@@ -147,9 +146,11 @@ def test_a_wait_whose_first_request_was_lost_never_says_that_its_key_did_not_com
         store.wait(["kept"], 30)
         other.delete("kept")
         proxy.on_request = lose
-        with pytest.raises(Refused, match="'gone' was deleted while this wait was on its way"):
+        with pytest.raises(Refused, match="'gone' may have been deleted while this wait was on its way"):
             store.wait(["gone"], 0.5)
         proxy.on_request = cut
+        with pytest.raises(TimeoutError):
+            store.wait(["never set"], 0.5)
         with pytest.raises(TimeoutError):
             store.wait(["gone"], 0.5)
         other.wait(["kept"], 30)

@@ -9,6 +9,7 @@
 from __future__ import annotations
 
 import contextlib
+import math
 import operator
 import os
 import time
@@ -35,6 +36,8 @@ _WATCH_GRACE_S = 3.0
 _LASTING_CONNECTIONS, _IDLE_S = 8, 5.0
 """Further ones are closed only after a time unused, since each leaves a port out of use for a minute."""
 _LONGEST_PAUSE_S = 0.2
+_LONGEST_TRIP_S = 3.0
+"""A request that takes longer is sent again."""
 _encode, _decode = msgspec.msgpack.encode, msgspec.msgpack.decode
 
 
@@ -91,6 +94,7 @@ class Store:
         self._idle: list[StoreConnection] = []
         self._dials = DialWindow()
         self._abandoned: set[int] = set()
+        self._retried_at = -math.inf
         _note(_stores, self)
         if not generation:
             connection = self._new_connection()
@@ -137,8 +141,15 @@ class Store:
                 raise TimeoutError(f"after {timeout_s:g} s the store still lacks {missing}")
             age_s = time.monotonic() - began_at
             left_s = max(0.0, float(timeout_s) - age_s)
-            # Only the second says how old the wait is. Over a longer time, the two clocks drift apart.
-            request = p.Wait(missing, min(left_s, longest_hold_s), since, age_s * (request.since is None))
+            # The second request says how old the wait is. Over a longer time, the two clocks drift apart.
+            # So the last does only if the first was lost, and then generously: it would time out anyway.
+            if request.since is None:
+                was_lost = self._retried_at >= began_at
+            if was_lost and not left_s:
+                age_s += _LONGEST_TRIP_S
+            elif request.since is not None:
+                age_s = 0.0
+            request = p.Wait(missing, min(left_s, longest_hold_s), since, age_s)
 
     def compare_set(self, key: str, expected: bytes | None, desired: bytes) -> tuple[bool, bytes | None]:
         """Returns whether it swapped, and the value that it left. None stands for a missing key."""
@@ -248,6 +259,7 @@ class Store:
         try:
             may_hold = type(request) is p.Wait and request.hold_s > 0
             kind, _, _, reply = connection.exchange(payload, isinstance(request, p.Write), may_hold)
+            was_retried = connection.was_retried
         except Unreachable as error:
             status.ended = status.ended or Cause.of(StoreLost, str(error))
             raise status.ended.error(status.generation) from None
@@ -261,6 +273,8 @@ class Store:
                 self._unanswered.end(connection)
             if not connection.in_doubt:
                 self._put_back(connection)
+        if was_retried:
+            self._retried_at = time.monotonic()
         if kind == p.OK:
             return _decode(reply)
         if kind == p.ENDED:

@@ -62,6 +62,8 @@ class StoreConnection:
         self.id = self._number = 0
         self.in_doubt = self._unfinished = False
         """Whether the last request was a write that the store may or may not have applied, or may yet."""
+        self.was_retried = False
+        """Whether the last request took more than one attempt."""
         self.moved_at, self.first_dial_s = 0.0, math.inf
         self._made_at = self._dial_looked_at = now_s()
         self._both_running = RunningClock(store_ran_at())
@@ -85,7 +87,7 @@ class StoreConnection:
         if self._unfinished or (stream and (not stream.fds or (is_old and stream.rest(0)))):
             self.close()
         self._unfinished, self._backoff_s = True, _SHORTEST_BACKOFF_S
-        self._hold_s = p.MAX_HOLD_S * may_hold
+        self._hold_s, self.was_retried = p.MAX_HOLD_S * may_hold, False
         while True:
             self._number += 1
             self._begin_silence(0)
@@ -110,6 +112,7 @@ class StoreConnection:
                 return self._attempt(channel, request)
             except ChannelError as error:
                 self.close()
+                self.was_retried = True
                 self._back_off(error)
             except BaseException:
                 self._dial_looked_at = -math.inf

@@ -277,8 +277,8 @@ class State:
         for key, was_seen in zip(request.keys, seen, strict=True):
             if not was_seen and self._deleted.get(key, _NEVER)[1] > began_by:
                 raise Refused(
-                    f"{key!r} was deleted while this wait was on its way to the store, which cannot be sure"
-                    " that the wait had begun. Delete a key only once its waiters have answered"
+                    f"{key!r} may have been deleted while this wait was on its way to the store."
+                    " Delete a key only once its waiters have answered"
                 )
 
     def _wait(self, client: int, number: int, request: p.Wait, now: float) -> float | None:
