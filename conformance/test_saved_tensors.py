@@ -67,6 +67,12 @@ def test_a_tensor_that_is_more_than_its_elements_is_refused_at_the_save(torch_se
         torch_session.save(torch_session.call(lambda: {"weight": make()}), axis=0).result(120)
 
 
+def test_a_generator_stays_whole(torch_session):
+    value = torch_session.call(lambda: (torch.ones(1), torch.Generator().manual_seed(7)))
+    rows, generator = torch_session.on(0).restore(torch_session.save(value, axis=0).result(120)).get()
+    assert (len(rows), generator.initial_seed()) == (4, 7)
+
+
 def test_overlapping_tensors_are_refused_at_the_save(torch_session):
     views = torch_session.call(lambda: [flat := torch.ones(8), flat[2:4]])
     with pytest.raises(ValueError, match="'1', which overlaps"):

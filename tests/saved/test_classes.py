@@ -3,6 +3,7 @@
 import gc
 import os
 import pickle
+import shutil
 
 import numpy as np
 import pytest
@@ -91,6 +92,50 @@ with oarlock.Session(1) as session:
         print(*(session.call(lambda job: job.cost(), job).get() for job in jobs))
 """
     assert run(SCRIPT + program) == "10 10\n"
+
+
+@pytest.mark.parametrize("number", ["1", "2"])
+def test_the_next_run_finds_its_markers_and_takes_no_namesake_or_other_fields(host, monkeypatch, number):
+    program = """
+from oarlock._codec.values import Serialized
+from tests.saved.stored import save_bytes
+
+FREE, Plain = object(), collections.namedtuple("Twin", "size")
+
+class Twin(Plain):
+    pass
+
+class Table:
+    GONE = object()
+
+    def __init__(self):
+        self.rows = [1, FREE, self.GONE]
+
+    def count(self):
+        return sum(each is not FREE and each is not self.GONE for each in self.rows)
+
+def look(value):
+    table, plain, span, job = value
+    return table.count(), table.rows[1] is FREE, isinstance(plain, Twin), span.start, job == Job(Phase.IDLE)
+
+with oarlock.Session(1, hosts=sys.argv[1:2]) as session:
+    value = Table(), Plain(1), Span(start=1, stop=2), Job(Phase.IDLE)
+    if sys.argv[2] == "1":
+        saved = dataclasses.replace(save_bytes(session, [Serialized(value).whole()]), _contents=None)
+    elif sys.argv[2] == "2":
+        saved = session.save(session.put(value)).result(60)
+    else:
+        sys.exit(print(session.call(look, session.restore(pickle.loads(bytes.fromhex(sys.argv[2])))).get()))
+    print(pickle.dumps(saved).hex())
+"""
+    handle = run(SCRIPT + program, host, number).strip()
+    monkeypatch.setenv("FIELDS", "stop start" if number == "1" else "start stop")
+    assert run(SCRIPT + program, host, handle) == "(1, True, False, 1, True)\n"
+
+
+def test_a_class_that_its_module_keeps_under_another_name_is_saved(local):
+    usage = local.call(shutil.disk_usage, "/")
+    assert local.restore(local.save(usage).result(60)).get().total == usage.get().total
 
 
 def sized(count):

@@ -9,6 +9,7 @@ from hypothesis import strategies as st
 
 import oarlock
 from oarlock import Split
+from oarlock._codec.stored import Reader, Writer
 from oarlock._controller.saved import cuts
 from oarlock._controller.transfer.checkpoint_rules import ranges_of
 from tests.saved.values import LARGE, noise
@@ -34,11 +35,14 @@ def shares(split, workers):
 @given(st.sampled_from(SPLITS), st.integers(1, 8), st.integers(1, 8))
 def test_each_worker_gets_what_a_checkpoint_with_that_split_would_give_it(split, before, after):
     parts = shares(split, before)
-    leaves = [cuts.divide(each, split, (at, before))[0] for at, each in enumerate(parts)]
-    layout = cuts.layout_of(leaves, range(before))
+    divided = [cuts.divide(each, split, (at, before)) for at, each in enumerate(parts)]
+    layout, slices = cuts.layout_of([leaves for leaves, _ in divided], range(before)), [s for _, s in divided]
+    rest = Writer().block(parts[0], slices[0].numbers).whole()
     for share, expected in zip(cuts.pieces_for(layout, after), shares(split, after), strict=True):
-        made = cuts.join(layout, (list(range(before)), share), *parts)
-        assert made.dtype == expected.dtype and np.array_equal(made, expected)
+        plan = list(range(before)), share
+        today = cuts.around_new_slices(Reader(), rest, layout, plan, [each.arrays for each in slices])
+        for made in today, cuts.join(layout, plan, *parts):
+            assert made.dtype == expected.dtype and np.array_equal(made, expected)
 
 
 def test_a_dict_is_cut_anew_by_a_rule_for_more_workers_and_for_fewer():

@@ -92,6 +92,30 @@ def test_equal_objects_functions_and_sets_count_as_equal_on_two_hosts(session):
     assert (len(rows), config.width(), function(), len(words)) == (4, 4, 3, 30)
 
 
+@pytest.mark.parametrize(
+    "dtypes",
+    [
+        {"keys": "f4", "blocks": "i4"},
+        {"images": "u1", "scales": "f4"},
+        {"obs": "i1", "obs_scale": "f4"},
+        {"edge_weight": "i4", "edge_index": "i4"},
+        {"absmax": "f4"},
+    ],
+    ids=" ".join,
+)
+def test_arrays_that_only_resemble_a_quantized_layer_are_cut(session, dtypes):
+    value = moved(session, lambda: {name: np.ones((3, 2), each) for name, each in dtypes.items()}, 0, after=3)
+    assert {len(each) for each in value.get().values()} == {4}
+
+
+def test_slices_of_any_lengths_are_dealt_anew_in_whole_heads(session):
+    def make():
+        return {"q_proj.weight": np.full((4 if rank() == 5 else 6, 2), rank())}
+
+    shares = moved(session, make, Split(0, heads=4), before=3, after=2).gather()
+    assert [each["q_proj.weight"][:, 0].tolist() for each in shares] == [[3] * 6 + [4] * 2, [4] * 4 + [5] * 4]
+
+
 REFUSED = {
     "masked": (lambda: [np.ones(2), np.ma.zeros(2)], 0, "'1', which is a MaskedArray"),
     "in an object": (lambda: [np.ones(2), types.SimpleNamespace(k=np.ones(2))], 0, "a SimpleNamespace"),

@@ -1,5 +1,6 @@
 """What each release stored opens, whole, through the handles that it pickled."""
 
+import asyncio
 import dataclasses
 import json
 import marshal
@@ -17,6 +18,7 @@ from oarlock._compat.marshalled_code import CODE_START
 from oarlock._controller.saved.cuts import Cut, Layout
 from tests.saved import stored_script
 from tests.saved.stored import handle_of, in_script, parts_of, plant, save_bytes
+from tests.support.processes import until
 from tests.support.sessions import works
 
 
@@ -105,6 +107,29 @@ def test_a_quantized_layer_of_format_1_is_not_cut_inside_a_block(four):
     with pytest.raises(oarlock.CommandError, match="load_checkpoint"):
         four.restore(saved).get()
     works(four)
+
+
+def test_a_layer_of_format_1_that_stays_in_step_is_cut_whatever_its_groups(four):
+    layer = {"qweight": np.ones((8, 8), "int32"), "scales": np.ones((2, 8)), "g_idx": np.arange(64)}
+    by_rows = [Cut(oarlock.Split(0), (((0, rows),), ((rows, 2 * rows),))) for rows in (8, 2, 64)]
+    saved = save_bytes(four, [Serialized(layer).whole()] * 2)
+    saved = dataclasses.replace(saved, _contents=None, _layout=Layout(by_rows, (0, 1, 2)))
+    assert list(map(len, four.restore(saved).get().values())) == [4, 1, 32]
+
+
+def test_awaiting_a_restore_of_format_1_holds_up_no_later_call(four, gate):
+    async def main():
+        await four.on(0).aio.send(gate.wait)
+        restoring = asyncio.ensure_future(four.on([0, 1]).aio.restore(saved))
+        try:
+            await asyncio.to_thread(until, lambda: four._queue.sets.latest()[1] > latest)
+            assert await asyncio.wait_for(four.on(1).aio.call(int), 10)
+        finally:
+            gate.open()
+        await restoring
+
+    saved, latest = plant(four, "arrays"), four._queue.sets.latest()[1]
+    asyncio.run(main())
 
 
 def test_unequal_copies_of_a_head_in_format_1_are_not_dropped(four):

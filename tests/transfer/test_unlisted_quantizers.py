@@ -22,7 +22,7 @@ def session():
 
 def assert_only_others_are_converted(session, folder, method, layer):
     arrays = {f"up.{name}": each for name, each in layer.items()}
-    others = {"up.bias": COLUMN[:, 0], "norm.weight": COLUMN[:, 0]}
+    others = dict.fromkeys(["up.bias", "norm.weight", "norm.scale", "block.scale_shift_table"], COLUMN[:, 0])
     write(folder, arrays | others, {"quantization_config": method and {"quant_method": method}})
     share = session.load_checkpoint(folder, dtype="bfloat16").get()
     assert [name for name, each in arrays.items() if share[name].tobytes() != each.tobytes()] == []

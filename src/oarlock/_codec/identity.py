@@ -67,6 +67,16 @@ class _Sentinels:
                 self._add(uid, value := make())
             return value
 
+    def known_as(self, uid: bytes) -> object:
+        return self._objects.get(uid)
+
+    def add_uid(self, uid: bytes, value: object) -> None:
+        """Has what another program knew by that uid arrive as `value`, which keeps its own uid too."""
+        with self._lock:
+            if (earlier := self._objects.get(uid)) is not value and self._uids.get(id(earlier)) == uid:
+                del self._uids[id(earlier)]
+            self._objects[uid] = value
+
     def _add(self, uid: bytes, value: object) -> bytes:
         if len(self._objects) >= self._sweep_at:
             # They cannot be weakly referenced.
@@ -78,6 +88,7 @@ class _Sentinels:
 
 
 _sentinels = _Sentinels()
+marker_uid, marker_known_as, add_marker_uid = _sentinels.uid_of, _sentinels.known_as, _sentinels.add_uid
 
 
 def reduce_unique(value: object, make: Callable[..., object] = object, *arguments: Any) -> tuple[Any, ...]:

@@ -23,6 +23,8 @@ import numpy as np
 from oarlock._codec.arrays import LazyArray, bundled
 from oarlock._codec.attributes import restore, state_of
 from oarlock._codec.blocks import Block, Progress, load
+from oarlock._codec.identity import marker_uid
+from oarlock._codec.names import is_importable, look_up
 from oarlock._codec.pickler import Call, Pickler
 from oarlock._codec.tensors import is_tensor
 from oarlock._compat.torch_tensors import as_tensor_subclass, completed
@@ -81,8 +83,12 @@ class PartPickler(Pickler):
         super().__init__(on_progress)
         self._numbers, self.has_code = numbers, False
         self.classes: list[type] = []
+        self.markers: list[bytes] = []
 
     def reduce_class(self, cls: type) -> Any:
+        in_module = vars(sys.modules[cls.__module__]).copy() if is_importable(cls.__module__) else {}
+        if names := [name for name, each in in_module.items() if each is cls]:
+            return look_up, (f"{cls.__module__}:{names[0]}",)
         self.classes.append(cls)
         return _class_named, (class_name(cls),)
 
@@ -92,6 +98,8 @@ class PartPickler(Pickler):
                 return _array_numbered, (number,)
             arguments = number, type(completed(value)), value.requires_grad
             return _tensor_numbered, arguments, _attributes_of(value), None, None, restore
+        if type(value) is object:
+            self.markers.append(marker_uid(value))
         if type(value) is CodeType:
             self.has_code = True
             return _code_for, (PYTHON, marshal.dumps(value))
@@ -118,10 +126,13 @@ class Writer:
         self._on_progress, self.has_code = on_progress, False
         self.classes: list[type] = []
         """Those that a reader must supply."""
+        self.markers: list[bytes] = []
+        """The uid of each bare `object()`."""
 
     def block(self, value: object, numbers: Mapping[int, int]) -> Block:
         block = Block((pickler := PartPickler(numbers, self._on_progress)).write(value))
         self.classes += pickler.classes
+        self.markers += pickler.markers
         self.has_code |= pickler.has_code
         return block
 

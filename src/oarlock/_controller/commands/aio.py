@@ -81,6 +81,8 @@ class AsyncWorkers:
         restore = Restore(self._queue, self._target._order, not isinstance(self, AsyncStream), saved)
         with restore.staging() as staged:
             await staged
+            if restore.needs_survey:
+                restore.hear(await (await self._ref(restore.survey, False)).aio.gather())
             return await self._ref(restore.adopt, restore.is_one_command)
 
 

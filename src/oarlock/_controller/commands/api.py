@@ -155,6 +155,8 @@ class Workers:
         restore = Restore(self._queue, self._order, not isinstance(self, Stream), saved)
         with restore.staging() as staged:
             staged.result()
+            if restore.needs_survey:
+                restore.hear(restore.survey().gather())
             return restore.adopt()
 
     @property

@@ -1,6 +1,7 @@
 """What a program needs in order to open a saved value's parts: a format, perhaps a Python, and classes.
 
 A script's class is saved as its name, and a restore gives the value the restoring program's class.
+So it is with a *marker*, a bare `object()` that the class's methods may compare with.
 """
 
 from __future__ import annotations
@@ -12,14 +13,17 @@ from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple
 
 from oarlock._codec.classes import registry
-from oarlock._codec.identity import all_classes
+from oarlock._codec.identity import all_classes, marker_known_as
 from oarlock._codec.sent_modules import fields_of
 from oarlock._codec.stored import FORMAT, PYTHON, check_format, check_python, class_name
 from oarlock._codec.stored_format1 import StoredClass
+from oarlock._controller.saved.routes import Route, follow, routes_to
 
 _REMEDY = "Define it at the top of the script, or in a module that workers import, such as one of py_modules"
 _unnamed: dict[bytes, type] = {}
 """By uid, this program's saved classes that their names do not lead to. Nothing else need keep them alive."""
+_markers: set[bytes] = set()
+"""Likewise its saved markers, which need no route here."""
 
 
 class Contents(NamedTuple):
@@ -30,9 +34,11 @@ class Contents(NamedTuple):
     """Empty unless the parts hold code."""
     classes: tuple[tuple[str, bytes, str], ...] = ()
     """Each has a name, a uid in the saving program, and fields."""
+    routes: tuple[tuple[bytes, Route], ...] = ()
+    """By uid, to its markers, and to classes that their names do not lead to. A class may have ()."""
 
     @classmethod
-    def of(cls, classes: Iterable[tuple[str, bytes]], has_code: bool) -> Contents:
+    def of(cls, classes: Iterable[tuple[str, bytes]], markers: Iterable[bytes], has_code: bool) -> Contents:
         """From the names and uids that workers found. Raises `TypeError` if no program could supply one."""
         found: dict[str, tuple[bytes, type]] = {}
         for name, uid in classes:
@@ -45,17 +51,30 @@ class Contents(NamedTuple):
                 raise TypeError(
                     f"the value cannot be saved, since two of its classes are named {_spelled(name)}"
                 )
-        _unnamed.update((uid, own) for name, (uid, own) in found.items() if _at_path(name) is not own)
+        unnamed = {uid: own for name, (uid, own) in found.items() if _at_path(name) is not own}
+        _unnamed.update(unnamed)
+        routes = dict.fromkeys(unnamed, ()) | routes_to(
+            {id(own): uid for uid, own in unnamed.items()}, _modules(found)
+        )
+        known = {id(marker): uid for uid in markers if (marker := marker_known_as(uid))}
+        routes |= routes_to(known, _modules(found) | {name: own for name, (_, own) in found.items()})
+        _markers.update(routes.keys() - unnamed.keys())
         described = tuple((name, uid, _fields(own)) for name, (uid, own) in found.items())
-        return cls(FORMAT, PYTHON * has_code, described)
+        return cls(FORMAT, PYTHON * has_code, described, tuple(routes.items()))
 
-    def classes_here(self) -> dict[Any, type]:
-        """By name. Raises `TypeError` if one is missing, or `ValueError` for another format or Python."""
+    def supplied(self) -> dict[Any, Any]:
+        """This program's classes by name, and its markers by uid.
+
+        Raises `TypeError` if a class is missing, or `ValueError` for another format or Python.
+        """
         check_format(self.format)
         check_python(self.python or PYTHON)
-        classes = {}
+        classes, routes = dict[Any, Any](), dict(self.routes)
+        modules = _modules(name for name, *_ in self.classes)
         for name, uid, fields in self.classes:
-            if (own := _unnamed.get(uid)) is None and (own := _find(name)) is None:
+            route = routes.pop(uid, None)
+            guess = _at_path(name) if route is None else route and follow(route, modules)
+            if (own := _unnamed.get(uid)) is None and (own := _find(name, guess)) is None:
                 raise TypeError(_lacking(name))
             if _fields(own) != fields:
                 raise TypeError(
@@ -63,16 +82,27 @@ class Contents(NamedTuple):
                     "Restore the value with the class as it was, and convert it"
                 )
             classes[name] = own
+        for uid, route in routes.items():  # A program that has no such marker compares nothing with it.
+            if type(marker := follow(route, modules | classes)) is object and uid not in _markers:
+                classes[uid] = marker
         return classes
 
 
-def classes_for_format1(surveys: Sequence[tuple[list[StoredClass], bool]]) -> dict[Any, type]:
-    """By uid. Those parts also hold definitions, which serve if this program has no such class."""
+def supplied_for_format1(surveys: Sequence[tuple[list[StoredClass], bool]]) -> dict[Any, Any]:
+    """Classes and markers by uid. Those parts also hold definitions, which serve where no class here fits."""
     stored = {each.uid: each for classes, _ in surveys for each in classes}
-    by_name = {name: _find(name) for name in {each.name for each in stored.values()}}
+    by_name = {name: _find(name, _at_path(name)) for name in {each.name for each in stored.values()}}
     for names in ([each.name for each in classes] for classes, _ in surveys):
         by_name |= {name: None for name in names if names.count(name) > 1}
-    found = {uid: own for uid, each in stored.items() if (own := by_name[each.name]) is not None}
+    found: dict[bytes, Any] = {}
+    for uid, each in stored.items():
+        if (own := by_name[each.name]) is not None and each.is_like(own, _added_fields(own)):
+            module = sys.modules.get(own.__module__)
+            markers = {
+                key: getattr(own, name, getattr(module, name, None)) for key, name in each.markers.items()
+            }
+            if all(type(marker) is object for marker in markers.values()):
+                found |= {uid: own, **markers}
     lacking = [each for uid, each in stored.items() if uid not in found]
     if not all([can_run for _, can_run in surveys] + [each.can_run for each in lacking]):
         more = "".join(f", or define the class {_spelled(each.name)} here" for each in lacking[:1])
@@ -101,6 +131,19 @@ def _fields(cls: type) -> str:
     return fields_of(cls, (cls.__module__,))
 
 
+def _added_fields(cls: type) -> list[str]:
+    """Those that its bases lack."""
+    inherited = {name for base in cls.__bases__ for name in _fields(base).split(", ")}
+    return [name for name in _fields(cls).split(", ") if name not in inherited]
+
+
+def _modules(classes: Iterable[str]) -> dict[str, object]:
+    """The script, and those of the classes with these names."""
+    return {
+        name: sys.modules.get(name) for name in ("__main__", *(each.partition(":")[0] for each in classes))
+    }
+
+
 def _at_path(name: str) -> object:
     module, _, path = name.partition(":")
     return functools.reduce(
@@ -108,10 +151,10 @@ def _at_path(name: str) -> object:
     )
 
 
-def _find(name: str) -> type | None:
-    """The class that the name leads to, or else the only one that has it, as one in a function may."""
-    if isinstance(found := _at_path(name), type):
-        return found
+def _find(name: str, in_its_place: object) -> type | None:
+    """The class that is where the saver had it, or else the only one of that name, as in a function."""
+    if isinstance(in_its_place, type):
+        return in_its_place
     if len(_own_classes(name)) > 1:
         gc.collect()  # A class is always in a cycle.
     return same[0] if len(same := _own_classes(name)) == 1 else None

@@ -16,7 +16,7 @@ from oarlock._codec.blocks import Progress
 from oarlock._codec.regions import Region
 from oarlock._codec.stored import Reader, Writer, class_name
 from oarlock._codec.tensors import is_tensor
-from oarlock._controller.saved.model_checks import Tensor, check_model, sample_of
+from oarlock._controller.saved.model_checks import Tensor, check_model, sample_of, without_layers_in_step
 from oarlock._controller.saved.slices import Likeness, Slices, called, is_array, is_plain, joined, leaves_of
 from oarlock._controller.transfer.checkpoint_rules import Range, Rule, Split, apply_rule, ranges_of
 
@@ -78,10 +78,7 @@ def divide(
         elif id(leaf) not in digests:
             digests[id(leaf)] = (likeness := likeness_of(leaf)).digest
             with_arrays |= {id(leaf)} if likeness.arrays else set()
-    # A generator's arrays are its own state.
-    ruled = [
-        id(leaf) in with_arrays and not type(leaf).__module__.startswith("numpy.random") for _, leaf in leaves
-    ]
+    ruled = [id(leaf) in with_arrays and not _is_generator(leaf) for _, leaf in leaves]
     if not (names := {name for name, _ in itertools.compress(leaves, ruled)}):
         raise ValueError(
             f"axis needs arrays or tensors, alone or in dicts or lists, not {type(value).__name__}"
@@ -110,6 +107,11 @@ def divide(
         )
     slices.refuse_overlaps(uncut)
     return [*described, Leaf(_STRUCTURE, _WHOLE, "", (), (rest.digest,))], slices
+
+
+def _is_generator(leaf: Any) -> bool:
+    """Its arrays are its own state."""
+    return class_name(type(leaf)).startswith(("numpy.random", "torch._C:Generator"))
 
 
 def _dtype_and_shape(leaf: Any) -> tuple[str, tuple[int, ...]]:
@@ -190,7 +192,8 @@ def _size(ranges: Sequence[Range]) -> int:
 
 def _cut(name: str, split: Split, lengths: tuple[int, ...]) -> Cut:
     length = sum(lengths)
-    if not split.heads and split.parts == 1:
+    is_one_run = split.parts == len(split.layout or "q") == 1 and (split.layout == "q" or not split.kv_heads)
+    if is_one_run and not length % (split.heads or 1):
         return Cut(split, tuple(((sum(lengths[:at]), sum(lengths[: at + 1])),) for at in range(len(lengths))))
     if units := _units(split):  # Several parts may have the same key-value head, so the sum may be too much.
         length = units * (lengths[0] // _size(ranges_of(split, units, len(lengths))[0]))
@@ -213,7 +216,7 @@ def _sample(layout: Layout, leaves: Iterable[tuple[str, str, tuple[int, ...]]]) 
         if index >= 0:
             shape[layout.cuts[index].split.axis or 0] = _length(layout.cuts[index])
         tensors += [(name, dtype, tuple(shape), index)] if dtype else []
-    return sample_of(tensors)
+    return sample_of(tensors, [_length(cut) for cut in layout.cuts])
 
 
 def pieces_for(layout: Layout, workers: int) -> list[list[list[Piece]]]:
@@ -258,7 +261,8 @@ def with_copies(layout: Layout, parts: list[int]) -> list[int]:
 def check_format1(layout: Layout, value: Any, workers: int) -> None:
     """Its layout has no sample, and its save could not be asked for heads. Raises `ValueError`."""
     sample = _sample(layout, ((name, *_dtype_and_shape(leaf)) for name, leaf in leaves_of(value)))
-    check_model(sample, _cuts_for(layout, workers), checks_projections=False)
+    new = _cuts_for(layout, workers)
+    check_model(without_layers_in_step(sample, layout.cuts, new), new, checks_projections=False)
 
 
 def join(layout: Layout, plan: Plan, *values: Any) -> Any:

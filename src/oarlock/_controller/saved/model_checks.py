@@ -5,6 +5,7 @@ from __future__ import annotations
 import re
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from fractions import Fraction
 from typing import TypeAlias
 
 from msgspec.structs import replace
@@ -18,11 +19,17 @@ from oarlock._controller.transfer.checkpoint_rules import Range, Split
 
 Tensor: TypeAlias = tuple[str, str, tuple[int, ...], int]
 """An array's name, its dtype, the shape of the whole, and the index of its cut or else -1."""
+Cuts: TypeAlias = Sequence[tuple[Split, Sequence[tuple[Range, ...]]]]
+"""Each has every worker's ranges."""
+_OF_A_MODEL, _A_SCALE = re.compile("weight|proj"), re.compile("(scale|absmax|codebook|SCB)[^.]*$")
 _NUMBERED = re.compile(r"(.*(?:^|\.)\d+\.)?(.*)", re.DOTALL)
 
 
-def sample_of(tensors: Iterable[Tensor]) -> tuple[Tensor, ...]:
-    """Those that the checks look at. A handle stores these, so one of each kind of layer stands for all."""
+def sample_of(tensors: Iterable[Tensor], lengths: Sequence[int]) -> tuple[Tensor, ...]:
+    """Those that the checks look at. A handle stores these, so one of each kind of layer stands for all.
+
+    `lengths` are those of the cuts' whole axes.
+    """
     layers = defaultdict[str, list[Tensor]](list)
     for tensor in tensors:
         layers[_NUMBERED.sub(r"\1", tensor[0], count=1)].append(tensor)
@@ -30,9 +37,34 @@ def sample_of(tensors: Iterable[Tensor]) -> tuple[Tensor, ...]:
     for prefix, layer in layers.items():
         kinds.setdefault((*((name.removeprefix(prefix), *rest) for name, *rest in layer),), layer)
     sample = [tensor for layer in kinds.values() for tensor in layer]
-    quantized = {name for layer in find_layers(_wholes(sample), False) for name in layer.names.values()}
-    quantized.update(lone_scales((each[0] for each in sample), False))
+    cut, quantized = {name: lengths[index] for name, _, _, index in sample if index >= 0}, set[str]()
+    for found in find_layers(_wholes(sample), False):
+        weight, names = found.names[found.weight], found.names.values()
+        # Most saved values are no models. Other arrays can only part from their scales if the lengths differ.
+        may_part = _OF_A_MODEL.search(weight) or len({cut[name] for name in names if name in cut}) > 1
+        if may_part and any(_A_SCALE.search(name) for name in names if name != weight):
+            quantized.update(names)
+    quantized.update(filter(_OF_A_MODEL.search, lone_scales((each[0] for each in sample), False)))
     return tuple(each for each in sample if each[0] in quantized or is_projection(each[0]))
+
+
+def without_layers_in_step(sample: Sequence[Tensor], *cuts: Cuts) -> list[Tensor]:
+    """For format 1, whose save could not be refused. Each worker has the same fraction of all that is cut.
+
+    That is right in any format, unless ranks share a block, as they may with FP8's `scale_inv`.
+    """
+    indexes, left_out = {name: index for name, _, _, index in sample}, set[str]()
+    for layer in find_layers(_wholes(sample), False):
+        own = {indexes[name] for name in layer.names.values()} - {-1}
+        if "scale_inv" not in layer.names and all(
+            len({_fractions(c[at][1]) for at in own}) < 2 for c in cuts
+        ):
+            left_out.update(layer.names.values())
+    return [each for each in sample if each[0] not in left_out]
+
+
+def _fractions(shares: Sequence[tuple[Range, ...]]) -> tuple[Fraction, ...]:
+    return tuple(Fraction(edge, shares[-1][-1][1] or 1) for runs in shares for run in runs for edge in run)
 
 
 def _wholes(tensors: Iterable[Tensor]) -> dict[str, TensorSlice]:
@@ -41,10 +73,10 @@ def _wholes(tensors: Iterable[Tensor]) -> dict[str, TensorSlice]:
 
 def check_model(
     sample: Sequence[Tensor],
-    cuts: Sequence[tuple[Split, Sequence[tuple[Range, ...]]]],
+    cuts: Cuts,
     checks_projections: bool = True,
 ) -> None:
-    """`cuts` have each worker's ranges. Raises `ValueError`."""
+    """Raises `ValueError`."""
     if not (sample and cuts):
         return
     wholes, splits, parts = _wholes(sample), {}, {}

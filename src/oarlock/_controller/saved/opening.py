@@ -6,6 +6,7 @@ from collections.abc import Mapping
 from typing import Any
 
 from oarlock._codec import stored_format1
+from oarlock._codec.identity import add_marker_uid
 from oarlock._codec.stored import Reader
 from oarlock._collectives.context import current_health
 from oarlock._controller.saved import cuts
@@ -15,16 +16,24 @@ def survey(*parts: memoryview | None) -> list[tuple[list[stored_format1.StoredCl
     return [stored_format1.survey(part, current_health().moved) for part in parts if part is not None]
 
 
-def open_part(classes: Mapping[Any, type], part: memoryview) -> Any:
-    return Reader(classes, on_progress=current_health().moved).read(part)
+def _reader(supplied: Mapping[Any, Any]) -> Reader:
+    """`supplied` has the program's own classes and markers."""
+    for uid, each in supplied.items():
+        if type(each) is object:
+            add_marker_uid(uid, each)
+    return Reader(supplied, on_progress=current_health().moved)
+
+
+def open_part(supplied: Mapping[Any, Any], part: memoryview) -> Any:
+    return _reader(supplied).read(part)
 
 
 def cut_anew(
-    classes: Mapping[Any, type], number: int, layout: cuts.Layout, plan: cuts.Plan, *parts: memoryview | None
+    supplied: Mapping[Any, Any], number: int, layout: cuts.Layout, plan: cuts.Plan, *parts: memoryview | None
 ) -> Any:
     """`number` is the format. A worker that needs fewer parts than others gets None for the rest."""
     health = current_health()
-    reader = Reader(classes, on_progress=health.moved, keeps_apart=True)
+    reader = _reader(supplied)._replace(keeps_apart=True)
     opened = list(map(reader.read, parts[: len(plan[0])]))
     if number == 1:
         value = cuts.join(layout, plan, *opened)

@@ -25,7 +25,7 @@ from oarlock._controller.commands.refs import Ref
 from oarlock._controller.commands.tickets import Ticket, ticket
 from oarlock._controller.saved import cuts, opening
 from oarlock._controller.saved.client import holds_client
-from oarlock._controller.saved.contents import Contents, classes_for_format1
+from oarlock._controller.saved.contents import Contents, supplied_for_format1
 from oarlock._controller.saved.handle import RENEWALS_A_LIFE, Saved
 from oarlock._controller.saved.search import Search
 from oarlock._controller.saved.source_record import Failing
@@ -68,7 +68,8 @@ class Restore:
         self._queue, self._saved, self._saves = queue, saved, queue.streams.pusher.saves
         self._generation, self._pusher = queue.streams.generation, queue.streams.pusher
         contents = saved._contents or Contents()
-        self._format, self._classes = contents.format, contents.classes_here()
+        self._format, self._supplied = contents.format, contents.supplied()
+        self._raw: list[Ref] = []
         self._shares: list[list[list[cuts.Piece]]] = []
         self._needs = [[at] for at in range(len(saved.ranks))]
         """The parts that each worker reads."""
@@ -106,7 +107,7 @@ class Restore:
 
     @property
     def is_one_command(self) -> bool:
-        return not (self._shares or self._classes or self._format == 1)
+        return not (self._shares or self._supplied or self._format == 1)
 
     @contextlib.contextmanager
     def staging(self) -> Iterator[Fetch]:
@@ -340,21 +341,31 @@ class Restore:
         )
         return exchange
 
+    @property
+    def needs_survey(self) -> bool:
+        """If so, gather what `survey` gives, and pass that to `hear` before `adopt`."""
+        return self._format == 1
+
+    @as_one_command()
+    def survey(self) -> Ref:
+        self._raw = [self._scatter(transfer, {}) for transfer in self._transfers]
+        return self._put(opening.survey, *self._raw)
+
+    def hear(self, surveys: list[Any]) -> None:
+        self._supplied = supplied_for_format1([each for own in surveys for each in own])
+
     @as_one_command()
     def adopt(self) -> Ref:
         self._queue.send_place()
-        refs = [self._scatter(transfer, {}) for transfer in self._transfers]
+        refs, self._raw = self._raw or [self._scatter(transfer, {}) for transfer in self._transfers], []
         if self.is_one_command:
             return refs[0]
-        if self._format == 1:
-            surveys = self._put(opening.survey, *refs).gather()
-            self._classes = classes_for_format1([each for own in surveys for each in own])
         if not self._shares:
-            return self._put(opening.open_part, self._classes, *refs)
+            return self._put(opening.open_part, self._supplied, *refs)
         plans = self._scatter(
             0, dict(zip(self._order, zip(self._needs, self._shares, strict=True), strict=True))
         )
-        return self._put(opening.cut_anew, self._classes, self._format, self._saved._layout, plans, *refs)
+        return self._put(opening.cut_anew, self._supplied, self._format, self._saved._layout, plans, *refs)
 
     def _put(self, make: Callable[..., object], *arguments: object) -> Ref:
         ref: Ref = self._queue.command(commands.CALL, self._ranks, make, arguments, {}, commands.PUT)

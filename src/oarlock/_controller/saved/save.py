@@ -108,7 +108,8 @@ class Save:
                 None if self._axis is None else cuts.layout_of([each.leaves for each in taken], self._order)
             )
             classes = (one for each in taken for one in each.classes)
-            contents = Contents.of(classes, any(each.has_code for each in taken))
+            markers = {uid for each in taken for uid in each.markers}
+            contents = Contents.of(classes, markers, any(each.has_code for each in taken))
             home = self._saves.home()
         except Exception as error:
             self._give_up()

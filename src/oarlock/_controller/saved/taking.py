@@ -23,6 +23,7 @@ class Taken(NamedTuple):
     classes: list[tuple[str, bytes]]
     """The names and uids of those that a restore must supply."""
     has_code: bool
+    markers: list[bytes]
 
 
 class _Failed:
@@ -52,4 +53,4 @@ def take_part(value: object, save: str, axis: Any, *order: int) -> object:
     except Exception as error:
         return _Failed(exhaustion(error) or error)
     classes = [(class_name(each), record_of(each).uid) for each in writer.classes]
-    return part.size_bytes, part.digests, leaves, classes, writer.has_code
+    return part.size_bytes, part.digests, leaves, classes, writer.has_code, writer.markers

@@ -21,7 +21,10 @@ _OF_A_QUANTIZER = re.compile(
     r"(?:^|[._])(?:(?:weight|input)[._]+(?:global_)?(?:scale|zero_point|shift)|scale_inv|absmax|quant_map|SCB)"
     r"(?:s|_inv|_2)?$"
 )
-_MAY_BE_A_SCALE = re.compile(r"(?:scale|zero|shift|codebook|absmax|biases)[^.]*$")
+_MAY_BE_A_SCALE = re.compile(
+    r"^(?!.*(?:norm|\bln)[^.]*\.scale$|.*(?:layer|logit|norm)_scale$)"
+    r".*(?:scales?|zeros?|zero_point|codebooks?|absmax|biases)$"
+)
 _MODULE = re.compile(r"(.*?)(?:(?:^|\.)weight\..*|\.?[^.]*)")
 """Some formats keep a layer's tensors below its weight's name, such as `up.weight._data._data`."""
 
