@@ -12,6 +12,8 @@ in their ledgers. So the failure has one place in that stream on all ranks, and 
 **What failed.** A trial counted each worker's failures on all its streams at once. An error on all ranks reaches them at different moments, and bad requests ended six generations in 9 s.
 Sending each worker's failures and progress with every message, as for loads, was weighed on paper. Each bad request would then slow all messages until the controller had settled it.
 
+A save of a bad request's result then counted as half a swap on every stream. A save only reads, so its failure is now entered nowhere.
+
 **What stays open.** Commands that the other stream was given before the controller heard still run over the mixture. A plain swap that succeeds can mix some of those too.
 
 **Test.** `test_another_stream_is_refused_just_until_the_error_is_seen_even_if_only_sync_can`.

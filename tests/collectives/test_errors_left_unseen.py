@@ -6,6 +6,7 @@ import time
 import pytest
 
 import oarlock
+from oarlock._collectives.context import current
 from oarlock._controller.commands import failures
 from oarlock._health import ledger
 from tests.collectives.test_unseen_errors import Unloadable, fail_on, quiet, refused, see, total
@@ -119,6 +120,22 @@ def test_a_replicas_dropped_error_is_not_compared_again_at_every_step(tmp_path):
         step()
         session.on([0, 1]).send(fail_on, [0, 1])
         assert [has_compared(), has_compared()] == [True, False]
+
+
+def test_commands_that_nobody_could_load_are_settled_ahead_of_a_long_queue(gate):
+    """Until then every message and every group's collective lists them all."""
+
+    def unsettled():
+        time.sleep(0.02 * bool(count := len(current().health.misses.known)))
+        return count
+
+    with quiet() as session:
+        session.send(gate.wait)
+        for _ in range(10):
+            session.send(id, Unloadable())
+        last = [session.call(unsettled) for _ in range(1000)][-1]
+        gate.open()
+        assert last.gather() == [0] * 3
 
 
 @pytest.mark.xfail(strict=True, raises=oarlock.CollectiveMismatch, reason="it looks like part of a swap")

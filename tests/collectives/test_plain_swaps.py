@@ -114,6 +114,15 @@ def test_a_supervised_service_goes_on_through_bad_requests_and_clients_that_leav
         see_errors(supervisor.current()[0])
 
 
+def test_a_save_of_a_bad_requests_result_is_no_swap():
+    with quiet(2) as session:
+        stream = session.stream()
+        see(bad := InSteps(session).call(fail_on, [1]))
+        _unread = session.save(bad)
+        session.call(int).gather()
+        assert session.call(total).get() == stream.call(total).get() == 2
+
+
 def weights(model):
     return oarlock.allreduce(model["weight"]).item()
 

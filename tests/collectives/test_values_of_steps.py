@@ -136,12 +136,15 @@ def test_a_broken_step_is_a_failure_at_once_even_for_a_caller_that_never_opened_
             session.on(0).send(send, 1)
             raise TimeoutError
 
-    with failing_session(2) as session, ThreadPoolExecutor(1) as other:
+    def serve():
         for _ in range(3):
             assert list(map(outcome, stages(session, 0))) == [None, 0]
             other.submit(break_off).result()
             assert list(map(outcome, stages(session, 2))) == [REFUSED] * 2
-            session.recover()
+            contextvars.Context().run(session.recover)
+
+    with failing_session(2) as session, ThreadPoolExecutor(1) as other:
+        contextvars.Context().run(serve)
 
 
 def test_an_expired_step_whose_exclusive_half_runs_leaves_no_value(gate):

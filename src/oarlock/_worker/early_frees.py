@@ -102,6 +102,10 @@ class EarlyFrees:
                 made_in = key - self._first_key if freed is key else 0
                 if (last := max(made_in, self._last_uses.pop(key, 0), stated.get(key, 0))) < number:
                     heapq.heappush(self._due, (last, number, key, freed))
+            elif type(key) is int and commands.split_told_key(key)[1] == commands.Told.SETTLED:
+                self._free(
+                    [key]
+                )  # It holds at any moment, and until then each collective lists those misses.
 
     def _keys_in(self, kind: int, detail: int, payload: memoryview) -> Iterable[int]:
         while size_bytes := self._prefix_bytes.get(kind):

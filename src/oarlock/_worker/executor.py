@@ -196,7 +196,7 @@ class Executor:
         try:
             held[key] = result = self._evaluate(detail & ~(PREFETCH | PUT | READS), payload)
         except BaseException as error:
-            failed[key] = (self._report_value if detail & PUT else self._report_call)(number, error)
+            failed[key] = (self._report_value if detail & (PUT | READS) else self._report_call)(number, error)
             if _is_for_a_withdrawal(error):
                 _withdrawn.add(key)
             return

@@ -1,7 +1,7 @@
 """Enters the outcomes of one stream's commands in its ledger, and in the worker's misses.
 
 A value of a `put` or a `scatter` that cannot be loaded has changed nothing, so it is entered in neither. A
-command that needs it is one that cannot be loaded.
+command that needs it is one that cannot be loaded. Nor has a call that only reads, such as that of a save.
 """
 
 from __future__ import annotations
