@@ -233,3 +233,13 @@ def refused(dtype, op):
 )
 def test_a_reduction_without_meaning_is_refused_as_by_gloo(torch_session, dtype, op):
     assert torch_session.call(refused, dtype, op).gather() == [True] * 4
+
+
+@pytest.mark.parametrize("dtype", [torch.float4_e2m1fn_x2, torch.bits8, torch.bits16])
+def test_a_message_may_have_a_dtype_that_numpy_lacks(torch_session, dtype):
+    def move():
+        bits = torch.full([4], rank := dist.get_rank(), dtype=torch.uint8)
+        dist.recv(bits.view(dtype), rank - 1) if rank % 2 else dist.send(bits.view(dtype), rank + 1)
+        return bits.tolist()
+
+    assert torch_session.call(move).gather() == [[0] * 4, [0] * 4, [2] * 4, [2] * 4]

@@ -213,3 +213,47 @@ dist.all_reduce(torch.ones(1))
 dist.get_rank() or print(len(os.read(signals, 10)))
 """
     assert run_script(tmp_path, source) == "[rank 0] 1\n"
+
+
+NATIVE_CALL = """
+import ctypes
+stop = []
+def note(*_):
+    stop.append(True)
+signal.signal(signal.SIGTERM, note)
+dist.barrier()
+def signal_in_the_call():
+    while not oarlock._collectives.context.current().health.is_waiting():
+        time.sleep(0.01)
+    os.kill(os.getpid(), signal.SIGTERM)
+ctypes.CDLL(None).sleep(19) if dist.get_rank() else threading.Thread(target=signal_in_the_call).start()
+dist.all_reduce(x := torch.ones(1))
+dist.get_rank() or print(stop, x.item())
+"""
+
+
+def test_a_script_that_sets_a_flag_saves_though_no_rank_could_run_its_handler(tmp_path):
+    assert run_script(tmp_path, NATIVE_CALL) == "[rank 0] [True] 2.0\n"
+
+
+@pytest.mark.parametrize("call", ["dist.all_reduce(x)", "dist.all_reduce(x, async_op=True).wait()"])
+def test_after_a_peers_death_a_handler_finds_the_tensor_as_it_was_or_whole(tmp_path, call):
+    source = f"""
+x = torch.ones(32_000_000)
+def save(*_):
+    print(bool(x.min() == x.max()), flush=True)
+    os._exit(0)
+def die_half_way(values):
+    while values[::100_000].sum() < 400:
+        pass
+    os.kill(os.getpid(), signal.SIGKILL)
+if dist.get_rank():
+    threading.Thread(target=die_half_way, args=[x.numpy()]).start()
+else:
+    signal.signal(signal.SIGTERM, save)
+{call}
+time.sleep(60)
+"""
+    with pytest.raises(subprocess.CalledProcessError) as caught:
+        run_script(tmp_path, source)
+    assert caught.value.stdout == "[rank 0] True\n"

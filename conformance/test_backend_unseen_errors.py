@@ -57,3 +57,75 @@ def test_a_refused_collective_fails_its_command_and_the_session_lives(session, f
         with pytest.raises(oarlock.CommandError, match=text):
             session.sync()
     assert session.call(add_up, form).get() == 2
+
+
+def layers(wrap=None):
+    torch.manual_seed(0)
+    model = torch.nn.Sequential(torch.nn.Linear(4, 4), torch.nn.Linear(4, 4)).double()
+    return wrap(model) if wrap else model
+
+
+def shard(model):
+    from torch.distributed.fsdp import fully_shard
+
+    mesh = dist.device_mesh.init_device_mesh("cpu", (2,))
+    for module in *model, model:
+        fully_shard(module, mesh=mesh)
+    return model
+
+
+def forward(model):
+    model.zero_grad()
+    return model(torch.ones(1, 4).double()).square().sum()
+
+
+def step(model):
+    forward(model).backward()
+    gradients = [each.grad for each in model.parameters()]
+    return [getattr(each, "full_tensor", each.detach)().sum().item() for each in gradients]
+
+
+@pytest.mark.parametrize("wrap", [torch.nn.parallel.DistributedDataParallel, shard])
+def test_a_refused_step_of_a_parallel_model_says_so_and_can_be_issued_again(session, wrap):
+    with session.busy(120):
+        model = session.call(layers, wrap)
+        for _ in range(3):
+            failed = session.call(fail_on_rank_1)
+            refused = session.call(step, model).fetch().exception()
+            assert failed.fetch().exception() and isinstance(refused.exception, oarlock.CollectiveRefused)
+            assert session.call(step, model).get() == pytest.approx(step(layers()))
+
+
+class Summing(torch.autograd.Function):
+    """As in tensor parallelism."""
+
+    @staticmethod
+    def forward(context, x):
+        return x.clone()
+
+    @staticmethod
+    def backward(context, gradient):
+        dist.all_reduce(gradient.clone())
+        return gradient
+
+
+def shard_with_a_sum(model):
+    """By the time of the sum, the last layer has a gradient that has yet to be reduced."""
+    from torch.distributed.fsdp import fully_shard
+
+    model[0].register_forward_hook(lambda module, inputs, output: Summing.apply(output))
+    return fully_shard(model, mesh=dist.device_mesh.init_device_mesh("cpu", (2,)))
+
+
+@pytest.mark.parametrize("wrap", [shard, shard_with_a_sum])
+def test_a_sharded_model_whose_backward_pass_was_refused_trains_only_after_a_reset(session, wrap):
+    with session.busy(120):
+        model = session.call(layers, wrap)
+        loss, failed = session.call(forward, model), session.call(fail_on_rank_1)
+        refused = session.call(torch.Tensor.backward, loss).fetch().exception()
+        assert failed.fetch().exception() and isinstance(refused.exception, oarlock.CollectiveRefused)
+        with pytest.raises(oarlock.CommandError, match="reset_iter_state"):
+            session.call(step, model).get()
+        session.send(lambda model: model.reset_iter_state(), model)
+        for _ in range(2):
+            assert session.call(step, model).get() == pytest.approx(step(layers()))

@@ -460,6 +460,41 @@ def test_a_restart_runs_no_other_weights_or_configuration_than_the_other_replica
             checkpoint.with_new_weights()
 
 
+def test_a_restart_refuses_other_weights_of_the_same_size_and_date(llama, tmp_path):
+    checkpoint = Checkpoint(str(shutil.copytree(llama[0].folder, tmp_path, dirs_exist_ok=True)))
+    with supervise(checkpoint, Settings(cache_tokens=640, workers=1)) as supervisor:
+        before = (path := next(tmp_path.glob("*.safetensors"))).stat()
+        path.write_bytes(path.read_bytes()[:-4] + b"1234")
+        os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+        with pytest.raises(oarlock.Refused, match="send SIGHUP"):
+            supervisor.replace()
+
+
+def test_a_text_stays_on_a_retired_replica_while_no_other_has_its_weights(llama, smol, tmp_path):
+    new, expected = write_model(tmp_path, smol, "llama", seed=1)
+    updated, may_fail = [], threading.Event()
+
+    def fail_on_the_second(replica):
+        updated.append(replica)
+        if len(updated) == 2 and may_fail.wait(200):
+            raise ValueError("planted")
+        load(new, replica)
+
+    async def main():
+        async with running(llama[0], workers=1, replicas=2) as (engine, supervisor):
+            update = asyncio.create_task(supervisor.update_async(fail_on_the_second))
+            await until(lambda: len(updated) == 2)
+            with held(session := updated[0].workers.session, session):
+                first = await anext(tokens := engine.generate(*TEXTS[SHORT], Sampling()))
+                may_fail.set()
+                with pytest.raises(ValueError, match="planted"):
+                    await update
+                assert await collect(engine, *TEXTS[SHORT]) == llama[1][SHORT]
+            assert [first, *await read(tokens)] == expected[SHORT]
+
+    asyncio.run(main())
+
+
 @pytest.mark.parametrize(("temperature", "top_p"), [(1, 1), (0.5, 1), (2, 0.7), (1, 0)])
 def test_tokens_are_drawn_with_the_chances_that_transformers_gives(temperature, top_p):
     logits, draws = torch.tensor([0.5, -1, 2, 1, -30, 0]), 4000

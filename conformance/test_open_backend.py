@@ -15,12 +15,6 @@ SCRIPTS = {
 groups = [dist.new_group() for _ in range(16)][:: 1 if dist.get_rank() else -1]
 [work.wait() for work in [dist.all_reduce(torch.ones(1), group=each, async_op=True) for each in groups]]
 """,
-    "CommDebugMode sees only functional collectives": """
-from torch.distributed.tensor.debug import CommDebugMode
-with CommDebugMode() as mode:
-    dist.all_reduce(torch.ones(1))
-assert mode.get_total_counts()
-""",
     "a barrier fills no irecv": """
 for _ in range(20):
     x = torch.full([1 << 22], float(rank := dist.get_rank()))

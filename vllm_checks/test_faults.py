@@ -1,6 +1,6 @@
 """Requests outlive their workers.
 
-These run in float32. In bfloat16, a cache that is computed again differs enough to change a close choice.
+Most run in float32. In bfloat16, a cache that is computed again differs enough to change a close choice.
 """
 
 import contextlib
@@ -143,6 +143,64 @@ def test_a_request_that_kills_its_workers_fails_and_the_server_lives():
             server.tokens("Hello", 8, vllm_xargs={"poison": 1})
         assert "lost 4 times in a row" in server.log
         assert server.tokens("Hello", 8) == before
+
+
+def test_a_thinking_budget_goes_on_where_it_was():
+    def ask():
+        texts = [[] for _ in budgets]
+        streams = [
+            server.stream(
+                "Why do boats float?\n<think>", 130, thinking_token_budget=each, repetition_penalty=1.3
+            )
+            for each in budgets
+        ]
+        return texts, [pool.submit(text.extend, each) for text, each in zip(texts, streams, strict=True)]
+
+    # At the fault, the first has had its closing phrase, the second is in it, and the third still thinks.
+    budgets, phrase = (0, 45, 80), "".join(f" {number}" for number in range(30)) + "</think>"
+    config = json.dumps({"reasoning_start_str": "<think>", "reasoning_end_str": phrase})
+    with (
+        ThreadPoolExecutor(3) as pool,
+        Server(GPT2, 2, *FLAGS, f"--reasoning-config={config}", OMP_NUM_THREADS="1") as server,
+    ):
+        (pids,) = server.ready().sessions(1)
+        expected, jobs = ask()
+        assert not any(job.result() for job in jobs)
+        assert all(str(expected[0][:30])[1:-1] in str(each) for each in expected)
+        texts, jobs = ask()
+        server.wait_for(lambda: len(texts[1]) >= 55)
+        os.kill(pids[0], signal.SIGKILL)
+        assert not any(job.result() for job in jobs)
+        assert texts == expected and server.log.count("Requests now run") == 2
+
+
+def test_no_token_is_lost_or_repeated_in_bfloat16_on_a_server_of_two_sequences():
+    """Counting has no close choices, so the last bits of the cache do not matter."""
+    prompt = ", ".join(map(str, range(1, 21)))
+    flags = "--enforce-eager", "--dtype=bfloat16", "--max-num-seqs=2", "--max-num-batched-tokens=8"
+    with Server(GPT2, 2, *flags, OMP_NUM_THREADS="1") as server:
+        (pids,) = server.ready().sessions(1)
+        expected, tokens = server.tokens(prompt, COUNT), []
+        assert len(set(expected)) == COUNT // 2 + 1
+        for token in server.stream(prompt, COUNT):
+            tokens.append(token)
+            if len(tokens) == 5:
+                os.kill(pids[1], signal.SIGKILL)
+        assert tokens == expected and server.log.count("Requests now run") == 2
+
+
+def test_a_long_prompt_outlives_four_faults_with_good_steps_between():
+    def has_good_steps(turn):
+        parts = server.log.split("Requests now run")
+        return len(parts) > turn and parts[-1].count(" 8 context tokens") >= 3
+
+    flags = "--max-num-batched-tokens=8", "--enable-logging-iteration-details"
+    with ThreadPoolExecutor(1) as pool, Server(GPT2, 1, *FLAGS, *flags, OMP_NUM_THREADS="1") as server:
+        answer = pool.submit(server.ready().tokens, list(range(600)), 5)
+        for turn in range(1, 5):
+            server.wait_for(lambda turn=turn: has_good_steps(turn))
+            os.kill(server.loading_workers()[-1], signal.SIGKILL)
+        assert len(answer.result()) == 5 and server.log.count("Requests now run") == 5
 
 
 def test_a_server_that_cannot_get_workers_gives_up(tmp_path):

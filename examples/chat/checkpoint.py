@@ -5,12 +5,14 @@
 """
 
 import contextlib
+import hashlib
 import json
 import os
 import secrets
 from pathlib import Path
 
 import torch
+import xxhash
 from huggingface_hub import hf_hub_download
 from huggingface_hub.errors import EntryNotFoundError
 from transformers import AutoConfig, AutoModelForCausalLM, AutoTokenizer, GenerationConfig
@@ -31,7 +33,7 @@ class Checkpoint:
     def __init__(self, source: str = DEFAULT_MODEL) -> None:
         self.name = source
         self.version = secrets.token_bytes(16)
-        """Of the weights. It is new for each reading, since sizes and dates cannot prove files equal."""
+        """Of the weights. It is new for each reading."""
         # A link may come to point at other weights, which only an update may bring in.
         self.folder = Path(source).resolve() if os.path.exists(source) else _download(source)
         try:
@@ -92,9 +94,10 @@ class Checkpoint:
         tokens = self.tokenizer.get_vocab(), self.tokenizer.chat_template, self.end_tokens
         return self.shape, self.context_tokens, *tokens
 
-    def _file_versions(self) -> dict[str, tuple[int, int]]:
+    def _file_versions(self) -> dict[str, tuple[bytes, int]]:
+        """The date also gives away most files that were changed during a load, and changed back."""
         paths = {each.path for each in oarlock.checkpoint_tensors(self.folder).values()}
-        return {path: (os.stat(path).st_size, os.stat(path).st_mtime_ns) for path in paths}
+        return {path: (_digest(path), os.stat(path).st_mtime_ns) for path in paths}
 
     def rule(self, name: str) -> object:
         """How `load_checkpoint` splits a tensor."""
@@ -122,6 +125,11 @@ class Checkpoint:
                 raise ValueError(f"none of its files has the tensor {name}")
             if found[name] != list(parameter.shape):
                 raise ValueError(f"{name} is {found[name]}, but config.json needs {list(parameter.shape)}")
+
+
+def _digest(path: str) -> bytes:
+    with open(path, "rb") as file:
+        return hashlib.file_digest(file, xxhash.xxh3_128).digest()
 
 
 def _check_arithmetic(config: AutoConfig) -> None:

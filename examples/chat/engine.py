@@ -2,11 +2,13 @@
 
 - A text runs inside one `use` block. So the supervisor spreads the texts, and changes no weights under one.
 - On its next replica a text goes on from its own tokens and its saved pages, so none is repeated or dropped.
+- A text that has begun leaves live workers only for others that have the same weights.
 - Only a new text is refused for lack of room. One that has begun goes before those.
 - Everything here runs on the event loop, and nothing blocks it.
 """
 
 import asyncio
+import contextlib
 import math
 import time
 from collections.abc import AsyncGenerator, Collection, Sequence
@@ -21,6 +23,7 @@ from .saved_pages import SavedPages
 MAX_FAILED_STEPS = 4
 """In a row. A text that itself kills workers, as by exhausting their memory, must not do so for ever."""
 POLL_S = 0.1
+SET_UP_ERRORS = oarlock.OarlockError, OSError, ValueError
 
 
 class Engine:
@@ -57,18 +60,23 @@ class Engine:
         prompt_length, checkpoint = len(text.tokens), None
         while not text.is_complete:
             try:
-                async with self._supervisor.use(timeout_s=min(text.patience_s, PATIENCE_S)) as replica:
+                async with contextlib.AsyncExitStack() as block:
+                    use = self._supervisor.use(timeout_s=min(text.patience_s, PATIENCE_S))
+                    replica = await block.enter_async_context(use)
                     if len(text.tokens) > prompt_length and replica.workers.checkpoint is not checkpoint:
-                        raise Unavailable("its workers were lost, and the others have new weights")
+                        raise Unavailable("its workers were lost, and the others have different weights")
                     checkpoint = replica.workers.checkpoint
-                    await self._try_on(replica, text)
-            except (oarlock.OarlockError, OSError, ValueError) as error:
+                    while replica and not text.is_complete:
+                        replica = await self._try_on(replica, block, text, prompt_length)
+            except SET_UP_ERRORS as error:
                 refusal = Full if text.is_new and isinstance(error, TimeoutError) else Unavailable
                 raise refusal(f"no workers are ready: {error}") from error
             await self._wait_if_displaced(text)
 
-    async def _try_on(self, replica: Replica, text: Text) -> None:
-        """Returns when the text is complete, or should ask for a replica again."""
+    async def _try_on(
+        self, replica: Replica, block: contextlib.AsyncExitStack, text: Text, prompt_length: int
+    ) -> Replica | None:
+        """Returns the replica that `block` has moved to. Otherwise the text is complete, or asks again."""
         if text.is_new and self._displaced:
             raise Full("texts that have lost their workers are waiting for room")
         running = asyncio.create_task(replica.batch.run(text, self.saved))
@@ -77,7 +85,10 @@ class Engine:
                 # The supervisor leaves a silent, slow or draining host before any step fails.
                 if not self._supervisor.is_serving(replica):
                     text.start_by = math.inf
-                    return
+                    if len(text.tokens) == prompt_length:
+                        return None
+                    if successor := await self._move(block, replica):
+                        return successor
             running.result()
         except Full:
             if text.is_new:
@@ -92,6 +103,18 @@ class Engine:
                 raise Unavailable(f"the workers failed {MAX_FAILED_STEPS} times in a row: {error}") from error
         finally:
             _abandon(running)
+        return None
+
+    async def _move(self, block: contextlib.AsyncExitStack, replica: Replica) -> Replica | None:
+        """Moves `block` to another replica with the same weights, if one serves now."""
+        with contextlib.suppress(*SET_UP_ERRORS):
+            async with contextlib.AsyncExitStack() as new_block:
+                other = await new_block.enter_async_context(self._supervisor.use(timeout_s=0))
+                if other is not replica and other.workers.checkpoint is replica.workers.checkpoint:
+                    await block.aclose()
+                    block.push_async_exit(new_block.pop_all())
+                    return other
+        return None
 
     async def _wait_if_displaced(self, text: Text) -> None:
         if text in self._displaced:

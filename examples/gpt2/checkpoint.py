@@ -95,8 +95,9 @@ class _WeightsFile:
 
 
 def _version(file: int | str) -> tuple[int, ...]:
+    """A writer can set the date of the contents back, but not that of the last change."""
     status = os.stat(file)
-    return status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns
+    return status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
 
 
 class Checkpoint:

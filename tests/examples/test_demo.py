@@ -221,11 +221,15 @@ def test_weights_that_were_only_touched_still_load(checkpoint, tmp_path):
     assert np.array_equal(checkpoint.shard(0, 1)["wte.weight"], WEIGHTS["wte.weight"])
 
 
-def test_a_restart_is_refused_after_the_weights_are_overwritten(checkpoint, tmp_path):
+@pytest.mark.parametrize("keeps_date", [False, True])
+def test_a_restart_is_refused_after_the_weights_are_overwritten(checkpoint, tmp_path, keeps_date):
     with open_service(checkpoint, 2) as service:
-        with open(tmp_path / "model.safetensors", "r+b") as file:
+        before = (path := tmp_path / "model.safetensors").stat()
+        with open(path, "r+b") as file:
             file.seek(-1000, os.SEEK_END)
             file.write(bytes(1000))
+        if keeps_date:
+            os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
         os.kill(service.supervisor.current().session.members[0].pid, signal.SIGKILL)
         with pytest.raises(oarlock.Refused, match="overwritten"):
             list(service.generate(list(PROMPT.encode()), NEW_TOKENS))

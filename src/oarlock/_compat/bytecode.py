@@ -88,3 +88,11 @@ def is_generated(function: types.FunctionType) -> bool:
     """Whether `dataclass` or `namedtuple` wrote the function."""
     module = str(function.__globals__.get("__name__"))
     return function.__code__.co_qualname.startswith("__create_fn__.") or module.startswith("namedtuple_")
+
+
+def seems_to_call_only(code: types.CodeType, names: frozenset[str]) -> bool:
+    """Whether it raises nothing itself, and reads one of those names for each call that it makes."""
+    instructions = list(dis.get_instructions(code))
+    calls = sum(each.opname.startswith("CALL") for each in instructions)
+    reads = sum(each.opcode in dis.hasname and each.argval in names for each in instructions)
+    return calls == reads and not any(each.opname == "RAISE_VARARGS" for each in instructions)

@@ -28,3 +28,8 @@ def route_handlers(run: Callable[[Any, int, Any], object]) -> None:
     for number in signal.valid_signals():
         if callable(handler := look_up(number)):
             install_routed(number, handler)
+
+
+def has_handler(number: int) -> bool:
+    """`signal.getsignal` takes microseconds, to try the handler as a member of an enum."""
+    return callable(sys.modules["_signal"].getsignal(number))

@@ -88,6 +88,43 @@ def profiler_test() -> Callable[[], bool]:
     return test
 
 
+def mode_test() -> Callable[[], bool]:
+    """Says whether a dispatch mode would see the calling thread's next operator."""
+    native = sys.modules["torch"]._C
+    count, is_excluded = native._len_torch_dispatch_stack, native._dispatch_tls_is_dispatch_key_excluded
+    return lambda: count() > 0 and not is_excluded(native.DispatchKey.Python)
+
+
+def dispatch_mode_class() -> Any:
+    from torch.utils._python_dispatch import TorchDispatchMode
+
+    return TorchDispatchMode
+
+
+@functools.cache
+def parameters_of(operator: Any) -> tuple[list[str], int]:
+    """Their names, and how many results it has."""
+    schema = operator._schema
+    return [each.name for each in schema.arguments], len(schema.returns)
+
+
+@functools.cache
+def _c10d_library() -> Any:
+    """Its kernels last only as long as it does."""
+    return sys.modules["torch"].library.Library("c10d", "IMPL")
+
+
+def put_before_device_kernels(operator: Any, kernel: Callable[..., Any]) -> None:
+    """Once modes have seen that `c10d` operator, it calls `kernel(go_on_natively, *args)`."""
+    native = sys.modules["torch"]._C
+    later = native._dispatch_keyset_full_after(native.DispatchKey.BackendSelect)
+
+    def call(keys: Any, *args: Any) -> Any:
+        return kernel(lambda: operator.redispatch(keys & later, *args), *args)
+
+    _c10d_library().impl(operator, call, "BackendSelect", with_keyset=True)
+
+
 def set_object_pickler(pickler: Callable[[Any], Any]) -> None:
     """Torch's object collectives then call `pickler(file).dump(value)`."""
     vars(sys.modules[C10D_MODULE])["_pickler"] = pickler
@@ -131,10 +168,11 @@ class WorkRegistry:
 
 
 @functools.cache
-def restore_interrupts_in_backward() -> None:
+def restore_errors_in_backward(on_error: Callable[[Exception], None]) -> None:
     """Has `backward` raise a signal handler's `KeyboardInterrupt` or `SystemExit` as itself.
 
     DDP's native reducer reads our futures with Python, which lets handlers run. It keeps only their text.
+    `on_error` first gets any error, and may raise another.
     """
     autograd: Any = sys.modules["torch.autograd"]
     run = autograd._engine_run_backward
@@ -143,7 +181,10 @@ def restore_interrupts_in_backward() -> None:
     def run_backward(*args: Any, **kwargs: Any) -> Any:
         try:
             return run(*args, **kwargs)
-        except RuntimeError as error:
+        except Exception as error:
+            on_error(error)
+            if not isinstance(error, RuntimeError):
+                raise
             what = str(error).partition("\n\nAt:\n")[0].removeprefix("Cannot extract tensors from value: ")
             kind, _, text = what.partition(": ")
             if kind == "KeyboardInterrupt":

@@ -5,17 +5,20 @@ Everything here checks its arguments, so that a bad call raises before its rank 
 
 from __future__ import annotations
 
+import contextlib
+import functools
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 import numpy as np
 import torch
 
-from oarlock._codec.tensors import array_at, plain_elements, to_array
+from oarlock._codec.tensors import array_at, dtype_named, plain_elements, to_array
 from oarlock._collectives.buffers import contiguous, deliver, writable
 from oarlock._collectives.context import current_health
 from oarlock._compat.torch_tensors import completed, lacks_elements, outside_gradient_transforms
 
+_BITS = {1: torch.uint8, 2: torch.int16, 4: torch.int32}
 _MAX_OVERLAP_WORK: Any = 1000
 """Without it, NumPy would compare only bounds."""
 
@@ -29,6 +32,18 @@ def readable(tensor: Any) -> np.ndarray:
     if elements := plain_elements(tensor, flat=True):
         return array_at(elements)
     return flat(_real(to_array(_local(tensor))))
+
+
+def as_bits_if_opaque(tensor: Any) -> Any:
+    """For a message, which needs no arithmetic. NumPy has no dtype for such as packed FP4."""
+    return tensor.view(_BITS[tensor.element_size()]) if _is_opaque(tensor.dtype) else tensor
+
+
+@functools.cache
+def _is_opaque(dtype: Any) -> bool:
+    with contextlib.suppress(TypeError):
+        return bool(dtype_named(str(dtype).removeprefix("torch.")).itemsize != dtype.itemsize)
+    return "qint" not in str(dtype) and "quint" not in str(dtype)  # Their scales would be left behind.
 
 
 def copied(tensor: Any, unless_in: Sequence[np.ndarray]) -> np.ndarray:

@@ -12,9 +12,10 @@ from typing import Any
 import torch
 
 from oarlock._collectives.handles import communicating_for_torch
-from oarlock._compat.torch_distributed import profiler_test
+from oarlock._compat.torch_distributed import mode_test, profiler_test
 from oarlock._compat.torch_tensors import lacks_elements, recording_test
 from oarlock._torch.arrays import NotInMemory
+from oarlock._torch.dispatch import through_dispatcher
 from oarlock._torch.work import Finished
 
 _OWN_NAMES = {
@@ -31,13 +32,13 @@ _OWN_NAMES = {
 }
 """For the keywords of torch's overloads, where a method has no parameter of the same name."""
 _TIMEOUTS = timedelta, float, NoneType
-is_profiling, is_recording = profiler_test(), recording_test()
+is_profiling, is_recording, is_in_mode = profiler_test(), recording_test(), mode_test()
 
 
 def operation(method: Callable[..., Any]) -> Callable[..., Any]:
     """Takes torch's keywords, ignores a `timeout`, and does nothing if all tensors are meta or fake.
 
-    The call bypasses torch's dispatcher, so neither its profiler nor a graph that it records would see it.
+    The call goes through torch's dispatcher only for a dispatch mode. A recorded graph could not replay it.
     """
     own = inspect.signature(method).parameters
 
@@ -49,6 +50,8 @@ def operation(method: Callable[..., Any]) -> Callable[..., Any]:
                 f"a traced or exported graph cannot hold the oarlock backend's {method.__name__}: "
                 "use torch.distributed._functional_collectives, or call it outside the graph"
             )
+        if is_in_mode() and not _all_lack_elements([*args, *named.values()]):
+            return through_dispatcher(method.__name__, *args, **named)
         if named:
             named = {name if name in own else _OWN_NAMES.get(name, name): named[name] for name in named}
         if isinstance(args[-1], _TIMEOUTS):

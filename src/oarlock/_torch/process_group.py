@@ -38,11 +38,12 @@ from oarlock._compat.torch_distributed import (
 from oarlock._native import is_in_command, recv_at, send_array, send_at
 from oarlock._os.process_control import move_heap_to_huge_pages
 from oarlock._torch import operations
-from oarlock._torch.arrays import copied, memory_of, readable, target
-from oarlock._torch.call_forms import is_profiling, operation
+from oarlock._torch.arrays import as_bits_if_opaque, copied, memory_of, readable, target
+from oarlock._torch.call_forms import is_in_mode, is_profiling, operation
 from oarlock._torch.group_streams import GroupStreams
 from oarlock._torch.operations import Collective, Members, Read
 from oarlock._torch.reduce_ops import SUMS
+from oarlock._torch.spares import may_be_saved, undone_on_failure
 from oarlock._torch.work import BlockWork, CollectiveWork, Finished, TransferWork
 from oarlock._torch.work_registry import show_to_graphs, unfinished_results
 from oarlock.errors import SessionEnded
@@ -143,6 +144,8 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
             for collective in collectives:
                 collective(group)
 
+        if self._streams and may_be_saved():
+            run = undone_on_failure(run, results, context.health.moved)
         if getattr(options, "asyncOp", True):
             group._comm.check_targets("an asynchronous collective")
             work = CollectiveWork(context, run, results)
@@ -305,7 +308,8 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
 
     @operation
     def send(self, tensors: list[Any], destination: int, tag: int = 0) -> Any:
-        p2p, peer, tensor = current().p2p, self._members.session_rank(destination), _only(tensors)
+        p2p, peer = current().p2p, self._members.session_rank(destination)
+        tensor = as_bits_if_opaque(_only(tensors))
         if (elements := plain_elements(tensor, True)) and send_at(peer, elements, tag, self._scope, "array"):
             return Finished([])
         if send_array(peer, array := readable(tensor), tag, self._scope, "array"):
@@ -326,7 +330,7 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         return self._receive(_only(tensors), others, tag)
 
     def _receive(self, tensor: Any, peers: list[int], tag: int) -> Any:
-        p2p, array = current().p2p, target(tensor)
+        p2p, array = current().p2p, target(as_bits_if_opaque(tensor))
         transfer = p2p.irecv(array.ravel(), peers, self._scope, tag)
         work = TransferWork(p2p, transfer, self._members.ranks, None if array.flags.c_contiguous else array)
         return show_to_graphs(self._message(work), [tensor])
@@ -359,7 +363,7 @@ def _all_reduce(tensor: Any, op: Any = _SUM, group: Any = None, async_op: bool =
         and is_in_command()
         and type(chosen := dist.group.WORLD if group is None else group) is ProcessGroup
         and not _coalescing
-        and not is_profiling()
+        and not (is_profiling() or is_in_mode() or (chosen._streams and may_be_saved()))
         and not _has_torch_function(tensor)
         and (found := chosen._plain_sum(tensor))
     ):
@@ -393,7 +397,7 @@ def _plain_message(
         and type(rank) is int
         and rank in group._live_ranks
         and is_in_command()
-        and not is_profiling()
+        and not (is_profiling() or is_in_mode())
         and not _has_torch_function(tensor)
         and (elements := plain_elements(tensor, True))
     ):

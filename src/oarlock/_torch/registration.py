@@ -24,7 +24,7 @@ from oarlock._compat.torch_distributed import (
     C10D_MODULE,
     override_device_backends,
     rendezvous_handlers,
-    restore_interrupts_in_backward,
+    restore_errors_in_backward,
     set_object_pickler,
 )
 from oarlock._compat.torch_tensors import LAZY_RESULTS_MODULE, complete_before_pickling
@@ -107,6 +107,7 @@ def _route_for_save(group: Any) -> Any:
 
 
 def _create_group(options: Any, backend_options: Any) -> Any:
+    from oarlock._torch.backward import raise_refusal
     from oarlock._torch.operations import Members
     from oarlock._torch.process_group import ProcessGroup
 
@@ -124,7 +125,7 @@ def _create_group(options: Any, backend_options: Any) -> Any:
         )
     if _streams:
         _streams.allow_stall(options.timeout)
-        restore_interrupts_in_backward()
+    restore_errors_in_backward(raise_refusal)
     members, name = Members(ranks, options.group_rank), options.group_id
     return ProcessGroup(options.store, members, name, _label(name, ranks, is_default), is_default, _streams)
 

@@ -20,7 +20,8 @@ from oarlock._collectives.p2p import PointToPoint, Transfer
 from oarlock._compat.torch_compiler import hide_from_compiler
 from oarlock._torch import work_registry
 from oarlock._torch.futures import new_future
-from oarlock.errors import CollectiveRefused
+from oarlock._torch.spares import await_undoing
+from oarlock.errors import CollectiveRefused, SessionEnded
 
 
 class Finished(dist.Work):  # type: ignore[misc]
@@ -92,7 +93,11 @@ class CollectiveWork(dist.Work):  # type: ignore[misc]
         """As with gloo, the callbacks of its future have then run too."""
         self._queue.driver.note_wait(self.request)
         if not self.request.done:
-            _wait(self._queue.wait, self.request, timeout)
+            try:
+                _wait(self._queue.wait, self.request, timeout)
+            except SessionEnded:
+                await_undoing()
+                raise
         if self._error is not None:
             with contextlib.suppress(ValueError):
                 self._health.unheard.remove(self._error)

@@ -18,6 +18,7 @@ from types import FrameType
 from oarlock._collectives.context import this_worker
 from oarlock._collectives.held_signals import held_longer_than, survived
 from oarlock._collectives.nonblocking import waiting_with_timeout
+from oarlock._compat.bytecode import seems_to_call_only
 from oarlock._compat.threads import waits_for_a_thread
 from oarlock._health.status_table import ALL_BLOCKED_NS, MAIN_WAIT_NS
 from oarlock._health.stream_health import StreamHealth
@@ -32,6 +33,7 @@ _NOT_FOR_WORK = {*_REQUESTS_TO_STOP, signal.SIGCHLD, INTERRUPT_SIGNAL}
 _MOST_HELD_S = SCRIPT_EXIT_S / 2
 """A script that was told to stop has the other half of its time to save."""
 _GOES_ON_KEY = "oarlock.run/goes on after signal {:d}"
+_FLAGS_AND_LOGS = frozenset({"set", "append", "add", "print", "debug", "info", "warning"})
 _WAITING_MODULES = "oarlock._collectives.", "oarlock._torch.process_group", "oarlock._torch.group_streams"
 
 
@@ -71,15 +73,21 @@ def watch_script(health: StreamHealth) -> None:
 
 
 def _fail_a_call_that_holds_up_a_stop(health: StreamHealth) -> None:
-    """Unless any rank's handler has returned. That script saves after its step, which needs the call."""
+    """Unless its handler returns, as any rank's may show. That script saves after its step and this call."""
     store = this_worker().store
     for number in _REQUESTS_TO_STOP & survived:
         survived.discard(number)
         store.set(_GOES_ON_KEY.format(number), b"")
     for number in _REQUESTS_TO_STOP & held_longer_than(_MOST_HELD_S):
-        if not store.check([_GOES_ON_KEY.format(number)]):
+        if not (_only_sets_a_flag(number) or store.check([_GOES_ON_KEY.format(number)])):
             name = signal.Signals(number).name
             health.fail(f"still waited for other ranks {_MOST_HELD_S:g} s after it got {name}", WorkerStuck)
+
+
+def _only_sets_a_flag(number: int) -> bool:
+    """The late rank may be in a native call, and run no handler. A wrong guess only waits, as gloo does."""
+    code = getattr(signal.getsignal(number), "__code__", None)
+    return code is not None and seems_to_call_only(code, _FLAGS_AND_LOGS)
 
 
 def _may_act_on_a_signal(main: int) -> bool:

@@ -18,7 +18,9 @@ from vllm.v1.request import RequestStatus
 LOST = ModelRunnerOutput(req_ids=[], req_id_to_index={})
 """The result of a step if the workers that ran the last one are gone."""
 _MAX_LOST_STEPS = 4
-"""With no token between them. A request that itself kills workers must not do so for ever."""
+"""In a row. A request that itself kills workers must not do so for ever."""
+_MAX_LOST_STEPS_FOR_A_TOKEN = 12
+"""A long one begins again on new workers, so it may have good steps before each that kills them."""
 log = init_logger("vllm.oarlock")
 
 
@@ -29,6 +31,7 @@ class Scheduler(scheduler.Scheduler):  # type: ignore[misc]
         self._unknown_to_workers: set[str] = set()
         self._lost_at = WeakKeyDictionary[Any, list[int]]()
         """A request's length at each of its lost steps."""
+        self._lost_in_a_row = WeakKeyDictionary[Any, int]()
 
     def add_request(self, request: Any) -> None:
         super().add_request(request)
@@ -51,6 +54,10 @@ class Scheduler(scheduler.Scheduler):  # type: ignore[misc]
     def update_from_output(self, step: Any, output: Any) -> Any:
         if output is LOST and self._has_workers:
             self._start_over(step)
+        elif output is not LOST and self._lost_in_a_row:
+            for request in list(self._lost_in_a_row):
+                if request.request_id in step.num_scheduled_tokens:
+                    del self._lost_in_a_row[request]
         self._has_workers = output is not LOST
         return super().update_from_output(step, output)
 
@@ -62,8 +69,11 @@ class Scheduler(scheduler.Scheduler):  # type: ignore[misc]
                 request.status = RequestStatus.WAITING  # Only a new request gets its prompt's logprobs.
             if name in lost_step.num_scheduled_tokens:
                 (lengths := self._lost_at.setdefault(request, [])).append(request.num_tokens)
-                if lengths.count(request.num_tokens) >= _MAX_LOST_STEPS:
+                self._lost_in_a_row[request] = self._lost_in_a_row.get(request, 0) + 1
+                if self._lost_in_a_row[request] >= _MAX_LOST_STEPS:
                     self._fail(request, f"its workers were lost {_MAX_LOST_STEPS} times in a row")
+                elif (count := lengths.count(request.num_tokens)) >= _MAX_LOST_STEPS_FOR_A_TOKEN:
+                    self._fail(request, f"its workers were lost {count} times with no new token")
 
     def _fail(self, request: Any, reason: str) -> None:
         log.error("Request %s failed: %s", request.request_id, reason)

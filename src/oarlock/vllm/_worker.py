@@ -23,6 +23,7 @@ from vllm.v1.worker import cpu_worker, gpu_input_batch, worker_base  # noqa: F40
 import oarlock
 from oarlock._os.process_control import move_heap_to_huge_pages
 from oarlock.vllm._communicator import connect
+from oarlock.vllm._thinking import replay_thinking
 from oarlock.vllm._weights import load_and_checksum
 
 
@@ -58,11 +59,12 @@ class Worker:
     def warm_up(self) -> None:
         """Even in eager mode, vLLM compiles some functions at first use, and again for a size of one."""
         params = SamplingParams(seed=0, top_p=0.9, repetition_penalty=1.1, logprobs=1)
-        for lengths in (5, 4, 3), (1,):
+        replay_thinking(self._runner.input_batch)  # Only now, since the cache's set-up may replace that.
+        for lengths in _warm_up_lengths(self._runner), [1]:
             step, end = SchedulerOutput.make_empty(), SchedulerOutput.make_empty()
-            for length in lengths:
+            for index, length in enumerate(lengths):
                 name, blocks = (
-                    f"warm-up {length}",
+                    f"warm-up {index}",
                     tuple([1] for _ in self._runner.kv_cache_config.kv_cache_groups),
                 )
                 step.scheduled_new_reqs.append(
@@ -119,6 +121,12 @@ class Worker:
             num_computed_tokens=0,
             output_token_ids=output_tokens,
         )
+
+
+def _warm_up_lengths(runner: Any) -> list[int]:
+    """Of a few prompts that fit one step."""
+    lengths = [5, 4, 3][: min(runner.max_num_reqs, runner.max_num_tokens)]
+    return [min(each, runner.max_num_tokens // len(lengths), runner.max_model_len - 1) for each in lengths]
 
 
 def _for_engine(output: object) -> bytes:
