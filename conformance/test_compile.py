@@ -236,3 +236,17 @@ def test_compiled_code_that_a_worker_keeps_sees_the_globals_of_each_calls_argume
 @pytest.mark.xfail(strict=True, raises=oarlock.CommandError, reason="an earlier copy still holds the code")
 def test_an_argument_that_calls_a_helper_is_not_compiled_anew_for_each_call():
     assert_each_slope_is_seen("kept(fn, x)", "helper(x)", 40)
+
+
+@pytest.mark.parametrize(
+    ("argument", "use", "calls"),
+    [("return lambda: x * SLOPE", "fn(x)()", 4), ("yield x * SLOPE", "next(fn(x))", 12)],
+    ids=["a factory", "a generator"],
+)
+def test_compiled_code_sees_the_globals_of_what_its_argument_makes(argument, use, calls):
+    exec(f"def fn(x): {argument}\ndef apply(fn, x): return {use}", own := {"__name__": "__main__"})
+    with oarlock.Session(1, preload=["torch"]) as session:
+        kept = session.call(torch.compile, own["apply"], backend="eager", fullgraph=True)
+        for slope in range(calls):
+            own["SLOPE"] = torch.tensor(float(slope))
+            assert session.call(kept, own["fn"], torch.ones(1)).get().item() == slope

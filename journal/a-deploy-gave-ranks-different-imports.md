@@ -6,12 +6,15 @@
 
 **Cause.** Only `preload` compared versions.
 
-**Fix.** The first rank to import a file records its digest in the store. Another rank that finds other contents raises `ImportError`, if either's file or a link to it has changed since its worker began.
+**Fix.** The first rank to import a file records its digest in the store. Another rank that finds other contents raises `ImportError`, if they share a host, or if only one's file, or a link to it, has changed since its worker began.
 Hosts whose files differed all along are left alone, and so is `importlib.reload`. Refusing every file that is newer than the session needs no store, but would stop a notebook from importing what it has just written.
 
-**Still open.** Packages in Python's own folders are not compared, since each would cost thousands of round trips. Nor is anything while the store is full or out of reach. A data file that a program opens cannot be told from one that is meant to change,
+The first version also recorded imports that failed, so a mended `SyntaxError` was refused as another version. An independent check of the fix, run by a model, found that. A count of ranks now lets the last failure take the record back.
+It also refused during `preload`, which has its own check and tries the start again. It refused a settings file that each host generates, and its keys changed `num_keys()`, which a test of PyTorch's saves caught.
+
+**Still open.** Packages in Python's own folders are not compared, since each would cost thousands of round trips. Nor are two hosts' files that are both new, or anything while the store is full or out of reach. A data file that a program opens cannot be told from one that is meant to change,
 such as new weights, so no fix is known for those. `py_modules` covers both for the program's own packages.
 
-**Cost.** A store call, and a key, for each of the program's own modules that a worker imports.
+**Cost.** Two store calls, and two keys, for each of the program's own modules that a worker imports.
 
 **Tests.** tests/host/test_deploys.py.

@@ -11,6 +11,8 @@
 Binding the lambda to the worker's globals, or comparing always, would break a program that fills `CONFIG` from its arguments and reads it in a lambda, which the manual allows. Nobody knows which text the controller imported.
 So the comparison is made only if a file, or a link on the way to it, has changed since the controller's process began. That guess can only refuse too much, given clocks that agree with the file system's. A forked controller always compares.
 
+An independent check of this fix, run by a model, found two false refusals: equal tensors pickle differently, and a path made from `__file__` differs on each host. Both are now compared by what they mean.
+
 **Cost.** After an edit, such a lambda's globals are pickled twice more on the worker, and one that the controller has changed in place must be passed as an argument.
 
 **Test.** `test_a_lambda_of_older_code_is_refused_if_its_globals_have_changed`.

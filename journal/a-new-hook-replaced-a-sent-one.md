@@ -6,8 +6,10 @@
 
 **Cause.** Torch keys hooks by a counter that starts at 0 in each process. Plain pickle has the same flaw.
 
-**Fix.** A generation's workers start that counter at a number drawn from the generation's id. All ranks take the same, so that equal models stay equal. Between two ranks, hooks therefore behave as under torchrun.
+**Fix.** Each worker starts that counter at a number drawn from its generation and rank. The first version gave all ranks one number, so that equal models would pickle alike. An independent check of it, run by a model, then lost a hook between two ranks.
 
-**Cost.** None.
+**Still open.** Unpickling a `RemovableHandle` moves the counter to just behind it, and so into its maker's range. Drawing a number for each hook would close that, but `torch.compile` traces that constructor, so it was not tried.
+
+**Cost.** Models with hooks pickle differently on each rank.
 
 **Test.** conformance/test_sent_hooks.py.

@@ -6,15 +6,20 @@
 
 **Cause.** A variable got the class's own object only if that was a dict, list or set, and the call named the class.
 
-**Fix.** The same stand-in now serves every mutable object in a class's data, every class that any command has named, and objects that two classes hold. Naming the class for the caller would also have brought
-its methods' variables, and reset them, so only its data is brought up to date. What workers have not remembered is refused.
+**Fix.** The call is refused. Each class's record lists the ids of its mutable objects, and a call compares those with what it has pickled and with the other classes in use. Kept starts of repeated calls expire when such a class comes into use.
 
-**What failed.**
-- Refusing all such calls was tried earlier. It also refuses `class Model: config = CONFIG` beside a function that only reads `CONFIG`.
-- The first version merged two classes' copies only while they were equal. A class that was defined after a worker had changed the object, as when a notebook's cell is run again, could then never be named.
-  A class that no command has named now takes the object that is in use.
+**What failed.** The first fix made the object one in all those cases, to spare programs that only read it. An independent check of that fix, run by a model, found new wrong answers within minutes:
 
-**Cost.** A worker keeps such an object for as long as the class, even after it has replaced the attribute. A call that reaches one is pickled twice, and is never repeated from a kept start.
-Once a class with mutable data is in use, every pickled call compares its objects with that class's.
+- `RNG.seed(1)` before each call was ignored after the first, since the controller saw no change and the object now belonged to the worker.
+- A waiting `aio` call read a later value of its global, since it carried only a stand-in.
+- Bringing the unnamed class up to date overwrote an attribute that a worker had loaded.
+- Walking the class's data at each call took a read of one dict from 99,564 commands a second to 9.
 
-**Tests.** tests/codec/test_aliases.py. Two of its tests expected refusals of programs that now get the right answer. They assert that answer, and each refusal has a new case.
+A variable that is a fresh copy and data that belongs to the worker cannot both be kept for one object. That fix was undone.
+
+**Still open.** An object that holds only numbers and text is not refused, since parsed options and `Mode.TRAIN` are such objects. Nor is the copy that an earlier class's methods already have, or an earlier definition of the same class.
+Having workers detect a write to either copy was not tried.
+
+**Cost.** Programs that only read such an object are refused too.
+
+**Tests.** tests/codec/test_aliases.py.

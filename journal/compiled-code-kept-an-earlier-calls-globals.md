@@ -9,6 +9,8 @@
 **Fix.** The guards read `__globals__` through the function itself. Where torch has no way back to the function, the code is marked as seen, and so renewed. Marking it always would be simpler,
 but then every call compiles anew, and `flex_attention` raises at the ninth.
 
+An independent check of this fix, run by a model, found two gaps. Code was marked by its id, but torch may hand over an equal code object, so a factory's lambda still went stale. And a generator was always renewed.
+
 **Still open.** The first test showed exactly that error for a function that calls another of the script. Its earlier copy is in a cycle with its globals, and so still holds the code, which is therefore renewed.
 The answers are right until torch's limit, and then it raises under `fullgraph`, or runs eagerly. No fix was tried.
 

@@ -21,6 +21,8 @@ So memory is cut into rows at the widest stride, and the question is asked again
 **A trap.** pandas shares memory between frames that are separate by its rules, and keeps track of that outside the pickle. Keeping their overlap would have made a new wrong answer, so memory that a pandas object holds stays apart.
 Another library that copies on write over NumPy arrays would need the same.
 
+An independent check of this fix, run by a model, found that an `aio` call borrowed 16 KB of views because their envelope had 8 MB. Views of up to 1 MiB are now copied as they are pickled.
+
 **Refused instead:** overlapping arrays of objects, which are pickled item by item, and views whose envelope is far larger than they are, such as a row and a column of a huge matrix.
 
 **Cost.** A block with overlaps has a new flag, which 0.7.0 cannot read; other blocks are the same bytes. Overlapping views arrive with gaps, where they were dense, and bytes between them may travel too.

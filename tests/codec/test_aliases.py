@@ -83,17 +83,10 @@ def test_a_call_in_which_it_would_arrive_as_two_is_refused(run):
 
 
 def test_so_is_one_in_which_an_object_inside_it_would(run):
-    run("TABLE = {'sums': np.zeros(1)}\nclass A: table = TABLE\ns.send(A)\nSUMS = TABLE['sums']")
-    with pytest.raises(TypeError, match=r"ndarray is in the variable 'SUMS' and in A\.table"):
-        run("s.call(lambda: (A, TABLE['sums'] is SUMS))")
-    with pytest.raises(TypeError, match=r"ndarray is in the variable 'TABLE' and in A\.table"):
-        run("s.call(lambda sums: (A, TABLE['sums'] is sums), SUMS)")
-    run("assert s.call(lambda: A.table is TABLE).get()")
-
-
-def test_unless_that_had_its_name_when_the_class_was_sent(run):
     run("SUMS = np.zeros(1)\nTABLE = {'sums': SUMS}\nclass A: table = TABLE")
-    run("assert s.call(lambda: A.table['sums'] is TABLE['sums'] is SUMS).get()")
+    with pytest.raises(TypeError, match=r"ndarray is in the variable 'TABLE' and in A\.table"):
+        run("s.call(lambda: (A, TABLE['sums'] is SUMS))")
+    run("assert s.call(lambda: A.table is TABLE).get()")
 
 
 def test_several_classes_may_hold_it(run):
@@ -107,18 +100,12 @@ def test_several_classes_may_hold_it(run):
     """)
 
 
-def test_a_later_class_gets_the_one_that_a_worker_has_changed(run):
-    run("TABLE = []\nclass A: table = TABLE\nclass B: table = TABLE\ns.send(lambda: B.table.append(1))")
-    run("assert s.call(lambda: A.table is B.table is TABLE).get()")
-    run("assert s.call(lambda: B.table).get() == [1]")
-
-
-def test_but_copies_that_are_in_use_and_differ_are_not_merged(run):
-    run("TABLE = []\nclass A: table = TABLE\nclass B: table = TABLE\nb = s.call(B)\ns.send(A)")
-    run("s.send(lambda b: b.table.append(1), b)\nA.table = TABLE")
+def test_but_not_once_a_worker_has_made_their_copies_differ(run):
+    run("TABLE = []\nclass A: table = TABLE\nclass B: table = TABLE")
+    run("b = s.call(B)\ns.send(lambda: B.table.append(1))")
     with pytest.raises(oarlock.CommandError, match=r"'TABLE' and in A\.table and B\.table.*its own copy"):
         run("s.call(lambda: A.table is B.table is TABLE).get()")
-    run("assert s.call(lambda b: b.table, b).gather() == [[1], [1]]")
+    run("assert s.call(lambda b: b.table, b).get() == [1]")
 
 
 def test_a_list_of_labels_may_get_its_other_name_at_any_time(run):
@@ -143,48 +130,44 @@ def test_a_class_that_is_reached_only_through_it_gets_its_variables(run):
     """)
 
 
-@pytest.mark.parametrize(
-    "source",
-    [
-        "T = {}\nclass A: t = T\nassert s.call(lambda a: a.t is T, s.call(A)).get()",
-        "T = np.zeros(1)\nclass A: t = T\nassert s.call(lambda: A.t is T).get()",
-        "class A: t = {}\nclass B: t = A.t\nassert s.call(lambda: A.t is B.t).get()",
-    ],
-    ids=["the class is not named", "an array", "no variable"],
-)
-def test_any_object_that_a_class_shares_arrives_as_one(run, source):
-    run(source)
+TWO_NAMES = {
+    "the class is not named": "T = {}\nclass A: t = T\ns.call(lambda a: a.t is T, s.call(A))",
+    "an array": "T = np.zeros(1)\nclass A: t = T\ns.call(lambda: A.t is T)",
+    "no variable": "class A: t = {}\nclass B: t = A.t\ns.call(lambda: A.t is B.t)",
+    "a later class": "class A: t = {}\ns.send(A)\nclass B: t = A.t\ns.stream().send(B)",
+    "another's method": "T = {}\nclass A: t = T\nclass B:\n def f(self): T\ns.send(A)\ns.scatter([B(), B()])",
+    "a default": "T = {}\nclass A: t = T\ns.send(A)\ns.send(lambda t=T: t.clear())",
+    "a repeated call": "T = {}\ndef f(): T\nfor _ in range(40): s.send(f)\n"
+    "class A: t = T\ns.send(A)\ns.send(f)",
+}
 
 
-@pytest.mark.parametrize(
-    ("make", "change", "read"),
-    [
-        ("{'n': 0}", "T['n'] += 1", "self.t['n']"),
-        ("np.zeros(1)", "T[0] += 1", "self.t[0]"),
-        ("type('Stats', (), {'n': 0})()", "T.n += 1", "self.t.n"),
-        ("collections.deque()", "T.append(1)", "len(self.t)"),
-    ],
-)
-def test_changes_through_a_global_show_in_a_class_that_the_calls_do_not_name(run, make, change, read):
-    run(f"""
-        T = {make}
-        def change(): {change}
-        for _ in range(40):
-            s.send(change)
-        class Reader:
-            t = T
-            def read(self): return {read}
-        class Writer:
-            def __init__(self): {change}
-        reader = s.call(Reader)
-        for _ in range(40):
-            s.send(change)
-            s.send(Writer)
-        assert s.call(lambda reader: reader.read(), reader).gather() == [80, 80]
+@pytest.mark.parametrize("case", TWO_NAMES)
+def test_any_other_call_in_which_a_classs_object_would_arrive_as_two_is_refused(run, case):
+    with pytest.raises(TypeError, match=r"A\.t.*separate objects.*its own copy"):
+        run(TWO_NAMES[case])
+
+
+def test_a_class_may_be_defined_again_and_its_data_may_be_an_argument(run):
+    run("""
+        T = [1]
+        for _ in range(2):
+            class A: t = T
+            assert s.call(lambda: A.t is T).get()
+        assert s.call(sum, A.t).get() == 1
     """)
 
 
-def test_a_later_class_that_shares_what_the_workers_have_not_remembered_is_refused(run):
-    run("class A: t = {}\ns.send(A)\nclass B: t = A.t")
-    with pytest.raises(TypeError, match=r"one dict is in A\.t and B\.t.*its own copy"):
-        run("s.send(B)")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="class data is copied once, and globals afresh")
+@pytest.mark.parametrize(
+    "source",
+    [
+        "class S: n = 0\nT = S()\nclass A: t = T\na = s.call(A)\ns.send(lambda: setattr(T, 'n', 1))\n"
+        "assert s.call(lambda a: a.t.n, a).get()",
+        "T = []\nclass B:\n def f(self): T.append(1)\nb = s.call(B)\nclass A: t = T\n"
+        "assert s.call(lambda b: b.f() or A.t, b).get()",
+    ],
+    ids=["an object of numbers", "an earlier class's method"],
+)
+def test_any_object_that_a_class_shares_arrives_as_one(run, source):
+    run(source)

@@ -106,3 +106,11 @@ def test_each_of_many_arrays_keeps_its_own_dtype():
     assert all(
         (got[at].dtype.str, got[at].dtype.char) == (x.dtype.str, x.dtype.char) for at, x in sent.items()
     )
+
+
+def test_small_views_of_a_large_array_are_not_borrowed():
+    whole = np.zeros((1000, 1000))
+    serialized = Serialized([whole[3], whole[:, 3]])
+    serialized.copy_small_arrays(1 << 20)
+    whole[:] = 1
+    assert not any(each.any() for each in load(serialized.whole()))

@@ -60,3 +60,13 @@ def test_ranks_do_not_mix_two_versions_of_a_data_file(current):
         session.on(0).call(load, cache := session.put({})).get()
         relink(current)
         assert len(set(session.call(load, cache).gather())) == 1
+
+
+def test_a_file_that_no_rank_could_import_may_be_mended(current):
+    with oarlock.Session(2) as session:
+        (current / "layer.py").write_text("SCALE = (")
+        with pytest.raises(oarlock.CommandError, match="SyntaxError"):
+            session.call(scale).gather()
+        session.sync()
+        edit(current)
+        assert session.call(scale).gather() == [100, 100]

@@ -353,12 +353,12 @@ def test_a_damaged_archive_is_not_unpacked(tmp_path):
 )
 def test_a_lambda_of_older_code_is_refused_if_its_globals_have_changed(value, read, write):
     source = f"""
-        SCALE, offset = {value}, 0
+        SCALE, offset, DATA = {value}, 0, __file__ + '.data'
         def scaled(x): return x * {read}
         def unscaler():
             global offset
             offset = 1
-            return lambda x: scaled(x) // {read} + offset
+            return lambda x: scaled(x) // {read} + offset * bool(DATA)
     """
     write("sent.py", source.format(10))
     unscale = (old := importlib.import_module("sent")).unscaler()

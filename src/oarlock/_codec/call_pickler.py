@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import copyreg
 import enum
-import itertools
 import operator
 import pickle
 from types import FunctionType, ModuleType
@@ -19,6 +18,7 @@ from oarlock._codec import (
     functions,
     methods,
     module_functions,
+    second_names,
 )
 from oarlock._codec.blocks import Block, Body
 from oarlock._codec.decoder import seeds
@@ -224,22 +224,25 @@ class CallPickler(Pickler):
                 for sent in self.classes[:]:
                     _name_the_variable(sent, error)
                 raise
-        self._find_aliases()
-        if not (self.classes or self.used_tokens or self.stand_ins):
+        if not self.classes and not self.used_tokens:
+            self._refuse_second_names()
             return None
         if self.functions and class_changes != self._sent.class_changes:
             self._again(value, methods_alone)
         may_share = self.functions and self._may_share()
         shared = find_shared(self.functions, self.classes) if may_share else None
         held: dict[int, Any] = {}
-        has_changed = False
+        has_data = has_changed = False
         for sent in self.classes:
             if not sent.is_used:
                 sent.family[0].record.use()
                 sent.is_used = True
             if sent.constants:
                 held |= sent.constants
-            has_changed = has_changed or bool(sent.changes)
+            has_data, has_changed = has_data or bool(sent.with_data), has_changed or bool(sent.changes)
+        if has_data and aliases.has_container(self.captures):
+            self._find_aliases()
+        self._refuse_second_names()
         if shared or self.stand_ins or (held and not held.keys().isdisjoint(pickled(self))):
             self._again(value, methods_alone, shared, held)
         if not (self.has_variables or self.used_tokens or self.with_attributes or shared or has_changed):
@@ -336,28 +339,23 @@ class CallPickler(Pickler):
         return Block(self.written()).whole(), self.handles
 
     def _find_aliases(self) -> None:
-        """A class that holds such an object counts even if the call does not name it."""
-        own = {each.record: each for sent in self.classes for each in sent.with_data if each.containers}
-        if not ((used := self._sent.holders()) or own):
+        tables = [each.containers for sent in self.classes for each in sent.with_data if each.containers]
+        if tables and not all(map(pickled(self).keys().isdisjoint, map(dict.keys, tables))):
+            variables = (each for sent in self.classes for each in sent.variables.by_name())
+            named = [sent.cls for sent in self.classes]
+            self.stand_ins = aliases.find(tables, self.functions, variables, named)
+
+    def _refuse_second_names(self) -> None:
+        named = {each.record: None for sent in self.classes for each in sent.with_data if each.record.objects}
+        if not ((used := self._sent.holders()) or named):
             return
-        holders = [*own, *(each for each in used if each not in own)]
-        in_call = pickled(self).keys()
-        has_any = not all(in_call.isdisjoint(each.object_ids) for each in holders)
-        pairs = itertools.product(own, holders)
-        linked = {a for a, b in pairs if a is not b and not a.object_ids.isdisjoint(b.object_ids)}
-        if not (has_any or linked):
-            return
-        reached = [each for sent in self.classes for each in sent.variables.by_name()]
-        reached += [each for function in self.functions for each in aliases.variables_of(function)]
-        reached += [("", each) for record in linked for each in list(vars(own[record].cls).values())]
-        ids = aliases.objects_in(tuple(each for _, each in reached)).keys()
-        for record in holders[len(own) :]:
-            if not ids.isdisjoint(record.object_ids) and (cls := record.existing()) is not None:
-                now = aliases.objects_in(tuple(vars(cls).values())).keys()
-                if not ids.isdisjoint(now & record.object_ids):
-                    own[record] = self._sent.current_class(cls).family[0]
-        tables, named = [each.containers for each in own.values()], [sent.cls for sent in self.classes]
-        self.stand_ins = aliases.find(tables, reached, named, {each.uid for each in own if each not in used})
+        others, in_call, variables = second_names.unnamed(used, named), pickled(self).keys(), []
+        if not all(in_call.isdisjoint(each.objects.keys()) for each in (*named, *others)):
+            variables += [each for sent in self.classes for each in sent.variables.by_name()]
+            variables += [
+                each for function in self.functions for each in second_names.with_defaults(function)
+            ]
+        second_names.refuse(named, others, variables, self.stand_ins)
 
     def _may_share(self) -> bool:
         for each in self.classes:

@@ -81,8 +81,8 @@ class ClassRecord:
         """By attribute, the objects that came in it and have cached properties, and what those may share."""
         self.named: dict[str, list[int]] = {}
         """On the class's owner, by attribute, the positions of the containers that workers remember."""
-        self.object_ids = frozenset[int]()
-        """On the class's owner, those of the mutable objects that it last held. Some may have gone."""
+        self.objects: dict[int, str] = {}
+        """On the class's owner, by id, the attribute in which it last held each mutable object."""
         self.is_controllers = False
         """Whether a command has brought it."""
         self.is_used = False

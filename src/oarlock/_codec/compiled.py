@@ -7,7 +7,6 @@ object that it has seen must not run with other globals.
 from __future__ import annotations
 
 import sys
-import weakref
 from types import CodeType
 
 from oarlock._compat.bytecode import nested_code
@@ -15,7 +14,8 @@ from oarlock._compat.bytecode import nested_code
 COMPILER = "torch._dynamo.convert_frame"
 """Nothing has been compiled unless this module has been imported."""
 _is_torch_named = False
-_tied = weakref.WeakValueDictionary[int, CodeType]()
+_tied = set[int]()
+"""Hashes, since torch may trace one code object in place of an equal one."""
 
 
 def note_code(code: CodeType) -> bool:
@@ -33,12 +33,12 @@ def is_torch_used() -> bool:
 
 def note_tied(code: CodeType) -> None:
     """It was traced as part of other code, with guards that read the globals which it had then."""
-    _tied[id(code)] = code
+    _tied.add(hash(code))
 
 
 def has_seen(codes: list[CodeType]) -> bool:
     seen = getattr(sys.modules.get(COMPILER), "input_codes", ())
-    return any(each in seen or id(each) in _tied for each in codes)
+    return any(each in seen or (_tied and hash(each) in _tied) for each in codes)
 
 
 def unseen_copy(code: CodeType) -> CodeType:

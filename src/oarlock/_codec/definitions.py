@@ -239,12 +239,12 @@ class Definitions:
                 for each in sent.family:
                     is_new = each.record not in self._users
                     self._users.setdefault(each.record, set()).update(ranks)
-                    registry.holdings += is_new and bool(each.containers)
+                    registry.holdings += is_new and bool(each.record.objects)
                 sent.named_to = ranks
 
     def holders(self) -> list[ClassRecord]:
         """The classes with mutable objects that any stream's commands have named."""
-        return [each for key in self._users.keyrefs() if (each := key()) and each.object_ids]
+        return [each for key in self._users.keyrefs() if (each := key()) and each.objects]
 
     def current_class(self, cls: type) -> SentClass:
         """Sends it only if it has changed."""

@@ -8,6 +8,8 @@ import pickle
 from types import CodeType, FunctionType
 from typing import Any
 
+from oarlock._codec.tensors import bits_of, is_dense, is_tensor
+
 
 def meaning(code: CodeType) -> CodeType:
     """Equal for functions that differ only in where they are."""
@@ -19,6 +21,8 @@ class _Describer(pickle.Pickler):
     def persistent_id(self, value: Any) -> object:
         if type(value) is FunctionType:
             return hash(meaning(value.__code__))
+        if is_tensor(value) and is_dense(value):  # Its own pickle names its address.
+            return str(value.dtype), (*value.shape,), bits_of(value).tobytes()
         if type(value) in (set, frozenset):
             return sorted(map(repr, map(description, value)))
         return id(value) if inspect.ismodule(value) or inspect.isclass(value) else None

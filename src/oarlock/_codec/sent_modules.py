@@ -14,6 +14,7 @@ import functools
 import importlib.util
 import inspect
 from collections.abc import Callable
+from pathlib import PurePath
 from types import CodeType
 from typing import Any
 from weakref import WeakKeyDictionary
@@ -26,6 +27,8 @@ sent: set[str] = set()
 """In a worker, the modules and packages that it was sent. In a controller, all that it has sent."""
 received: set[str] = set()
 """The same in a worker, and empty in a controller."""
+folders: set[str] = set()
+"""Where a worker has those."""
 edited: set[str] = set()
 """In a controller, those with a file that may have changed since it imported them."""
 EDITED = "__oarlock_edited__"
@@ -111,11 +114,18 @@ def check_globals(copy: dict[str, Any], values: dict[str, Any]) -> None:
     if values and is_within(module := copy["__name__"], received):
         own = vars(importlib.import_module(module))
         for name in (values.keys() & own.keys()) - _assigned_in(module):
-            if values[name] is not own[name] and description(values[name]) != description(own[name]):
+            if values[name] is not own[name] and not _is_alike(values[name], own[name]):
                 raise TypeError(
                     f"a function brings the sender's {module}.{name}, which differs from this worker's. "
                     f"{_REMEDY}. If the program itself changes that value, pass it as an argument"
                 )
+
+
+def _is_alike(senders: Any, own: Any) -> bool:
+    """A path beside the worker's files stands for the same one beside the sender's."""
+    if type(senders) is type(own) and isinstance(own, str | PurePath) and str(own).startswith((*folders,)):
+        return any(str(senders).endswith(str(own).removeprefix(each)) for each in folders)
+    return description(senders) == description(own)
 
 
 @functools.cache

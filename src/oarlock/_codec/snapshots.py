@@ -17,7 +17,18 @@ from typing import Any, NamedTuple
 
 from xxhash import xxh3_128, xxh3_128_digest
 
-from oarlock._codec import aliases, cached, cells, classes, constants, enums, functions, methods, skeletons
+from oarlock._codec import (
+    aliases,
+    cached,
+    cells,
+    classes,
+    constants,
+    enums,
+    functions,
+    methods,
+    second_names,
+    skeletons,
+)
 from oarlock._codec.assignments import assignments_to
 from oarlock._codec.blocks import Block
 from oarlock._codec.classes import ClassRecord, Update, record_of, registry
@@ -240,9 +251,7 @@ class Snapshot:
                 self._add_cached(name, attributes, mutable)
             # A library's own tables, such as `__pydantic_fields__`, are not the program's to share.
             containers = {
-                name: aliases.shareable_in(value, pickled(attributes[name].pickler))
-                if mutable[name] and not name.endswith("__")
-                else []
+                name: [] if name.endswith("__") else list(aliases.containers_in([value]))
                 for name, value in values.items()
             }
             skeleton = _AttributePickler(self.record)
@@ -262,10 +271,8 @@ class Snapshot:
             self.serial, self.has_data = self.record.serial, bool(self._data)
             versions = self.record.versions()
             self.containers = self._places_of(containers)
-            """By id, where the class holds each mutable object."""
-            if self.record.object_ids != self.containers.keys():
-                self.record.object_ids = frozenset(self.containers)
-                registry.holdings += 1
+            """By id, where the class holds each dict, list and set."""
+            self._note_objects({name: each for name, each in attributes.items() if mutable[name]})
             self._containers = containers  # So that no other object gets their ids.
             of_record = make_guard(((vars(self.record), "serial", ...),), None)
         methods.note_owner(cls)
@@ -291,6 +298,16 @@ class Snapshot:
         self.guard = joined([of_class, of_record, make_guard((*self.methods, *zip(copied.values())), None)])
         self.size_bytes = sum(len(update.block) for update in self.record.updates)
         self._idle: list[_FingerprintPickler] = []
+
+    def _note_objects(self, data: dict[str, _Attribute]) -> None:
+        objects: dict[int, str] = {}
+        for name, each in data.items():
+            if not name.endswith("__"):
+                sent = pickled(each.pickler)
+                objects |= {key: name for key in second_names.objects_in(each.value) if key in sent}
+        if objects != self.record.objects:
+            self.record.objects = objects
+            registry.holdings += 1
 
     def _places_of(self, containers: dict[str, list[Any]]) -> dict[int, list[aliases.Place]]:
         places: dict[int, list[aliases.Place]] = {}

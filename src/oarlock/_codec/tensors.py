@@ -100,7 +100,7 @@ def plain_elements(value: Any, flat: bool = False) -> Elements | None:
     return None
 
 
-def _bits_of(tensor: Any) -> np.ndarray:
+def bits_of(tensor: Any) -> np.ndarray:
     return _view(tensor, np.dtype(_BITS[tensor.element_size()]))
 
 
@@ -208,7 +208,7 @@ def reduce_tensor(tensor: Any, may_move: bool = False, with_flags: bool = True) 
         in_order, strides = _in_memory_order(plain)
         resizable = with_flags and plain.untyped_storage().resizable()
         is_movable = may_move and resizable and plain.numel() and plain.untyped_storage().nbytes()
-        bits = _movable_bits(in_order) if is_movable else _bits_of(in_order)
+        bits = _movable_bits(in_order) if is_movable else bits_of(in_order)
         data: Any = _from_bits, (bits, plain.dtype, tuple(plain.shape), strides, resizable)
         if any(signs):
             data = _with_signs, (*signs, *data[1])

@@ -19,6 +19,8 @@ from oarlock._codec.movable import Gathered, Movable
 from oarlock._codec.regions import Region, any_overlap, envelope, overlapping
 
 _SPARE_BYTES, _MOST_GROWTH = 64 << 20, 4
+_COPIED_BYTES = 1 << 20
+"""An `aio` call does not borrow arrays of this size, however much lies between their elements."""
 _Source: TypeAlias = np.ndarray | Movable
 Pickled = Callable[[], Iterable[Any]]
 """Gives all the objects in the value."""
@@ -32,14 +34,18 @@ def join_overlaps(bodies: list[Body], pickled: Pickled) -> list[Body]:
     for group in _groups(sources, pickled):
         members = [sources[index] for index in group]
         whole, placed = envelope(regions := list(map(_region_of, members)))
-        if whole.size_bytes() > _SPARE_BYTES + _MOST_GROWTH * sum(map(Region.size_bytes, regions)):
+        own_bytes = sum(map(Region.size_bytes, regions))
+        if whole.size_bytes() > _SPARE_BYTES + _MOST_GROWTH * own_bytes:
             raise TypeError(
                 f"{len(members)} views overlap, and are spread over {whole.size_bytes() >> 20} MiB of their "
                 "buffer, which would all have to be sent. Pass a copy of each, or the whole buffer"
             )
         widest = max(placed, key=lambda each: each.item_bytes & -each.item_bytes)
         padding = -widest.address % min(widest.item_bytes & -widest.item_bytes, len(PADDINGS))
-        bodies.append(([PADDINGS[padding], _bytes_in(whole, members)], [padding, whole.size_bytes()]))
+        part = _bytes_in(whole, members)
+        if own_bytes <= _COPIED_BYTES:
+            part = part.tobytes() if isinstance(part, np.ndarray) else bytes(part.read(0, part.nbytes))
+        bodies.append(([PADDINGS[padding], part], [padding, whole.size_bytes()]))
         views = []
         for index, each in zip(group, placed, strict=True):
             bodies[places[index]] = [b""], [0]

@@ -18,7 +18,7 @@ def context_of_backward() -> contextvars.Context:
     return contextvars.Context()
 
 
-def number_hooks_apart(generation: str) -> None:
+def number_hooks_apart(generation: str, rank: int) -> None:
     """Torch keys hooks by a count, so a new one would replace one that came from another process."""
-    first = int.from_bytes(hashlib.sha256(generation.encode()).digest()[:7])
+    first = int.from_bytes(hashlib.sha256(f"{generation} {rank}".encode()).digest()[:7])
     when_imported(lambda hooks: setattr(hooks.RemovableHandle, "next_id", first), "torch.utils.hooks")

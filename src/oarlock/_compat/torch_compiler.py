@@ -46,6 +46,7 @@ def guard_copied_globals(on_tied: Callable[[types.CodeType], object], tracer: An
         def through_a_function(frame: Any, own: dict[str, Any]) -> Any:
             """A function that traced code has made has the globals of its maker."""
             while function := getattr(frame, "funcvar", None):
+                function = vars(function).get("vt", function)  # A generator's is wrapped.
                 if (
                     frame.f_globals is own
                     and type(function).__name__ == "UserFunctionVariable"

@@ -33,6 +33,7 @@ def use_files(modules: list[str], generation: str) -> None:
     os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, (str(folder), os.getenv("PYTHONPATH"))))
     sent_modules.sent.update(modules)
     sent_modules.received.update(modules)
+    sent_modules.folders.add(str(folder))
     for module in modules:
         # A module that is loaded already stays, and any other comes before a folder with no `__init__.py`.
         for name in outermost_first(module):

@@ -26,6 +26,8 @@ RECEIVING = 7
 Its detail is how many bytes have come."""
 RESERVE = 8
 
+UNCOUNTED = "oarlock/imports/"
+"""Keys that begin so come and go as workers import, and `NumKeys` leaves them out."""
 MAX_KEY_CHARS = 1024
 MAX_VALUE_BYTES = 8 << 20
 MAX_KEYS = 4096

@@ -85,6 +85,7 @@ class State:
         has_room: Callable[[int], bool] = lambda _: True,
     ) -> None:
         self._send, self._limits, self._has_room = send, limits, has_room
+        self._uncounted: set[str] = set()
         self.values: dict[str, bytes] = {}
         self.ended: Cause | None = None
         self._last_client = 0
@@ -102,7 +103,7 @@ class State:
         self._operations: dict[type, Callable[[Any], object]] = {
             p.Get: lambda request: self._with_room(self.values[request.key]),
             p.MultiGet: self._multi_get,
-            p.NumKeys: lambda _: len(self.values),
+            p.NumKeys: lambda _: len(self.values) - len(self._uncounted),
             p.Set: lambda request: self._put(request.items.items()),
             p.Add: self._add,
             p.CompareSet: self._compare_set,
@@ -213,6 +214,8 @@ class State:
         self.stored_bytes = total_bytes
         for key, value in items:
             values[key] = value
+            if key.startswith(p.UNCOUNTED):
+                self._uncounted.add(key)
             for client in [*self._waiting_on.get(key, ())]:
                 waiter = self._waiters[client]
                 waiter.seen[waiter.index] = True
@@ -251,6 +254,7 @@ class State:
         if (old := self.values.pop(key, None)) is None:
             return False
         self.stored_bytes -= _key_bytes(key) + len(old)
+        self._uncounted.discard(key)
         if not deleted.pop(key, None):
             self.deleted_bytes += _key_bytes(key)
         self._deletions += 1

@@ -12,8 +12,11 @@ import site
 import sys
 import time
 from collections.abc import Sequence
-from importlib.machinery import PathFinder
+from functools import partial
+from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
+from types import ModuleType
+from typing import Any
 
 import msgspec
 from xxhash import xxh3_64_hexdigest
@@ -22,6 +25,7 @@ from oarlock._codec.sent_modules import is_within, received
 from oarlock._os.file_changes import has_changed_since
 from oarlock._protocol.module_commands import digest_of, is_preloading
 from oarlock._store.client import Store
+from oarlock._store.protocol import UNCOUNTED
 from oarlock.errors import OarlockError
 
 _TICK_S = 2
@@ -29,36 +33,57 @@ _TICK_S = 2
 
 
 class ImportVersions:
-    """An import hook that finds nothing."""
+    """An import hook that finds what `PathFinder` would."""
 
-    def __init__(self, store: Store, rank: int) -> None:
+    def __init__(self, store: Store, rank: int, host: str) -> None:
+        self._host = host
         self._store, self._rank, self._pid, self._began_s = store, rank, os.getpid(), time.time() - _TICK_S
         folders = os.path.dirname(os.__file__), *site.getsitepackages(), site.getusersitepackages()
         self._installed = tuple(f"{each}/" for each in (*folders, Path(__file__).parents[1]))
 
     def install(self) -> None:
-        sys.meta_path.insert(0, self)
+        sys.meta_path.insert(sys.meta_path.index(PathFinder), self)
 
-    def find_spec(self, name: str, path: Sequence[str] | None = None, target: object = None) -> None:
+    def find_spec(
+        self, name: str, path: Sequence[str] | None = None, target: object = None
+    ) -> ModuleSpec | None:
         """A reload has a `target`, and asks for whatever is there now."""
         if target or os.getpid() != self._pid or sys.is_finalizing() or is_within(name, received):
-            return
+            return None
         if is_preloading() or (path and all(each.startswith(self._installed) for each in path)):
-            return
+            return None
         spec = PathFinder.find_spec(name, path)
-        if spec and spec.origin and not spec.origin.startswith(self._installed):
-            with contextlib.suppress(OarlockError, OSError):  # Exit handlers import too.
-                self._compare(spec.origin)
+        if not (spec and spec.origin and os.path.isfile(spec.origin)) or spec.origin.startswith(
+            self._installed
+        ):
+            return None
+        vars(spec.loader)["exec_module"] = partial(self._execute, spec.loader, spec.origin)
+        return spec
 
-    def _compare(self, file: str) -> None:
-        """Hosts may have had different files all along, such as their own settings."""
+    def _execute(self, loader: Any, file: str, module: ModuleType) -> None:
+        """A version counts only while some rank's import of it has not failed."""
+        vars(loader).pop("exec_module", None)
+        place = file.removesuffix(".py").removesuffix("/__init__")
+        key, is_counted = f"{UNCOUNTED}{xxh3_64_hexdigest(os.fsencode(place))}", False
+        try:
+            with contextlib.suppress(OarlockError, OSError):  # Exit handlers import too.
+                is_counted = bool(self._store.add(f"{key}/ranks", 1))
+                self._compare(key, file)
+            loader.exec_module(module)
+        except Exception:
+            with contextlib.suppress(OarlockError, OSError):
+                if is_counted and not self._store.add(f"{key}/ranks", -1):
+                    self._store.delete(key)
+            raise
+
+    def _compare(self, key: str, file: str) -> None:
+        """Hosts may have had different files all along, or each have made its own, such as its settings."""
         digest, is_new = digest_of(file), has_changed_since(self._began_s, [Path(file), *Path(file).parents])
-        key = f"oarlock/imports/{xxh3_64_hexdigest(os.fsencode(file))}"
-        _, first = self._store.compare_set(
-            key, None, own := msgspec.json.encode((digest, is_new, self._rank))
+        own = msgspec.json.encode((digest, is_new, self._rank, self._host))
+        first_digest, was_new, rank, host = msgspec.json.decode(
+            self._store.compare_set(key, None, own)[1] or own
         )
-        first_digest, was_new, rank = msgspec.json.decode(first or own)
-        if digest != first_digest and (is_new or was_new):
+        if digest != first_digest and (host == self._host or is_new != was_new):
             raise ImportError(
                 f"{file} has changed during this session, and rank {rank} has imported another version. "
                 "Call restart() to give all ranks the new one, or send the module with py_modules"

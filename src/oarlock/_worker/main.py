@@ -99,7 +99,7 @@ def run_worker(start: WorkerStart) -> NoReturn:
             join(store, Member(start.rank, start.table.node.host, os.getpid()), spec.size)
             health.words[JOINED] = 1
             if spec.size > 1:
-                ImportVersions(store, start.rank).install()
+                ImportVersions(store, start.rank, start.table.node.host).install()
             streams.run()
         except ChannelError as error:
             health.fail(f"lost its link with the controller: {error}")
@@ -129,7 +129,7 @@ def _set_up_interpreter(start: WorkerStart) -> None:
     shutdown.survey.begin()
     mark_inherited_handlers()
     reseed_libraries()
-    number_hooks_apart(start.spec.generation)
+    number_hooks_apart(start.spec.generation, start.rank)
     faulthandler.enable()
     faulthandler.register(STACK_SIGNAL, start.stacks, all_threads=False, chain=False)
     guard_stack_dumps(STACK_SIGNAL)
