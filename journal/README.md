@@ -579,6 +579,21 @@ Most of these say how the bug showed, its cause, the fix and its test.
 
 | Entry | In short |
 |---|---|
+| [A swap inside `exclusive` could be served half done](a-change-is-all-or-nothing.md) | Any error in a begun block now ends the generation. |
+| [A request got another's value](a-value-keeps-to-its-step.md) | Values carry their step's number, and no gentler rule was sound. |
+| [A cancelled request's thread shifted every later answer](a-thread-outlived-its-step.md) | A caller that has outlived its block is refused. |
+| [A broken step's value went to the next pipeline](a-broken-step-was-revoked-late.md) | Every caller now looks for broken blocks. |
+| [A step that had issued nothing refused later messages](a-step-that-issued-nothing-was-revoked.md) | A block begins only when a call gets its place. |
+| [A swap, or a head start, passed for a bad request](only-a-step-can-be-a-bad-request.md) | The program says which it is, by `step()`. |
+| [Another stream summed over half a swap](another-stream-summed-over-half-a-swap.md) | The controller gives a partial failure a place in every stream. |
+| [An `irecv` that was posted ahead shifted every later request](an-irecv-outlived-its-request.md) | A value is judged when a wait hands it over. |
+| [A thread's `send` arrived torn, and its `recv` lost its place](a-threads-message-outlived-its-command.md) | Only a command's own thread skips the queue. |
+| [A refusal that a stage caught shifted values, or blocked a sender](a-caught-refusal-shifted-values.md) | A refused command takes no more values. |
+| [A later bad request refused an earlier receive from any rank](a-later-failure-refused-an-earlier-receive.md) | A sender that failed afterwards has sent its part. |
+| [One step saw two versions of a class](a-class-changed-in-the-middle-of-a-step.md) | A change waits for the step, or its rest is refused. |
+| [A sum joined a step of which one part had lost its input](a-withdrawn-input-left-half-a-step.md) | That counts like any failure. |
+| [`recover()` hid hangs, and hung on a full store](recover-hid-hangs.md) | Workers now meet in a collective. |
+| [A queue of unloadable commands took quadratic time](queued-misses-took-quadratic-time.md) | Workers read ahead for the word that settles them. |
 | [`copies=2` was confirmed with one copy](two-copies-were-confirmed-with-one.md) | A named number of copies is met, or the save is refused. |
 | [A save's own tidying released it](a-saves-tidying-released-it.md) | Tidying is no longer a release. |
 | [A stopping agent gave up last copies](a-stopping-agent-gave-up-last-copies.md) | It now waits, and moves last copies first. |
@@ -598,6 +613,8 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A dropped connection failed a save](a-dropped-connection-failed-a-save.md) | A save begins again if a host hangs up. |
 | [A restore's search held up its session's ending](a-search-held-up-an-ending.md) | A restore raises the ending at once. |
 | [`status` misses a part that has lost every copy](status-misses-a-lost-part.md) | Open: nobody is left to count it. |
+| [The save checks excused too much](the-save-checks-excused-too-much.md) | They now follow each copy, and new runs do an operator's work. |
+| [A DNS fault stopped a move](a-dns-fault-stopped-a-move.md) | Spares are known by address as well as by name. |
 | [Fused tensors were cut as one, and heads anywhere](fused-tensors-were-cut-as-one.md) | Heads, fusions and whole blocks are checked from one record of each projection. |
 | [Scales of unlisted formats, and of other files, were rounded](scales-of-unlisted-formats-were-rounded.md) | A scale is protected without a known layer around it. |
 | [Two checkpoints that no reader can tell from good ones](two-checkpoints-that-no-reader-can-tell-from-good-ones.md) | Why damage with no digest, and reordered scales, stay open. |
@@ -607,6 +624,18 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [Cutting anew took anything for a slice](cutting-anew-took-anything-for-a-slice.md) | Only plain arrays are cut, under `load_checkpoint`'s checks. |
 | [A save on a second stream was three commands](a-save-on-a-second-stream-was-three-commands.md) | It is now one, numbered in one step with a wait on each stream. |
 | [A restore expired behind its own commands](a-restore-expired-behind-its-own-commands.md) | They are now admitted as one. |
+| [What naming classes and checking cuts broke](what-naming-classes-and-checking-cuts-broke.md) | Nine regressions of those two fixes, found before their release. |
+| [Handlers that can still lose a save](handlers-that-can-still-lose-a-save.md) | Open: a handler beside another stream's sum, and one that calls a helper behind a native call. |
+| [Text in bfloat16 after a fault](bfloat16-text-after-a-fault.md) | A fault changes it just as vLLM's own preemption or batching does. |
+| [Two wrong limits of the vLLM executor](two-limits-of-the-vllm-executor.md) | The warm-up fits small batches, and lost steps count only when they are in a row. |
+| [A thinking budget repeated tokens](a-thinking-budget-repeated-tokens.md) | vLLM's state for a budget is replayed from a request's tokens. |
+| [An answer left healthy workers, and failed](an-answer-left-healthy-workers.md) | A chat answer moves only once it holds another replica with its weights. |
+| [The examples trusted a file's date](the-examples-trusted-a-files-date.md) | The chat server checks digests at each load, and GPT-2 after any change to a file. |
+| [A handler that sets a flag lost its save](a-flag-handler-lost-its-save.md) | The limit on a held signal spares a handler whose code only sets a flag. |
+| [A handler saved half of a failed sum](a-handler-saved-half-a-failed-sum.md) | A script with a SIGTERM handler gets a failed collective's tensors back as they were. |
+| [Messages of packed dtypes](messages-of-packed-dtypes.md) | `send` and `recv` move dtypes that NumPy lacks as integers. |
+| [A refusal in a backward pass](a-refusal-in-a-backward-pass.md) | A sharded model refuses to train until it is reset, and DDP raises the refusal itself. |
+| [Selective checkpointing summed twice](selective-checkpointing-summed-twice.md) | Under a dispatch mode, operations go through torch's dispatcher. |
 | [A failed update kept its weights](a-failed-update-kept-its-weights.md) | A generator's local variable kept ended generations alive. |
 | [A drain during an update stopped all requests](a-drain-during-an-update-stopped-requests.md) | A replica is not retired for a session that an update has yet to reach. |
 | [An update raised the previous update's error](an-update-got-the-last-ones-error.md) | A restart's failure to repeat the last update does not fail the next. |
@@ -629,18 +658,13 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A put crawled at one host's uplink](a-put-crawled-at-one-hosts-uplink.md) | Values that the controller had seeded were never reviewed. |
 | [A handler can save half an array](a-handler-can-save-half-an-array.md) | Undoing a failed collective still leaves half a step. Open. |
 | [`busy` does not cover another stream's job](busy-does-not-cover-another-streams-job.md) | The relay cannot tell which thread a command waits for. Open. |
-| [A broken step's value went to the next pipeline](a-broken-step-was-revoked-late.md) | A broken block was revoked by the next caller that looked. |
 | [A cancelled future was still pending for `wait`](a-cancelled-future-was-pending.md) | The state is set on the callbacks' thread, so that Ctrl-C cannot leave waiters untold. |
-| [A refusal that a stage caught shifted values, or blocked a sender](a-caught-refusal-shifted-values.md) | Three rules disagreed about a command that had been refused and ran on. |
-| [A swap inside `exclusive` could be served half done](a-change-is-all-or-nothing.md) | The runtime took equal types of error for equal states. |
-| [One step saw two versions of a class](a-class-changed-in-the-middle-of-a-step.md) | A change did not wait for a step of its own stream. |
 | [A copied module's function forgot its attribute](a-copied-function-forgot-its-attribute.md) | [The check for state](a-copied-module-has-no-state.md) reads the code, and saw only `f.name`. |
 | [A deadline counted the wrong waits](a-deadline-counted-the-wrong-waits.md) | The time before the line was judged by whether the call had been given to a thread. |
 | [A deploy gave ranks different versions of a module](a-deploy-gave-ranks-different-imports.md) | Only `preload` compared versions. |
 | [A first `np.median` ended another stream's sum](a-first-median-ended-a-sum.md) | NumPy imports `numpy.ma` lazily. |
 | [A dropped value was finalized ahead of earlier commands](a-free-overtook-earlier-commands.md) | [Frees pass the backlog](frees-pass-the-backlog.md) freed any value once no queued command named it. |
 | [A sent module's lambda mixed two versions' constants](a-lambda-mixed-two-versions-constants.md) | A nameless function's code was compared with the worker's file, but the globals that it brought were not. |
-| [A later bad request refused an earlier receive from any rank](a-later-failure-refused-an-earlier-receive.md) | Such a receive takes any sender's failure for its own, or it would take another's next value in place of the missing one. |
 | [A depth's line hid a hung worker](a-line-hid-a-hung-worker.md) | The monitor heard only of withdrawals, and charged them to their own stream, where nothing was running. |
 | [A loop that begins during a change's wait](a-loop-that-begins-during-a-changes-wait.md) | The commands to wait for were listed once. |
 | [A loop whose class reads a mutable variable cannot be stopped](a-loop-with-a-mutable-variable.md) | Each command that names the class brings a fresh copy of the variable, and so runs alone. |
@@ -649,26 +673,17 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A request in flight undid a change](a-request-in-flight-undid-a-change.md) | Attributes have versions, and variables do not. |
 | [An object that a class shares arrived as two](a-shared-object-arrived-as-two.md) | A variable got the class's own object only if that was a dict, list or set, and the call named the class. |
 | [A stage outside a step takes its partner's room](a-stage-takes-its-partners-room.md) | The depth counts each command outside a step, and a wait that is no `recv` names no rank. |
-| [A step that had issued nothing refused later messages](a-step-that-issued-nothing-was-revoked.md) | A block counted as begun as soon as any command started to be issued, even a fetch. |
-| [A cancelled request's thread shifted every later answer](a-thread-outlived-its-step.md) | The stage was issued after its block had ended, as a plain command. |
-| [A thread's `send` arrived torn, and its `recv` lost its place](a-threads-message-outlived-its-command.md) | A blocking call used the connection directly, and so was in no queue. |
-| [A request got another's value](a-value-keeps-to-its-step.md) | Only its place on the link paired a value with its `recv`. |
 | [A command that waited between a step's stages ended the session](a-waiting-command-between-stages.md) | The line held the `recv` behind that command, but the monitor was told to excuse only that command's ranks. |
 | [A waiting definition lost its `busy`](a-waiting-definition-lost-its-busy.md) | Only commands took their caller's `busy` to the line's thread. |
 | [A withdrawn `aio` call lost its change](a-withdrawn-aio-call-lost-its-change.md) | Whether a constant is new was decided as the call was captured, against the calls that had joined a line. |
-| [A sum joined a step of which one part had lost its input](a-withdrawn-input-left-half-a-step.md) | A command that lacks a withdrawn result has run on no worker, so it was entered in no ledger. |
 | [Fetching a derivative of zero killed its worker](a-zero-tensor-killed-its-worker.md) | Autograd stands for zeros by a tensor whose storage has a size but no memory. |
 | [An `aio` call at a full line deadlocked an admitted step](an-aio-call-deadlocked-an-admitted-step.md) | A stream's `aio` calls have one queue. |
 | [A finished answer waits behind others' pushes](an-answer-waits-behind-pushes.md) | A fetch is ordered like a command, so it queues behind the `aio` calls that came after its own call. |
 | [An expiry waits for another's `exclusive` block](an-expiry-waits-for-a-block.md) | A withdrawn call still needs a place in the line, for its variables and for its revocation of messages, and a block keeps it out. |
-| [An `irecv` that was posted ahead shifted every later request](an-irecv-outlived-its-request.md) | A value was judged as it arrived. |
-| [Another stream summed over half a swap](another-stream-summed-over-half-a-swap.md) | Each stream had only its own failures. |
 | [Compiled code kept an earlier call's globals](compiled-code-kept-an-earlier-calls-globals.md) | Our hook guarded a traced function's globals through the very dict that it had when traced. |
 | [Expired requests filled the workers' memory](expired-requests-filled-workers-memory.md) | A withdrawal freed its room in the line at once, but a worker drops staged bytes only between commands. |
 | [A dict of many arrays merged its dtypes](many-arrays-merged-their-dtypes.md) | Such a dict lists each dtype once, and NumPy calls those equal. |
 | [One client's leaving cancelled another's result](one-client-cancelled-anothers-result.md) | Only fetches in the line counted as wanting the result, and not those behind `aio` calls. |
-| [A swap, or a head start, passed for a bad request](only-a-step-can-be-a-bad-request.md) | The runtime guessed from the calls whether a failure was a request's. |
 | [Queued `aio` sums used half a swap](queued-aio-sums-used-half-a-swap.md) | The word that an error has been seen went behind a depth's line, but ahead of the `aio` calls that were still being pushed. |
-| [`recover()` hid hangs, and hung on a full store](recover-hid-hangs.md) | Workers met in the store, and counted their wait as progress, so that a long command would not be called stuck. |
 | [Strings of no width arrived as garbage](strings-of-no-width.md) | `np.empty` widens `S0` to `S1`. |
 | [Views of one buffer arrived apart](views-arrived-apart.md) | The pickler gave each array a body of its own. |
