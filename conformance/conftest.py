@@ -20,7 +20,7 @@ if float(os.environ.get("HF_HUB_ETAG_TIMEOUT") or 0) > 120:
 
 
 @pytest.fixture(scope="session", params=["one host", "two hosts"])
-def torch_session(request):
+def shared_torch_session(request):
     """Four workers with a process group. Importing or compiling can keep one far behind the others."""
     import torch.distributed as dist
 
@@ -29,3 +29,11 @@ def torch_session(request):
         session = stack.enter_context(oarlock.Session(4, hosts=hosts, stall_timeout_s=120))
         session.call(dist.init_process_group, "oarlock").gather()
         yield session
+
+
+@pytest.fixture
+def torch_session(shared_torch_session):
+    """So that one test's failed command refuses no other's messages."""
+    yield shared_torch_session
+    if shared_torch_session._generation.results.failures.refusals.is_revoked(0):
+        shared_torch_session.recover()
