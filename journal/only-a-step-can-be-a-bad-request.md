@@ -17,6 +17,8 @@ The random test then ended a generation in which nothing was wrong. A stage's ow
 Since `recover()` clears such an error, that `recv` now raises `MessageRefused`, and ends nothing.
 
 **What stays open.** A program that gets a plain swap's error and goes on uses the mixture. It makes the same calls as one that has handled a bad request, which must go on working.
+And a request that fails in only some stages still refuses a collective that spans them on its stream, which ends the generation if its client has left. A random load with such sums ended all 20 of its sessions, with no wrong answer.
+Letting `recover()` forgive that was weighed and left: a request may have grown one rank's cache, and a retry would then sum unlike caches.
 
 **Tests.** `tests/collectives/test_plain_swaps.py`, `test_a_plain_swap_that_looks_like_a_bad_request_mixes_nothing` and `test_a_receiver_that_fails_during_its_senders_head_start_is_not_shifted`.
 

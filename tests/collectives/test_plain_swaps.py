@@ -157,3 +157,11 @@ def test_a_program_that_gets_a_plain_swaps_error_and_goes_on_mixes_nothing():
         see(session.call(swap, model := session.put({"weight": 1}), 100, [1]))
         got = (summed := session.call(weights, model).fetch()).exception(60) or summed.result()
     assert got != 101
+
+
+@pytest.mark.xfail(strict=True, raises=oarlock.CollectiveMismatch, reason="a request changes state too")
+def test_a_pipelines_bad_request_whose_client_has_left_ends_no_sum_that_spans_its_stages():
+    with quiet(2) as session:
+        (requests := InSteps(session)).send(step, session.put({"weight": 1}), 1, 1, 1)
+        session.recover()
+        assert requests.call(total).get() == 2
