@@ -7,14 +7,14 @@ Under uvloop, an idle survivor also skipped its tasks' `finally` blocks.
 
 **Cause.** The main thread exits the worker, and heard of the end only at its next call into the runtime. Tasks were left to the collector, which cannot free what a native loop keeps.
 
-**Fix.** Half a second before the kill, after the files have been flushed, a signal raises the ending in the main thread's command. Commands on other streams were already left behind at that point.
-A command that is handling the error is not interrupted, since it may be saving. Tasks that outlive the collection have their coroutines closed.
+**Fix, for tasks.** Those that outlive the collection have their coroutines closed. It costs nothing without them.
 
-**A mistake.** The watch on scripts took the new handler for one of the script's own, which might yet act, and so reported no deadlock. The existing tests of scripts' hangs showed it.
+**An attempt that was undone.** Half a second before the kill, a signal raised the ending in the command, unless that was already handling it. The handlers then ran. But two independent checks of the fixes, run by models, showed a worse loss:
+a save of 0.7 s after the fault was broken off, and its `with` block closed a valid gzip file with rows missing. Nothing can tell a command that will end in time from one that will not.
+The signal's handler also hid scripts' deadlocks at first, since their watch took it for the script's own.
 
-**What remains, and why.** A native call that does not return at a signal runs no Python, so there are no exit handlers. Running them on another thread would let one save an array that the call is still writing.
-If the call also keeps the GIL, files are not flushed either. Their buffers are private to objects that need the GIL, and the promise of 10 s leaves no time to wait for it. The only other way is to take buffering away from every file.
+**What remains.** Interrupting only after the whole second would delay the kill, and so every such restart, and would still make a longer save look whole. Running the handlers on another thread would let one save what the command is still changing.
 
-**Tests.** tests/host/test_last_writes.py. Its last test is an expected failure.
+If a native call keeps the GIL, files are not flushed either. Their buffers are private to objects that need the GIL, and a worker cannot be given unbounded time. The only other way is to take buffering away from every file.
 
-**Cost.** A command that knows nothing of the end runs on for half a second, where it had a whole one. Exit handlers can now follow a command that was cut short anywhere, and have half a second.
+**Tests.** tests/host/test_last_writes.py, with an expected failure for each of the two.

@@ -1,7 +1,6 @@
 """A worker's exit gives its threads nearly all the time that it has, and keeps what they wrote."""
 
 import atexit
-import contextlib
 import ctypes
 import gc
 import io
@@ -102,9 +101,7 @@ def test_so_it_does_however_its_files_were_made_and_though_a_pipe_is_full(tmp_pa
         for each in files:
             each.write(b"kept")
         ready()
-        while True:
-            with contextlib.suppress(oarlock.SessionEnded):
-                time.sleep(600)
+        time.sleep(600)
 
     run_through_a_fault(tmp_path, work)
     assert [each.read_text() for each in tmp_path.glob("log*")] == ["kept"] * 4

@@ -20,20 +20,42 @@ from tests.support.faults_in_commands import run_through_a_fault
 from tests.support.work import block_forever
 
 
-def compute():
-    while True:
-        sum(range(1000))
+def test_a_survivor_is_not_broken_off_before_its_kill(tmp_path):
+    def work(ready):
+        ready()
+        try:
+            time.sleep(600)
+        finally:
+            (tmp_path / "broken off").touch()
+
+    run_through_a_fault(tmp_path, work)
+    assert not (tmp_path / "broken off").exists()
 
 
-@pytest.mark.parametrize(
-    "stay", [lambda: time.sleep(600), compute, block_forever], ids=["sleep", "loop", "lock"]
+@pytest.mark.parametrize("is_daemon", [False, True])
+def test_a_compressed_file_that_a_thread_has_not_finished_does_not_look_whole(tmp_path, is_daemon):
+    def save(ready):
+        with gzip.open(tmp_path / "rows.gz", "wt") as rows:
+            print("the first of two", file=rows, flush=True)
+            ready()
+            block_forever()
+
+    run_through_a_fault(
+        tmp_path, lambda ready: threading.Thread(target=save, args=[ready], daemon=is_daemon).start()
+    )
+    with pytest.raises(EOFError):
+        gzip.decompress((tmp_path / "rows.gz").read_bytes())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=(AssertionError, EOFError), reason="its command may need all of the second"
 )
-def test_a_survivor_that_stays_in_its_command_runs_its_exit_handlers(tmp_path, stay):
+def test_a_survivor_that_stays_in_its_command_runs_its_exit_handlers(tmp_path):
     def work(ready):
         (log := gzip.open(tmp_path / "log.gz", "wb")).write(b"kept")  # noqa: SIM115
         atexit.register(log.close)
         ready()
-        stay()
+        time.sleep(600)
 
     run_through_a_fault(tmp_path, work)
     assert gzip.decompress((tmp_path / "log.gz").read_bytes()) == b"kept"
@@ -114,11 +136,9 @@ def test_a_finalizer_that_a_patch_keeps_alive_can_call_a_patched_function(tmp_pa
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no Python runs until the call returns")
-@pytest.mark.parametrize("library", [ctypes.CDLL, ctypes.PyDLL], ids=["without the GIL", "with the GIL"])
-def test_a_survivor_that_stays_in_one_native_call_exits_in_order(tmp_path, library):
+def test_a_survivor_whose_native_call_keeps_the_gil_flushes_its_files(tmp_path):
     def work(_):
-        libc, mutex = library(None), ctypes.create_string_buffer(64)
-        atexit.register((tmp_path / "exited").touch)
+        libc, mutex = ctypes.PyDLL(None), ctypes.create_string_buffer(64)
         with open(tmp_path / "log", "w") as log:
             log.write("kept")
             libc.pthread_mutex_lock(mutex)
@@ -127,4 +147,3 @@ def test_a_survivor_that_stays_in_one_native_call_exits_in_order(tmp_path, libra
 
     run_through_a_fault(tmp_path, work)
     assert (tmp_path / "log").read_text() == "kept"
-    assert (tmp_path / "exited").exists()

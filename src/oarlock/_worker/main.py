@@ -32,7 +32,6 @@ from oarlock._torch import registration
 from oarlock._worker import late_work, open_files, shutdown
 from oarlock._worker.import_versions import ImportVersions
 from oarlock._worker.inbox import Inbox
-from oarlock._worker.interruption import Interrupter
 from oarlock._worker.receiver import Receiver
 from oarlock._worker.streams import Streams
 from oarlock.errors import ChannelError, SessionClosed, SessionEnded
@@ -76,9 +75,8 @@ def run_worker(start: WorkerStart) -> NoReturn:
     late_work.watch_pools_log(health)
     late_work.watch_finalizers(health)
     streams = deadline = None
-    interrupter = Interrupter(health)
     health.worker.on_end = lambda: shutdown.flush_before_the_kill(
-        lambda: start.table.exit_left_s(health.cause), lambda: deadline is not None, interrupter.interrupt
+        lambda: start.table.exit_left_s(health.cause), lambda: deadline is not None
     )
     with contextlib.suppress(SessionEnded):
         try:

@@ -25,11 +25,10 @@ from oarlock._health.stream_health import StreamHealth
 from oarlock._health.thread_waits import HELPER_NAME
 from oarlock._os.thread_sleeps import is_parked
 from oarlock._protocol.timing import PING_S, SCRIPT_EXIT_S, now_ns
-from oarlock._worker.interruption import INTERRUPT_SIGNAL
 from oarlock.errors import SessionEnded, WorkerStuck
 
 _REQUESTS_TO_STOP = {signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT}
-_NOT_FOR_WORK = {*_REQUESTS_TO_STOP, signal.SIGCHLD, INTERRUPT_SIGNAL}
+_NOT_FOR_WORK = {*_REQUESTS_TO_STOP, signal.SIGCHLD}
 _MOST_HELD_S = SCRIPT_EXIT_S / 2
 """A script that was told to stop has the other half of its time to save."""
 _GOES_ON_KEY = "oarlock.run/goes on after signal {:d}"

@@ -14,6 +14,7 @@ import ctypes
 import gc
 import inspect
 import io
+import os
 import signal
 import socket
 import sys
@@ -125,7 +126,7 @@ class _AfterExitHandlers:
         close_abandoned_tasks()
         await_threads_at_exit()
         if survey.needs_teardown(_HOLD_NO_DATA | {*BUFFERED_FILES}):
-            last_steps = AfterCollection(owns_files=is_watching())
+            last_steps = AfterCollection(may_close_files=is_watching() and self._status != os.EX_TEMPFAIL)
             # The relay's objects stay referenced from this stack, so none closes a reused descriptor.
             if not survey.spares_template:
                 gc.unfreeze()
@@ -136,19 +137,13 @@ class _AfterExitHandlers:
             exit_as_c_does(self._status)
 
 
-def flush_before_the_kill(
-    left_s: Callable[[], float], has_left_commands: Callable[[], bool], interrupt: Callable[[], object]
-) -> None:
+def flush_before_the_kill(left_s: Callable[[], float], has_left_commands: Callable[[], bool]) -> None:
     """On another thread, once the generation has ended. The time of the kill can move either way."""
     with _watching:
         while not _has_flushed.wait(min(left_s() - _FLUSH_S, _LOOK_S)):
             if left_s() <= _FLUSH_S:
                 sys.setswitchinterval(min(sys.getswitchinterval(), _SWITCH_INTERVAL_S))
-                flush_disk_files()
-                if not has_left_commands():
-                    interrupt()
-                    flush_files()
-                return
+                return flush_disk_files() if has_left_commands() else flush_files()
 
 
 def threads_deadline(left_s: float) -> float:

@@ -9,6 +9,7 @@ import ctypes
 import gc
 import io
 import sys
+import threading
 import traceback
 import types
 import weakref
@@ -92,26 +93,31 @@ class AfterCollection:
 
     holder = types.ModuleType("_oarlock_teardown")
 
-    def __init__(self, owns_files: bool) -> None:
+    def __init__(self, may_close_files: bool) -> None:
         """While the inherited objects are still frozen."""
         objects = gc.get_objects()
-        self._places, self._files = _places_of(objects), _compressed_files(objects) if owns_files else []
+        self._places, self._files = _places_of(objects), _compressed_files(objects) if may_close_files else []
         _inherited.clear()  # Or it would keep every module from the collector.
         self._id = id(getattr(sys.modules.get("__main__"), "__dict__", None))
         ctypes.pythonapi.Py_IncRef(ctypes.py_object(self.holder))
         vars(self.holder)["finalizer"], sys.modules[self.holder.__name__] = self, self.holder
 
     def spare_files_in_use(self) -> None:
-        """Just before the teardown stops daemon threads. To close a file that one has locked would abort."""
+        """Just before the teardown stops other threads.
+
+        A file that one has not finished must not look whole, and to close one that it has locked would abort.
+        """
         gc.disable()  # On Python 3.11, a collection during the next call can deadlock.
-        tops = sys._current_frames().values()
+        tops, used = sys._current_frames(), set[int]()
         gc.enable()
-        for top in tops:
+        del tops[threading.get_ident()]
+        for top in tops.values() if self._files else ():
             for frame, _ in traceback.walk_stack(top):
-                if frame.f_globals.get("__name__") in _COMPRESSED_FILES:
-                    file = frame.f_locals.get("self")
-                    used = id(getattr(file, "_zipfile", file))
-                    self._files = [each for each in self._files if each[1] != used]
+                used.update(map(id, list(frame.f_locals.values())))
+                if frame.f_globals.get("__name__") == "zipfile":
+                    used.add(id(getattr(frame.f_locals.get("self"), "_zipfile", None)))
+        spared = {beneath for reference, beneath in self._files if id(reference()) in used}
+        self._files = [each for each in self._files if each[1] not in spared]
 
     def __del__(self, objects: Callable[[], list[Any]] = gc.get_objects) -> None:
         for each in [each for each in objects() if id(each) == self._id and type(each) is dict]:
