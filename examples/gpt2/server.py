@@ -3,6 +3,7 @@
 - The event loop never blocks. Each text has a thread, which does all of its waiting for the workers.
 - However a request ends, its text is closed, which frees its cache. It counts against the limit until then.
 - A text that fails part-way ends in a broken connection, so no client can take it for a whole one.
+  HTTP/1.0 has no chunks that would show that, so such a client gets its text only once it is whole.
 """
 
 import asyncio
@@ -12,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Annotated
 
 import msgspec
-from aiohttp import web
+from aiohttp import HttpVersion11, web
 
 import oarlock
 
@@ -49,10 +50,16 @@ class Endpoint:
         response = web.StreamResponse(
             headers={"Content-Type": "text/plain; charset=utf-8", "X-Content-Type-Options": "nosniff"}
         )
+        held: list[str] = []
         try:
             while (piece := await loop.run_in_executor(thread, next, pieces, None)) is not None:
+                if request.version < HttpVersion11:
+                    held.append(piece)
+                    continue
                 await response.prepare(request)  # Not before the first token, so that errors have a status.
                 await response.write(piece.encode())
+            if held:
+                return web.Response(body="".join(held).encode(), headers=response.headers)
         except BadInput as error:
             raise web.HTTPBadRequest(text=f"{error}\n") from error
         except oarlock.OarlockError as error:

@@ -144,6 +144,19 @@ def test_bad_input_gets_a_clear_error_and_takes_no_place(served, monkeypatch):
     assert served.post(prompt=PROMPT, tokens=4).read().decode() == continuation(PROMPT, 4)
 
 
+def test_a_client_of_http_1_0_gets_a_whole_text_or_an_error(served, monkeypatch):
+    monkeypatch.setattr(http.client.HTTPConnection, "_http_vsn_str", "HTTP/1.0")
+    with ThreadPoolExecutor(1) as pool:
+        posting = pool.submit(served.post, prompt=PROMPT)
+        until(lambda: served.steps == PAUSE_AFTER_TOKENS)
+        served.failure = oarlock.FleetFull("no host has room")
+        served.flowing.set()
+        assert posting.result().status == 503
+    served.failure = None
+    response = served.post(prompt=PROMPT)
+    assert response.status == 200 and int(response.headers["Content-Length"]) == len(response.read()) > 0
+
+
 def test_a_text_that_cannot_be_finished_is_never_taken_for_a_whole_one(served):
     response = served.post(prompt=PROMPT)
     served.failure = oarlock.FleetFull("no host has room")

@@ -32,6 +32,8 @@ EXIT_AT_NS = 3
 """When a worker that nobody has killed ends itself."""
 REPLIES_OWED_NS = 4
 """Since when the relay has waited for bytes that a worker has written to it, or zero."""
+STOP_REQUESTED = 7
+"""Whether `oarlock run` has passed a signal on to the scripts."""
 CORES, SPIN_PRICE = 8, 9
 """How many cores the host may use now. Unless the price is zero, a worker spins for one part in so many."""
 IS_STOLEN = 10

@@ -179,6 +179,8 @@ class Agent:
         if message and message[0].route == "quit":
             self._quitting = self._is_hurried = True
             self._tick()
+        elif message and message[0].route == "ignore SIGTERM":
+            signal.signal(signal.SIGTERM, lambda *_: None)
         elif message and message[1]:
             admit = self._admit_at_limit if is_spare(max(message[1])) else self._admit
             (answer, taker), stream = admit(message[0]), ByteStream(message[1])
@@ -266,6 +268,8 @@ class Agent:
             for reservation in self._reservations:
                 if reservation.relay:
                     reservation.relay.abandon()
+                    if reservation.relay.runs_scripts and not self._is_hurried:
+                        continue
                 self._reservations.end(reservation)
             self._launcher.templates.close()
         self._reservations.tick()

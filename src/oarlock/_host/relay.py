@@ -50,6 +50,11 @@ def run_relay(start: RelayStart) -> None:
         relay.run()
 
 
+def _leave_sigterm_to_agent() -> None:
+    """A scheduler sends it to every process of a job, and the workers need this one while they exit."""
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+
+
 class Relay:
     def __init__(self, start: RelayStart) -> None:
         spec, node, link, interface = start.spec, start.node, start.link, start.interface
@@ -59,6 +64,7 @@ class Relay:
         on_child_exit(loop, self._reaped)
         # If the agent dies while a worker is stopped, the kernel sends this to the whole process group.
         signal.signal(signal.SIGHUP, lambda *_: None)
+        _leave_sigterm_to_agent()
         memory = memory_file("oarlock-status")
         self._table = StatusTable(memory, node, spec.size)
         self._commands = CommandRelay(
@@ -84,12 +90,12 @@ class Relay:
         os.close(memory)
 
     def _start_store(self, interface: str) -> None:
+        def serve() -> None:
+            _leave_sigterm_to_agent()
+            Service(self._spec, listener, self._secret).run()
+
         with listen(interface, 0) as listener:
-            self._store_pid = fork(
-                "oarlock-store",
-                [listener.fileno()],
-                lambda: Service(self._spec, listener, self._secret).run(),
-            )
+            self._store_pid = fork("oarlock-store", [listener.fileno()], serve)
             self._spec.store = join_address(split_address(self._node.address)[0], listener.getsockname()[1])
 
     def run(self) -> None:
@@ -200,3 +206,5 @@ class Relay:
     def _beat_for_agent(self) -> None:
         with contextlib.suppress(ChannelError):
             self._agent.try_send(Hello("alive", body=self._spec.store.encode()))
+            if self._pool.runs_scripts:
+                self._agent.try_send(Hello("scripts"))

@@ -55,7 +55,7 @@ class RelayHandle:
         self._ending: Cause | None = None
         self._stop_cause: Cause | None = None
         self._ended_at: float | None = None
-        self._has_hung_up = self._gave_longer = False
+        self._has_hung_up = self._gave_longer = self._has_scripts = False
         self.closing_since: float | None = None
         """When the controller gave the workers a time of its own choosing in which to exit."""
         loop.on_readable(socket.fd, self._hear)
@@ -68,6 +68,11 @@ class RelayHandle:
     @property
     def is_going(self) -> bool:
         return self.killed or bool(self._stop_cause)
+
+    @property
+    def runs_scripts(self) -> bool:
+        """Those of `oarlock run`. The relay limits the time that they take to exit."""
+        return self._has_scripts and self._has_workers and not self.is_going
 
     def _lost(self, text: str) -> Cause:
         return of_host(self.node, HostLost, text)
@@ -98,6 +103,8 @@ class RelayHandle:
                     self.times, self.links = msgspec.msgpack.decode(
                         body, type=tuple[list[RankTimes], list[LinkStatus]]
                     )
+                elif word == "scripts":
+                    self._has_scripts = True
                 elif word == "printed":
                     self.printed_bytes = int(body)
                 elif word == "started":

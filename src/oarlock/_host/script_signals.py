@@ -8,7 +8,8 @@ import signal
 from collections.abc import Mapping
 from pathlib import Path
 
-from oarlock._health.status_table import RUNS_ALONE, ScriptStage, StatusTable
+from oarlock._health.status_table import RUNS_ALONE, STOP_REQUESTED, ScriptStage, StatusTable
+from oarlock._host.containment import descendants
 from oarlock._io.loop import Loop
 from oarlock._protocol.timing import KILL_AFTER_S
 
@@ -31,6 +32,7 @@ class ScriptSignals:
     def pass_on(self, number: bytes) -> None:
         """A signal that the command got."""
         if len(number) == 1 and number[0] in signal.valid_signals():
+            self._table.head[STOP_REQUESTED] = 1
             for pid, rank in self._ranks.items():
                 if self._stage(rank) < ScriptStage.FINALIZING:
                     self._send(pid, number[0])
@@ -39,20 +41,31 @@ class ScriptSignals:
         """At the generation's end. One that SIGTERM would kill first has the usual time to see its error."""
         for pid, rank in self._ranks.items():
             is_due = self._stage(rank) == ScriptStage.RUNNING and pid not in self._told
-            if is_due and (is_overdue or _catches_term(pid)):
+            if is_due and (is_overdue or _catches(pid, signal.SIGTERM)):
                 self._send(pid, signal.SIGTERM)
         if not is_overdue:
             self._loop.after(KILL_AFTER_S, lambda: self.stop(is_overdue=True))
 
     def _send(self, pid: int, number: int) -> None:
         self._told.add(pid)
-        with contextlib.suppress(OSError):
-            os.kill(pid, number)
+        for each in pid, *(child for child in descendants(pid) if _awaits_signal(child, pid, number)):
+            with contextlib.suppress(OSError):
+                os.kill(each, number)
 
 
-def _catches_term(pid: int) -> bool:
+def _awaits_signal(child: int, script: int, number: int) -> bool:
+    """Whether it is another program that handles it. A script's data loaders must outlive its last step."""
+    try:
+        own, scripts = (Path(f"/proc/{pid}/cmdline").read_bytes() for pid in (child, script))
+        is_helper = own == scripts or b"from multiprocessing." in own
+        return not is_helper and os.getpgid(child) == os.getpgid(script) and _catches(child, number)
+    except OSError:
+        return False
+
+
+def _catches(pid: int, number: int) -> bool:
     try:
         mask = Path(f"/proc/{pid}/status").read_bytes().partition(b"\nSigCgt:")[2].split()[0]
     except (OSError, IndexError):
         return False
-    return bool(int(mask, 16) >> (signal.SIGTERM - 1) & 1)
+    return bool(int(mask, 16) >> (number - 1) & 1)

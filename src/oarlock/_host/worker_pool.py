@@ -70,6 +70,10 @@ class WorkerPool:
         """More helpers would finish no sooner, and would keep the store and the relay from the cores."""
         return len(self._helpers) < self._cores
 
+    @property
+    def runs_scripts(self) -> bool:
+        return self._scripts.are_in_use
+
     def start_some(self) -> None:
         """Forks the next helper. Each has one worker fewer than the last, so that all finish together."""
         rows = self._table.rows[self.started :]

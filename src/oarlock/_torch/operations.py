@@ -63,6 +63,24 @@ def all_reduce(tensor: Any, reduce_op: Any) -> Collective:
     return sum_sparse
 
 
+def all_reduce_together(tensors: Sequence[Any], reduce_op: Any) -> list[Collective]:
+    """As with gloo, each is reduced as it was before any of them, even if they share memory."""
+    in_place = [all_reduce(each, reduce_op) for each in dict.fromkeys(tensors) if each.is_sparse]
+    dense = [each for each in tensors if not each.is_sparse]
+    arrays = list(map(target, dense))
+    bounds = sorted(np.lib.array_utils.byte_bounds(each) for each in arrays if each.size)
+    if all(end <= start for (_, end), (start, _) in itertools.pairwise(bounds)):
+        return in_place + [all_reduce(each, reduce_op) for each in dense]
+    names = [operation(reduce_op, each.dtype) for each in dense]
+
+    def run(group: Group) -> None:
+        results = [group.allreduce(flat(each), name) for each, name in zip(arrays, names, strict=True)]
+        for result, array in zip(results, arrays, strict=True):
+            distribute(result, [array])
+
+    return [*in_place, run]
+
+
 def reduce(tensor: Any, reduce_op: Any, root: int) -> Collective:
     name = operation(reduce_op, tensor.dtype)
     return _in_place(target(tensor), lambda group, x: group.reduce(x, name, root, out=x))

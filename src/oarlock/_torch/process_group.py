@@ -12,10 +12,12 @@ from __future__ import annotations
 import itertools
 import os
 import resource
+import sys
 import threading
+import traceback
 from collections import Counter
 from datetime import timedelta
-from typing import Any
+from typing import Any, NoReturn
 from urllib.parse import parse_qsl, urlparse
 
 import torch
@@ -30,6 +32,7 @@ from oarlock._collectives.nonblocking import Request
 from oarlock._collectives.plan import Plan
 from oarlock._compat.torch_compiler import hide_from_compiler
 from oarlock._compat.torch_distributed import (
+    C10D_MODULE,
     coalescing_groups,
     replace_body,
     replace_native_fp16_hook,
@@ -55,7 +58,7 @@ _faults_at_last_move = 0
 
 
 def rendezvous(url: str) -> tuple[Any, int, int]:
-    """The store, rank and world size for `init_process_group`. Each call gets keys of its own."""
+    """The store, rank and world size. Each `init_process_group` gets its own keys. Other callers share."""
     health, asked = current().health, dict(parse_qsl(urlparse(url).query))
     rank = int(asked.get("rank") or os.environ.get("RANK") or health.rank)
     size = int(asked.get("world_size") or os.environ.get("WORLD_SIZE") or health.size)
@@ -63,9 +66,16 @@ def rendezvous(url: str) -> tuple[Any, int, int]:
         return dist.HashStore(), rank, size
     # Worlds of only some of the workers tell each other apart by their port, as they must with torch's store.
     world = "" if size == health.size else f"{size} at {os.environ.get('MASTER_PORT')}/"
-    _rendezvous_counts[world] += 1
-    prefix = f"torch.distributed/{world}{_rendezvous_counts[world]}"
+    callers = (
+        frame.f_code.co_name for frame, _ in traceback.walk_stack(sys._getframe()) if _is_torchs(frame)
+    )
+    _rendezvous_counts[world] += (is_for_group := "init_process_group" in callers)
+    prefix = f"torch.distributed/{world}{_rendezvous_counts[world] if is_for_group else 'shared'}"
     return dist.PrefixStore(prefix, TorchStore(current().store)), rank, size
+
+
+def _is_torchs(frame: Any) -> bool:
+    return bool(frame.f_globals.get("__name__") == C10D_MODULE)
 
 
 class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
@@ -125,6 +135,11 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         if self._streams:
             self._streams.allow_stall(timeout)
 
+    def split_group(self, *args: Any, **named: Any) -> NoReturn:
+        """Torch's own would crash, for want of a native backend."""
+        raise RuntimeError("the oarlock backend cannot split or merge groups: use dist.new_group")
+
+    merge_remote_group = split_group
     _get_backend_name, _get_backend = getBackendName, get_backend
     supports_coalescing = supports_splitting = False
     _device_types = (torch.device("cpu"),)
@@ -190,7 +205,7 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
 
     @operation
     def allreduce_coalesced(self, tensors: list[Any], opts: Any = None) -> Any:
-        return self._overwrite(opts, tensors, *[operations.all_reduce(x, _reduce_op(opts)) for x in tensors])
+        return self._overwrite(opts, tensors, *operations.all_reduce_together(tensors, _reduce_op(opts)))
 
     @operation
     def reduce(self, tensors: Any, opts: Any = 0, op: Any = _SUM) -> Any:

@@ -10,6 +10,7 @@ from __future__ import annotations
 import builtins
 import contextlib
 import functools
+import io
 import os
 import pkgutil
 import posix
@@ -25,7 +26,15 @@ from typing import Any, NoReturn
 from oarlock import _native
 from oarlock._collectives.context import current
 from oarlock._compat.program import join_threads, run_as_main, run_exit_functions
-from oarlock._health.status_table import ENDED, IDLE, MOVED_NS, RUNS_ALONE, ScriptStage
+from oarlock._health.status_table import (
+    ENDED,
+    HAS_SENT,
+    IDLE,
+    MOVED_NS,
+    RUNS_ALONE,
+    STOP_REQUESTED,
+    ScriptStage,
+)
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.handshake import split_address
 from oarlock._os.threads import start_thread
@@ -58,6 +67,7 @@ def run_script(script: Script, restart_count: int) -> NoReturn:
     _native.prepare_to_stay()
     os.environ.update(_torchrun_variables(script, restart_count))
     health.run_alone()
+    sys.stdout, sys.stderr = _unbuffered(sys.stdout), _unbuffered(sys.stderr)
     if script.offered_input is not None:
         take_input(script.offered_input)
     start_thread("oarlock-script", watch_script, health)
@@ -82,12 +92,35 @@ def run_script(script: Script, restart_count: int) -> NoReturn:
     _enter(ScriptStage.IN_EXIT_HANDLERS, health)
     run_exit_functions()
     flush_files()
-    if not status and health.is_original:
+    if _must_stay(status, health):
         with contextlib.suppress(SessionEnded):
             streams.finish()
         _stay_after_exit(health, at_once=False)
     _enter(ScriptStage.FINALIZING, health)
     exit_normally(status)
+
+
+def _must_stay(status: int, health: StreamHealth) -> bool:
+    """After a request to stop, a status is no failure, and a peer may have yet to save what this one sent."""
+    has_handed_over = health.table.head[STOP_REQUESTED] and health.words[HAS_SENT]
+    return health.is_original and bool(has_handed_over or not status)
+
+
+class _FlushingWriter(io.BufferedWriter):
+    """A raw file would not do: it may write only a part, and a text file drops the rest."""
+
+    def write(self, data: Any) -> int:
+        count = super().write(data)
+        self.flush()
+        return count
+
+
+def _unbuffered(file: Any) -> Any:
+    """As under torchrun, so that a script which a signal kills has lost none of its output."""
+    if type(file) is not io.TextIOWrapper:  # A preloaded module has replaced it.
+        return file
+    writer = _FlushingWriter(io.FileIO(file.fileno(), "w", closefd=False))
+    return io.TextIOWrapper(writer, file.encoding, file.errors, write_through=True)
 
 
 def _enter(stage: ScriptStage, health: StreamHealth) -> None:
@@ -130,7 +163,7 @@ def _announce() -> None:
 
 
 def _flush_output() -> None:
-    """torchrun's is unbuffered."""
+    """The script may have wrapped it."""
     for file in (sys.stdout, sys.stderr):
         with contextlib.suppress(Exception):
             file.flush()
@@ -138,7 +171,7 @@ def _flush_output() -> None:
 
 def _exit(health: StreamHealth, streams: GroupStreams, status: int) -> NoReturn:
     """Scripts call `os._exit(0)` to skip a teardown that hangs. It must not count as a worker's death."""
-    if status & 0xFF == 0 and health.is_original:
+    if _must_stay(status & 0xFF, health):
         _flush_output()
         with contextlib.suppress(Exception):
             streams.say_ended()

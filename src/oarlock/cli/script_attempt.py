@@ -74,6 +74,11 @@ class Attempt:
         session = self._session
         try:
             self._stop.scripts_run = True
+            if agent := getattr(session._placement, "_agent", None):
+                with contextlib.suppress(
+                    OarlockError
+                ):  # If a whole job gets it, the scripts still need theirs.
+                    agent.control.try_send(Hello("ignore SIGTERM"))
             with contextlib.suppress(SessionEnded):
                 session.send(run_script, script, restart_count)
             self._wait(lambda: session.ending or self._errors or session._is_idle(), math.inf)
@@ -115,10 +120,13 @@ class Attempt:
         status, ranks = report(ending) if ending else 0, set(range(spec.size))
         if isinstance(ending, WorkerFrozen):
             ranks.discard(ending.rank)
-        elif isinstance(ending, HostLost | StoreLost):
-            ranks -= set(spec.node_of(ending.rank or 0).ranks)
         self._generation.leave("oarlock run has ended the job")
         output.wait_for_exit(0)  # From now on a slow reader holds nobody back.
+        if isinstance(ending, HostLost | StoreLost):  # Its relay may have outlived its store or its agent.
+            node = spec.node_of(ending.rank or 0)
+            self._wait(lambda: output.is_finished or node.first in output.stopped_ranks, KILL_AFTER_S)
+            if node.first not in output.stopped_ranks:
+                ranks -= set(node.ranks)
         self._wait(
             lambda: output.is_finished or ranks <= set(output.exit_codes), SCRIPT_EXIT_S + KILL_AFTER_S
         )

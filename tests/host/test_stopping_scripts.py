@@ -1,0 +1,115 @@
+"""However a job of `oarlock run` is stopped, its scripts can save their work."""
+
+import os
+import signal
+from pathlib import Path
+
+import pytest
+
+from oarlock._host.containment import descendants
+from tests.host.test_run_scripts import RUN, finish, notes, start
+from tests.support.fleet import agent
+from tests.support.processes import until
+
+AWAIT_STOP = """
+        import oarlock
+        stop = []
+        signal.signal(signal.SIGTERM, lambda *_: stop.append(True))
+        time.sleep(1)
+        note("ready")
+        while not stop:
+            time.sleep(0.01)
+"""
+SAVE_SLOWLY = """
+        time.sleep(3)  # Past the second that follows a fault.
+        note("saved")
+"""
+
+
+def named(ancestor, name):
+    return next(pid for pid in descendants(ancestor) if Path(f"/proc/{pid}/comm").read_text().strip() == name)
+
+
+def saves(folder, source, stop, *options):
+    with start(folder, source, *RUN, "-n", "2", *options) as program:
+        until(lambda: len(notes(folder, "ready")) == 2, 60)
+        stop(program.process)
+        print(program.finish(60))
+    return notes(folder, "saved")
+
+
+def test_sigterm_to_every_process_of_a_job_leaves_time_for_a_step_and_a_save(tmp_path):
+    def stop_all(command):
+        for pid in *descendants(command.pid), command.pid:
+            os.kill(pid, signal.SIGTERM)
+
+    source = AWAIT_STOP + "        time.sleep(1); oarlock.barrier()" + SAVE_SLOWLY
+    assert saves(tmp_path, source, stop_all) == ["saved0", "saved1"]
+
+
+def test_scripts_have_time_to_save_after_the_loss_of_the_store(tmp_path):
+    def kill_store(command):
+        os.kill(named(command.pid, "oarlock-store"), signal.SIGKILL)
+
+    assert saves(tmp_path, AWAIT_STOP + SAVE_SLOWLY, kill_store) == ["saved0", "saved1"]
+
+
+def test_a_stopping_agent_waits_for_its_scripts_to_save(tmp_path):
+    with agent("--slots", "2") as host:
+        saved = saves(tmp_path, AWAIT_STOP + SAVE_SLOWLY, lambda _: host.terminate(), "--hosts", host.host)
+        assert saved == ["saved0", "saved1"] and host.wait(30) == 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the relay signals scripts, and times them"
+)
+def test_scripts_have_time_to_save_after_the_loss_of_their_relay(tmp_path):
+    def kill_relay(command):
+        os.kill(named(command.pid, "oarlock-relay"), signal.SIGKILL)
+
+    assert saves(tmp_path, AWAIT_STOP + SAVE_SLOWLY, kill_relay) == ["saved0", "saved1"]
+
+
+@pytest.mark.parametrize("leave", ["sys.exit", "os._exit"])
+def test_a_rank_may_send_its_part_and_exit_with_the_signals_status(tmp_path, leave):
+    source = f"""{AWAIT_STOP}
+        if rank:
+            oarlock.send(7, 0)
+            note("sent")
+        else:
+            await_notes("sent1")
+            time.sleep(2)
+            note(f"saved {{oarlock.recv(1)}} ")
+        {leave}(143)
+    """
+    assert saves(tmp_path, source, lambda command: command.terminate()) == ["saved 7 0"]
+
+
+def test_a_program_that_a_script_started_gets_the_signal_but_its_data_loader_does_not(tmp_path):
+    source = """
+        import multiprocessing, subprocess
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+        (loader := multiprocessing.get_context("fork").Process(target=time.sleep, args=[60])).start()
+        signal.signal(signal.SIGTERM, lambda *_: None)
+        trainer = f"trap 'exit 0' TERM; touch ready{rank}; while sleep 0.05; do :; done; exit 1"
+        subprocess.run(trainer, shell=True, check=True)
+        loader.join(0.5)
+        if loader.is_alive():
+            note("saved")
+        loader.kill()
+    """
+    assert saves(tmp_path, source, lambda command: command.terminate()) == ["saved0", "saved1"]
+
+
+def test_a_script_that_sigterm_kills_loses_no_output(tmp_path):
+    source = """
+        if rank:
+            await_notes("printed0")
+            sys.exit(1)
+        sys.stdout.buffer.write(b"bytes\\n")
+        print("part of a line", end="")
+        note("printed")
+        time.sleep(60)
+    """
+    output = finish(tmp_path, source, *RUN, "-n", "2")[1]
+    assert output.splitlines() == ["[rank 0] bytes", "[rank 0] part of a line"]
