@@ -159,3 +159,12 @@ def test_a_busy_machine_that_simulates_its_hosts_causes_no_set_up(slow):
     slow["a"] = "cpu"
     moves.Moves().review([replica := stand_in("a", address="127.0.0.1:1")], [], False, 0)
     assert not replica.move
+
+
+def test_another_agent_of_a_starved_machine_is_avoided_after_one_try(slow):
+    slow["a"] = "cpu"
+    decider, replica, standby = moves.Moves(), stand_in("a", "b"), stand_in("c", "d")
+    standby.session.members[0] = Node("c", "192.0.2.1:1", 0, 1, machine=hash("a"))
+    decider.review([replica], [], False, 0)
+    decider.review([replica], [standby], True, moves.CALL_OFF_S + 1)
+    assert not replica.move and decider.hosts_to_avoid([replica], {}).keys() == {"c"}

@@ -16,11 +16,13 @@ import pytest
 from benchmarks.rack import Rack
 from oarlock._health.pace_history import HostSecond, PaceHistory, Second
 from oarlock._health.slow_hosts import Judge
+from oarlock._health.status_table import PID
 from oarlock._host.pace_meter import PaceMeter
 from oarlock._protocol.health import ControllerReport, HostReport, StreamReport, WorkerReport
 from oarlock._protocol.pace import CONTROLLER, Flow, HostPace
 from oarlock._protocol.spec import Node
 from tests.host.test_environments import permitted
+from tests.support import sessions as rig
 
 SEEDS = range(10)
 ALL = range(8)
@@ -228,6 +230,19 @@ def test_a_child_that_ends_between_two_samples_is_the_sessions_own_work():
     meter._newly_used_s()
     subprocess.run([sys.executable, "-Sc", "import time\nwhile time.process_time() < 0.3: pass"], check=True)
     assert meter._newly_used_s() > 0.25
+
+
+def test_workers_that_wait_for_each_other_within_their_share_of_the_cores_are_not_starved():
+    held_to_one = (
+        "import os; os.sched_setaffinity(0, [min(os.sched_getaffinity(0))]); print(flush=True); input()"
+    )
+    with rig.python(held_to_one) as worker:
+        worker.line()
+        table = SimpleNamespace(rows=[SimpleNamespace(words={PID: worker.pid})], flows=list)
+        table.node = SimpleNamespace(cores=8)
+        meter = PaceMeter(table, SimpleNamespace(stolen=0, used=0.1), 0)
+        meter._thread_shares, meter._newly_used_s = lambda *_: (0.1, 0.5), lambda: 0.6
+        assert meter.sample(1).needed == pytest.approx(0.6)
 
 
 THROTTLED = """

@@ -248,7 +248,8 @@ class Session(SessionCommands):
         try:
             yield
         except SessionEnded as error:
-            self._placement.suspected.add(error.host or "")
+            # With no host, the store has not heard from the controller.
+            self._placement.suspected.add(error.host or self._spec.nodes[0].host)
             raise
         except PeerExhausted:  # The store's, since a launch names its own host.
             self._placement.suspected.add(self._spec.nodes[0].host)

@@ -35,14 +35,23 @@ class PaceMeter:
         flows = by_peer([*table.flows(), *self.commands.flows, *self.pings.flows])
         ping_queue_s = next((each.queue_s for each in self.pings.flows if not each.is_local), None)
         shares = [self._thread_shares(row, now) for row in table.rows]
-        own = self._newly_used_s() / elapsed_s / table.node.cores
+        used_cores = self._newly_used_s() / elapsed_s
+        own = used_cores / table.node.cores
         wanted = max(map(sum, shares))
         # Workers that outnumber the cores wait for each other, which is no fault of the host's.
-        needed = min(max(own, *(ran for ran, _ in shares)), wanted)
+        needed = min(max(used_cores / self._given_cores(), *(ran for ran, _ in shares)), wanted)
         if needed < _IN_DOUBT * wanted and wanted - needed > 0.1:
             self._family = descendants(os.getpid())
         wanted /= 1 - self._cpu.stolen
         return HostPace(flows, ping_queue_s, wanted, needed, max(self._cpu.used - own, 0))
+
+    def _given_cores(self) -> int:
+        """An agent may hold each of its sessions to a share of the host."""
+        cores = set[int]()
+        for pid in {row.words[PID] for row in self._table.rows} - {0}:
+            with contextlib.suppress(OSError):
+                cores |= os.sched_getaffinity(pid)
+        return min(len(cores), self._table.node.cores) or self._table.node.cores
 
     def _thread_shares(self, first: Row, now: float) -> tuple[float, float]:
         """How much a worker's latest stream has run, and has waited for a core."""

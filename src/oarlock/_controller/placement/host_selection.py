@@ -125,6 +125,12 @@ class SlotSearch:
         return (max(capacities, default=0) if self._replacing else sum(capacities)) < self._slots
 
     @property
+    def _have_all_answered(self) -> bool:
+        """A host that is down, or cannot start workers for now, may come back with any number of slots."""
+        refusals = sum(isinstance(each, Refused) for each in self._probe.problems.values())
+        return len(self._probe.capacities) + refusals >= len(self._hosts)
+
+    @property
     def _unheard(self) -> set[str]:
         """The hosts that are worth waiting for, since they have yet to answer or fail for the first time."""
         probe = self._probe
@@ -244,7 +250,10 @@ class SlotSearch:
 
     def _wanted(self) -> dict[str, int]:
         """How many slots each host is to set aside. None, unless slots that come free could be enough."""
-        most = {} if self._is_too_small else self._capacities(self._probe.offers)
+        may_grow = self._place.urgency is Urgency.RECOVERY and not (
+            self._replacing or self._have_all_answered
+        )
+        most = {} if self._is_too_small and not may_grow else self._capacities(self._probe.offers)
         return {host: min(each, self._slots) for host, each in most.items() if each >= self._least_share}
 
     def _drop_surplus_offers(self) -> None:
@@ -381,8 +390,7 @@ class SlotSearch:
                 raise error
         refusals = [error for error in probe.problems.values() if isinstance(error, Refused)]
         capacities = probe.capacities.values()
-        # A host that is down, or cannot start workers for now, may come back with any number of slots.
-        hopeless = self._is_too_small and len(capacities) + len(refusals) >= len(self._hosts)
+        hopeless = self._is_too_small and self._have_all_answered
         unheard, unasked = self._unheard, len(self._hosts) - len(self._asked)
         # A few late hosts are no more likely to have room than those that were never asked.
         if len(unheard) > (len(capacities) if unasked else 0):

@@ -272,6 +272,13 @@ class FleetPlacement(Placement):
                     room.remove(held.setdefault(node, fitting[0]))
             with contextlib.suppress(Refused):
                 return self._keep_layout(trusted, held, time.monotonic())
+        sharing = partial(
+            self._search, self.hosts, self.secret, self._workers, self.suspected, shared=supervised.avoid
+        )
+        if supervised.may_share and any(
+            each.connector.host in supervised.avoid for each in self.reservations
+        ):
+            return self._take_any_layout(sharing(), overdue)  # A search that fails lets go of those slots.
         search = self._search(others, self.secret, self._workers, self.suspected, left_out=supervised.avoid)
         try:
             self._take_any_layout(search, overdue)
@@ -280,10 +287,7 @@ class FleetPlacement(Placement):
                 raise
             if not supervised.may_share:
                 raise FleetFull(str(error)) from None
-            search = self._search(
-                self.hosts, self.secret, self._workers, self.suspected, shared=supervised.avoid
-            )
-            self._take_any_layout(search, overdue)
+            self._take_any_layout(sharing(), overdue)
 
     def _take_any_layout(self, search: SlotSearch, overdue: float) -> None:
         held, self.reservations[:] = list(self.reservations), []

@@ -44,6 +44,7 @@ class Moves:
             if slow := replica.pace.slow:
                 self._last_verdict_at = now
             if move := replica.move:
+                self._avoid_other_agents(replica, move, standbys, now)
                 if Move(slow, now).hosts == move.hosts:  # The kind decides where it may go.
                     move.slow = slow
                 if slow and not has_tried:
@@ -52,6 +53,16 @@ class Moves:
                     self._call_off(replica, move, "others are no better" if slow else "it has recovered")
             elif slow and self._may_begin(replica, slow, standbys, now):
                 self._begin(replica, Move(slow, now))
+
+    def _avoid_other_agents(
+        self, replica: Replica[Any], move: Move, standbys: Sequence[Replica[Any]], now: float
+    ) -> None:
+        """Only a session on one shows that it runs on the starved machine."""
+        starved = {
+            node.machine for node in replica.nodes if node.host in move.hosts and move.slow[0].kind == "cpu"
+        }
+        for host in {node.host for each in standbys for node in each.nodes if node.machine in starved}:
+            self.avoided.setdefault(host, now + AVOID_S)
 
     def _may_begin(
         self, replica: Replica[Any], slow: tuple[Slow, ...], standbys: Sequence[Replica[Any]], now: float

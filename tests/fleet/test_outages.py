@@ -1,0 +1,117 @@
+"""A service comes back, and keeps its slots, through cuts, drains and rivals."""
+
+import contextlib
+import os
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import oarlock
+from tests.fleet.split_networks import comes_true, supervise
+from tests.host.test_environments import permitted, private_network
+from tests.support import sessions as rig
+from tests.support.fleet import cli, host_paused, hosts_of, until
+from tests.support.processes import part_of
+
+pytestmark = [pytest.mark.long, pytest.mark.usefixtures("patient_placement")]
+
+
+def holds(scenario, folder):
+    network = private_network(folder, "127.0.0.1 localhost\n")
+    needs = "ip link add type veth && ip link add type bridge && ip rule add sport 1 blackhole && nsenter -V"
+    permitted(*network, "sh", "-c", needs, "sh")
+    source = f"from tests.fleet import split_networks; print(split_networks.{scenario}())"
+    with rig.python(source, under=network, env=rig.environment(OARLOCK_PLAINTEXT="1")) as program:
+        status, out, err = program.finish(280)
+    if status:
+        raise RuntimeError(err)
+    return out.split() == ["True"]
+
+
+def test_a_service_leaves_a_host_whose_firewall_hides_its_store(tmp_path):
+    assert holds("leaves_a_firewalled_store", tmp_path)
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, reason="each start blames only the host that loses a race to report"
+)
+def test_a_service_finds_room_on_one_side_of_a_split(tmp_path):
+    assert holds("finds_room_within_one_rack", tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the store's view makes a host suspect")
+def test_a_standby_takes_over_from_a_host_that_is_silent_only_to_the_controller(tmp_path):
+    assert holds("switches_before_the_ending", tmp_path)
+
+
+@contextlib.contextmanager
+def rivals(hosts, count=1, job_s=None):
+    """Sessions of one worker, which keep asking. Gives a list that grows with each that starts."""
+    stop, started = threading.Event(), []
+
+    def ask(delay_s):
+        stop.wait(delay_s)
+        while not stop.is_set():
+            with contextlib.suppress(oarlock.OarlockError), oarlock.Session(1, hosts=hosts):
+                started.append(True)
+                stop.wait(job_s)
+
+    with ThreadPoolExecutor(count) as pool:
+        try:
+            for number in range(count):
+                pool.submit(ask, number * (job_s or 0) / count)
+            yield started
+        finally:
+            stop.set()
+
+
+def test_a_service_keeps_its_place_on_its_other_host_while_one_is_silent():
+    failures = []
+    with rig.fleet_of(1, 1) as hosts, supervise(2, hosts, on_failure=failures.append) as supervisor:
+        first = supervisor.current()
+        with rivals(hosts_of(first)[:1]) as started:
+            with host_paused(part_of(first, "agent", 1).pid):
+                until(lambda: any(isinstance(each, oarlock.FleetFull) for each in failures), 60)
+            assert not started
+            until(lambda: supervisor.serving, 60)
+
+
+def test_a_crashed_replica_that_shares_a_host_keeps_its_slots():
+    sessions = []
+    with rig.fleet_of(2, 2, 2) as hosts, supervise(3, hosts, sessions.append, replicas=2) as supervisor:
+        until(lambda: supervisor.serving == 2, 60)
+        with rivals(hosts) as started:
+            for count in range(3, 7):
+                time.sleep(0.5)
+                sessions[-1].on(0).send(os._exit, 1)
+                until(lambda count=count: started or (len(sessions) >= count and supervisor.serving == 2), 60)
+                assert not started
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a failed search frees the draining host's slots"
+)
+def test_a_service_with_nowhere_to_go_from_a_drain_outlasts_a_silence_of_its_other_host():
+    failures = []
+    with rig.fleet_of(1, 1) as hosts, supervise(2, hosts, on_failure=failures.append) as supervisor:
+        first = supervisor.current()
+        cli("drain", hosts_of(first)[0])
+        with host_paused(part_of(first, "agent", 1).pid):
+            until(lambda: first.ending, 30)
+            failures.clear()
+            until(lambda: sum(isinstance(each, oarlock.FleetFull) for each in failures) > 1, 90)
+        assert comes_true(lambda: supervisor.serving, 15)
+
+
+@pytest.mark.xfail(raises=oarlock.FleetFull, reason="a race: a successor leaves the line after each attempt")
+def test_small_sessions_do_not_starve_a_replacement():
+    with (
+        rig.fleet_of(3, 3) as hosts,
+        supervise(3, hosts, patience_s=10, placement_timeout_s=10) as supervisor,
+    ):
+        supervisor.current()
+        with rivals(hosts, 3, 2) as started:
+            until(lambda: len(started) > 3, 60)
+            supervisor.replace()
