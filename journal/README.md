@@ -625,6 +625,9 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A save on a second stream was three commands](a-save-on-a-second-stream-was-three-commands.md) | It is now one, numbered in one step with a wait on each stream. |
 | [A restore expired behind its own commands](a-restore-expired-behind-its-own-commands.md) | They are now admitted as one. |
 | [What naming classes and checking cuts broke](what-naming-classes-and-checking-cuts-broke.md) | Nine regressions of those two fixes, found before their release. |
+| [A cut text looked whole over HTTP/1.0](a-cut-text-looked-whole-over-http-1-0.md) | The GPT-2 server sends such a client only whole texts. |
+| [Four rare uses of torch](four-rare-uses-of-torch.md) | A second rendezvous, tied tensors in one sum, a new hook on a sent module, and `split_group`. |
+| [Scripts lost their saves at a stop](scripts-lost-their-saves-at-a-stop.md) | Four ways in which `oarlock run` lost what torchrun keeps. |
 | [Handlers that can still lose a save](handlers-that-can-still-lose-a-save.md) | Open: a handler beside another stream's sum, and one that calls a helper behind a native call. |
 | [Text in bfloat16 after a fault](bfloat16-text-after-a-fault.md) | A fault changes it just as vLLM's own preemption or batching does. |
 | [Two wrong limits of the vLLM executor](two-limits-of-the-vllm-executor.md) | The warm-up fits small batches, and lost steps count only when they are in a row. |
@@ -649,7 +652,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A renewal that was dated ahead ended sessions](a-renewal-dated-ahead-ended-sessions.md) | A process now tries a new certificate before it gives up the old one. |
 | [A resumed store answered after its generation's end](a-resumed-store-answered-after-its-end.md) | The store needs a lease, as workers do. |
 | [Strangers' connections ended a session](strangers-connections-ended-a-session.md) | Shares by address were not enough, since Python cannot hang up as fast as others connect. |
-| [A busy survivor lost its files](a-busy-survivor-lost-its-files.md) | A signal gets a worker out of its command, but not out of a native call. |
+| [A busy survivor lost its files](a-busy-survivor-lost-its-files.md) | Interrupting its command broke off saves, and was undone. Open. |
 | [Files lacked their ends after a worker's exit](files-lacked-their-ends-after-an-exit.md) | Three things that the teardown reached too late, or never. |
 | [Workers' output was lost, and not counted](output-was-lost-and-not-counted.md) | Short writes behind a wrapper are finished, and a lost host's count cannot be known. |
 | [TLS made slow links look silent](tls-made-slow-links-look-silent.md) | Part of a record counted as no bytes, on five kinds of link. |
@@ -660,18 +663,26 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [`busy` does not cover another stream's job](busy-does-not-cover-another-streams-job.md) | The relay cannot tell which thread a command waits for. Open. |
 | [A cancelled future was still pending for `wait`](a-cancelled-future-was-pending.md) | The state is set on the callbacks' thread, so that Ctrl-C cannot leave waiters untold. |
 | [A copied module's function forgot its attribute](a-copied-function-forgot-its-attribute.md) | [The check for state](a-copied-module-has-no-state.md) reads the code, and saw only `f.name`. |
+| [A crashed replica lost its slots](a-crashed-replica-lost-its-slots.md) | The first search left out the shared host, and let go of all held slots as it failed. |
+| [A cut during a pending drain ends the service](a-cut-during-a-pending-drain.md) | A failed search frees the held slots, and a draining host gives none out again. |
+| [A cut gave a service's other slots away](a-cut-gave-away-a-services-slots.md) | A search asked for no place in line if the hosts that answered were too small. |
 | [A deadline counted the wrong waits](a-deadline-counted-the-wrong-waits.md) | The time before the line was judged by whether the call had been given to a thread. |
 | [A deploy gave ranks different versions of a module](a-deploy-gave-ranks-different-imports.md) | Only `preload` compared versions. |
+| [One firewalled host stopped a service for good](a-firewalled-host-stopped-a-service.md) | The store gives up on the controller before the controller gives up on the store, and that error names no host. |
 | [A first `np.median` ended another stream's sum](a-first-median-ended-a-sum.md) | NumPy imports `numpy.ma` lazily. |
 | [A dropped value was finalized ahead of earlier commands](a-free-overtook-earlier-commands.md) | [Frees pass the backlog](frees-pass-the-backlog.md) freed any value once no queued command named it. |
+| [No switch from a host that is silent only to the controller](a-host-silent-only-to-the-controller.md) | Only late heartbeats at the store make a session suspect. |
 | [A sent module's lambda mixed two versions' constants](a-lambda-mixed-two-versions-constants.md) | A nameless function's code was compared with the worker's file, but the globals that it brought were not. |
 | [A depth's line hid a hung worker](a-line-hid-a-hung-worker.md) | The monitor heard only of withdrawals, and charged them to their own stream, where nothing was running. |
 | [A loop that begins during a change's wait](a-loop-that-begins-during-a-changes-wait.md) | The commands to wait for were listed once. |
 | [A loop whose class reads a mutable variable cannot be stopped](a-loop-with-a-mutable-variable.md) | Each command that names the class brings a fresh copy of the variable, and so runs alone. |
+| [A move kept choosing the starved machine](a-move-chose-the-starved-machine.md) | Hosts were avoided by name, while a standby was refused by its machine. |
 | [A worker's new hook replaced a sent one](a-new-hook-replaced-a-sent-one.md) | Torch keys hooks by a counter that starts at 0 in each process. |
 | [A new stream overtook a change that waited](a-new-stream-overtook-a-waiting-change.md) | A change began an epoch only if the session had other streams. |
 | [A request in flight undid a change](a-request-in-flight-undid-a-change.md) | Attributes have versions, and variables do not. |
+| [An agent's own sharing of cores made its host look slow](a-share-of-cores-looked-like-a-slow-host.md) | Workers' waits for each other were judged against all of the host's cores, and not the share to which the agent held them. |
 | [An object that a class shares arrived as two](a-shared-object-arrived-as-two.md) | A variable got the class's own object only if that was a dict, list or set, and the call named the class. |
+| [A split between racks is not routed around](a-split-between-racks.md) | Each failed start blames one host, and nothing records which hosts did reach the store. |
 | [A stage outside a step takes its partner's room](a-stage-takes-its-partners-room.md) | The depth counts each command outside a step, and a wait that is no `recv` names no rank. |
 | [A command that waited between a step's stages ended the session](a-waiting-command-between-stages.md) | The line held the `recv` behind that command, but the monitor was told to excuse only that command's ranks. |
 | [A waiting definition lost its `busy`](a-waiting-definition-lost-its-busy.md) | Only commands took their caller's `busy` to the line's thread. |
@@ -685,5 +696,6 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A dict of many arrays merged its dtypes](many-arrays-merged-their-dtypes.md) | Such a dict lists each dtype once, and NumPy calls those equal. |
 | [One client's leaving cancelled another's result](one-client-cancelled-anothers-result.md) | Only fetches in the line counted as wanting the result, and not those behind `aio` calls. |
 | [Queued `aio` sums used half a swap](queued-aio-sums-used-half-a-swap.md) | The word that an error has been seen went behind a depth's line, but ahead of the `aio` calls that were still being pushed. |
+| [Small sessions starve `replace` and a drain](small-sessions-starve-a-replacement.md) | While any replica serves, a search does not wait, and leaves the line after each attempt. |
 | [Strings of no width arrived as garbage](strings-of-no-width.md) | `np.empty` widens `S0` to `S1`. |
 | [Views of one buffer arrived apart](views-arrived-apart.md) | The pickler gave each array a body of its own. |
