@@ -96,8 +96,7 @@ def test_so_it_does_however_its_files_were_made_and_though_a_pipe_is_full(tmp_pa
         files = [Plain(io.FileIO(tmp_path / "log0", "w")), Chained(tmp_path / "log1")]
         for _ in range(1000):
             open(os.devnull).close()
-        files.append(tempfile.NamedTemporaryFile(prefix="log", dir=tmp_path))  # noqa: SIM115
-        files.append((tmp_path / "log3").open("ab"))
+        files += tempfile.NamedTemporaryFile(prefix="log", dir=tmp_path), (tmp_path / "log3").open("ab")  # noqa: SIM115
         for each in files:
             each.write(b"kept")
         ready()
