@@ -8,6 +8,8 @@
 
 **Fix.** A host that takes over 2 s to fail a copy is left out for a second, and asked last for a minute. Each other holder tries a missing copy once in 10 s.
 
+A silent host that is known by both a name and an address is still waited for under each, which can put a repair off by 5 s.
+
 **Cost.** Two holders can now both make a copy, rarely. The surplus stays until the release.
 
 **Test.** `test_a_host_that_was_slow_to_fail_a_copy_is_asked_last` and `test_another_holder_makes_the_copy_that_the_first_does_not` in tests/saved/test_checks.py.

@@ -15,4 +15,7 @@ The systemd unit no longer has a time limit for stopping, and the pod's is a yea
 
 **Cost.** A fleet that is stopped with values in it waits until they expire or are released, or until that SIGINT. A move takes one more message, and an exit about half a second more. Answers have a new field, which tells draining from stopping.
 
+Each agent keeps to that order only for its own values. So on a fleet that is all but full, one's second copies could take the room that another's last copies need, and that one would wait. In 12 timed stops of two agents
+on hosts that ended about 98% full, both exited within 15 s.
+
 **Test.** The first four in tests/saved/test_stopping.py. In test_checks.py, `test_holders_that_stop_together_take_room_for_only_one_copy_until_all_are_safe` and `test_a_copy_is_not_given_up_on_the_old_word_of_a_holder_that_has_died_since`.
