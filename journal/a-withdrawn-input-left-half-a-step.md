@@ -10,4 +10,6 @@
 
 **Test.** `test_no_sum_joins_a_step_of_which_one_part_has_lost_its_input`.
 
+An older test, `test_commands_that_fail_for_want_of_a_withdrawn_result_refuse_no_sum`, required that very sum to succeed, and failed in the first full run. It now requires that outside a step, and the refusal inside one.
+
 **Cost.** Such an error must be got before a collective that spans the step's parts.

@@ -39,12 +39,18 @@ def test_commands_that_fail_for_want_of_a_withdrawn_result_refuse_no_sum(gate):
         withdrawn = stream.call(int)
         assert withdrawn.fetch().cancel()
         gate.open()
-        with session.step():
-            session.send(int)
-            session.on(0).send(id, session.on(0).call(id, withdrawn))
+        session.on(0).send(id, session.on(0).call(id, withdrawn))
         assert session.call(add_up).get() == 2
         with pytest.raises(oarlock.CommandError, match="was withdrawn"):
             session.sync()
+        with session.step():  # The rest of it runs, so this one's error must be got first.
+            session.send(int)
+            session.on(0).send(id, failed := session.on(0).call(id, withdrawn))
+        with pytest.raises(oarlock.CommandError, match="CollectiveRefused"):
+            session.call(add_up).get()
+        with pytest.raises(oarlock.CommandError, match="was withdrawn"):
+            failed.get()
+        assert session.call(add_up).get() == 2
 
 
 def test_a_broken_step_gives_up_its_room_though_another_threads_command_waits():

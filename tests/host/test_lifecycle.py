@@ -18,7 +18,7 @@ import oarlock
 from tests.support import sessions as rig
 from tests.support import work
 from tests.support.fleet import kept_address
-from tests.support.processes import Process, descendants, part_of, survivors, until
+from tests.support.processes import Process, adopt_orphans, descendants, part_of, survivors, until
 from tests.support.sessions import MB, PROMISE_S
 
 
@@ -289,6 +289,14 @@ def test_a_clean_exit_prints_nothing_and_finishes_its_commands(ending, tmp_path)
 @pytest.mark.long
 @pytest.mark.parametrize("layout", ["local", "hosts"])
 def test_100_sessions_leave_descriptors_threads_and_memory_level(layout):
+    # glibc has up to 8 arenas a core, and each keeps a few freed megabytes. That would pass for a leak.
+    source = f"from {__name__} import assert_100_sessions_stay_level as check; check({layout!r})"
+    rig.run(source, env=rig.environment(MALLOC_ARENA_MAX=1))
+
+
+def assert_100_sessions_stay_level(layout):
+    adopt_orphans()
+
     def use(transport):
         with oarlock.Session(2, hosts=hosts, transport=transport) as session:
             session.allreduce(session.put(np.ones(MB // 4))).fetch().result(60)

@@ -1,0 +1,25 @@
+# What the fixes of 0.8.0 cost
+
+8476d75 (0.7.0) and b9654c5 ran alternately, three times each, on an otherwise idle virtual machine with 32 EPYC cores. All runs are given, in order. The machine sped up over them, so compare by position.
+
+| | 0.7.0 | b9654c5 |
+|---|---|---|
+| `bench serve`, 16 workers on a rack of 2 hosts with TLS: p50, ms | 10.8, 10.2, 10.7 | 10.7, 11.0, 10.3 |
+| p99, ms | 33.6, 29.9, 29.4 | 29.2, 29.1, 29.9 |
+| Steps a second, back to back | 100, 104, 108 | 100, 105, 96.1 |
+| Cores used | 5.89, 5.60, 5.66 | 5.87, 5.83, 5.68 |
+| `bench beside` there: a fetch, GB/s | 0.145, 0.524, 0.588 | 0.533, 0.538, 0.459 |
+| p99 of steps beside it, ms | 38.3, 27.8, 31.7 | 30.4, 25.7, 30.2 |
+| A push, GB/s | 0.562, 0.839, 0.937 | 0.767, 0.847, 0.930 |
+| `bench commands`: sends, thousands a second | 262, 276, 317 | 256, 291, 313 |
+| Calls | 160, 151, 181 | 151, 186, 158 |
+| Sends with a dataclass | 94, 125, 145 | 99, 116, 125 |
+| Sends with an enum | 107, 113, 148 | 114, 138, 93 |
+| Round trip, us | 24.7, 17.9, 15.5 | 25.7, 18.0, 15.5 |
+| `bench store`: gets, thousands a second | 35.1, 33.0, 37.0 | 29.9, 35.2, 37.1 |
+| `benchmarks/saved.py --mib 64`: 250 pages saved, ms | 307, 250, 257 | 280, 292, 306 |
+| Restored, ms | 766, 760, 676 | 895, 746, 741 |
+| A value's move with 2 copies, ms | 98.6, 107, 93.6 | 103, 101, 95.3 |
+
+No step failed. Every pair of ranges overlaps, so three runs show no cost, though small saves may be a tenth slower.
+Each bug's own entry has what it cost in availability, formats and protocol.
