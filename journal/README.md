@@ -691,6 +691,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [An `aio` call at a full line deadlocked an admitted step](an-aio-call-deadlocked-an-admitted-step.md) | A stream's `aio` calls have one queue. |
 | [A finished answer waits behind others' pushes](an-answer-waits-behind-pushes.md) | A fetch is ordered like a command, so it queues behind the `aio` calls that came after its own call. |
 | [An expiry waits for another's `exclusive` block](an-expiry-waits-for-a-block.md) | A withdrawn call still needs a place in the line, for its variables and for its revocation of messages, and a block keeps it out. |
+| [The allocator's arenas passed for a leak](arenas-passed-for-a-leak.md) | Each session's threads take other arenas of glibc's, and each arena keeps 2 or 3 MiB that were freed. |
 | [Compiled code kept an earlier call's globals](compiled-code-kept-an-earlier-calls-globals.md) | Our hook guarded a traced function's globals through the very dict that it had when traced. |
 | [Expired requests filled the workers' memory](expired-requests-filled-workers-memory.md) | A withdrawal freed its room in the line at once, but a worker drops staged bytes only between commands. |
 | [A dict of many arrays merged its dtypes](many-arrays-merged-their-dtypes.md) | Such a dict lists each dtype once, and NumPy calls those equal. |
@@ -699,3 +700,4 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [Small sessions starve `replace` and a drain](small-sessions-starve-a-replacement.md) | While any replica serves, a search does not wait, and leaves the line after each attempt. |
 | [Strings of no width arrived as garbage](strings-of-no-width.md) | `np.empty` widens `S0` to `S1`. |
 | [Views of one buffer arrived apart](views-arrived-apart.md) | The pickler gave each array a body of its own. |
+| [What the fixes of 0.8.0 cost](what-the-fixes-of-0.8-cost.md) |  |
