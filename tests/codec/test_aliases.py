@@ -136,6 +136,7 @@ TWO_NAMES = {
     "no variable": "class A: t = {}\nclass B: t = A.t\ns.call(lambda: A.t is B.t)",
     "a later class": "class A: t = {}\ns.send(A)\nclass B: t = A.t\ns.stream().send(B)",
     "another's method": "T = {}\nclass A: t = T\nclass B:\n def f(self): T\ns.send(A)\ns.scatter([B(), B()])",
+    "a generator": "T = np.random.RandomState(0)\nclass A: t = T\ns.call(lambda: A.t is T)",
     "a default": "T = {}\nclass A: t = T\ns.send(A)\ns.send(lambda t=T: t.clear())",
     "a repeated call": "T = {}\ndef f(): T\nfor _ in range(40): s.send(f)\n"
     "class A: t = T\ns.send(A)\ns.send(f)",
@@ -146,6 +147,12 @@ TWO_NAMES = {
 def test_any_other_call_in_which_a_classs_object_would_arrive_as_two_is_refused(run, case):
     with pytest.raises(TypeError, match=r"A\.t.*separate objects.*its own copy"):
         run(TWO_NAMES[case])
+
+
+@pytest.mark.parametrize("value", ["uuid.uuid4()", "functools.partial(abs, 1)", "ipaddress.ip_address(1)"])
+def test_a_value_that_nobody_changes_may_have_two_names(run, value):
+    run(f"import functools, ipaddress, uuid\nT = {value}\nclass A: t = T\ns.send(A)")
+    run("assert s.call(lambda: type(T)).get() is type(T)")
 
 
 def test_a_class_may_be_defined_again_and_its_data_may_be_an_argument(run):

@@ -162,3 +162,21 @@ def test_a_class_that_no_program_could_supply_is_refused_at_the_save(local):
         with pytest.raises(TypeError, match=text):
             local.save(ref).result(60)
     works(local)
+
+
+def test_a_marker_whose_names_have_come_to_differ_is_refused(host):
+    program = """
+        import pickle, sys, oarlock
+        class Job: PENDING, DONE = object(), object()
+        phase = getattr(Job, sys.argv[2])
+        with oarlock.Session(1, hosts=sys.argv[1:2]) as session:
+            if not sys.argv[3:]:
+                sys.exit(print(pickle.dumps(session.save(session.put(Job.DONE)).result(60)).hex()))
+            try:
+                print(session.restore(pickle.loads(bytes.fromhex(sys.argv[3]))).get() is Job.DONE)
+            except TypeError as error:
+                print(error)
+    """
+    handle = run(program, host, "DONE").strip()
+    assert run(program, host, "DONE", handle) == "True\n"
+    assert "phase and __main__.Job.DONE, and those now differ" in run(program, host, "PENDING", handle)

@@ -5,8 +5,10 @@ A class's data is copied once, and a variable for each call. A write through one
 
 from __future__ import annotations
 
+import io
 from collections import deque
 from collections.abc import Collection, Iterable, Iterator
+from functools import partial
 from types import FunctionType
 from typing import Any
 
@@ -15,18 +17,29 @@ import numpy as np
 from oarlock._codec import aliases, cached, constants
 from oarlock._codec.classes import ClassRecord
 from oarlock._codec.contents import is_mutable
+from oarlock._codec.tensors import is_tensor
+
+_WITH_NATIVE_STATE = "array", "itertools", "numpy.random"
 
 
 def objects_in(value: Any) -> dict[int, Any]:
     """By id, those in it whose changes would show through another name."""
     found = cached.objects_in(value, lambda each: type(each) is not FunctionType and is_mutable(each))
-    return {key: each for key, each in found.items() if _has_state(each)}
+    fixed = {id(each.keywords) for each in found.values() if type(each) is partial}
+    return {key: each for key, each in found.items() if key not in fixed and _has_state(each)}
 
 
 def _has_state(value: Any) -> bool:
     if issubclass(kind := type(value), dict | list | set | bytearray | deque | np.ndarray):
         return True
-    if issubclass(kind, tuple) or getattr(vars(kind).get("__dataclass_params__"), "frozen", False):
+    if is_tensor(value) or str(kind.__module__).startswith(_WITH_NATIVE_STATE):
+        return True
+    hashing: object = kind.__hash__
+    if hashing not in (None, object.__hash__):  # What is hashed by its value must not change.
+        return False
+    if issubclass(kind, tuple | partial | io.IOBase) or getattr(
+        vars(kind).get("__dataclass_params__"), "frozen", False
+    ):
         return False
     return bool(kind.__dictoffset__ or getattr(kind, "__slots__", ())) and not constants.is_constant(value)
 

@@ -302,7 +302,7 @@ class Snapshot:
     def _note_objects(self, data: dict[str, _Attribute]) -> None:
         objects: dict[int, str] = {}
         for name, each in data.items():
-            if not name.endswith("__"):
+            if not name.endswith("__") and name != "model_config":  # Pydantic copies that from the bases.
                 sent = pickled(each.pickler)
                 objects |= {key: name for key in second_names.objects_in(each.value) if key in sent}
         if objects != self.record.objects:

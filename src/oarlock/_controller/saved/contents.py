@@ -53,14 +53,13 @@ class Contents(NamedTuple):
                 )
         unnamed = {uid: own for name, (uid, own) in found.items() if _at_path(name) is not own}
         _unnamed.update(unnamed)
-        routes = dict.fromkeys(unnamed, ()) | routes_to(
-            {id(own): uid for uid, own in unnamed.items()}, _modules(found)
-        )
+        routes = routes_to({id(own): uid for uid, own in unnamed.items()}, _modules(found))
+        routes += [(uid, ()) for uid in unnamed]
         known = {id(marker): uid for uid in markers if (marker := marker_known_as(uid))}
-        routes |= routes_to(known, _modules(found) | {name: own for name, (_, own) in found.items()})
-        _markers.update(routes.keys() - unnamed.keys())
+        routes += routes_to(known, _modules(found) | {name: own for name, (_, own) in found.items()})
+        _markers.update(dict(routes).keys() - unnamed.keys())
         described = tuple((name, uid, _fields(own)) for name, (uid, own) in found.items())
-        return cls(FORMAT, PYTHON * has_code, described, tuple(routes.items()))
+        return cls(FORMAT, PYTHON * has_code, described, tuple(routes))
 
     def supplied(self) -> dict[Any, Any]:
         """This program's classes by name, and its markers by uid.
@@ -69,7 +68,7 @@ class Contents(NamedTuple):
         """
         check_format(self.format)
         check_python(self.python or PYTHON)
-        classes, routes = dict[Any, Any](), dict(self.routes)
+        classes, routes = dict[Any, Any](), dict(reversed(self.routes))
         modules = _modules(name for name, *_ in self.classes)
         for name, uid, fields in self.classes:
             route = routes.pop(uid, None)
@@ -82,9 +81,17 @@ class Contents(NamedTuple):
                     "Restore the value with the class as it was, and convert it"
                 )
             classes[name] = own
-        for uid, route in routes.items():  # A program that has no such marker compares nothing with it.
-            if type(marker := follow(route, modules | classes)) is object and uid not in _markers:
-                classes[uid] = marker
+        for uid in routes.keys() - _markers:  # A program that has no such marker compares nothing with it.
+            held = {route: follow(route, modules | classes) for own, route in self.routes if own == uid}
+            markers = {marker: route for route, marker in held.items() if type(marker) is object}
+            if len(markers) > 1:
+                names = " and ".join(_spelled(".".join(map(str, each))) for each in markers.values())
+                raise TypeError(
+                    f"the value holds an object() that was {names}, and those now differ. "
+                    "Give them one value for this restore, and use an enum in later saves"
+                )
+            if markers:
+                (classes[uid],) = markers
         return classes
 
 

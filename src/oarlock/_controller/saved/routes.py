@@ -15,16 +15,14 @@ _MOST_ITEMS = 1000
 """A longer container holds data, and not a program's constants."""
 
 
-def routes_to(wanted: Mapping[int, bytes], roots: Mapping[str, object]) -> dict[bytes, Route]:
-    """The shortest to each that has one. `wanted` has each object's uid by its id."""
+def routes_to(wanted: Mapping[int, bytes], roots: Mapping[str, object]) -> list[tuple[bytes, Route]]:
+    """Every name of each, the shortest first. `wanted` has each object's uid by its id."""
     queue: list[tuple[Route, object]] = [((name,), root) for name, root in roots.items()]
-    found, seen = dict[bytes, Route](), set(map(id, roots.values()))
-    for route, owner in queue:
-        if len(found) == len(wanted):
-            break
+    found, seen = list[tuple[bytes, Route]](), set(map(id, roots.values()))
+    for route, owner in queue if wanted else ():
         for key, each in _members(owner).items():
             if id(each) in wanted:
-                found.setdefault(wanted[id(each)], (*route, key))
+                found.append((wanted[id(each)], (*route, key)))
             if id(each) not in seen and not issubclass(type(each), ModuleType):
                 seen.add(id(each))
                 queue.append(((*route, key), each))
