@@ -22,4 +22,18 @@
 | A value's move with 2 copies, ms | 98.6, 107, 93.6 | 103, 101, 95.3 |
 
 No step failed. Every pair of ranges overlaps, so three runs show no cost, though small saves may be a tenth slower.
+
+Paths that the fixes changed were timed in the same way, on 2 local workers, as the mean of a loop that ends with `sync()`:
+
+| | 0.7.0 | 10bd7ac | Mostly from |
+|---|---|---|---|
+| A `step()` of two sends, us | 26.5, 26.6, 23.4 | 44.2, 45.8, 43.3 | [Steps' numbers](a-value-keeps-to-its-step.md) |
+| A round trip of 512 bytes between workers, us | 5.5, 5.3, 5.7 | 6.2, 6.5, 6.8 | The same |
+| That from a pool's job | 92, 90, 86 | 191, 173, 174 | [Jobs' messages queue](a-threads-message-outlived-its-command.md) |
+| A `put` of 5,000 rows of one array, ms | 5.9, 6.9, 7.6 | 43.7, 36.8, 39.1 | [Looking for overlaps](views-arrived-apart.md) |
+| Saving those with `axis`, ms | 108, 98, 99 | 393, 333, 323 | That, and the checks of cuts |
+| A closure's call, once a class with a dict is in use, us | 50, 47, 50 | 72, 57, 62 | [Second names](a-shared-object-arrived-as-two.md) |
+| A method's call with a depth, us | 290, 151, 424 | 200, 208, 220 | |
+
+The last column is from reading, since the fixes were not timed one by one. PyTorch, vLLM, restarts and drains were not timed.
 Each bug's own entry has what it cost in availability, formats and protocol.

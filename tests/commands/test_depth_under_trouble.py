@@ -342,3 +342,18 @@ def test_polls_that_a_line_keeps_late_are_reported(gate):
                 with contextlib.suppress(TimeoutError):
                     finished.get(timeout_s=0.001)
                 ahead.cancel()
+
+
+def test_half_a_step_whose_error_nobody_can_get_ends_the_generation_at_the_next_sum(gate):
+    with (
+        pytest.raises(oarlock.CollectiveMismatch, match="was withdrawn"),
+        oarlock.Session(2, on_error=id) as session,
+    ):
+        (stream := session.stream(depth=1)).send(gate.wait)
+        withdrawn = stream.call(int)
+        assert withdrawn.fetch().cancel()
+        gate.open()
+        with session.step():
+            session.send(int)
+            session.on(0).send(id, withdrawn)
+        session.call(add_up).get()
