@@ -680,6 +680,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A worker's new hook replaced a sent one](a-new-hook-replaced-a-sent-one.md) | Torch keys hooks by a counter that starts at 0 in each process. |
 | [A new stream overtook a change that waited](a-new-stream-overtook-a-waiting-change.md) | A change began an epoch only if the session had other streams. |
 | [A request in flight undid a change](a-request-in-flight-undid-a-change.md) | Attributes have versions, and variables do not. |
+| [A restored marker became another marker](a-restored-marker-became-another.md) | The fix that gave a restored value the program's own markers kept only the shortest name of each, and a variable's was shorter than the constant's. |
 | [An agent's own sharing of cores made its host look slow](a-share-of-cores-looked-like-a-slow-host.md) | Workers' waits for each other were judged against all of the host's cores, and not the share to which the agent held them. |
 | [An object that a class shares arrived as two](a-shared-object-arrived-as-two.md) | A variable got the class's own object only if that was a dict, list or set, and the call named the class. |
 | [A split between racks is not routed around](a-split-between-racks.md) | Each failed start blames one host, and nothing records which hosts did reach the store. |
