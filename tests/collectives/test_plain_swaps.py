@@ -165,3 +165,36 @@ def test_a_pipelines_bad_request_whose_client_has_left_ends_no_sum_that_spans_it
         (requests := InSteps(session)).send(step, session.put({"weight": 1}), 1, 1, 1)
         session.recover()
         assert requests.call(total).get() == 2
+
+
+@pytest.mark.parametrize("serve", [total, pass_value])
+def test_a_sync_of_a_stream_whose_errors_were_summed_up_clears_no_other_streams(monkeypatch, serve):
+    monkeypatch.setattr(failures, "KEPT_ERRORS", 2)
+    with quiet(2) as session:
+        requests = InSteps(stream := session.stream())
+        for _ in range(9):
+            requests.send(fail_on, [0, 1])
+        stream.call(int).gather()
+        until(lambda: len(session._generation.results.failures.unseen) == 2)
+        see_errors(stream)
+        session.send(fail_on, [1])
+        session.call(int).gather()
+        for _ in range(2):
+            refused(requests.call(serve))
+            see_errors(stream)
+        see_errors(session)
+        assert requests.call(serve).get(1) > 0
+
+
+def test_an_inputs_error_that_was_got_earlier_clears_no_swap_on_another_stream():
+    with quiet(2) as session:
+        stream = session.stream()
+        for _ in range(5):
+            with pytest.raises(oarlock.CommandError):
+                (loaded := session.call(fail_on, [1])).gather()
+            swapped = session.call(id, loaded)
+            session.call(int).gather()
+            refused(stream.call(total))
+            with pytest.raises(oarlock.CommandError):
+                swapped.gather()
+            assert stream.call(total).get() == 2

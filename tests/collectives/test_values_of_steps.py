@@ -273,3 +273,37 @@ def test_a_send_that_is_skipped_outside_any_step_shifts_nothing():
         session.on(0).send(send, 2)
         got = outcome(skipped)
     assert got == REFUSED
+
+
+def test_a_tasks_own_step_goes_on_after_the_one_that_started_it(pair):
+    async def follow_up(has_sent, has_ended):
+        async with pair.step():
+            await pair.on(0).aio.send(send, 5)
+            has_sent.set()
+            await has_ended.wait()
+            return await pair.on(1).aio.call(receive)
+
+    async def run():
+        has_sent, has_ended = asyncio.Event(), asyncio.Event()
+        async with pair.step():
+            task = asyncio.create_task(follow_up(has_sent, has_ended))
+            await has_sent.wait()
+        has_ended.set()
+        return await task
+
+    assert asyncio.run(run()).get() == 5
+    assert ask(pair, 6) == 6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="inner blocks have the outer one's number")
+def test_a_send_that_is_skipped_in_an_inner_step_shifts_nothing():
+    with oarlock.Session(2, on_error=bool) as session:
+        answers = []
+        with session.step():
+            for number in None, 2:
+                with session.step():
+                    answers.append(stages(session, number)[1].fetch())
+        first = answers[0].exception()
+        session.recover()
+        see_errors(session)
+    assert first and first.type_name == "MessageRefused"

@@ -1,6 +1,7 @@
 """The stages of one `step` block see one version, whoever makes a change meanwhile."""
 
 import asyncio
+import contextlib
 import contextvars
 from concurrent.futures import ThreadPoolExecutor
 
@@ -133,3 +134,81 @@ def test_a_plain_command_of_another_thread_changes_nothing_between_a_steps_stage
             swapping.exception(60)
             answer = pipeline.last()
         assert answer.get() in (2, 200)
+
+
+def test_a_caller_from_an_exclusive_block_that_has_ended_brings_no_change_into_a_step(pipeline):
+    def serve():
+        with pipeline.stream.step():
+            pipeline.first()
+            pipeline.Model.weight = 100
+            with pytest.raises(oarlock.Refused, match="before the block"):
+                pipeline.last(pipeline.Model)
+
+    with pipeline.session.exclusive():
+        inherited = contextvars.copy_context()
+    inherited.run(serve)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a step covers the tasks that it starts")
+def test_a_swap_that_a_step_starts_in_the_background_does_not_split_it():
+    def swap():
+        with session.exclusive():
+            session.send(setattr, pipeline.model, "weight", 100)
+
+    with oarlock.Session(2) as session, ThreadPoolExecutor(1) as other, contextlib.suppress(oarlock.Refused):
+        with (pipeline := Pipeline(session, session)).stream.step():
+            pipeline.first()
+            swapping = other.submit(contextvars.copy_context().run, swap)
+            until(lambda: swapping.done() or session._streams.exclusive.wanted_until_s)
+            answer = pipeline.last()
+        assert answer.get() in (2, 200)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a change counts as brought once it is issued")
+def test_a_change_whose_first_call_lacked_its_input_splits_no_later_step():
+    class Scaled:
+        def run(self, *_):
+            return scale + len(options)
+
+        def add(self, rank):
+            return oarlock.recv(rank) + self.run()
+
+    scale, options = 1, {}
+    with oarlock.Session(2, on_error=bool) as session, contextlib.suppress(oarlock.Refused):
+        scaled = session.call(Scaled)
+        scale = 100
+        session.call(Scaled.run, scaled, session.call(int, "x")).fetch().exception()
+        session.recover()
+        with session.step():
+            session.on(0).send(lambda scaled: oarlock.send(scaled.run(), 1), scaled)
+            answer = session.on(1).call(Scaled.add, scaled, 0)
+        assert answer.get() in (2, 200)
+
+
+def test_a_step_whose_first_call_a_change_has_overtaken_is_not_refused():
+    class Scaled:
+        weight = 0
+
+        def run(self):
+            return scale * self.weight
+
+    async def serve(is_calling):
+        async with session.step():
+            is_calling.set()
+            return [await session.aio.call(Scaled.run, scaled) for _ in range(2)]
+
+    async def overtake():
+        outside, is_calling = contextvars.copy_context(), asyncio.Event()
+        async with session.aio.exclusive():
+            serving = asyncio.create_task(serve(is_calling), context=outside)
+            await is_calling.wait()
+            Scaled.weight = 100
+            await other.aio.send(Scaled.run, scaled)
+        return await serving
+
+    scale = 2
+    with oarlock.Session(2) as session:
+        other, scaled = session.stream(), session.call(Scaled)
+        Scaled.weight = 1
+        assert session.call(Scaled.run, scaled).get() == 2
+        assert [each.get() for each in asyncio.run(overtake())] == [200, 200]

@@ -54,3 +54,12 @@ def test_recover_needs_no_room_in_the_store():
                     session.store.set(next(keys), bytes(1 << power))
         session.recover(rig.PROMISE_S)
         rig.works(session)
+
+
+@pytest.mark.xfail(strict=True, raises=oarlock.WorkerStuck, reason="workers meet on each stream that failed")
+def test_a_sessions_recover_spares_a_long_command_on_a_stream_without_messages():
+    with oarlock.Session(2, stall_timeout_s=2, on_error=bool) as session:
+        (loader := session.stream()).call(int, "x").fetch().exception()
+        loading = loader.on(1).call(time.sleep, 15)
+        session.recover()
+        assert loading.get() is None

@@ -62,6 +62,12 @@ def _digest(key: int) -> int:
     return xxh3_64_intdigest(key.to_bytes(8, "little"))
 
 
+def _is_covered(entry: Entry, synced: int) -> bool:
+    """By a `sync` of its stream at that command, which raises no error that is only another stream's."""
+    is_foreign = entry.origin and entry.root and split_key(entry.root)[0] != split_key(synced)[0]
+    return entry.key <= synced and not is_foreign
+
+
 class Ledger:
     """Only the stream's own thread changes it, between commands, except by `touch` and `drop_common`."""
 
@@ -142,7 +148,7 @@ class Ledger:
         if self._last_unnamed <= seen:
             self.digests.clear()
             for key, entry in list(self._failures.items()):
-                if key <= seen:
+                if _is_covered(entry, seen):
                     self._forget(key)
                 else:
                     self._toggle(entry)
@@ -167,8 +173,8 @@ class Ledger:
     def is_cleared(self, entry: Entry) -> bool:
         """Of a failure on any rank."""
         key, root, targets = entry[:3]
-        if key <= self._all_seen_to or not root:
-            return key <= self._all_seen_to
+        if (is_covered := _is_covered(entry, self._all_seen_to)) or not root:
+            return is_covered
         is_common = targets == EVERYONE and key <= self._common_to
         return is_common or key in self._seen or key <= self._seen.get(root, 0)
 

@@ -170,7 +170,7 @@ class Exclusive:
     def split_steps(self, change: str) -> None:
         """Has the rest of each half-issued step refused, or raises `Refused` in the caller's. Hold `lock`."""
         steps = [step for each in self.steps for step in each.half_issued()]
-        if not in_changes.get() and any(
+        if not any(each.is_open() for each in in_changes.get()) and any(
             each.has_issued or each.unit for each in steps if each in inside.get()
         ):
             raise Refused(

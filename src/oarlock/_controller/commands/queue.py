@@ -65,7 +65,11 @@ def _if_still_current(old: Captured) -> Captured | None:
     """Its arguments may have changed, so it can only be kept, if its classes' variables have not."""
     new = old.again()
     digests = {each and (each.ahead or each.remainder).digest for each in (old.encoded[-1], new.encoded[-1])}
-    return old._replace(definitions=new.definitions, time_ns=new.time_ns) if len(digests) == 1 else None
+    if len(digests) > 1:
+        return None
+    # Workers keep a class's latest version, so an older mark would make the next call look like a change.
+    form, payload, refs, pins, _ = old.encoded
+    return new._replace(encoded=(form, payload, refs, [pins, new.encoded[3]], new.encoded[4]), gate=old.gate)
 
 
 _capturing: ContextVar[list[Payload] | None] = ContextVar("oarlock_capturing", default=None)
@@ -120,7 +124,7 @@ class Streams:
                 self.exclusive.numberings += [queue.sequencer.numbering]
                 self.queues += [queue]
             with (results := self.generation.results).lock:
-                results.splits.add_stream(queue.index, queue.sequencer.splits)
+                results.splits.add_stream(queue.index, queue.sequencer.splits, queue.sequencer.told)
         return queue
 
     def limit_first(self, depth: int) -> None:

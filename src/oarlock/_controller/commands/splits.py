@@ -10,7 +10,7 @@ import heapq
 import marshal
 
 from oarlock._controller.commands.failures import KEPT_ERRORS, Failure, Failures
-from oarlock._protocol.commands import key_of, split_key
+from oarlock._protocol.commands import Told, key_of, split_key, told_key
 
 
 class Splits:
@@ -21,12 +21,14 @@ class Splits:
         self._unseen: dict[int, tuple[Failure, bytes]] = {}
         self._untold: dict[int, dict[int, bytes]] = {}
         """By stream and then by key, the payloads of the commands that will tell it."""
+        self._told: dict[int, set[int]] = {}
+        """Each stream's `Sequencer.told`."""
 
-    def add_stream(self, stream: int, untold: dict[int, bytes]) -> None:
+    def add_stream(self, stream: int, untold: dict[int, bytes], told: set[int]) -> None:
         """Once that stream hears of every error that the program sees."""
         self._forget_seen()
         untold.update({key: payload for key, (_, payload) in self._unseen.items()})
-        self._untold[stream] = untold
+        self._untold[stream], self._told[stream] = untold, told
 
     def hear(self, key: int, targets: int) -> None:
         """Hearing the same twice is harmless."""
@@ -50,6 +52,8 @@ class Splits:
         payload = marshal.dumps((key, failure.raised.root, targets, ranks))
         for stream, untold in self._untold.items():
             if stream != split_key(key)[0]:
+                # Word of an earlier error with this root would go out behind this one, and clear it.
+                self._told[stream].discard(told_key(failure.raised.root, Told.SEEN))
                 untold[key] = payload
         self._unseen[key] = failure, payload
         if len(self._unseen) > 2 * KEPT_ERRORS:

@@ -61,9 +61,9 @@ class Steps(Turns):
     def note_call(self) -> list[Step]:
         """The caller is about to give one its place. Returns its blocks. Raises `Refused`."""
         blocks = self._started_in()
-        if all(each.is_open() for each in blocks):
-            self.begun.update(blocks)
-        if not all(each.is_open() for each in blocks):  # Again, or its end may have found it not begun.
+        if not _has_outlived(blocks):
+            self.begun.update([each for each in blocks if each.is_open()])
+        if _has_outlived(blocks):  # Again, or its end may have found it not begun.
             raise Refused(
                 "this thread or task has outlived the `step()` block that started it: wait for it inside "
                 "that block, start it outside, or have it open its own"
@@ -220,6 +220,11 @@ class Step(Turns):
     def _nearest_ahead(self) -> Step | None:
         with self.steps.lock:
             return next(_open_from(self._ahead), None)
+
+
+def _has_outlived(blocks: list[Step]) -> bool:
+    """An inner block goes on after an outer one, unless an exception ended that."""
+    return bool(blocks) and (not blocks[-1].is_open() or any(each.ending.has_raised for each in blocks))
 
 
 def _caller() -> object:
