@@ -9,6 +9,6 @@
 | A hook that a worker added replaced one that came with the module. | Every process numbers its hooks from 0. | A worker begins at a hash of its generation, which also keeps it apart from restored modules' hooks. |
 | `split_group` crashed the rank. | Torch's method needs a native backend. | It raises, and names `new_group`. |
 
-**Cost.** A coalesced sum of overlapping tensors needs room for its results.
+**Cost.** A coalesced sum of overlapping tensors needs room for its results. A script that calls `rendezvous` for each phase now sees its earlier keys, as under torchrun.
 
 **Tests.** conformance/test_backend_as_torchrun.py.

@@ -43,7 +43,7 @@ def test_sigterm_to_every_process_of_a_job_leaves_time_for_a_step_and_a_save(tmp
         for pid in *descendants(command.pid), command.pid:
             os.kill(pid, signal.SIGTERM)
 
-    source = AWAIT_STOP + "        time.sleep(1); oarlock.barrier()" + SAVE_SLOWLY
+    source = AWAIT_STOP + "        time.sleep(1); oarlock.barrier(); assert len(stop) == 1" + SAVE_SLOWLY
     assert saves(tmp_path, source, stop_all) == ["saved0", "saved1"]
 
 
@@ -85,20 +85,34 @@ def test_a_rank_may_send_its_part_and_exit_with_the_signals_status(tmp_path, lea
     assert saves(tmp_path, source, lambda command: command.terminate()) == ["saved 7 0"]
 
 
-def test_a_program_that_a_script_started_gets_the_signal_but_its_data_loader_does_not(tmp_path):
-    source = """
-        import multiprocessing, subprocess
-        signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-        (loader := multiprocessing.get_context("fork").Process(target=time.sleep, args=[60])).start()
-        signal.signal(signal.SIGTERM, lambda *_: None)
-        trainer = f"trap 'exit 0' TERM; touch ready{rank}; while sleep 0.05; do :; done; exit 1"
-        subprocess.run(trainer, shell=True, check=True)
-        loader.join(0.5)
-        if loader.is_alive():
-            note("saved")
-        loader.kill()
-    """
+WITH_CHILD = f"""
+        import subprocess
+        child = subprocess.Popen("trap 'exit 0' TERM; while sleep 0.05; do :; done", shell=True){AWAIT_STOP}
+        time.sleep(1)
+        was_spared = child.poll() is None
+        child.kill()
+"""
+
+
+def test_a_stop_spares_a_program_that_the_save_goes_through(tmp_path):
+    source = WITH_CHILD + "        was_spared and note('saved')"
     assert saves(tmp_path, source, lambda command: command.terminate()) == ["saved0", "saved1"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a trainer cannot be told from a compressor")
+def test_a_trainer_that_a_script_has_started_gets_its_signal(tmp_path):
+    source = WITH_CHILD + "        was_spared or note('saved')"
+    assert saves(tmp_path, source, lambda command: command.terminate()) == ["saved0", "saved1"]
+
+
+def test_a_script_may_wrap_its_output_anew(tmp_path):
+    source = """
+        import io
+        mode = sys.stdout.mode
+        sys.stdout = io.TextIOWrapper(sys.stdout.buffer, "utf-8")
+        print(mode)
+    """
+    assert finish(tmp_path, source, *RUN)[:2] == (0, "[rank 0] w\n")
 
 
 def test_a_script_that_sigterm_kills_loses_no_output(tmp_path):

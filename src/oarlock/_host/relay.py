@@ -50,11 +50,6 @@ def run_relay(start: RelayStart) -> None:
         relay.run()
 
 
-def _leave_sigterm_to_agent() -> None:
-    """A scheduler sends it to every process of a job, and the workers need this one while they exit."""
-    signal.signal(signal.SIGTERM, signal.SIG_IGN)
-
-
 class Relay:
     def __init__(self, start: RelayStart) -> None:
         spec, node, link, interface = start.spec, start.node, start.link, start.interface
@@ -64,7 +59,6 @@ class Relay:
         on_child_exit(loop, self._reaped)
         # If the agent dies while a worker is stopped, the kernel sends this to the whole process group.
         signal.signal(signal.SIGHUP, lambda *_: None)
-        _leave_sigterm_to_agent()
         memory = memory_file("oarlock-status")
         self._table = StatusTable(memory, node, spec.size)
         self._commands = CommandRelay(
@@ -91,7 +85,7 @@ class Relay:
 
     def _start_store(self, interface: str) -> None:
         def serve() -> None:
-            _leave_sigterm_to_agent()
+            signal.signal(signal.SIGTERM, signal.SIG_IGN)  # A scheduler sends it to every process of a job.
             Service(self._spec, listener, self._secret).run()
 
         with listen(interface, 0) as listener:

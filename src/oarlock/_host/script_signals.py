@@ -3,15 +3,17 @@
 from __future__ import annotations
 
 import contextlib
+import math
 import os
 import signal
 from collections.abc import Mapping
 from pathlib import Path
 
 from oarlock._health.status_table import RUNS_ALONE, STOP_REQUESTED, ScriptStage, StatusTable
-from oarlock._host.containment import descendants
 from oarlock._io.loop import Loop
-from oarlock._protocol.timing import KILL_AFTER_S
+from oarlock._protocol.timing import KILL_AFTER_S, now_s
+
+_SAME_STOP_S = 2.0
 
 
 class ScriptSignals:
@@ -21,6 +23,7 @@ class ScriptSignals:
         self._loop, self._table, self._ranks = loop, table, ranks
         self._told: set[int] = set()
         """A second signal could interrupt the saving that the first began."""
+        self._job_stopped_s = -math.inf
 
     def _stage(self, rank: int) -> int:
         return self._table.row(rank, 0).words[RUNS_ALONE]
@@ -48,19 +51,14 @@ class ScriptSignals:
 
     def _send(self, pid: int, number: int) -> None:
         self._told.add(pid)
-        for each in pid, *(child for child in descendants(pid) if _awaits_signal(child, pid, number)):
-            with contextlib.suppress(OSError):
-                os.kill(each, number)
+        if number == signal.SIGTERM and now_s() < self._job_stopped_s + _SAME_STOP_S:
+            return
+        with contextlib.suppress(OSError):
+            os.kill(pid, number)
 
-
-def _awaits_signal(child: int, script: int, number: int) -> bool:
-    """Whether it is another program that handles it. A script's data loaders must outlive its last step."""
-    try:
-        own, scripts = (Path(f"/proc/{pid}/cmdline").read_bytes() for pid in (child, script))
-        is_helper = own == scripts or b"from multiprocessing." in own
-        return not is_helper and os.getpgid(child) == os.getpgid(script) and _catches(child, number)
-    except OSError:
-        return False
+    def note_sigterm(self, *_: object) -> None:
+        """The relay's handler. Whoever signals it is stopping the whole job, and signals the scripts too."""
+        self._job_stopped_s = now_s()
 
 
 def _catches(pid: int, number: int) -> bool:

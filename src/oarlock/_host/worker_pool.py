@@ -61,6 +61,7 @@ class WorkerPool:
         self._output = OutputSender(loop, start.report_printed)
         self.stacks = StackReader(loop, table, self._signal_for_stack)
         self._scripts = ScriptSignals(loop, table, self._ranks)
+        signal.signal(signal.SIGTERM, self._scripts.note_sigterm)
         self._on_gone: Callable[[], object] | None = None
         self._latest_exit_ns = 1 << 62
         adopt_orphans()

@@ -68,6 +68,7 @@ def run_script(script: Script, restart_count: int) -> NoReturn:
     os.environ.update(_torchrun_variables(script, restart_count))
     health.run_alone()
     sys.stdout, sys.stderr = _unbuffered(sys.stdout), _unbuffered(sys.stderr)
+    vars(sys).update(__stdout__=sys.stdout, __stderr__=sys.stderr)  # Or wrapping one anew would close it.
     if script.offered_input is not None:
         take_input(script.offered_input)
     start_thread("oarlock-script", watch_script, health)
@@ -120,7 +121,9 @@ def _unbuffered(file: Any) -> Any:
     if type(file) is not io.TextIOWrapper:  # A preloaded module has replaced it.
         return file
     writer = _FlushingWriter(io.FileIO(file.fileno(), "w", closefd=False))
-    return io.TextIOWrapper(writer, file.encoding, file.errors, write_through=True)
+    text: Any = io.TextIOWrapper(writer, file.encoding, file.errors, write_through=True)
+    text.mode = "w"
+    return text
 
 
 def _enter(stage: ScriptStage, health: StreamHealth) -> None:
