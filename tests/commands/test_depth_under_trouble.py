@@ -345,10 +345,7 @@ def test_polls_that_a_line_keeps_late_are_reported(gate):
 
 
 def test_half_a_step_whose_error_nobody_can_get_ends_the_generation_at_the_next_sum(gate):
-    with (
-        pytest.raises(oarlock.CollectiveMismatch, match="was withdrawn"),
-        oarlock.Session(2, on_error=id) as session,
-    ):
+    with oarlock.Session(2, on_error=id) as session:
         (stream := session.stream(depth=1)).send(gate.wait)
         withdrawn = stream.call(int)
         assert withdrawn.fetch().cancel()
@@ -356,4 +353,7 @@ def test_half_a_step_whose_error_nobody_can_get_ends_the_generation_at_the_next_
         with session.step():
             session.send(int)
             session.on(0).send(id, withdrawn)
-        session.call(add_up).get()
+        with pytest.raises(oarlock.CollectiveMismatch, match="was withdrawn"):
+            session.call(add_up).get()
+        with pytest.raises(oarlock.CommandError, match="was withdrawn"):
+            session.close()
