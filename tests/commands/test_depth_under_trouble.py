@@ -351,7 +351,7 @@ def test_half_a_step_whose_error_nobody_can_get_ends_the_generation_at_the_next_
         assert withdrawn.fetch().cancel()
         gate.open()
         with session.step():
-            session.send(int)
+            session.on(1).send(int)
             session.on(0).send(id, withdrawn)
         with pytest.raises(oarlock.CollectiveMismatch, match="was withdrawn"):
             session.call(add_up).get()
