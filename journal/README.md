@@ -711,3 +711,8 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [Strings of no width arrived as garbage](strings-of-no-width.md) | `np.empty` widens `S0` to `S1`. |
 | [Views of one buffer arrived apart](views-arrived-apart.md) | The pickler gave each array a body of its own. |
 | [What the fixes of 0.8.0 cost](what-the-fixes-of-0.8-cost.md) |  |
+| [A handler's `print` lost its save](a-handlers-print-lost-its-save.md) | A buffered file runs handlers while it holds its lock. |
+| [A marker makes a handle huge](a-marker-makes-a-handle-huge.md) | [Keeping every name](a-restored-marker-became-another.md) of a marker keeps every cell. |
+| [A value of 0.7.0 did not open if its class had a list of `_fields`](an-old-class-with-a-list-of-fields.md) | The new check of a class's order of fields took any `_fields` for a named tuple's. |
+| [A named tuple that 0.7.0 saved keeps its stored class](an-old-named-tuple-keeps-its-stored-class.md) | Probably the check of the order of fields misses a tuple that the pickle holds only once. |
+| [Importing an edited module anew is refused](importing-anew-is-refused.md) | [The record of its version](a-deploy-gave-ranks-different-imports.md) is never replaced, and the hook that makes it sits in the loader. |

@@ -20,6 +20,7 @@ A variable that is a fresh copy and data that belongs to the worker cannot both 
 **Still open.** An object that holds only numbers and text is not refused, since parsed options and `Mode.TRAIN` are such objects. Nor is the copy that an earlier class's methods already have, or an earlier definition of the same class.
 A second independent check, run by a model, added a class's view of a global array, two classes of one factory, and an object that was put into a class's data after it was sent.
 It also found that NumPy's generators passed, and that UUIDs and pydantic's inherited `model_config` were refused, which has been mended.
+That exemption also passes a mutable object that has its own `__hash__`.
 Having workers detect a write to either copy was not tried.
 
 **Cost.** Programs that only read such an object are refused too.

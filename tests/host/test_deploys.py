@@ -1,6 +1,7 @@
 """Files that change under a running generation."""
 
 import importlib
+import sys
 
 import pytest
 
@@ -68,5 +69,13 @@ def test_a_file_that_no_rank_could_import_may_be_mended(current):
         with pytest.raises(oarlock.CommandError, match="SyntaxError"):
             session.call(scale).gather()
         session.sync()
+        edit(current)
+        assert session.call(scale).gather() == [100, 100]
+
+
+@pytest.mark.xfail(strict=True, raises=oarlock.CommandError, reason="the first version stays on record")
+def test_all_ranks_may_drop_an_edited_module_and_import_it_again(current):
+    with oarlock.Session(2) as session:
+        session.call(lambda: (scale(), bool(sys.modules.pop("layer")))).gather()
         edit(current)
         assert session.call(scale).gather() == [100, 100]

@@ -180,3 +180,41 @@ def test_a_marker_whose_names_have_come_to_differ_is_refused(host):
     handle = run(program, host, "DONE").strip()
     assert run(program, host, "DONE", handle) == "True\n"
     assert "phase and __main__.Job.DONE, and those now differ" in run(program, host, "PENDING", handle)
+
+
+def restored_from_format_1(host, definition):
+    """What a second run says of a `Thing(1)`: its `x`, and whether it has that run's class."""
+    program = f"""
+import collections, dataclasses, pickle, sys, oarlock
+from oarlock._codec.values import Serialized
+from tests.saved.stored import save_bytes
+{definition}
+with oarlock.Session(1, hosts=sys.argv[1:2]) as session:
+    if sys.argv[2:]:
+        ref = session.restore(pickle.loads(bytes.fromhex(sys.argv[2])))
+        sys.exit(print(*session.call(lambda each: (each.x, isinstance(each, Thing)), ref).get()))
+    saved = save_bytes(session, [Serialized(Thing(1)).whole()])
+    print(pickle.dumps(dataclasses.replace(saved, _contents=None)).hex())
+"""
+    return run(program, host, run(program, host).strip()).split()
+
+
+def test_a_value_of_format_1_opens_whatever_its_class_calls_fields(host):
+    definition = "class Thing:\n _fields = ['x']\n def __init__(self, x): self.x = x"
+    assert restored_from_format_1(host, definition)[0] == "1"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its stored order of fields is not recognized")
+def test_a_named_tuple_of_format_1_gets_the_next_runs_class(host):
+    assert restored_from_format_1(host, "Thing = collections.namedtuple('Thing', 'x')") == ["1", "True"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a handle keeps every name of a marker")
+def test_a_handle_stays_small_beside_a_table_of_its_marker():
+    program = """
+        import pickle, oarlock
+        TABLE = [EMPTY := object()] * 1000
+        with oarlock.Session(1) as session:
+            print(len(pickle.dumps(session.save(session.put(EMPTY)).result(60))))
+    """
+    assert int(run(program)) < 2000

@@ -37,7 +37,7 @@ def _has_state(value: Any) -> bool:
     hashing: object = kind.__hash__
     if hashing not in (None, object.__hash__):  # What is hashed by its value must not change.
         return False
-    if issubclass(kind, tuple | partial | io.IOBase) or getattr(
+    if issubclass(kind, tuple | partial | io.TextIOWrapper) or getattr(
         vars(kind).get("__dataclass_params__"), "frozen", False
     ):
         return False

@@ -45,13 +45,13 @@ class StoredClass(NamedTuple):
             for at, each in enumerate(words)
             if each in _BY_POSITION
         }
-        own = [vars(cls)[name] for name in _BY_POSITION if name in vars(cls)]
+        own = [each for name in _BY_POSITION if type(each := vars(cls).get(name)) is tuple]
         flags = (
             {(n, each.value) for n, each in cls.__members__.items()} if issubclass(cls, enum.Flag) else set()
         )
         text = b" ".join(each if type(each) is bytes else str(each).encode(errors="ignore") for each in words)
         return (
-            (stored.issuperset(own) if own else not stored)
+            (all(each in [*stored] for each in own) if own else not stored)
             and flags <= {*itertools.pairwise(self.words)}
             and all(name.partition("=")[0].encode() in text for name in fields)
         )

@@ -107,20 +107,21 @@ def _must_stay(status: int, health: StreamHealth) -> bool:
     return health.is_original and bool(has_handed_over or not status)
 
 
-class _FlushingWriter(io.BufferedWriter):
-    """A raw file would not do: it may write only a part, and a text file drops the rest."""
+class _WholeWriter(io.FileIO):
+    """A text file drops what a raw one leaves unwritten, and a buffered one refuses a signal's handler."""
 
     def write(self, data: Any) -> int:
-        count = super().write(data)
-        self.flush()
-        return count
+        rest = whole = memoryview(data).tobytes()
+        while rest:
+            rest = rest[os.write(self.fileno(), rest) :]
+        return len(whole)
 
 
 def _unbuffered(file: Any) -> Any:
     """As under torchrun, so that a script which a signal kills has lost none of its output."""
     if type(file) is not io.TextIOWrapper:  # A preloaded module has replaced it.
         return file
-    writer = _FlushingWriter(io.FileIO(file.fileno(), "w", closefd=False))
+    writer = _WholeWriter(file.fileno(), "w", closefd=False)
     text: Any = io.TextIOWrapper(writer, file.encoding, file.errors, write_through=True)
     text.mode = "w"
     return text

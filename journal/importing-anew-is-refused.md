@@ -1,0 +1,11 @@
+# Importing an edited module anew is refused
+
+**Found by** an independent check of the later fixes, run by a model.
+
+**How it showed.** All ranks dropped a module from `sys.modules` and imported it again, and got `ImportError`. A command also cannot return the result of `find_spec` for the program's own module. 0.7.0 allowed both.
+
+**Cause.** [The record of its version](a-deploy-gave-ranks-different-imports.md) is never replaced, and the hook that makes it sits in the loader.
+
+**Open, and not tried.**
+
+**Test.** `test_all_ranks_may_drop_an_edited_module_and_import_it_again`.
