@@ -680,11 +680,13 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [One firewalled host stopped a service for good](a-firewalled-host-stopped-a-service.md) | The store gives up on the controller before the controller gives up on the store, and that error names no host. |
 | [A first `np.median` ended another stream's sum](a-first-median-ended-a-sum.md) | NumPy imports `numpy.ma` lazily. |
 | [A dropped value was finalized ahead of earlier commands](a-free-overtook-earlier-commands.md) | [Frees pass the backlog](frees-pass-the-backlog.md) freed any value once no queued command named it. |
+| [A handler's `print` lost its save](a-handlers-print-lost-its-save.md) | A buffered file runs handlers while it holds its lock. |
 | [No switch from a host that is silent only to the controller](a-host-silent-only-to-the-controller.md) | Only late heartbeats at the store make a session suspect. |
 | [A sent module's lambda mixed two versions' constants](a-lambda-mixed-two-versions-constants.md) | A nameless function's code was compared with the worker's file, but the globals that it brought were not. |
 | [A depth's line hid a hung worker](a-line-hid-a-hung-worker.md) | The monitor heard only of withdrawals, and charged them to their own stream, where nothing was running. |
 | [A loop that begins during a change's wait](a-loop-that-begins-during-a-changes-wait.md) | The commands to wait for were listed once. |
 | [A loop whose class reads a mutable variable cannot be stopped](a-loop-with-a-mutable-variable.md) | Each command that names the class brings a fresh copy of the variable, and so runs alone. |
+| [A marker makes a handle huge](a-marker-makes-a-handle-huge.md) | [Keeping every name](a-restored-marker-became-another.md) of a marker keeps every cell. |
 | [A move kept choosing the starved machine](a-move-chose-the-starved-machine.md) | Hosts were avoided by name, while a standby was refused by its machine. |
 | [A worker's new hook replaced a sent one](a-new-hook-replaced-a-sent-one.md) | Torch keys hooks by a counter that starts at 0 in each process. |
 | [A new stream overtook a change that waited](a-new-stream-overtook-a-waiting-change.md) | A change began an epoch only if the session had other streams. |
@@ -701,9 +703,12 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [An `aio` call at a full line deadlocked an admitted step](an-aio-call-deadlocked-an-admitted-step.md) | A stream's `aio` calls have one queue. |
 | [A finished answer waits behind others' pushes](an-answer-waits-behind-pushes.md) | A fetch is ordered like a command, so it queues behind the `aio` calls that came after its own call. |
 | [An expiry waits for another's `exclusive` block](an-expiry-waits-for-a-block.md) | A withdrawn call still needs a place in the line, for its variables and for its revocation of messages, and a block keeps it out. |
+| [A value of 0.7.0 did not open if its class had a list of `_fields`](an-old-class-with-a-list-of-fields.md) | The new check of a class's order of fields took any `_fields` for a named tuple's. |
+| [A named tuple that 0.7.0 saved keeps its stored class](an-old-named-tuple-keeps-its-stored-class.md) | Probably the check of the order of fields misses a tuple that the pickle holds only once. |
 | [The allocator's arenas passed for a leak](arenas-passed-for-a-leak.md) | Each session's threads take other arenas of glibc's, and each arena keeps 2 or 3 MiB that were freed. |
 | [Compiled code kept an earlier call's globals](compiled-code-kept-an-earlier-calls-globals.md) | Our hook guarded a traced function's globals through the very dict that it had when traced. |
 | [Expired requests filled the workers' memory](expired-requests-filled-workers-memory.md) | A withdrawal freed its room in the line at once, but a worker drops staged bytes only between commands. |
+| [Importing an edited module anew is refused](importing-anew-is-refused.md) | [The record of its version](a-deploy-gave-ranks-different-imports.md) is never replaced, and the hook that makes it sits in the loader. |
 | [A dict of many arrays merged its dtypes](many-arrays-merged-their-dtypes.md) | Such a dict lists each dtype once, and NumPy calls those equal. |
 | [One client's leaving cancelled another's result](one-client-cancelled-anothers-result.md) | Only fetches in the line counted as wanting the result, and not those behind `aio` calls. |
 | [Queued `aio` sums used half a swap](queued-aio-sums-used-half-a-swap.md) | The word that an error has been seen went behind a depth's line, but ahead of the `aio` calls that were still being pushed. |
@@ -711,8 +716,3 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [Strings of no width arrived as garbage](strings-of-no-width.md) | `np.empty` widens `S0` to `S1`. |
 | [Views of one buffer arrived apart](views-arrived-apart.md) | The pickler gave each array a body of its own. |
 | [What the fixes of 0.8.0 cost](what-the-fixes-of-0.8-cost.md) |  |
-| [A handler's `print` lost its save](a-handlers-print-lost-its-save.md) | A buffered file runs handlers while it holds its lock. |
-| [A marker makes a handle huge](a-marker-makes-a-handle-huge.md) | [Keeping every name](a-restored-marker-became-another.md) of a marker keeps every cell. |
-| [A value of 0.7.0 did not open if its class had a list of `_fields`](an-old-class-with-a-list-of-fields.md) | The new check of a class's order of fields took any `_fields` for a named tuple's. |
-| [A named tuple that 0.7.0 saved keeps its stored class](an-old-named-tuple-keeps-its-stored-class.md) | Probably the check of the order of fields misses a tuple that the pickle holds only once. |
-| [Importing an edited module anew is refused](importing-anew-is-refused.md) | [The record of its version](a-deploy-gave-ranks-different-imports.md) is never replaced, and the hook that makes it sits in the loader. |
