@@ -579,6 +579,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 
 | Entry | In short |
 |---|---|
+| [Checking the fixes of 0.8.0](checking-the-fixes-of-0.8.md) | Over half of what the checks of the fixes found were regressions. |
 | [A swap inside `exclusive` could be served half done](a-change-is-all-or-nothing.md) | Any error in a begun block now ends the generation. |
 | [A request got another's value](a-value-keeps-to-its-step.md) | Values carry their step's number, and no gentler rule was sound. |
 | [A cancelled request's thread shifted every later answer](a-thread-outlived-its-step.md) | A caller that has outlived its block is refused. |
@@ -715,4 +716,4 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [Small sessions starve `replace` and a drain](small-sessions-starve-a-replacement.md) | While any replica serves, a search does not wait, and leaves the line after each attempt. |
 | [Strings of no width arrived as garbage](strings-of-no-width.md) | `np.empty` widens `S0` to `S1`. |
 | [Views of one buffer arrived apart](views-arrived-apart.md) | The pickler gave each array a body of its own. |
-| [What the fixes of 0.8.0 cost](what-the-fixes-of-0.8-cost.md) |  |
+| [What the fixes of 0.8.0 cost](what-the-fixes-of-0.8-cost.md) | Nothing measurable for `serve`, and more for steps, messages and many views. |
