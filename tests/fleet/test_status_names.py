@@ -5,6 +5,8 @@ import signal
 import socket
 
 import oarlock
+from oarlock._protocol.agent import Ending, HostStatus
+from oarlock.cli.status import query_fleet
 from tests.support.fleet import cli, status_of, until
 
 
@@ -29,3 +31,25 @@ def test_a_session_is_not_called_ended_while_a_host_that_may_run_it_cannot_be_re
             answer = cli("status", name, "--hosts", f"{fleet.hosts[0]},{unreachable}")
             assert answer.returncode and "could not be reached" in answer.stderr
             assert unreachable in answer.stderr
+
+
+def test_a_short_name_is_not_taken_for_part_of_an_id_while_a_host_cannot_be_reached():
+    with (
+        oarlock.local_fleet(1, 1) as fleet,
+        oarlock.Session(1, hosts=fleet.hosts) as other,
+        socket.socket() as closed,
+    ):
+        closed.bind(("127.0.0.1", 0))
+        hosts = f"{fleet.hosts[0]},127.0.0.1:{closed.getsockname()[1]}"
+        answer = cli("status", "1", "--hosts", hosts)
+        assert answer.returncode and "could not be reached" in answer.stderr
+        assert other.generation in cli("status", other.generation[-8:], "--hosts", hosts).stdout
+
+
+def test_a_cut_hosts_guess_is_not_the_cause_though_its_clock_is_behind(monkeypatch):
+    answers = [
+        (error, HostStatus(1, 0, False, "", 0, [], endings=[Ending("id", "", "", error, "", ended_at)]))
+        for ended_at, error in enumerate(["ControllerLost", "StoreLost"])
+    ]
+    monkeypatch.setitem(query_fleet.__globals__, "survey", lambda *_: answers)
+    assert [each.error for each in query_fleet(["cut", "sound"], b"").endings] == ["StoreLost"]

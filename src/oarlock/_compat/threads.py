@@ -52,6 +52,11 @@ class CheckedThread(threading.Thread):
             if str(error) not in ("can't start new thread", "can't allocate lock"):
                 raise
             raise MemoryError(str(error)) from None
+        except KeyError as error:
+            # Python takes a signal handler's error for a failed start, and unlists a thread that has begun.
+            if error.args != (self,) or error.__context__ is None:
+                raise
+            raise error.__context__ from error.__context__.__cause__
         finally:
             # In Python 3.14, Ctrl-C can leave it held, and then no thread could start or end.
             if table_lock._is_owned() and not was_held:

@@ -25,6 +25,8 @@ from oarlock._os.threads import start_thread
 from oarlock.errors import ChannelError, ChannelTimeout, Refused, ResourceExhausted
 
 Target: TypeAlias = tuple[socket.AddressFamily, tuple[Any, ...]]
+Targets: TypeAlias = tuple[Target, ...]
+"""Immutable, since callers share one lookup's answer, and it is kept for later ones."""
 
 _NAME = re.compile(r"\w[\w.-]*")
 _NUMBERS = re.compile(r"(?:(?:0x[0-9a-f]*|[0-9]+)(?:\.|$))+", re.IGNORECASE)
@@ -32,8 +34,8 @@ _NOT_HERE = errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT, errno.ENODEV
 _HEAD_START_S = 0.25
 """Of a name's first address over its last."""
 _SLOW_LOOKUP_S = 0.5
-_last_answers: dict[tuple[str, int], list[Target]] = {}
-_slow_lookups: dict[tuple[str, int], tuple[threading.Thread, list[list[Target] | BaseException]]] = {}
+_last_answers: dict[tuple[str, int], Targets] = {}
+_slow_lookups: dict[tuple[str, int], tuple[threading.Thread, list[Targets | BaseException]]] = {}
 """Later callers join these, or threads would pile up behind a silent nameserver."""
 os.register_at_fork(after_in_child=_slow_lookups.clear)
 
@@ -69,9 +71,9 @@ def is_loopback(ip: str) -> bool:
     return ipaddress.ip_address(normal_host(ip)).is_loopback
 
 
-def _permitted(targets: list[Target], action: str, is_local: Callable[[str], bool]) -> list[Target]:
+def _permitted(targets: Targets, action: str, is_local: Callable[[str], bool]) -> list[Target]:
     if os.environ.get("OARLOCK_TLS") or os.environ.get("OARLOCK_PLAINTEXT") == "1":
-        return targets
+        return list(targets)
     if local := [target for target in targets if is_local(target[1][0])]:
         return local
     raise Refused(
@@ -84,7 +86,7 @@ def _leads_here(ip: str) -> bool:
     return is_loopback(ip) or ipaddress.ip_address(normal_host(ip)).is_unspecified
 
 
-def _resolve(host: str, port: int) -> list[Target]:
+def _resolve(host: str, port: int) -> Targets:
     try:
         # Given a string, it would import the IDNA codec, which takes time and descriptors.
         found: list[Any] = socket.getaddrinfo(host.encode(), port, type=socket.SOCK_STREAM)
@@ -100,14 +102,14 @@ def _resolve(host: str, port: int) -> list[Target]:
             targets += [(family, (*address[:3], zone)) for zone, _ in socket.if_nameindex()]
         else:
             targets.append((family, address))
-    return list(dict.fromkeys(targets))
+    return tuple(dict.fromkeys(targets))
 
 
 def _is_numeric(host: str) -> bool:
     return bool(_NUMBERS.fullmatch(host)) or ":" in host
 
 
-def resolve(host: str, port: int, watch: Callable[[], None]) -> list[Target]:
+def resolve(host: str, port: int, watch: Callable[[], None]) -> Targets:
     """The C library may take any time over a name and cannot be stopped, so a thread waits for it.
 
     If that is slow, the name's last answer stands in. The handshake still checks who is there.
@@ -194,7 +196,7 @@ def _start_connecting(family: socket.AddressFamily, target: tuple[Any, ...]) -> 
 def begin_connecting(address: str) -> socket.socket | None:
     """Never blocks, and so returns None unless the host is one IP address. Raises `OSError` or `Refused`."""
     host, port = split_address(address)
-    targets = _resolve(host, port) if _is_numeric(host) else []
+    targets = _resolve(host, port) if _is_numeric(host) else ()
     return (
         _start_connecting(*_permitted(targets, "connecting to", _leads_here)[0])
         if len(targets) == 1

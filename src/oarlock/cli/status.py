@@ -23,9 +23,12 @@ from oarlock._io.secret import load_secret
 from oarlock._protocol.agent import Ending, SavedStatus
 from oarlock._protocol.health import STATUS, MemberStatus, spans
 from oarlock.cli.survey import survey
+from oarlock.errors import ControllerLost
 
 _STACK_S = 10
 _ENDINGS_SHOWN = 10
+_TELLING_PART = 8
+"""Characters of an id. Fewer may be, by chance, the name of a session whose hosts do not answer."""
 _TEXT = decoder_for(str)
 
 
@@ -85,11 +88,11 @@ def query_fleet(hosts: Sequence[str], secret: bytes) -> Fleet:
             session.store = session.store or reservation.store
             session.slots += reservation.slots
             session.ranks.setdefault(host, []).extend(reservation.ranks)
-    # A host that was cut off learns of an ending last, and can only guess its cause.
+    # A host that was cut off blames the controller. It learns of an ending last, but its clock may be behind.
     first: dict[str, Ending] = {}
-    for ending in sorted(endings, key=lambda ending: ending.ended_at):
+    for ending in sorted(endings, key=lambda each: (each.error == ControllerLost.__name__, each.ended_at)):
         first.setdefault(ending.generation, ending)
-    return Fleet(rows, list(sessions.values()), list(first.values()))
+    return Fleet(rows, list(sessions.values()), sorted(first.values(), key=lambda each: each.ended_at))
 
 
 def _printable(text: str) -> str:
@@ -188,11 +191,12 @@ def _find(fleet: Fleet, wanted: str) -> SessionRow:
     running = [session for session in fleet.sessions if session.generation]
     found = [each for each in running if each.name == wanted]
     ended = [each for each in fleet.endings if each.name == wanted]
-    if not found and not ended:
+    silent = [each for each in fleet.hosts if each.state == "unreachable"]
+    if not found and not ended and (not silent or len(wanted) >= _TELLING_PART):
         found = [each for each in running if wanted in each.generation]
         ended = [each for each in fleet.endings if wanted in each.generation]
     last = "".join(f"session {each.generation} ended with {each.error}: {each.cause}" for each in ended[-1:])
-    if not found and (silent := [each for each in fleet.hosts if each.state == "unreachable"]):
+    if not found and silent:
         problems = "".join(f"\n  {each.host}: {each.problem}" for each in silent)
         earlier = f"\nThe others know only that {last}" if last else ""
         doubt = f"0 running sessions match {wanted!r}, but it may run on a host that could not be reached:"

@@ -1,0 +1,40 @@
+"""Dialling by name: a lookup's answer is shared, and its thread's start can be interrupted."""
+
+import socket
+import threading
+
+import pytest
+
+from oarlock._compat import threads
+from oarlock._io import addresses
+from oarlock.errors import ChannelError
+from tests.support.resolver import resolve_names
+
+
+def test_connecting_leaves_a_names_last_answer_for_when_dns_is_silent(monkeypatch):
+    monkeypatch.setenv("OARLOCK_PLAINTEXT", "1")
+    monkeypatch.setattr(addresses, "_slow_lookups", slow := {})
+    answers = threading.Event()
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        resolve_names(monkeypatch, remembered=[addresses.join_address(*closed.getsockname())])
+        try:
+            for _ in range(3):
+                with pytest.raises(ChannelError, match="refused"):
+                    addresses.connect("remembered:1", lambda: None)
+                monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: answers.wait() and [])
+        finally:
+            answers.set()
+            for thread, _ in slow.values():
+                thread.join()
+
+
+def test_a_handlers_error_during_a_lookups_start_reaches_the_caller(monkeypatch):
+    def wait_and_be_interrupted(started):
+        wait(started)
+        raise ZeroDivisionError
+
+    wait = threads._Started.wait
+    monkeypatch.setattr(threads._Started, "wait", wait_and_be_interrupted)
+    with pytest.raises(ZeroDivisionError):
+        addresses.resolve("localhost", 1, lambda: None)
