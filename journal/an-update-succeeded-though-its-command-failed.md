@@ -9,9 +9,6 @@ the old weights served on, and no later session could be set up, since each repe
 
 **Fix.** It raises the first error of any command that was issued after it began. Failures are not forgotten while it runs, which they were once 1,000 had been released.
 
-**Not chosen.** Counting an error as handled if `fn`'s own context had read it would have kept an old test as it was. But that guesses that reading is handling, and the gathering coroutine shows that it is not.
-The manual already said that any failed command fails the update. That test's half about a request's error stays.
+**A wrong turn.** At first even an error that `fn` itself had caught failed the update. That [stopped every restart](a-caught-error-stopped-every-restart.md) of a program that falls back, so such an error, gathered ones included, counts as handled.
 
-**Cost.** An `fn` that tries a command and falls back must now catch the error inside the command.
-
-**Test.** `test_an_update_fails_with_its_command_whoever_has_seen_the_error`.
+**Test.** `test_an_update_fails_with_its_command_though_another_has_seen_the_error`.

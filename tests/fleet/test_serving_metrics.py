@@ -136,6 +136,18 @@ def test_a_killed_worker_is_counted_and_a_restart_resets_nothing(service):
     )
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a generation's own agents count its end")
+def test_the_agents_show_an_ending_that_took_a_sessions_only_agent(service, tmp_path):
+    with agent("--slots", "1") as lost:
+        (hosts := tmp_path / "hosts").write_text(lost.host)
+        with oarlock.Supervisor(lambda session: session, 1, name=service.name, hosts=hosts) as supervisor:
+            first = supervisor.current()
+            hosts.write_text("\n".join(service.options["hosts"]))
+            lost.kill()
+            until(lambda: first.ending and supervisor.current() is not first, 60)
+            until(lambda: service.shown("last_ending_timestamp_seconds")[1], 3)
+
+
 def test_replicas_and_switches_follow_a_loss_a_replacement_and_a_resize(service):
     (may_set_up := threading.Event()).set()
 

@@ -6,11 +6,13 @@ import gc
 import time
 import weakref
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import pytest
 
 import oarlock
 from oarlock._controller.commands.failures import KEPT_ERRORS
+from oarlock._controller.saved.restore import Restore
 from tests.fleet.test_replicas import replicated
 from tests.fleet.test_update import Held, Model, ask, await_standby, held_update, load, serving
 from tests.support import sessions as rig
@@ -39,18 +41,39 @@ async def fail_in_a_task(model):
 
 
 def fail_until_forgotten(model):
-    for _ in range(KEPT_ERRORS):
+    fail_for_another_thread(model)
+    for _ in range(KEPT_ERRORS - 1):
         fail_and_catch(model)
     gc.collect()
     model.session.call(int).get()
 
 
+def fail_and_catch_in_sync(model):
+    model.session.send(divmod, 1, 0)
+    with pytest.raises(oarlock.CommandError):
+        model.session.sync()
+
+
+async def fail_and_catch_in_await(model):
+    with pytest.raises(oarlock.CommandError):
+        await model.session.call(divmod, 1, 0).fetch()
+
+
 @pytest.mark.parametrize(
-    "fn", [fail_and_catch, fail_for_another_thread, fail_in_a_task, fail_until_forgotten]
+    "fail", [fail_and_catch, fail_and_catch_in_sync, fail_in_a_task, fail_and_catch_in_await]
 )
-def test_an_update_fails_with_its_command_whoever_has_seen_the_error(fn):
+def test_an_error_that_fn_catches_fails_neither_the_update_nor_a_later_session(fail):
+    with oarlock.Supervisor(Model, 2, on_error=id) as supervisor:
+        first = supervisor.current()
+        supervisor.update(fail)
+        assert serving(supervisor) is first
+        assert supervisor.replace() is not first
+
+
+@pytest.mark.parametrize("fn", [fail_for_another_thread, fail_until_forgotten])
+def test_an_update_fails_with_its_command_though_another_has_seen_the_error(fn):
     with oarlock.Supervisor(Model, 1, on_error=id) as supervisor:
-        touched = supervisor.current()
+        touched = serving(supervisor)
         with pytest.raises(oarlock.CommandError, match="ZeroDivisionError"):
             supervisor.update(fn)
         assert serving(supervisor) is not touched and ask(supervisor) == 0
@@ -87,6 +110,82 @@ def test_an_update_that_is_given_up_before_it_begins_leaves_the_session_alone(ho
         (tmp_path / "go").touch()
         assert request.get() == "finished"
     assert not ran_on
+
+
+def test_a_sync_after_a_block_gets_its_own_error_and_leaves_the_updates():
+    def fail(model):
+        model.session.send(divmod, 1, 0)
+        got.extend(request.submit(model.session.sync).exception() for _ in range(2))
+
+    got = []
+    with oarlock.Supervisor(Model, 1, on_error=id) as supervisor, ThreadPoolExecutor(1) as request:
+        request.submit(lambda: serving(supervisor).session.send(int, "bad")).result()
+        with pytest.raises(oarlock.CommandError, match="ZeroDivisionError"):
+            supervisor.update(fail)
+    assert [error and error.type_name for error in got] == ["ValueError", None]
+
+
+def test_a_cancelled_update_stops_holding_up_steps():
+    def answer_in_a_step():
+        with model.session.step():
+            answer = model.session.call(int)
+        return answer.get()
+
+    with oarlock.Supervisor(Model, 1) as supervisor, ThreadPoolExecutor(1) as other:
+        model = supervisor.current()
+        exclusive = model.session._streams.exclusive
+        with (side := model.session.stream()).step():
+            side.send(int)
+            cancelling = cancel_when(supervisor.update_async(id), lambda: exclusive.wanted_until_s)
+            other.submit(asyncio.run, cancelling).result()
+            assert other.submit(answer_in_a_step).result(20) == 0
+
+
+def test_closing_while_an_update_waits_lets_earlier_commands_finish(tmp_path):
+    def write_late(folder):
+        wait_for(folder / "go")
+        (folder / "written").touch()
+
+    with ThreadPoolExecutor(1) as other, oarlock.Supervisor(Model, 1) as supervisor:
+        serving(supervisor).session.send(write_late, tmp_path)
+        other.submit(supervisor.update, id).add_done_callback(lambda _: (tmp_path / "go").touch())
+        until(lambda: supervisor._roster.serving[0].is_updating, 60)
+    assert (tmp_path / "written").exists()
+
+
+def test_an_update_keeps_alive_only_what_fn_restores():
+    def restore_both(model):
+        request.submit(model.session.restore, cache)
+        model.session.restore(weights)
+        until(lambda: len(claims) == 2, 60)
+
+    def note_claim(restore, *args):
+        init(restore, *args)
+        claims[args[-1] is weights] = restore._claim
+
+    claims, init = {}, Restore.__init__
+    with (
+        oarlock.Supervisor(Model, 1) as supervisor,
+        ThreadPoolExecutor(1) as request,
+        mock.patch.object(Restore, "__init__", note_claim),
+    ):
+        session = supervisor.current().session
+        weights, cache = (session.save(session.put(each)).result() for each in range(2))
+        supervisor.update(restore_both)
+    assert claims[True] is not None and claims[False] is None
+
+
+@pytest.mark.xfail(strict=True, reason="the update keeps out the collective that would show the hang")
+def test_a_waiting_update_hides_no_hung_worker(tmp_path):
+    with ThreadPoolExecutor(1) as other, oarlock.Supervisor(Model, 2) as supervisor:
+        serving(supervisor).session.on(1).send(wait_for, tmp_path / "go")
+        other.submit(supervisor.update, id)
+        until(lambda: supervisor._roster.serving[0].is_updating, 60)
+        try:
+            with pytest.raises(oarlock.WorkerStuck), supervisor.use(timeout_s=10) as model:
+                model.session.call(oarlock.allreduce, 1).get()
+        finally:
+            (tmp_path / "go").touch()
 
 
 def test_an_update_is_shown_before_a_request_that_holds_its_session_goes_on():

@@ -258,13 +258,19 @@ class SessionCommands(Stream):
         """
         return self._exclusive()
 
-    def _exclusive(self, is_update: bool = False) -> AbstractContextManager[None]:
+    def _exclusive(
+        self, is_update: bool = False, while_waiting: Callable[[], object] = bool
+    ) -> AbstractContextManager[None]:
         """The caller of an update ends the session itself, inside the block, if any of it fails."""
         exclusive, generation = self._streams.exclusive, self._streams.generation
 
+        def check() -> None:
+            generation.check()
+            while_waiting()
+
         def enter(block: Block) -> None:
             generation.refuse_if_forked()
-            exclusive.enter(block, float("inf"), generation.check)
+            exclusive.enter(block, float("inf"), check)
             exclusive.make_one_change(block)
 
         return Block(enter) if is_update else Change(enter)

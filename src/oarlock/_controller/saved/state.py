@@ -22,8 +22,8 @@ class Saves:
         self.generation = generation
         self.home: Callable[[], str] = str
         """Gives the only host that is to hold its values, if there is such a one."""
-        self.claim: Claim | None = None
-        """While an update runs, it gets all that is restored."""
+        self.callers_claim: Callable[[], Claim | None] = lambda: None
+        """An update's claim gets all that its function restores."""
         self.threads = {is_large: Pool(_AT_ONCE, PUSH_THREAD) for is_large in (False, True)}
         self.sources = SourceRecord()
         self._fleet: Fleet | None = None

@@ -11,6 +11,7 @@ from collections.abc import Callable, Sequence
 from contextvars import ContextVar, copy_context
 from typing import Any, Generic, TypeVar
 
+from oarlock._controller.commands.failures import Failure
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.replica import Replica, Update
 from oarlock._controller.supervision.rollout import Rollout, Run
@@ -22,43 +23,54 @@ from oarlock.errors import ResourceExhausted
 
 _T = TypeVar("_T")
 _SILENT_POLL_S = 0.05
+_GIVEN_UP = "the update was given up"
 _applying: ContextVar[Update | None] = ContextVar("oarlock_applying", default=None)
 """The update whose function the caller is in."""
 
 
 def apply(update: Update, session: Session, value: object) -> None:
-    """Blocks until the update's commands have finished. Raises their first error, whoever has seen it."""
+    """Blocks until the update's commands have finished. Raises the first error that `fn` has not caught."""
     streams, results = session._streams, session._generation.results
     earlier = dict(enumerate(each.number for each in streams.sequencers()))
     has_requests = bool(streams.exclusive.callers_block)
+    older_threads, caught = set(threading.enumerate()), set[Failure]()
 
     def is_earlier(key: int) -> bool:
         stream, command = split_key(key)
         return command <= earlier.get(stream, 0)
 
     def is_anothers(key: int) -> bool:
-        is_a_request = has_requests and _applying.get() is not update
-        return is_earlier(key) != is_a_request
+        # An older thread may have left a block, and now be waiting for the commands that it issued there.
+        may_be_a_request = has_requests or threading.current_thread() in older_threads
+        return is_earlier(key) != (may_be_a_request and not is_in_fn())
+
+    def is_in_fn() -> bool:
+        return _applying.get() is update
+
+    def note_seen(failure: Failure) -> None:
+        if is_in_fn():
+            caught.add(failure)
 
     def call() -> None:
         _applying.set(update)
         if inspect.iscoroutine(returned := update.fn(value)):
             asyncio.run(returned)
 
-    results.failures.is_anothers = is_anothers  # It stays if this raises, since the session is then ended.
+    # These stay if this raises, since the session is then ended.
+    results.failures.is_anothers, results.failures.on_seen = is_anothers, note_seen
     # An exclusive block is one change already, and leaves out the requests that wait for it to end.
     with contextlib.nullcontext() if has_requests else session._as_one_change():
-        streams.pusher.saves.claim = update.claim
+        streams.pusher.saves.callers_claim = lambda: update.claim if is_in_fn() or not has_requests else None
         copy_context().run(call)
-        streams.pusher.saves.claim = None
+        streams.pusher.saves.callers_claim = lambda: None
     streams.fetches.drain(streams.sequencers())
     session._generation.check()
     with results.lock:
         failed = results.failures.by_key | results.failures.unseen
     for key in sorted(failed):
-        if not is_earlier(key):
+        if not is_earlier(key) and failed[key] not in caught:
             streams.fetches._raise(failed[key])
-    results.failures.is_anothers = None
+    results.failures.is_anothers = results.failures.on_seen = None
 
 
 def _await_earlier_commands(run: Run, session: Session) -> bool:
@@ -86,12 +98,18 @@ def _await_earlier_commands(run: Run, session: Session) -> bool:
 
 def _carry_out(run: Run, update: Update, replica: Replica[Any], wake: Callable[[], object]) -> None:
     """On a thread of its own, which may never return."""
+
+    def check_wanted() -> None:
+        if run.is_closed:
+            raise RuntimeError(_GIVEN_UP)
+
     session = replica.session
     with contextlib.ExitStack() as stack:
         try:
             # Outside the block at first: that makes every stream wait for them, even if the run is given up.
             if _await_earlier_commands(run, session) and replica.is_lent:
-                stack.enter_context(session._exclusive(is_update=True))  # Between those requests' commands.
+                # It goes between those requests' commands.
+                stack.enter_context(session._exclusive(is_update=True, while_waiting=check_wanted))
                 _await_earlier_commands(run, session)
             if not run.try_to("begin"):
                 return
@@ -162,7 +180,7 @@ class Updater(Generic[_T]):
 
     def give_up(self) -> None:
         if self._call:
-            self._call[1].fail(RuntimeError("the update was given up"))
+            self._call[1].fail(RuntimeError(_GIVEN_UP))
             self._call = None
 
     def advance(self, waiters: Sequence[Waiter[_T]], now: float, *, may_finish: bool) -> None:
