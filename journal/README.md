@@ -656,7 +656,17 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [`replace` returned workers with old code](replace-returned-old-code.md) | Files are read again for any session that can answer a waiting `replace`. |
 | [Old weights answered after new ones](old-weights-after-new-ones.md) | An update is shown before any request that holds a session can see it. |
 | [A cancelled update killed a request's command](a-cancelled-update-killed-a-command.md) | An update that has not begun on a session leaves it alone, and does not begin on a silent one. |
-| [An update succeeded although its command had failed](an-update-succeeded-though-its-command-failed.md) | An update fails with any of its commands, whoever has seen the error. |
+| [An update succeeded although its command had failed](an-update-succeeded-though-its-command-failed.md) | An update fails with any command whose error `fn` did not catch. |
+| [A connection emptied a shared DNS answer](a-connection-emptied-a-dns-answer.md) | `connect` popped addresses from the list that `resolve` keeps and shares among callers. |
+| [An interrupted `get` said that a key was missing](an-interrupted-get-raised-key-error.md) | Python's `Thread.start` takes any `Exception` for a failed start, and deletes an entry that the new thread may have deleted already. |
+| [`status` blamed the controller for a cut host](status-blamed-the-controller.md) | `status` took the earliest ending by each host's own clock. |
+| [`status` showed another session](status-showed-another-session.md) | A name that no host knew was tried as part of an id, even while hosts were unreachable. |
+| [An error that an update caught stopped every restart](a-caught-error-stopped-every-restart.md) | An earlier fix failed an update for every error of its commands, even one that `fn` had handled. |
+| [A request's `sync` took an update's error](a-requests-sync-took-an-updates-error.md) | On a session that `current()` had never returned, every thread counted as the update's. |
+| [A cancelled update went on holding up steps](a-cancelled-update-held-up-steps.md) | Its thread went on asking for the exclusive block, which keeps new steps back. |
+| [An update kept a request's released value](an-update-kept-a-requests-value.md) | The update claimed whatever any thread restored meanwhile. |
+| [A waiting update hides a hung worker](an-update-hides-a-hung-worker.md) | The update waits for earlier commands, and keeps out the collective that would show the hang. |
+| [No alert when a session loses its only agent](no-alert-for-a-sessions-only-agent.md) | Only a generation's own agents count its ending. |
 | [News of a failure was overtaken](news-of-a-failure-was-overtaken.md) | Another stream's step answered from half a swap, and the relay's window was only one of four ways. |
 | [Processes went back to old certificates](processes-went-back-to-old-certificates.md) | Idle stores and workers remembered the files of their last connection. |
 | [A renewal that was dated ahead ended sessions](a-renewal-dated-ahead-ended-sessions.md) | A process now tries a new certificate before it gives up the old one. |

@@ -33,7 +33,6 @@ At 9ac5d03, 138 of the 142 scripts that 0.7.0 fails were run. Three for vLLM, an
 
 ## Gaps that have no test
 
-- The README's list on host names, `status` and updates. `connect` pops addresses from the list that `resolve` keeps and shares. Fixes for most were ready too late for a full run, and are not in this tree.
 - A failure that 10,000 later ones push out of a ledger, or a notice that an error was seen which is already on its way, can still clear another stream's unseen swap. Both are from reading.
 - A value of 0.7.0 raises `TypeError` if a class that the program lacks refers to one that it has.
 - Searches in a very large, nearly full fleet can end while they are still finding room.
