@@ -697,7 +697,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A depth's line hid a hung worker](a-line-hid-a-hung-worker.md) | The monitor heard only of withdrawals, and charged them to their own stream, where nothing was running. |
 | [A loop that begins during a change's wait](a-loop-that-begins-during-a-changes-wait.md) | The commands to wait for were listed once. |
 | [A loop whose class reads a mutable variable cannot be stopped](a-loop-with-a-mutable-variable.md) | Each command that names the class brings a fresh copy of the variable, and so runs alone. |
-| [A marker makes a handle huge](a-marker-makes-a-handle-huge.md) | [Keeping every name](a-restored-marker-became-another.md) of a marker keeps every cell. |
+| [A marker made a handle huge](a-marker-makes-a-handle-huge.md) | [Keeping every name](a-restored-marker-became-another.md) of a marker keeps every cell. |
 | [A move kept choosing the starved machine](a-move-chose-the-starved-machine.md) | Hosts were avoided by name, while a standby was refused by its machine. |
 | [A worker's new hook replaced a sent one](a-new-hook-replaced-a-sent-one.md) | Torch keys hooks by a counter that starts at 0 in each process. |
 | [A new stream overtook a change that waited](a-new-stream-overtook-a-waiting-change.md) | A change began an epoch only if the session had other streams. |
@@ -715,7 +715,8 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A finished answer waits behind others' pushes](an-answer-waits-behind-pushes.md) | A fetch is ordered like a command, so it queues behind the `aio` calls that came after its own call. |
 | [An expiry waits for another's `exclusive` block](an-expiry-waits-for-a-block.md) | A withdrawn call still needs a place in the line, for its variables and for its revocation of messages, and a block keeps it out. |
 | [A value of 0.7.0 did not open if its class had a list of `_fields`](an-old-class-with-a-list-of-fields.md) | The new check of a class's order of fields took any `_fields` for a named tuple's. |
-| [A named tuple that 0.7.0 saved keeps its stored class](an-old-named-tuple-keeps-its-stored-class.md) | Probably the check of the order of fields misses a tuple that the pickle holds only once. |
+| [A named tuple that 0.7.0 saved kept its stored class](an-old-named-tuple-keeps-its-stored-class.md) | The check of the order of fields missed a tuple that the pickle holds only once. |
+| [A value of 0.7.0 did not open with only some of its classes](an-old-class-could-not-refer-to-a-new-one.md) | A stored definition now refers to the program's own classes. |
 | [The allocator's arenas passed for a leak](arenas-passed-for-a-leak.md) | Each session's threads take other arenas of glibc's, and each arena keeps 2 or 3 MiB that were freed. |
 | [Compiled code kept an earlier call's globals](compiled-code-kept-an-earlier-calls-globals.md) | Our hook guarded a traced function's globals through the very dict that it had when traced. |
 | [Expired requests filled the workers' memory](expired-requests-filled-workers-memory.md) | A withdrawal freed its room in the line at once, but a worker drops staged bytes only between commands. |

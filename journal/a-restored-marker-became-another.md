@@ -6,8 +6,10 @@
 
 **Cause.** The fix that gave a restored value the program's own markers kept only the shortest name of each, and a variable's was shorter than the constant's.
 
-**Fix.** A save keeps every name. If they lead to different markers, the restore is refused, since nothing tells a constant from a variable.
+**Fix.** A save keeps its names. If they lead to different markers, those count to which the source assigns `object()`. The restore is refused if that leaves several, or there is no source.
 
-**Cost.** That restore, which 0.7.0 made with the saved class, now raises. A save with a marker walks all of the script's small containers.
+**Fixes that failed.** Refusing every such restore made this unchanged script's value unusable. Preferring names in upper case, or those defined first, was rejected: `CURRENT = None` at the top defeats both.
 
-**Test.** `test_a_marker_whose_names_have_come_to_differ_is_refused`.
+**Cost.** A save with a marker walks all of the script's small containers.
+
+**Tests.** `test_a_marker_is_the_one_that_the_script_makes_whatever_its_variables_now_hold` and `test_a_marker_whose_names_have_come_to_differ_is_refused_with_no_source_to_read`.

@@ -1,9 +1,12 @@
 """A saved object has the restoring program's class."""
 
+import functools
 import gc
 import os
 import pickle
 import shutil
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -164,7 +167,7 @@ def test_a_class_that_no_program_could_supply_is_refused_at_the_save(local):
     works(local)
 
 
-def test_a_marker_whose_names_have_come_to_differ_is_refused(host):
+def test_a_marker_whose_names_have_come_to_differ_is_refused_with_no_source_to_read(host):
     program = """
         import pickle, sys, oarlock
         class Job: PENDING, DONE = object(), object()
@@ -185,7 +188,7 @@ def test_a_marker_whose_names_have_come_to_differ_is_refused(host):
 def restored_from_format_1(host, definition):
     """What a second run says of a `Thing(1)`: its `x`, and whether it has that run's class."""
     program = f"""
-import collections, dataclasses, pickle, sys, oarlock
+import collections, dataclasses, pickle, sys, typing, oarlock
 from oarlock._codec.values import Serialized
 from tests.saved.stored import save_bytes
 {definition}
@@ -204,12 +207,53 @@ def test_a_value_of_format_1_opens_whatever_its_class_calls_fields(host):
     assert restored_from_format_1(host, definition)[0] == "1"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its stored order of fields is not recognized")
-def test_a_named_tuple_of_format_1_gets_the_next_runs_class(host):
-    assert restored_from_format_1(host, "Thing = collections.namedtuple('Thing', 'x')") == ["1", "True"]
+@pytest.mark.parametrize(
+    "definition", ["Thing = collections.namedtuple('Thing', 'x')", "class Thing(typing.NamedTuple): x: int"]
+)
+def test_a_named_tuple_of_format_1_gets_the_next_runs_class(host, definition):
+    assert restored_from_format_1(host, definition) == ["1", "True"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a handle keeps every name of a marker")
+@pytest.mark.parametrize("fields", ["x y", "y x"])
+def test_a_subclass_of_format_1_is_judged_by_its_bases_order_of_fields(host, fields):
+    base = f"collections.namedtuple('Thing', {fields!r} if sys.argv[2:] else 'x y', defaults=[2])"
+    assert restored_from_format_1(host, f"class Thing({base}): pass") == ["1", str(fields == "x y")]
+
+
+@pytest.mark.parametrize("home", ["script", "module"])
+def test_a_class_of_format_1_that_the_program_lacks_may_refer_to_those_that_it_has(host, home):
+    program = """
+from oarlock._codec.values import Serialized
+from tests.saved.stored import save_bytes
+
+class Plain:
+    pass
+
+def make():
+    class Urgent(Job, Plain):
+        def is_busy(self):
+            return self.phase is Phase.BUSY
+
+    return Urgent(Phase.BUSY)
+
+def look(job):
+    return job.is_busy(), job.size, job.phase is Phase.BUSY, isinstance(job, Job)
+
+with oarlock.Session(1, hosts=sys.argv[1:2]) as session:
+    if not sys.argv[2:]:
+        saved = save_bytes(session, [Serialized(make()).whole()])
+        sys.exit(print(pickle.dumps(dataclasses.replace(saved, _contents=None)).hex()))
+    if sys.argv[3] == "module":
+        from abc import ABC as Plain
+    ref = session.restore(pickle.loads(bytes.fromhex(sys.argv[2])))
+    seen = {session.call(look, ref).get(), look(job := ref.get())}
+    with session.restart() as session:
+        print(*seen | {session.call(look, job).get()})
+"""
+    told = run(SCRIPT + program, host, run(SCRIPT + program, host).strip(), home)
+    assert told == f"{(True, 1, home == 'script', home == 'script')}\n"
+
+
 def test_a_handle_stays_small_beside_a_table_of_its_marker():
     program = """
         import pickle, oarlock
@@ -218,3 +262,21 @@ def test_a_handle_stays_small_beside_a_table_of_its_marker():
             print(len(pickle.dumps(session.save(session.put(EMPTY)).result(60))))
     """
     assert int(run(program)) < 2000
+
+
+def test_a_marker_is_the_one_that_the_script_makes_whatever_its_variables_now_hold(host, tmp_path):
+    (script := tmp_path / "jobs.py").write_text("""
+import pickle, sys, oarlock
+CURRENT = table = None
+class Job: pending, done = object(), object()
+sizes = {name: object() for name in ("pending", "done")}
+CURRENT, table = getattr(Job, sys.argv[2]), [sizes[sys.argv[2]]] * 100
+with oarlock.Session(1, hosts=sys.argv[1:2]) as session:
+    value = [Job.done, sizes["done"]]
+    if not sys.argv[3:]:
+        sys.exit(print(pickle.dumps(session.save(session.put(value)).result(60)).hex()))
+    print(session.restore(pickle.loads(bytes.fromhex(sys.argv[3]))).get() == value)
+""")
+    output_of = functools.partial(subprocess.check_output, text=True, timeout=120)
+    handle = output_of([sys.executable, script, host, "done"]).strip()
+    assert output_of([sys.executable, script, host, "pending", handle]) == "True\n"

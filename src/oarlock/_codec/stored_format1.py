@@ -28,33 +28,37 @@ _PACKAGE_START = re.compile(rb"\[.{4}(?:\(\x02\0\0\0){2}s\x0c\0\0\0(.{12})", re.
 class StoredClass(NamedTuple):
     uid: bytes
     name: str
-    needs: list[bytes]
-    """The uids of the classes that its definition brings."""
     can_run: bool
-    """Whether that definition is for this Python."""
+    """Whether its definition is for this Python."""
     words: tuple[object, ...]
-    """The constants in its own attributes, in order, with None after each tuple."""
+    """The constants in its attributes and its bases', in order, with None after each tuple."""
+    orders: dict[str, tuple[str, ...]]
+    """By attribute, the order of its fields."""
+    own_orders: dict[str, tuple[str, ...]]
+    """Those that it does not inherit. They tell a named tuple from a subclass of the same name."""
     markers: dict[bytes, str]
     """By uid, the name under which the definition has each bare `object()` that the value holds too."""
+    needs: tuple[StoredClass, ...] = ()
+    """The other classes that its definition brings."""
 
     def is_like(self, cls: type, fields: list[str]) -> bool:
         """Whether its objects fit that class. Tuples, flags and some dataclasses are pickled by position."""
-        words = [each for each in self.words if type(each) is not int]
-        stored = {
-            (*itertools.takewhile(bool, words[at + 1 :]),)
-            for at, each in enumerate(words)
-            if each in _BY_POSITION
-        }
-        own = [each for name in _BY_POSITION if type(each := vars(cls).get(name)) is tuple]
         flags = (
             {(n, each.value) for n, each in cls.__members__.items()} if issubclass(cls, enum.Flag) else set()
         )
+        words = [each for each in self.words if type(each) is not int]
         text = b" ".join(each if type(each) is bytes else str(each).encode(errors="ignore") for each in words)
         return (
-            (all(each in [*stored] for each in own) if own else not stored)
+            _orders_in(vars(cls).copy()) == self.own_orders
+            and _orders_in({name: getattr(cls, name, None) for name in self.orders}) == self.orders
             and flags <= {*itertools.pairwise(self.words)}
             and all(name.partition("=")[0].encode() in text for name in fields)
         )
+
+
+def _orders_in(attributes: dict[str, Any]) -> dict[str, tuple[str, ...]]:
+    tuples = {name: each for name in _BY_POSITION if type(each := attributes.get(name)) is tuple}
+    return {name: each for name, each in tuples.items() if all(type(field) is str for field in each)}
 
 
 def survey(part: memoryview, on_progress: Progress) -> tuple[list[StoredClass], bool]:
@@ -75,20 +79,35 @@ def survey(part: memoryview, on_progress: Progress) -> tuple[list[StoredClass], 
 
 def _stored_class(package: bytes, uids: set[bytes]) -> StoredClass:
     """`uids` may be those of the value's markers."""
-    exports, markers = marshal.loads(package), dict[bytes, str]()
-    blocks = [
-        [_words(update[2]) for update in updates] + [_words(variables)] for (_, updates), variables in exports
-    ]
-    for words in itertools.chain(*blocks):
+    definitions, skeletons, markers = dict[bytes, list[Any]](), dict[bytes, Any](), dict[bytes, str]()
+    for (uid, updates), variables in marshal.loads(package):
+        definitions[uid], skeletons[uid] = [word for each in updates for word in _words(each[2])], updates[0]
         name = ""
-        for each in words:
+        for each in definitions[uid] + _words(variables):
             name = each if type(each) is str and each.isidentifier() and each != "look_up" else name
-            if each in uids:
+            if type(each) is bytes and each in uids:
                 markers[each] = name
-    after = dict(itertools.pairwise(word for word in blocks[0][0] if type(word) is str))
-    name = f"{after['__module__'].replace('__mp_main__', '__main__')}:{after['__qualname__']}"
-    needs, own = [uid for (uid, _), _ in exports], (*itertools.chain(*blocks[0][:-1]),)
-    return StoredClass(needs[0], name, needs, is_this_pythons(package), own, markers)
+    found, can_run = [], is_this_pythons(package)
+    for uid, skeleton in skeletons.items():
+        after = dict(itertools.pairwise(word for word in _words(skeleton[2]) if type(word) is str))
+        name = f"{after['__module__'].replace('__mp_main__', '__main__')}:{after['__qualname__']}"
+        for each in (lineage := [uid]):
+            lineage += [base for base in skeletons[each][3] if base in skeletons and base not in lineage]
+        words = [word for each in reversed(lineage) for word in definitions[each]]
+        flat = (*(None if type(each) is tuple else each for each in words),)
+        found.append(
+            StoredClass(uid, name, can_run, flat, _orders(words), _orders(definitions[uid]), markers)
+        )
+    return found[0]._replace(needs=(*found[1:],))
+
+
+def _orders(words: list[Any]) -> dict[str, tuple[str, ...]]:
+    attributes = {}
+    for each in words:
+        match each:
+            case (bytes(), str(name), int(), (value,), *_):  # The arguments of `classes.assign`
+                attributes[name] = value
+    return _orders_in(attributes)
 
 
 def _words(block: bytes) -> list[Any]:
@@ -101,12 +120,26 @@ def _pickle_in(block: memoryview) -> memoryview:
 
 
 def _constants(text: memoryview) -> Iterator[Any]:
-    """The strings, bytes and integers that a pickle pushes, also from its memo. None ends each tuple."""
-    memo, latest = list[Any](), None
-    for operation, argument, _ in pickletools.genops(bytes(text)):
-        if operation.name == "MEMOIZE":
-            memo.append(latest)
-        elif operation.name != "FRAME":
-            latest = memo[argument or 0] if operation.name.endswith("BINGET") else argument
-            if isinstance(latest, str | bytes | int) or "TUPLE" in operation.name:
-                yield latest
+    """The strings, bytes, integers and tuples that a pickle pushes. In a tuple, all else is None."""
+    stack, marks, memo = list[Any](), list[int](), list[Any]()
+    for operation, value, _ in pickletools.genops(bytes(text)):
+        name, taken = operation.name, operation.stack_before
+        if name == "MEMOIZE":
+            memo.append(stack[-1])
+        elif name == "MARK":
+            marks.append(len(stack))
+        elif name != "FRAME":
+            is_marked = pickletools.markobject in taken
+            start = (
+                marks.pop() - taken.index(pickletools.markobject) if is_marked else len(stack) - len(taken)
+            )
+            value = (
+                memo[value or 0]
+                if name.endswith("BINGET")
+                else (*stack[start:],)
+                if "TUPLE" in name
+                else value
+            )
+            stack[start:] = [value] * len(operation.stack_after)
+            if isinstance(value, str | bytes | int | tuple):
+                yield value

@@ -87,6 +87,11 @@ def _receive_class(uid: bytes, package: bytes) -> type:
     if (record := registry.by_uid.get(uid)) and record.existing() is not None:
         _note_crossing(record)
         return classes.class_to_use(uid)
+    for stored_uid, own in current_reader().classes.items():
+        if type(stored_uid) is bytes and (record := registry.by_class.get(own)):
+            package = package.replace(
+                stored_uid, record.uid
+            )  # It then refers to that class wherever it goes.
     with registry.lock:
         new = [each for each in marshal.loads(package) if not _is_here(each[0][0])]
         records = classes.receive(export for export, _ in new)

@@ -9,15 +9,17 @@ from __future__ import annotations
 import functools
 import gc
 import sys
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple
 
 from oarlock._codec.classes import registry
 from oarlock._codec.identity import all_classes, marker_known_as
+from oarlock._codec.names import name_of
 from oarlock._codec.sent_modules import fields_of
 from oarlock._codec.stored import FORMAT, PYTHON, check_format, check_python, class_name
 from oarlock._codec.stored_format1 import StoredClass
-from oarlock._controller.saved.routes import Route, follow, routes_to
+from oarlock._controller.saved.routes import Route, follow, names_of_new_markers, routes_to
 
 _REMEDY = "Define it at the top of the script, or in a module that workers import, such as one of py_modules"
 _unnamed: dict[bytes, type] = {}
@@ -74,7 +76,10 @@ class Contents(NamedTuple):
             route = routes.pop(uid, None)
             guess = _at_path(name) if route is None else route and follow(route, modules)
             if (own := _unnamed.get(uid)) is None and (own := _find(name, guess)) is None:
-                raise TypeError(_lacking(name))
+                raise TypeError(
+                    f"the saved value needs the class {_spelled(name)}, and this program has none of that "
+                    "name, or several. Define or import it before the restore, as the saving program did"
+                )
             if _fields(own) != fields:
                 raise TypeError(
                     f"{_spelled(name)} was saved with the fields ({fields}), and now has ({_fields(own)}). "
@@ -83,7 +88,11 @@ class Contents(NamedTuple):
             classes[name] = own
         for uid in routes.keys() - _markers:  # A program that has no such marker compares nothing with it.
             held = {route: follow(route, modules | classes) for own, route in self.routes if own == uid}
-            markers = {marker: route for route, marker in held.items() if type(marker) is object}
+            held = {route: marker for route, marker in held.items() if type(marker) is object}
+            if len({*held.values()}) > 1:  # A variable that held it at the save may now hold another.
+                made = names_of_new_markers(modules.values())
+                held = {route: marker for route, marker in held.items() if made & {*route}} or held
+            markers = {marker: route for route, marker in held.items()}
             if len(markers) > 1:
                 names = " and ".join(_spelled(".".join(map(str, each))) for each in markers.values())
                 raise TypeError(
@@ -98,36 +107,37 @@ class Contents(NamedTuple):
 def supplied_for_format1(surveys: Sequence[tuple[list[StoredClass], bool]]) -> dict[Any, Any]:
     """Classes and markers by uid. Those parts also hold definitions, which serve where no class here fits."""
     stored = {each.uid: each for classes, _ in surveys for each in classes}
-    by_name = {name: _find(name, _at_path(name)) for name in {each.name for each in stored.values()}}
-    for names in ([each.name for each in classes] for classes, _ in surveys):
-        by_name |= {name: None for name in names if names.count(name) > 1}
     found: dict[bytes, Any] = {}
-    for uid, each in stored.items():
-        if (own := by_name[each.name]) is not None and each.is_like(own, _added_fields(own)):
-            module = sys.modules.get(own.__module__)
-            markers = {
-                key: getattr(own, name, getattr(module, name, None)) for key, name in each.markers.items()
-            }
-            if all(type(marker) is object for marker in markers.values()):
-                found |= {uid: own, **markers}
+    for classes in {(*(each.uid for each in classes),): classes for classes, _ in surveys}.values():
+        found |= _like(classes, classes)
+        needed = {need.uid: need for each in classes if each.uid not in found for need in each.needs}
+        further = [each for uid, each in needed.items() if uid not in stored]
+        found |= _like(further, classes + further)
     lacking = [each for uid, each in stored.items() if uid not in found]
+    if any(name_of(found[need.uid]) for each in lacking for need in each.needs if need.uid in found):
+        found, lacking = {}, [*stored.values()]  # A stored definition can refer only to a script's class.
     if not all([can_run for _, can_run in surveys] + [each.can_run for each in lacking]):
         more = "".join(f", or define the class {_spelled(each.name)} here" for each in lacking[:1])
         raise ValueError(
             f"the saved value holds code that Python {PYTHON} cannot run. "
             f"Restore it under the Python that saved it{more}"
         )
-    for each in lacking:
-        if not found.keys().isdisjoint(each.needs):  # It would bring a second class of that name.
-            raise TypeError(_lacking(each.name))
     return found
 
 
-def _lacking(name: str) -> str:
-    return (
-        f"the saved value needs the class {_spelled(name)}, and this program has none of that name, "
-        "or several. Define or import it before the restore, as the saving program did"
-    )
+def _like(classes: list[StoredClass], rivals: list[StoredClass]) -> dict[bytes, Any]:
+    """By uid, this program's classes that can take the place of those, and their markers."""
+    found, names = dict[bytes, Any](), Counter(each.name for each in rivals)
+    for each in classes:
+        own = _find(each.name, _at_path(each.name)) if names[each.name] == 1 else None
+        if own is not None and each.is_like(own, _fields(own).split(", ")):
+            module = sys.modules.get(own.__module__)
+            markers = {
+                key: getattr(own, name, getattr(module, name, None)) for key, name in each.markers.items()
+            }
+            if all(type(marker) is object for marker in markers.values()):
+                found |= {each.uid: own, **markers}
+    return found
 
 
 def _spelled(name: str) -> str:
@@ -136,12 +146,6 @@ def _spelled(name: str) -> str:
 
 def _fields(cls: type) -> str:
     return fields_of(cls, (cls.__module__,))
-
-
-def _added_fields(cls: type) -> list[str]:
-    """Those that its bases lack."""
-    inherited = {name for base in cls.__bases__ for name in _fields(base).split(", ")}
-    return [name for name in _fields(cls).split(", ") if name not in inherited]
 
 
 def _modules(classes: Iterable[str]) -> dict[str, object]:

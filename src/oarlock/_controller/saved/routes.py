@@ -2,7 +2,11 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping
+import ast
+import contextlib
+import inspect
+from collections import Counter
+from collections.abc import Iterable, Mapping
 from types import FunctionType, ModuleType
 from typing import Any, TypeAlias
 
@@ -13,20 +17,39 @@ Route: TypeAlias = tuple[str | int, ...]
 """A root's name, and then attributes, variables, keys and indexes."""
 _MOST_ITEMS = 1000
 """A longer container holds data, and not a program's constants."""
+_MOST_STEPS, _MOST_PLACES = 16, 8
+"""So does a deeper structure, or one that has the same object in more places."""
 
 
 def routes_to(wanted: Mapping[int, bytes], roots: Mapping[str, object]) -> list[tuple[bytes, Route]]:
-    """Every name of each, the shortest first. `wanted` has each object's uid by its id."""
-    queue: list[tuple[Route, object]] = [((name,), root) for name, root in roots.items()]
+    """The shortest few through each global or class attribute. `wanted` has each object's uid by its id."""
+    queue: list[tuple[Route, Route, object]] = [((name,), (), root) for name, root in roots.items()]
     found, seen = list[tuple[bytes, Route]](), set(map(id, roots.values()))
-    for route, owner in queue if wanted else ():
+    counts = Counter[tuple[int, Route]]()
+    for route, outer, owner in queue if wanted else ():
+        is_namespace = issubclass(type(owner), ModuleType | type)
         for key, each in _members(owner).items():
-            if id(each) in wanted:
+            variable = (*route, key) if is_namespace else outer
+            if id(each) in wanted and counts[id(each), variable] < _MOST_PLACES:
+                counts[id(each), variable] += 1
                 found.append((wanted[id(each)], (*route, key)))
-            if id(each) not in seen and not issubclass(type(each), ModuleType):
+            if id(each) not in seen and len(route) < _MOST_STEPS and not issubclass(type(each), ModuleType):
                 seen.add(id(each))
-                queue.append(((*route, key), each))
+                queue.append(((*route, key), variable, each))
     return found
+
+
+def names_of_new_markers(modules: Iterable[Any]) -> set[str]:
+    """The variables and attributes to which their source assigns a new `object()`, or a container of them."""
+    names = set[str]()
+    for module in modules:
+        with contextlib.suppress(OSError, TypeError, SyntaxError):  # It has no source, or that has changed.
+            for node in ast.walk(ast.parse(inspect.getsource(module))):
+                parts = [*ast.walk(node)] if isinstance(node, ast.Assign | ast.AnnAssign) else []
+                if any(isinstance(each, ast.Call) and ast.unparse(each) == "object()" for each in parts):
+                    targets = (each for each in parts if isinstance(getattr(each, "ctx", None), ast.Store))
+                    names.update(ast.unparse(each).partition("[")[0].rpartition(".")[2] for each in targets)
+    return names
 
 
 def follow(route: Route, roots: Mapping[Any, object]) -> object:
